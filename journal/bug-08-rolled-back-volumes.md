@@ -34,7 +34,7 @@ Two small syncs of the log a second on an idle node, and up to ten on a busy one
 cluster that is put back from snapshots of different moments now needs `--trust-disk`. A rollback that no reachable peer
 has seen past cannot be told from a restart, and is still tolerated on one node only. With one node of five down, and another put back and not yet
 caught up, a third that restarts waits for the fifth, which may come back empty. A store's id is one byte longer.
-So is a frame, and it lists the node's neighbours while a replica is doubted. That made messages format 8.
+So is a frame, and it lists the node's neighbours, in about six bytes each, while a replica is doubted. That made messages format 8.
 
 ## Tried and failed
 
@@ -95,7 +95,7 @@ and one node's damage must not stop the range. `known_issue_08_a_yielded_vote_dr
 
 ## Attempts to break it
 
-Four attempts got a rollback past peers that could prove it, and those holes are closed.
+Five attempts got a rollback past peers that could prove it, and those holes are closed.
 
 - A volume that restarted more than 32 times while cut off had forgotten the run that its peers knew. The log now first forgets the runs whose
   marks nobody holds, and peers keep a run's marks only once its log has synced that they may.
@@ -109,9 +109,16 @@ Four attempts got a rollback past peers that could prove it, and those holes are
 - The first mend of that counted the voters that A had met, and did not name them. A passed by meeting a copy of files, or a former member that still campaigned, in place of E.
   Frames now name them, and whoever counts the quorum compares. Tests: `a_rolled_back_volume_does_not_meet_a_copy_in_place_of_its_witness` and
   `a_rolled_back_volume_does_not_meet_a_former_member_in_place_of_its_witness`.
+- A met E while E ran on an old copy of its files, and E then came back on its own disk, with the proof. The lists now name processes, not nodes.
+  Test: `a_rolled_back_volume_does_not_meet_its_witness_on_another_disk`.
 
 Meeting was feared to stop a range when the link between two restarted voters is broken. It does not, since heartbeats go round:
 `a_range_serves_after_a_blackout_though_the_link_between_two_voters_is_broken`. Only the simulator's `cut`, which loses their frames on every path, keeps them apart.
+But a node with no time source finds no way round. Its vote made those that had not met it blank, and five nodes then served nothing where four would have. A quorum may now
+leave such a voter out: `a_fifth_voter_that_some_cannot_meet_does_not_keep_four_from_serving`. Of 2,400 simulated restarts with broken links, lost nodes and missed changes of members, three had stalled
+for that reason. None does now, and the times until a range serves are as they were before frames had lists.
+
+A long list could also make a fragment too large, and a node that passed it on would have panicked. The splitter now leaves room: `every_part_fits_beside_a_long_list_of_meetings`.
 
 On three and five real nodes under load, images of a minority's volumes were put back while the commit's other holder was down, one of them on a
 full disk at first. Each node restarted itself once, nothing was served until the holder returned, and no balance was wrong.

@@ -133,7 +133,7 @@ pub use host::{
     TenureId,
 };
 pub use leader::{Batch, MergeFailure};
-pub use meetings::Meetings;
+pub use meetings::{Meetings, Process};
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
 pub use quorum::Disk;
 pub use replica::Replica;

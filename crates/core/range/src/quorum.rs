@@ -80,34 +80,43 @@ impl<'a> Electorate<'a> {
 /// - Every voter is present, so that nothing is gained by waiting, and a majority are not blank.
 ///
 /// A doubted voter counts as blank until it has met every other that is present (see `meetings.rs`).
+/// A voter that the rest can do without may be left out, as if its answer had been lost.
 pub(crate) fn is_safe_quorum(
     Electorate { descriptor, meetings }: Electorate,
     vote_trust: impl Fn(NodeId) -> Option<VoteTrust>,
 ) -> bool {
+    let mut sets = [&descriptor.voters, &descriptor.outgoing].into_iter();
+    sets.all(|voters| voters.is_empty() || is_safe_among(voters, meetings, &vote_trust))
+}
+
+fn is_safe_among(
+    voters: &[NodeId],
+    meetings: &Meetings,
+    vote_trust: &dyn Fn(NodeId) -> Option<VoteTrust>,
+) -> bool {
     use {Disk::*, VoteTrust::*};
-    [&descriptor.voters, &descriptor.outgoing].into_iter().filter(|set| !set.is_empty()).all(
-        |voters| {
-            let majority = voters.len() / 2 + 1;
-            let has_met_all = |voter| {
-                voters.iter().all(|it| meetings.has_met(voter, *it) || vote_trust(*it).is_none())
-            };
-            let worth = |voter: &NodeId| match vote_trust(*voter)? {
-                Doubted(Own | Restored) if !has_met_all(*voter) => Some(Doubted(Blank)),
-                other => Some(other),
-            };
-            let count = |counts: fn(&VoteTrust) -> bool| {
-                voters.iter().filter_map(worth).filter(counts).count()
-            };
-            let present = count(|_| true);
-            let trusted = count(|vote_trust| matches!(vote_trust, Trusted | Overridden));
-            let own = count(|vote_trust| matches!(vote_trust, Trusted | Overridden | Doubted(Own)));
-            let not_blank = count(|vote_trust| !matches!(vote_trust, Doubted(Blank | PutBack)));
-            let not_put_back = count(|vote_trust| *vote_trust != Doubted(PutBack));
-            trusted >= majority
-                || (not_put_back > majority && own >= majority)
-                || (present == voters.len() && not_blank >= majority)
-        },
-    )
+    let majority = voters.len() / 2 + 1;
+    let has_met_all =
+        |voter| voters.iter().all(|it| meetings.has_met(voter, *it) || vote_trust(*it).is_none());
+    let worth = |voter: &NodeId| match vote_trust(*voter)? {
+        Doubted(Own | Restored) if !has_met_all(*voter) => Some(Doubted(Blank)),
+        other => Some(other),
+    };
+    let count =
+        |counts: fn(&VoteTrust) -> bool| voters.iter().filter_map(worth).filter(counts).count();
+    let present = count(|_| true);
+    let trusted = count(|vote_trust| matches!(vote_trust, Trusted | Overridden));
+    let own = count(|vote_trust| matches!(vote_trust, Trusted | Overridden | Doubted(Own)));
+    let not_blank = count(|vote_trust| !matches!(vote_trust, Doubted(Blank | PutBack)));
+    let not_put_back = count(|vote_trust| *vote_trust != Doubted(PutBack));
+    let is_safe_without = |spare: &NodeId| {
+        let others = |voter| vote_trust(voter).filter(|_| voter != *spare);
+        vote_trust(*spare).is_some() && is_safe_among(voters, meetings, &others)
+    };
+    trusted >= majority
+        || (not_put_back > majority && own >= majority)
+        || (present == voters.len() && not_blank >= majority)
+        || (present > majority + 1 && voters.iter().any(is_safe_without))
 }
 
 /// The highest value that a safe quorum has reached.
@@ -129,7 +138,7 @@ pub(crate) fn quorum_reached<T: Ord + Copy>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::RangeState;
+    use crate::{Process, RangeState};
 
     /// `nodes` has one letter for each node from 1: `t`rusted, `d`oubted, `r`estored, `b`lank,
     /// `p`ut back, or `-` for absent.
@@ -185,10 +194,21 @@ mod tests {
     #[test]
     fn a_doubted_voter_is_blank_beside_any_that_it_has_not_met() {
         let mut meetings = Meetings::default();
-        meetings.hear(NodeId(1), Some(&[2, 3, 4].map(NodeId)));
+        meetings.hear(NodeId(1), Some(&[2, 3, 4].map(|it| Process::new(NodeId(it), 0))));
         assert!(is_safe_after(&meetings, &five(), "dbtt-"));
         assert!(!is_safe_after(&meetings, &five(), "db-tt"));
         assert!(is_safe_after(&meetings, &five(), "dd-tt"));
+    }
+
+    #[test]
+    fn one_more_voter_never_spoils_a_quorum() {
+        let mut meetings = Meetings::default();
+        for voter in [2, 3, 4] {
+            meetings.hear(NodeId(voter), Some(&[1, 2, 3, 4].map(|it| Process::new(NodeId(it), 0))));
+        }
+        assert!(is_safe_after(&meetings, &five(), "dddd-"));
+        assert!(is_safe_after(&meetings, &five(), "ddddd"));
+        assert!(!is_safe_after(&meetings, &five(), "ddd-d"));
     }
 
     #[test]

@@ -26,7 +26,7 @@ pub const MAX_CALLS_BYTES: usize = 4 << 20;
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The largest reply. No page or record comes near it.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
-/// The most that a frame takes beyond its one item, or a Raft message beyond its entries' data.
+/// The most that a frame takes beyond its one item and its list of meetings, or a Raft message beyond its entries' data.
 pub const MAX_HEADER_BYTES: usize = 192;
 /// A range takes no new writes while its intents and staging records are larger than this.
 pub const MAX_LOCK_BYTES: usize = 32 << 20;

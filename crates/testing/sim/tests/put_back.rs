@@ -196,6 +196,54 @@ fn a_range_serves_after_a_blackout_though_the_link_between_two_voters_is_broken(
     }
 }
 
+/// Node 1 has no time source, and so finds no way round to nodes 4 and 5. They lag, so only node 2 or 3
+/// can be elected, and node 1 is always the first to answer those.
+#[test]
+fn a_fifth_voter_that_some_cannot_meet_does_not_keep_four_from_serving() {
+    let mut scene = five_nodes();
+    pay_and_swap(&mut scene, []);
+    for far in [N4, N5] {
+        scene.cut_power(far);
+        break_link(&mut scene, N1, far);
+        [N2, N3].into_iter().for_each(|near| scene.network.delay_one_way(far, near, ms(5)));
+    }
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.machine(N1).clock.epsilon = None;
+    scene.run_for(ms(10_000));
+    assert!(scene.leaseholder(BOB).is_some(), "five nodes serve nothing");
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+}
+
+/// Node 1 meets node 5 while that runs on an old copy of its files. Then node 5's own disk is back.
+#[test]
+fn a_rolled_back_volume_does_not_meet_its_witness_on_another_disk() {
+    let mut scene = five_nodes();
+    let range = scene.range_of(BOB);
+    scene.ask(async move |client| client.raw.move_lease(RangeId::FIRST_DATA, N5).await);
+    let [copy, stand_in] = [N2, N5].map(|node| copy_of_files(&mut scene, node));
+    scene.run_for(ms(3000));
+    scene.network.cut(&[N4], &[N1, N2, N3, N5]);
+    scene.run_for(ms(100));
+    let image = scene.copy_disk(N1);
+    scene.run_for(ms(3000));
+    pay_and_swap(&mut scene, [(N1, image), (N2, copy)]);
+    scene.cut_power(N5);
+    let own = scene.copy_disk(N5);
+    scene.swap_disk(N5, stand_in);
+    [N1, N2, N5].into_iter().for_each(|node| scene.start(node));
+    assert_nobody_leads(&mut scene, range);
+
+    scene.cut_power(N5);
+    scene.swap_disk(N5, own);
+    scene.network.cut_one_way(&[N5], &[N1]);
+    scene.start(N5);
+    assert_nobody_leads(&mut scene, range);
+    assert_eq!(scene.halts, []);
+    scene.network.heal();
+    scene.run_for(ms(2000));
+    assert!(scene.halts.contains(&(N1, Halt::Forgotten)));
+}
+
 /// Node 2 hears only from the leader, which needs its promise.
 #[test]
 fn four_nodes_go_on_if_one_restarts_and_another_is_emptied_under_a_leader_of_every_range() {

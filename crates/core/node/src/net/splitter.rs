@@ -52,8 +52,8 @@ impl Splitter {
             return vec![frame];
         }
         reached("frame split");
-        let mut parts =
-            Parts { filling: frame.empty(), bytes: 0, done: Vec::new(), splitter: self };
+        let room = self.room(&frame);
+        let mut parts = Parts { filling: frame.empty(), bytes: 0, done: Vec::new(), room };
         let Frame {
             from: _,
             incarnation: _,
@@ -83,40 +83,42 @@ impl Splitter {
         parts.done
     }
 
-    /// The bytes that a frame has for items, or for a fragment's data.
-    fn room(&self) -> usize {
-        self.frame_bytes - MAX_HEADER_BYTES
-    }
-
-    fn fragment(&mut self, whole: &Frame) -> Vec<Frame> {
-        reached("frame fragmented");
-        let encoded = Bytes::from(wire::encode(whole));
-        let id = xxh3_64_with_seed(&encoded, self.room() as u64);
-        let pieces = encoded.chunks(self.room());
-        let count = u32::try_from(pieces.len()).expect("it fitted in memory");
-        let frames = pieces.zip(0..).map(|(piece, number)| {
-            let data = encoded.slice_ref(piece);
-            let fragment = Fragment { id, number, count, data };
-            Frame { fragment: Some(Box::new(fragment)), ..whole.empty() }
-        });
-        frames.collect()
+    /// The bytes that each part of `frame` has for items, or for a fragment's data. Each repeats the
+    /// list of the nodes that its sender has met.
+    fn room(&self, frame: &Frame) -> usize {
+        let met = frame.credentials.as_ref().and_then(|it| it.met.as_ref());
+        self.frame_bytes - MAX_HEADER_BYTES - met.map_or(0, wire::size)
     }
 }
 
+fn fragment(whole: &Frame, room: usize) -> Vec<Frame> {
+    reached("frame fragmented");
+    let encoded = Bytes::from(wire::encode(whole));
+    let id = xxh3_64_with_seed(&encoded, room as u64);
+    let pieces = encoded.chunks(room);
+    let count = u32::try_from(pieces.len()).expect("it fitted in memory");
+    let frames = pieces.zip(0..).map(|(piece, number)| {
+        let data = encoded.slice_ref(piece);
+        let fragment = Fragment { id, number, count, data };
+        Frame { fragment: Some(Box::new(fragment)), ..whole.empty() }
+    });
+    frames.collect()
+}
+
 /// The frames that a large frame is being split into.
-struct Parts<'a> {
-    splitter: &'a mut Splitter,
+struct Parts {
+    room: usize,
     done: Vec<Frame>,
     filling: Frame,
     /// The size of the items in `filling`.
     bytes: usize,
 }
 
-impl Parts<'_> {
+impl Parts {
     fn add<T: Serialize>(&mut self, items: Vec<T>, list: impl Fn(&mut Frame) -> &mut Vec<T>) {
         for item in items {
             let size = wire::size(&item);
-            if self.bytes + size > self.splitter.room() {
+            if self.bytes + size > self.room {
                 self.finish_frame();
             }
             list(&mut self.filling).push(item);
@@ -129,8 +131,8 @@ impl Parts<'_> {
         let frame = mem::replace(&mut self.filling, empty);
         match mem::take(&mut self.bytes) {
             0 => {}
-            bytes if bytes <= self.splitter.room() => self.done.push(frame),
-            _ => self.done.extend(self.splitter.fragment(&frame)),
+            bytes if bytes <= self.room => self.done.push(frame),
+            _ => self.done.extend(fragment(&frame, self.room)),
         }
     }
 }
@@ -178,9 +180,11 @@ impl Reassembly {
 
 #[cfg(test)]
 mod tests {
+    use tally_range::Process;
     use tally_types::{Call, CallId, DataRequest, Key};
 
     use super::*;
+    use crate::rejoin::witness::Credentials;
 
     const FRAME_BYTES: usize = 1000;
 
@@ -208,6 +212,17 @@ mod tests {
             assert!(parts.iter().all(|part| wire::encode(part).len() <= FRAME_BYTES));
             assert_eq!(calls_of(parts, &mut Reassembly::default()), frame.calls);
         }
+    }
+
+    /// A node that passes a fragment on could not split it again.
+    #[test]
+    fn every_part_fits_beside_a_long_list_of_meetings() {
+        let mut credentials: Credentials = wire::take(&mut &[0; MAX_HEADER_BYTES][..]).unwrap();
+        credentials.met = Some(vec![Process::new(NodeId(400), u64::MAX); 50]);
+        let frame = Frame { credentials: Some(Box::new(credentials)), ..frame_of(&[400, 5000]) };
+        let parts = Splitter::new(FRAME_BYTES).split(frame.clone());
+        assert!(parts.iter().all(|part| wire::encode(part).len() <= FRAME_BYTES));
+        assert_eq!(calls_of(parts, &mut Reassembly::default()), frame.calls);
     }
 
     #[test]

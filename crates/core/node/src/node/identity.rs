@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tally_range::{Incarnation, Replica, StoreId};
+use tally_range::{Incarnation, Process, Replica, StoreId};
 use tally_types::{NodeId, Position, RangeId, testhooks::reached};
 
 use super::Node;
@@ -69,7 +69,7 @@ impl Node {
             has_changed |= self.identity.hear(frame.from, &sender);
         }
         if frame.concerns_ranges() {
-            self.host.meetings.meet(frame.from);
+            self.host.meetings.meet(Process::new(frame.from, frame.incarnation));
         }
         self.host.meetings.hear(frame.from, sender.met.as_deref());
         let is_witness = match self.cluster() {

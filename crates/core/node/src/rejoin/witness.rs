@@ -11,7 +11,7 @@
 //! find no quorum in which nobody tells it so.
 
 use serde::{Deserialize, Serialize};
-use tally_range::{LogBatch, Replica, Sender, StoreId};
+use tally_range::{LogBatch, Process, Replica, Sender, StoreId};
 use tally_types::NodeId;
 
 use super::identity::{ClusterId, Identity, Mark};
@@ -37,7 +37,7 @@ pub(crate) struct Credentials {
     /// The sender waits to hear from the receiver (see `seeds.rs`).
     pub wants_answer: bool,
     /// See [`tally_range::Meetings::report`].
-    pub met: Option<Vec<NodeId>>,
+    pub met: Option<Vec<Process>>,
 }
 
 /// A store that its node runs on, and that some range has yet to admit in place of another.
