@@ -23,6 +23,20 @@ from a replica that has none (`node/install.rs`). A leader needs a majority of t
 `a_disk_from_an_earlier_try_at_a_recovery_never_replaces_the_history_that_serves`, in `crates/testing/sim/tests/survivors.rs`. With the fix, the second try's history stayed in all of 40 random runs.
 `a_disk_from_a_rehearsed_recovery_never_replaces_the_real_history` fails without the second rule.
 
+## Still open
+
+No test has shown lost data in these cases. Each has an expected failure in the same file.
+
+- A leftover disk remembers the other nodes as newer than they are. They take themselves for rolled back, and its ranges stop until the operator follows the runbook:
+  `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`.
+- An empty disk takes the first snapshot that it is offered, which may be the leftover's. The range can then stay down until that disk is emptied again:
+  `known_issue_144_an_empty_disk_takes_no_range_from_a_rehearsed_recovery`.
+- If the rehearsal moved the directory's range, the leftover is copied to the nodes that it moved to, since no directory can speak for that range:
+  `known_issue_144_a_directory_that_a_rehearsal_moved_is_copied_to_no_node`. The leftover was then emptied, in 9 runs for each of two ways out, and the real balance came back in all.
+  With `--trust-disk` on only the real directory's nodes, the run that was looked into dropped the copies. With it on every node, they began a branch of their own, which is a second directory.
+
+No fix was tried. To the other nodes, all this looks just like a real recovery after which their own volumes were rolled back, and then the rescues are needed.
+
 ## Cost
 
 The generation of a range that has been revived is above 2^53. A program that reads JSON numbers as doubles cannot tell two such generations apart.
@@ -40,6 +54,11 @@ A replica that missed a recovery's election counts towards no quorum until a lea
   If the directory knows nothing of a replica's revival, that replica now rescues only the voters that the directory lists:
   `a_disk_from_a_rehearsed_recovery_raises_no_group_on_other_nodes`.
 - Nobody can check that for the directory's own range. In 20 runs whose rehearsal had moved it, the leftover was copied to the nodes that it had moved to. Those elected no leader, and
-  every real replica stayed, but the cluster served nothing. No way out of that was tried, and `--trust-disk` on those nodes could elect the rehearsal's directory.
+  every real replica stayed, but the cluster served nothing.
+- **A fourth hole, now closed.** The rehearsal and the real cluster had split at the same account, so their right halves had other ids. The real one passed for a range that the rehearsal's
+  had absorbed, and a rescue replaced it on every node. An acknowledged transfer was gone, and reads showed the old balance. A merge and a new split in the real cluster did the same.
+  A rescue now replaces no replica with a range that was revived later: `a_range_that_a_rehearsal_split_off_never_replaces_the_real_one`.
+  With that, 16 mixes of splits, merges, moves and empty disks gave no wrong balance, on 9 seeds each. Each of 120 random recoveries ended as it did before.
+- A node that had missed a recovery came back while two of the other four were down. The range waited, as "Cost" says, and served once they were back.
 - By reading, a fast clock blocks no later recovery, which takes a generation above the last whatever the time. Splits and merges have 2^32 generations to use, as before.
 - Neither the console nor a library reads a generation. The black-box suite and SQL read it as a signed 64-bit integer, which holds it until 2093. The API's description now warns of doubles.

@@ -47,12 +47,13 @@ impl Node {
                 !should_wait && self.can_install(new, *applied)
             }
             SnapshotStep::Offer(new, applied) => self.can_install(new, *applied),
+            // Only a leader takes a replica to another branch, or replaces it with a revived range. A
+            // stray may be all that is left of a history that was given up, however new it looks.
             SnapshotStep::Rescue(new, applied) if self.replica(new.id).is_none() => {
                 reached("rescue offered to a node with no replica");
-                self.can_install(new, *applied)
+                !self.replicas.layout().overlapping(new).any(|here| new.supersedes(here))
+                    && self.can_install(new, *applied)
             }
-            // Only a leader takes a replica to another branch. A stray may be all that is left of a
-            // history that was given up, however new its branch and its descriptor are.
             SnapshotStep::Rescue(new, applied) => {
                 let is_stuck = |it: &Replica| it.is_stuck_before(*applied);
                 self.replica(new.id).is_some_and(is_stuck) && self.can_install(new, *applied)
