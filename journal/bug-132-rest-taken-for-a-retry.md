@@ -25,10 +25,8 @@ In that case alone, a read of the hold's captures.
 ## Attempts to break it
 
 The first fix looked only for the reason `exceeds_hold`. But a capture of too much can be declined for another reason. In the simulator, a capture of the rest was told
-`account_frozen` of an account that had nothing left in the hold. The second test has that case.
+`account_frozen` of an account that had nothing left in the hold. The second test has that case. The second fix was only read, and nothing was found.
 
-## Attempts to break it
-
-The same model judged 52,000 more writes with the fix, on three real nodes under kills, pauses, cuts, splits and merges, once with an archive and once with lying clocks.
+The same model judged 52,000 more writes with the first fix, on three real nodes under kills, pauses, cuts, splits and merges, once with an archive and once with lying clocks.
 They mixed two currencies, amounts near 64 bits, reused ids, holds, captures, reversals, atomic batches and changes to accounts. It agreed with every outcome and
 reason, with the reads of accounts, holds and statements, and with the feed.

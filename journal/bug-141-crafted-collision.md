@@ -26,3 +26,8 @@ A new format, 7, for disks. This release refuses the data directories of the one
 ## Tried and failed
 
 Only reasoned about: a second digest after the first, which older nodes would skip. They would refuse a newer Rust client's commits, and their `restore --at` would miss writes to users' keys.
+
+## Attempts to break it
+
+Only by reading. No way was found for a new record to match by its old digest, or for a retry to miss its record of format 6. The runbook did not say that data directories of format 6
+are refused, and now does. `tests/upgrade/test.sh` cannot pass from a release of format 6 to this one.

@@ -21,3 +21,7 @@ A file in a directory may come back from the page cache, so this cannot vouch fo
 ## Cost
 
 A backup reads and decodes as many bytes as it wrote.
+
+## Attempts to break it
+
+Only by reading. No way was found for a damaged part to pass. A manifest that does not read back fails the command, but its folder is not removed.
