@@ -25,7 +25,7 @@ from a replica that has none (`node/install.rs`). A leader needs a majority of t
 
 ## Still open
 
-No test has shown lost data in these cases. Each has an expected failure in the same file.
+No test has shown lost data in these cases. Each has an expected failure in `crates/testing/sim/tests/survivors/rehearsals.rs`.
 
 - A leftover disk remembers the other nodes as newer than they are. They take themselves for rolled back, and its ranges stop until the operator follows the runbook:
   `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`.
