@@ -23,3 +23,9 @@ The starved node then took 273 MiB.
 ## Cost
 
 A turn that takes calls now wakes the delivering task even if it has no replies. That was not timed.
+
+## Attempts to break it
+
+A secure node of 256 MiB was flooded with small reads by 32 routing sessions that reconnected at once. Meanwhile it was stopped, started, killed and started again.
+It stopped in 6 s, served within half a second of each start, and made every transfer that its own gateway was given. A reading found no way to lose a permit: the delivering task waits for no client, and
+permits that no turn has passed on come back at the next.

@@ -84,7 +84,7 @@ So each place that holds answers now counts their real bytes:
 Every wait is for a thread or a task that itself waits for no client and no disk. Tonic also kept a buffer for each session, as large as its largest batch of replies, so those now go past it.
 
 That left under 100 MiB in use, by a sampling profile, in a process of up to 338. The rest was the allocator's, and about 50 MiB of it went with huge pages,
-so a node of less than 512 MiB does without them. `tests/faults/large_reads.py` gives the highest peak of three nodes of 256 MiB, on a debug build:
+so a small node does without them. `tests/faults/large_reads.py` gives the highest peak of three nodes of 256 MiB, on a debug build:
 
 | Flood | Before | After |
 |---|---|---|
@@ -119,15 +119,34 @@ So was SQL on the smaller. Floods of look-ups and statements over streams, gRPC 
 Floods of reads of one cached value of 64 KiB, with and without send pacing, held the engine's threads no longer than to delay a transfer by a second, as before.
 Only the log's thread can be taken for a hung disk, and it never waits for room. Each test in the table above fails when its limit is taken out, but for that of shared bytes, which was not tried.
 
+Reads that wait their turn were tried again on idle nodes of 256 MiB. Four of the largest reads at once were all served, and so were 24 with one large first value.
+But two of the largest at once were both `overloaded` when their first value was small, so that neither took a turn. Before the budgets both were served, and one alone still is. That cost remains.
+
+## Small nodes
+
+Each place was bounded, but floods of reads of the largest values still took small nodes beyond their fifth. There were two causes.
+
+- The allocator kept what was freed, and a flood frees more between two looks at the process's size than a small node has to spare. A node of less than 1,024 MiB now gives freed memory back at once (`crates/tallydb/src/memory.rs`).
+- The budgets for reads have floors, which did not fit beside the caches. Such a node's caches now take only what those budgets leave: 69 MiB of 256, where they had 160, and 240 of 512, where they had 320.
+
+These are the highest peaks of three nodes, on a debug build and a crowded machine:
+
+| Flood | `memory_mib` | May take | Before | After |
+|---|---|---|---|---|
+| `tests/faults/large_reads.py mixed` | 256 | 307 | 301 to 307 | 219 |
+| `tests/faults/large_reads.py relay` | 256 | 307 | 302 to 349 | 209 |
+| `tests/faults/sustained_reads.py` | 256 | 307 | 436 | 256, 267 and 293 |
+| The same | 512 | 614 | 613 and 642 | 320 |
+| The same | 1,024 | 1,228 | | 1,079, with neither change |
+
+`a_small_nodes_budgets_for_reads_fit_beside_its_caches` checks the sum.
+
+**Cost.** A small node caches less, and takes more page faults: half as many again at 5,000 transfers and 23,000 reads a second on nodes of 256 MiB. The processor time for a transfer was 446 to 886 µs in three runs,
+against 426 to 628 before, on a machine too crowded to tell them apart. The sustained flood read a quarter less on nodes of 256 MiB, and half as much on nodes of 512.
+
+**Tried and failed.** With a lighter sustained flood, smaller caches alone left the peak at 346 MiB. Giving memory back at every look left it at 320, and giving it back after 10 ms at 300.
+
 ## Still open
 
-Each place is bounded, but on a small node the bounds together are too large, and the allocator keeps some more. These are the highest peaks of three nodes of 256 MiB, which may take 307:
-
-| Flood of reads of the largest values | Peak |
-|---|---|
-| Through relays (`tests/faults/large_reads.py relay`) | 349 |
-| By 96 sessions that never pause, while ranges split and move | 373 |
-
-Those are of a debug build. A release build, before the fix of bug 147, reached 359 and 439. Nodes of 512 MiB reached 537 and 571, which is within their fifth.
-Giving a small node's free memory back from 160 MiB on, in place of 224, brought its peaks to 325 and 339, which is not enough. Smaller budgets would refuse the largest read of keys.
-`known_issue_54_a_small_nodes_budgets_for_reads_fit_beside_its_caches` is expected to fail.
+The budgets for reads have floors of 123 MiB together, and smaller ones would refuse the largest read of keys. So they do not fit in the smallest nodes: `tests/faults/sustained_reads.py 128` took one of 128 MiB to 300.
+`known_issue_54_the_smallest_nodes_budgets_for_reads_fit_beside_their_caches` is expected to fail.

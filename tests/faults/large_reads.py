@@ -1,7 +1,6 @@
 """Floods of reads of the largest values must leave a node within its memory and a fifth, and must not keep transfers out.
 
-Arguments choose among the floods: get, mixed, route, scan, history, find and sessions. One more, relay, runs only
-if it is named, since it can still take a node too far.
+Arguments choose among the floods: get, mixed, route, relay, scan, history, find and sessions.
 """
 import threading
 
@@ -47,7 +46,7 @@ FLOODS = {
 }
 
 found = []
-for name in sys.argv[1:] or [name for name in FLOODS if name != "relay"]:
+for name in sys.argv[1:] or FLOODS:
     with Lab("--nodes", "3", "--memory-mib", str(MEMORY_MIB), "--", "--cores", "4") as lab:
         peaks = lambda: [rss_mib(lab.node(node)["pid"], "VmHWM") for node in NODES]
         lab.open([1], allow_negative=True), lab.open([2])

@@ -134,8 +134,8 @@ impl Command {
             Self::Dev(args) => dev::run(args),
             Self::Start(ConfigArgs(config)) => {
                 let bytes = config.memory_mib << 20;
-                memory::choose_pages(bytes);
-                memory::keep_ready(bytes.min(4 << 30) / 8, memory::limit_for(bytes));
+                let ready = if config.is_small() { 0 } else { bytes.min(4 << 30) / 8 };
+                memory::keep_ready(ready, memory::limit_for(bytes));
                 tally_server::run(config)
             }
             Self::Init(ConfigArgs(config)) => {
@@ -175,8 +175,12 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    memory::keep_freed();
-    match Command::parse().run() {
+    let command = Command::parse();
+    match &command {
+        Command::Start(ConfigArgs(config)) if config.is_small() => memory::keep_nothing_spare(),
+        _ => memory::keep_freed(),
+    }
+    match command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("tallydb: {error:#}");

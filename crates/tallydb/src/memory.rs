@@ -4,6 +4,8 @@
 //! at 20 ms for each huge page. A stall makes queues grow, which touches more. So the process keeps
 //! what it frees, and a thread of its own touches what the allocator will hand out next. Only a process
 //! that has outgrown its limit gives its free memory back.
+//!
+//! A small node has no room for that, and takes the page faults.
 
 #![allow(unsafe_code, reason = "the allocator and madvise have no safe interface")]
 
@@ -22,19 +24,23 @@ const BURST: usize = 128 << 20;
 
 /// Keeps freed memory for reuse. Call it before there are other threads.
 pub fn keep_freed() {
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
     // If purging were turned off, the allocator would not note what it could give back when asked.
     const CENTURY_MS: c_long = 100 * 365 * 24 * 3600 * 1000;
-    // SAFETY: setting an option is only unsafe once there are other threads.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, CENTURY_MS) }
+    set_purge_delay(CENTURY_MS);
 }
 
-/// Has a node that aims for only a few `bytes` do without huge pages. The allocator's part-used ones
-/// add about 60 MiB to a busy process of any size, which is more than a small node's fifth.
-pub fn choose_pages(bytes: usize) {
-    if bytes < 512 << 20 {
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
-    }
+/// Gives freed memory back at once, and does without huge pages. Call it before there are other
+/// threads. Part-used huge pages add about 60 MiB to a busy process of any size, and what a flood
+/// frees between two looks adds more. Either is more than a small node's fifth.
+pub fn keep_nothing_spare() {
+    set_purge_delay(0);
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
+fn set_purge_delay(ms: c_long) {
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: setting an option is only unsafe once there are other threads.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, ms) }
 }
 
 /// The size beyond which a node that aims for `bytes` gives its free memory back. A node has a fifth

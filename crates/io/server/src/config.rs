@@ -255,13 +255,37 @@ impl Config {
         }
     }
 
-    /// The engine's share of the memory. A quarter goes to [`Self::node`]'s cache of rows, and the
-    /// rest is left for the log, queues and requests under way.
-    pub(crate) fn engine_bytes(&self) -> usize {
-        (self.memory_mib << 20) / 8 * 3
+    /// Whether the node has so little memory that it must give up speed to stay within it.
+    pub fn is_small(&self) -> bool {
+        self.memory_mib < 1024
     }
 
-    /// The share for what has been read from the archive, out of that rest.
+    /// The share of the memory for the engine and for [`Self::node`]'s cache of rows. The rest is left
+    /// for the log, queues and requests under way. The budgets for reads have floors, so a small
+    /// node's caches take only what those leave.
+    fn cache_bytes(&self) -> usize {
+        /// About what an idle node takes, with its code.
+        const IDLE_BYTES: usize = 64 << 20;
+        const MIN_BYTES: usize = 40 << 20;
+        let memory = self.memory_mib << 20;
+        if self.is_small() {
+            memory.saturating_sub(IDLE_BYTES + self.read_bytes()).max(MIN_BYTES)
+        } else {
+            memory / 8 * 5
+        }
+    }
+
+    /// All the budgets that the answer to a read passes through.
+    fn read_bytes(&self) -> usize {
+        self.transit_bytes() + 3 * self.stage_bytes() + self.gathered_bytes() + self.unsent_bytes()
+    }
+
+    /// The engine's part of the caches.
+    pub(crate) fn engine_bytes(&self) -> usize {
+        self.cache_bytes() / 5 * 3
+    }
+
+    /// The share for what has been read from the archive, out of the rest.
     pub(crate) fn archive_cache_bytes(&self) -> usize {
         (self.memory_mib << 20) / 16
     }
@@ -333,7 +357,7 @@ impl Config {
         // Replicas are given the same writes, and a limit of their own keeps them from all flushing
         // together.
         node.limits.flush_bytes = node.limits.flush_bytes / 100 * rand::random_range(75..=125);
-        node.limits.cached_rows = (self.memory_mib << 20) / 4 / BYTES_PER_CACHED_ROW;
+        node.limits.cached_rows = self.cache_bytes() / 5 * 2 / BYTES_PER_CACHED_ROW;
         node.limits.commit_wait_bytes = self.stage_bytes();
         node.limits.queued_writes = self.weight_under_way();
         node.limits.open_commits = self.weight_under_way() / 2;
@@ -487,15 +511,22 @@ mod tests {
         assert_eq!(weights, [16, 16, 32, 128, 128]);
     }
 
+    fn assert_reads_fit_beside_caches(memory_mib: usize) {
+        let config = Config { memory_mib, ..Config::default() };
+        let caches = config.engine_bytes() + config.node().limits.cached_rows * 256;
+        let fits = caches + config.read_bytes() <= memory_mib << 20;
+        assert!(fits, "the budgets for reads can outgrow the node");
+    }
+
+    #[test]
+    fn a_small_nodes_budgets_for_reads_fit_beside_its_caches() {
+        (256..1024).for_each(assert_reads_fit_beside_caches);
+    }
+
     #[test]
     #[should_panic(expected = "the budgets for reads can outgrow the node")]
-    fn known_issue_54_a_small_nodes_budgets_for_reads_fit_beside_its_caches() {
-        let config = Config { memory_mib: 256, ..Config::default() };
-        let memory = config.memory_mib << 20;
-        let on_their_way = config.transit_bytes() + 3 * config.stage_bytes();
-        let reads = on_their_way + config.gathered_bytes() + config.unsent_bytes();
-        let caches = config.engine_bytes() + memory / 4;
-        assert!(caches + reads <= memory, "the budgets for reads can outgrow the node");
+    fn known_issue_54_the_smallest_nodes_budgets_for_reads_fit_beside_their_caches() {
+        assert_reads_fit_beside_caches(128);
     }
 
     #[test]
