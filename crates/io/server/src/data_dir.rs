@@ -280,7 +280,8 @@ impl FormatMark {
         formats.check(self.holds)?;
         ensure!(
             formats.writes <= self.ready_for,
-            "the last release here cannot read format {}, which this one writes; run the one between",
+            "the last release here cannot read format {}, which this one writes; run the one \
+             between, or restore a backup into a new cluster",
             formats.writes
         );
         Ok(())
