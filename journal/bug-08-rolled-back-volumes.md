@@ -118,6 +118,8 @@ But a node with no time source finds no way round. Its vote made those that had 
 leave such a voter out: `a_fifth_voter_that_some_cannot_meet_does_not_keep_four_from_serving`. Of 2,400 simulated restarts with broken links, lost nodes and missed changes of members, three had stalled
 for that reason. None does now, and the times until a range serves are as they were before frames had lists.
 
+By reading, leaving a voter out makes no new quorum: the rest must pass the whole rule by themselves, as they would have if its answer had been lost.
+
 A long list could also make a fragment too large, and a node that passed it on would have panicked. The splitter now leaves room: `every_part_fits_beside_a_long_list_of_meetings`.
 
 On three and five real nodes under load, images of a minority's volumes were put back while the commit's other holder was down, one of them on a

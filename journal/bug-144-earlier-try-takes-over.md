@@ -25,17 +25,20 @@ from a replica that has none (`node/install.rs`). A leader needs a majority of t
 
 ## Still open
 
-No test has shown lost data in these cases. Each has an expected failure in `crates/testing/sim/tests/survivors/rehearsals.rs`.
+Each case has an expected failure in `crates/testing/sim/tests/survivors/rehearsals.rs`. The first two give wrong balances and lose acknowledged transfers.
 
+- A range that lost no disk in the rehearsal stays on its branch, and commits other entries there than the real one does. The leftover is found to be rolled back, but keeps
+  its data, and the real leader appends after the rehearsal's entries. Once that replica has the lease, it serves a mix of both histories:
+  `known_issue_144_a_replica_that_served_beside_a_rehearsal_gives_no_wrong_balance`. Any copy of the cluster that has served leaves such disks, with or without `--trust-disk`.
+  A fix is left to try: admit a store that was put back only after a snapshot has replaced its data and log.
+- Enough leftovers elect the rehearsal's directory, even on nodes that the real cluster has left. Its routes look newer, so real replicas that have no leader are dropped as strays:
+  `known_issue_144_a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_replica`. A fix is left to try: keep the data of a stray that only a revival has made obsolete.
 - A leftover disk remembers the other nodes as newer than they are. They take themselves for rolled back, and its ranges stop until the operator follows the runbook:
   `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`.
 - An empty disk takes the first snapshot that it is offered, which may be the leftover's. The range can then stay down until that disk is emptied again:
   `known_issue_144_an_empty_disk_takes_no_range_from_a_rehearsed_recovery`.
-- If the rehearsal moved the directory's range, the leftover is copied to the nodes that it moved to, since no directory can speak for that range:
-  `known_issue_144_a_directory_that_a_rehearsal_moved_is_copied_to_no_node`. The leftover was then emptied, in 9 runs for each of two ways out, and the real balance came back in all.
-  With `--trust-disk` on only the real directory's nodes, the run that was looked into dropped the copies. With it on every node, they began a branch of their own, which is a second directory.
 
-No fix was tried. To the other nodes, all this looks just like a real recovery after which their own volumes were rolled back, and then the rescues are needed.
+No fix was tried for these. To the other nodes, the last three look just like a real recovery after which their own volumes were rolled back, and then the rescues are needed.
 
 ## Cost
 
@@ -43,6 +46,9 @@ The generation of a range that has been revived is above 2^53. A program that re
 
 A replica that missed a recovery's election counts towards no quorum until a leader has sent it a snapshot. Without a leader, the range waits for its other replicas, or for
 `--trust-disk`. Each of 100 random recoveries ended as it did before.
+
+Nor is a node rescued while it has a log of the range on another branch, or another range's replica on those keys. It waits for a leader, or for the directory to have that replica dropped.
+By reading, that wait has no end by itself if the directory never heard of the range, and the range needs that very node for its first election.
 
 ## Attempts to break it
 
@@ -54,11 +60,16 @@ A replica that missed a recovery's election counts towards no quorum until a lea
   If the directory knows nothing of a replica's revival, that replica now rescues only the voters that the directory lists:
   `a_disk_from_a_rehearsed_recovery_raises_no_group_on_other_nodes`.
 - Nobody can check that for the directory's own range. In 20 runs whose rehearsal had moved it, the leftover was copied to the nodes that it had moved to. Those elected no leader, and
-  every real replica stayed, but the cluster served nothing.
+  every real replica stayed, but the cluster served nothing. The sixth hole's fix stops that: `a_directory_that_a_rehearsal_moved_is_copied_to_no_node`.
 - **A fourth hole, now closed.** The rehearsal and the real cluster had split at the same account, so their right halves had other ids. The real one passed for a range that the rehearsal's
   had absorbed, and a rescue replaced it on every node. An acknowledged transfer was gone, and reads showed the old balance. A merge and a new split in the real cluster did the same.
   A rescue now replaces no replica with a range that was revived later: `a_range_that_a_rehearsal_split_off_never_replaces_the_real_one`.
   With that, 16 mixes of splits, merges, moves and empty disks gave no wrong balance, on 9 seeds each. Each of 120 random recoveries ended as it did before.
+- **A fifth hole, now closed.** The fourth was still there for a range that had lost no disk in the rehearsal, and so was never revived. A rescue now replaces no other range's
+  replica at all: `a_range_that_split_beside_a_rehearsal_never_replaces_the_real_one`.
+- **A sixth hole, now closed.** The real cluster had left the rehearsal's nodes. While its directory had no leader, one leftover rescued those nodes, since its later branch passed
+  their record of having left. They elected a second directory, every real replica was dropped, and an acknowledged transfer was gone. A rescue now takes no log to
+  another branch: `a_disk_from_a_rehearsed_recovery_raises_no_directory_on_its_former_members`. With both fixes, each of 200 random recoveries ended as it did before.
 - A node that had missed a recovery came back while two of the other four were down. The range waited, as "Cost" says, and served once they were back.
 - By reading, a fast clock blocks no later recovery, which takes a generation above the last whatever the time. Splits and merges have 2^32 generations to use, as before.
 - Neither the console nor a library reads a generation. The black-box suite and SQL read it as a signed 64-bit integer, which holds it until 2093. The API's description now warns of doubles.

@@ -47,11 +47,12 @@ impl Node {
                 !should_wait && self.can_install(new, *applied)
             }
             SnapshotStep::Offer(new, applied) => self.can_install(new, *applied),
-            // Only a leader takes a replica to another branch, or replaces it with a revived range. A
+            // Only a leader takes a replica to another branch, or replaces it with another range. A
             // stray may be all that is left of a history that was given up, however new it looks.
             SnapshotStep::Rescue(new, applied) if self.replica(new.id).is_none() => {
                 reached("rescue offered to a node with no replica");
-                !self.replicas.layout().overlapping(new).any(|here| new.supersedes(here))
+                self.replicas.layout().overlapping(new).next().is_none()
+                    && !self.stopped.is_on_other_branch(new.id, *applied)
                     && self.can_install(new, *applied)
             }
             SnapshotStep::Rescue(new, applied) => {

@@ -180,4 +180,10 @@ impl StoppedReplicas {
                     || log.term_at(point.index) == Some(point.term)
             })
     }
+
+    /// Whether the range's log here ends on another branch than that of `point`.
+    pub fn is_on_other_branch(&self, range: RangeId, point: LogPoint) -> bool {
+        let last = self.logs.get(&range).map_or(0, |log| log.last().term);
+        last > 0 && branch_of(last) != branch_of(point.term)
+    }
 }
