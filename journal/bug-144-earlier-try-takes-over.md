@@ -40,6 +40,9 @@ Each case has an expected failure in `crates/testing/sim/tests/survivors/rehears
 
 No fix was tried for these. To the other nodes, the last three look just like a real recovery after which their own volumes were rolled back, and then the rescues are needed.
 
+A real replica that has had no leader for two seconds looks like one that missed a merge, so a leftover's rescue can still replace it, and lose its transfers:
+`known_issue_144_a_range_that_split_beside_a_rehearsal_replaces_no_leaderless_replica`.
+
 ## Cost
 
 The generation of a range that has been revived is above 2^53. A program that reads JSON numbers as doubles cannot tell two such generations apart.
@@ -47,8 +50,7 @@ The generation of a range that has been revived is above 2^53. A program that re
 A replica that missed a recovery's election counts towards no quorum until a leader has sent it a snapshot. Without a leader, the range waits for its other replicas, or for
 `--trust-disk`. Each of 100 random recoveries ended as it did before.
 
-Nor is a node rescued while it has a log of the range on another branch, or another range's replica on those keys. It waits for a leader, or for the directory to have that replica dropped.
-By reading, that wait has no end by itself if the directory never heard of the range, and the range needs that very node for its first election.
+Nor is a node rescued while it has a log of the range on another branch, or a replica of another range on those keys that has a leader.
 
 ## Attempts to break it
 
@@ -66,7 +68,8 @@ By reading, that wait has no end by itself if the directory never heard of the r
   A rescue now replaces no replica with a range that was revived later: `a_range_that_a_rehearsal_split_off_never_replaces_the_real_one`.
   With that, 16 mixes of splits, merges, moves and empty disks gave no wrong balance, on 9 seeds each. Each of 120 random recoveries ended as it did before.
 - **A fifth hole, now closed.** The fourth was still there for a range that had lost no disk in the rehearsal, and so was never revived. A rescue now replaces no other range's
-  replica at all: `a_range_that_split_beside_a_rehearsal_never_replaces_the_real_one`.
+  replica that has a leader: `a_range_that_split_beside_a_rehearsal_never_replaces_the_real_one`. At first it replaced none at all. Then a range that had merged and split again could stay
+  down for good, as in 2 of 5,500 plain seeds: `a_rescue_replaces_a_replica_that_missed_a_merge`.
 - **A sixth hole, now closed.** The real cluster had left the rehearsal's nodes. While its directory had no leader, one leftover rescued those nodes, since its later branch passed
   their record of having left. They elected a second directory, every real replica was dropped, and an acknowledged transfer was gone. A rescue now takes no log to
   another branch: `a_disk_from_a_rehearsed_recovery_raises_no_directory_on_its_former_members`. With both fixes, each of 200 random recoveries ended as it did before.

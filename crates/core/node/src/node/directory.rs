@@ -185,7 +185,7 @@ impl Node {
         self.stopped.forget_branches_after(new.id, branch, &mut self.host);
     }
 
-    fn is_stray(&self, replica: &Replica) -> bool {
+    pub(super) fn is_stray(&self, replica: &Replica) -> bool {
         replica.leaderless_for(&self.host) > STRAY_AFTER
     }
 

@@ -47,11 +47,15 @@ impl Node {
                 !should_wait && self.can_install(new, *applied)
             }
             SnapshotStep::Offer(new, applied) => self.can_install(new, *applied),
-            // Only a leader takes a replica to another branch, or replaces it with another range. A
-            // stray may be all that is left of a history that was given up, however new it looks.
+            // A stray may be all that is left of a history that was given up, however new it looks. So it
+            // takes no replica to another branch, and replaces only other strays, which missed a merge.
             SnapshotStep::Rescue(new, applied) if self.replica(new.id).is_none() => {
                 reached("rescue offered to a node with no replica");
-                self.replicas.layout().overlapping(new).next().is_none()
+                let has_missed_merge = |here: &Arc<Descriptor>| {
+                    !new.supersedes(here)
+                        && self.replica(here.id).is_some_and(|it| self.is_stray(it))
+                };
+                self.replicas.layout().overlapping(new).all(has_missed_merge)
                     && !self.stopped.is_on_other_branch(new.id, *applied)
                     && self.can_install(new, *applied)
             }

@@ -173,3 +173,20 @@ fn known_issue_144_a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_rep
     let has_it = |node| scene.replica(node, range).is_some();
     assert!(nodes(6..=7).all(has_it), "the real history is gone");
 }
+
+/// With no leader, the real right half looks like a replica that has missed a merge.
+#[test]
+#[should_panic(expected = "the real history is gone")]
+fn known_issue_144_a_range_that_split_beside_a_rehearsal_replaces_no_leaderless_replica() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, 1..=5);
+    let leftover = rehearse(&mut scene, 6, |scene| _ = [BOB, CAROL + 1].map(|it| split(scene, it)));
+    let right = split(&mut scene, BOB);
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+    nodes(9..=10).for_each(|node| scene.kill(node));
+    scene.ignore_invariants();
+    start_on(&mut scene, leftover);
+    let has_it = |node| scene.replica(node, right).is_some();
+    assert!(nodes(7..=8).all(has_it), "the real history is gone");
+}
