@@ -1,5 +1,7 @@
 # Bug 1: one old copy of a lone founder started a second cluster
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A cluster grew from one node, which was then put back from a copy made while it was alone. It served beside the real

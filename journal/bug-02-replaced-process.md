@@ -1,5 +1,7 @@
 # Bug 2: a process that was replaced came back with a full vote
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A frozen node was replaced under its id. The replacement helped to commit, and crashed. The old process woke, and

@@ -1,5 +1,7 @@
 # Bug 3: two data dirs that were moved back lost commits
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Two nodes ran for a while on other data dirs, and later on their old ones, while a third was down. They elected a leader

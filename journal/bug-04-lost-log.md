@@ -1,5 +1,7 @@
 # Bug 4: a node that had lost only its log did not notice
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `store/log` was deleted on two nodes of five, or on a lone node. They kept their store ids and their votes, and up to a

@@ -1,5 +1,7 @@
 # Bug 5: a majority that knew it had forgotten went on in silence
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Three nodes of five were put back from copies. Each logged that, and the range served without the commits that only they

@@ -1,5 +1,7 @@
 # Bug 6: one node of an earlier cluster took over a new one of the same name
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A cluster was founded again with one machine not wiped. That node had higher terms, and its history replaced the new

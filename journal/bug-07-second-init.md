@@ -1,5 +1,7 @@
 # Bug 7: `init` on two replaced disks lost a commit
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Two of five disks were replaced, and `tallydb init` was run on them. They passed for the founders' own stores, and

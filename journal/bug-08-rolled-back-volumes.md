@@ -1,5 +1,7 @@
 # Bug 8: two volumes that were rolled back lost commits, though their peers had heard from them since
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 By argument, and then in the simulator: two nodes came back on snapshots while a third was down, and elected a leader

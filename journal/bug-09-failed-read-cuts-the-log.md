@@ -1,5 +1,7 @@
 # Bug 9: one failed read at a start cut the log off there
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Five nodes lost power, and each met one `EIO` while it read its log. All became ready, and 200 of 200 balances were wrong.

@@ -1,5 +1,7 @@
 # Bug 10: after a failed sync and a restart, a node built on bytes that were not on disk
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A thin pool was full for a moment, and five nodes stopped at a failed sync. They restarted, and acknowledged 16,100 more

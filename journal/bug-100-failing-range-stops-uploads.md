@@ -1,5 +1,7 @@
 # Bug 100: ranges whose archiving always failed stopped their node's other uploads
 
+Found by: a run of the simulator.
+
 ## How it showed
 
 In the simulator, two ranges could not be archived. No other range of the same leaseholder was archived either, so the disks would have filled.

@@ -1,5 +1,7 @@
 # Bug 101: a node that had been tried on an old copy never recovered on its latest disk
 
+Found by: the black-box suite.
+
 ## How it showed
 
 Three nodes of five were put back from copies, and the range rightly refused. One of them then got its latest disk back, and the range

@@ -1,5 +1,7 @@
 # Bug 102: damage to what a store needs in order to open cost the whole store
 
+Found by: not recorded; it is what was left of bug 11.
+
 ## How it showed
 
 Three of five nodes each had one bad bit in the header of a batch of their log. All three set their stores aside, with their votes.

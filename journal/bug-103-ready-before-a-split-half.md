@@ -1,5 +1,7 @@
 # Bug 103: an emptied node was ready while half of a split range had not admitted it
 
+Found by: the simulator's seeds.
+
 ## How it showed
 
 In a random run with `--stores`, an operator emptied each disk only once `/readyz` had passed for the one before. Some

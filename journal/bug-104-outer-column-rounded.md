@@ -1,5 +1,7 @@
 # A correlated subquery rounded an outer column
 
+Found by: not recorded.
+
 ## How it showed
 
 With `c` as `coalesce(nullif(id, 2), 2.4)`, `EXISTS (... WHERE b.id + 0 = a.c)` matched 2.4 with 2.

@@ -1,5 +1,7 @@
 # A subquery's column lost its name, and an outer column was read instead
 
+Found by: not recorded.
+
 ## How it showed
 
 In `EXISTS (SELECT 1 FROM (SELECT e.account AS id FROM entries e ORDER BY e.id LIMIT 5) x WHERE id = 30)`, the last `id` was the

@@ -1,5 +1,7 @@
 # Bug 106: a range whose replicas are all damaged is not repaired
 
+Found by: a run of the simulator.
+
 ## How it showed
 
 In the simulator, each of three replicas had one bad page. Every record could be read on some node, but a minute later all three were still damaged.

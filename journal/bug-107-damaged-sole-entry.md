@@ -1,5 +1,7 @@
 # Bug 107: a damaged sole copy of an uncommitted entry can stall a range
 
+Found by: a run of the simulator.
+
 ## How it showed
 
 In the simulator, a leader logged an entry that reached nobody else, and all nodes lost power. The entry was then damaged. With that node's

@@ -1,5 +1,7 @@
 # Bug 108: a bad sector that a start must read can keep the node down
 
+Found by: not recorded; it follows from the fix of bug 9.
+
 ## How it showed
 
 It follows from the fix of [bug 9](bug-09-failed-read-cuts-the-log.md): a read that fails at a start fails the start, every time.

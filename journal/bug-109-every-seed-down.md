@@ -1,5 +1,7 @@
 # Bug 109: restarted nodes did not find each other while every seed was down
 
+Found by: an attempt to break the fix of bug 52.
+
 ## How it showed
 
 All ranges had moved off the five seeds. After a restart of every node, the five that held the ranges served nothing

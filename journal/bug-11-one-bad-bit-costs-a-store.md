@@ -1,5 +1,7 @@
 # Bug 11: one bad bit on each of three nodes made them all set their stores aside
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Each of three nodes had one flipped bit, each in another range. `tallydb range verify` read them all at once. The three stopped,

@@ -1,5 +1,7 @@
 # More SQL whose meaning was not PostgreSQL's
 
+Found by: an attempt to break the fixes of bugs 38 to 50.
+
 ## How it showed
 
 About 370 queries were written by hand against the fixes of bugs 38 to 50, and compared with PostgreSQL 15. These were wrong:

@@ -1,5 +1,7 @@
 # A join that found nothing could not be stopped
 
+Found by: not recorded.
+
 ## How it showed
 
 On a million entries, `FROM transfers t, entries e WHERE (t.id = e.id AND e.amount = 1) OR (t.id = e.id AND e.amount = 2)` was still

@@ -1,5 +1,7 @@
 # Bug 112: a very long chain of operators ended the SQL process
 
+Found by: an attempt to break the fix of bug 60.
+
 ## How it showed
 
 While trying to break [bug 60](bug-60-endless-planning.md)'s fix: a statement with 50,000 chained `AND` ended the SQL process, and so that node's other SQL sessions. The

@@ -1,5 +1,7 @@
 # Bug 113: a founder that missed the founding counted as a lost disk
 
+Found by: the simulator's seeds.
+
 ## How it showed
 
 Seeds 2720212 and 2720305 of `--stores`, two of 400, never settled. In each, a founder was cut off while the cluster was founded, and two other

@@ -1,5 +1,7 @@
 # Bug 114: a bad bit in a manifest that nobody needed cost the whole store
 
+Found by: the fault test `bad_pages.py`.
+
 ## How it showed
 
 `tests/faults/bad_pages.py` failed in 5 of 60 runs: a node stopped, and condemned its store. The case flips a bit wherever a table file has the

@@ -1,5 +1,7 @@
 # Bug 115: `string_agg(DISTINCT x ORDER BY x)` came out backwards
 
+Found by: a generator of random queries, `grammar_generator.py`.
+
 ## How it showed
 
 It gave `h9,h8,...` for `h0,h1,...` if its subquery was sorted the other way, or if another `string_agg` was. One query in the first 20,000 of

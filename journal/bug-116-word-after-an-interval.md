@@ -1,5 +1,7 @@
 # Bug 116: `interval '2' minutes` was two minutes
 
+Found by: an attempt to break the fix of bug 110.
+
 ## How it showed
 
 PostgreSQL gives two seconds, in a column called `minutes`.

@@ -1,5 +1,7 @@
 # Bug 117: a query of more than 128 steps never ended
 
+Found by: not recorded.
+
 ## How it showed
 
 Twenty queries in a `WITH` that each grouped the last, 25 correlated subqueries or 40 of `EXCEPT` ran until they were stopped. A few less took no time.

@@ -1,5 +1,7 @@
 # Bug 118: a column without `AS` had another name than in PostgreSQL
 
+Found by: an attempt to break the fix of bug 110.
+
 ## How it showed
 
 `SELECT a.id::text, b.* ... ORDER BY id` sorted by the number, where PostgreSQL sorts by the text. So it went with `CASE ... ELSE id END`,

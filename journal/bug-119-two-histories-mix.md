@@ -1,5 +1,7 @@
 # Bug 119: after `--trust-disk`, two histories of one range mixed
 
+Found by: an attempt to break the fix of bug 17.
+
 ## How it showed
 
 In random recoveries, replicas applied different entries at one index, and some nodes panicked. It took a replica that had the lost commits, and came back

@@ -1,5 +1,7 @@
 # Bug 12: a merge or a snapshot took history from the replicas that had the only good copies
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Node 1's `archive` was a directory on its own disk, and it led a range when the first file was written. It evicted, and the other four kept the history.

@@ -1,5 +1,7 @@
 # Bug 120: a revived range reopened below timestamps that a lost tenure had served
 
+Found by: an attempt to break the fix of bug 17.
+
 ## How it showed
 
 In random recoveries, the simulator's check of leases failed, though no two leases ran at once.

@@ -1,5 +1,7 @@
 # Bug 121: two directories went on side by side, or the older took the newer one's place
 
+Found by: an attempt to break the fix of bug 17.
+
 ## How it showed
 
 The survivors revived the directory while most of a newer one was down or cut off. When that came back, each kept its own nodes, or the newer gave the older leave to

@@ -1,5 +1,7 @@
 # Bug 122: `status` gave no reason when a range stayed without a leader after lost disks
 
+Found by: an attempt to break the fix of bug 17.
+
 ## How it showed
 
 In random recoveries, `status` only counted a range as without a leader, or could not list the ranges at all, though every node was up.

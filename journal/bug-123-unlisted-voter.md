@@ -1,5 +1,7 @@
 # Bug 123: the list of ranges left out a voter that was being replaced
 
+Found by: the black-box suite.
+
 ## How it showed
 
 In the black-box scenario *silent-node*, a dead node's replicas were rebuilt. As soon as no range listed that node, two other zones were

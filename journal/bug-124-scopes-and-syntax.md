@@ -1,5 +1,7 @@
 # Bug 124: more names and syntax whose meaning was not PostgreSQL's
 
+Found by: an attempt to break the fix of bug 110.
+
 ## How it showed
 
 In queries that were written by hand, and compared with PostgreSQL 15:

@@ -1,5 +1,7 @@
 # Bug 125: placement moved the same replicas back and forth for ever
 
+Found by: a run of the directory's toy cluster.
+
 ## How it showed
 
 In the directory's toy cluster, with seven nodes in four zones, two ranges swapped a replica between the two nodes of one zone, without end.

@@ -1,5 +1,7 @@
 # Bug 126: a flood at a gateway delayed revocations on that node
 
+Found by: an attempt to break the fix of bug 88.
+
 ## How it showed
 
 An auditor kept the gateway of a node of 256 MiB full, with reads that wait for their moment. Tokens that were revoked through another node went on working there

@@ -1,5 +1,7 @@
 # Bug 127: `BETWEEN`, `IN` and `CASE` compared all their operands in one type
 
+Found by: an attempt to break the fix of bug 124.
+
 ## How it showed
 
 While trying to break [bug 124](bug-124-scopes-and-syntax.md)'s fix, in queries that were written by hand:

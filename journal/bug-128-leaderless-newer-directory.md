@@ -1,5 +1,7 @@
 # Bug 128: a newer directory without a leader kept callers from the revived one
 
+Found by: a run of random recoveries.
+
 ## How it showed
 
 In one of 300 random recoveries with extra crashes and orders to decommission, a node that was up never reported, and `status` said to start it. The

@@ -1,5 +1,7 @@
 # Bug 129: four nodes of five refuse, if one was put back and another has restarted
 
+Found by: the black-box suite.
+
 ## How it showed
 
 The black-box scenarios *rollback* and *rewind* failed `recovers`. Three nodes commit alone, and die. One returns on an old copy and one on its own disk, and the

@@ -1,5 +1,7 @@
 # Bug 13: all replicas dropped history whose archived file was empty or damaged
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Files were emptied or zeroed just after they were published, while five replicas had their history. All five then evicted it, and nothing was counted or logged.

@@ -1,5 +1,7 @@
 # Bug 130: two clusters of one name moved each other's files in the archive
 
+Found by: an attempt to break the fix of bug 37.
+
 ## How it showed
 
 A cluster was founded with the name and the archive of one that still ran. On real nodes, each moved the other's newest files to `strays/` whenever a lease changed hands, and put its own back.

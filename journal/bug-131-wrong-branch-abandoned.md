@@ -1,5 +1,7 @@
 # Bug 131: an order to abandon a branch could hit the wrong one
 
+Found by: a review of the fix of bug 121.
+
 ## How it showed
 
 By reading the fix of [bug 121](bug-121-two-directories.md), and then in the directory's toy cluster. In both cases every node would have dropped the only replicas of a range.

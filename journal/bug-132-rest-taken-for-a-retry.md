@@ -1,5 +1,7 @@
 # Bug 132: a capture of the rest was answered `exceeds_hold`
 
+Found by: a model of the ledger, against real nodes.
+
 ## How it showed
 
 Part of a hold was captured, and a capture of its full amount was then declined as `exceeds_hold`. A capture of the rest, with the same id or with none,

@@ -1,5 +1,7 @@
 # Bug 133: a statement's own cursor led to "no such account"
 
+Found by: not recorded.
+
 ## How it showed
 
 A statement, newest first, ended its page early after many holds, and gave a cursor. The request with that cursor was a 404.

@@ -1,5 +1,7 @@
 # Bug 134: a hold that was not there at some moment was later declined before that moment
 
+Found by: a run of the simulator.
+
 ## How it showed
 
 In the simulator, a look-up of a hold at a timestamp found none. The clocks then became more certain, and the hold was sent, and declined. The same look-up now found it,

@@ -1,5 +1,7 @@
 # Bug 135: with a fast clock, `hold_expired` became `hold_voided`
 
+Found by: a run of the simulator.
+
 ## How it showed
 
 In the simulator, a fast clock declined a capture as `hold_expired` while the prepare for the payer's row was delayed. A void then committed, in time by the payer's

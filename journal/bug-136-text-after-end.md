@@ -1,5 +1,7 @@
 # Bug 136: the text after `end` was dropped, and other wrong answers in rare SQL
 
+Found by: a comparison with PostgreSQL.
+
 ## How it showed
 
 Earlier rounds wrote queries by hand. This one listed what is accepted, and compared each item with PostgreSQL 15: every keyword of either parser in 36 places,

@@ -1,5 +1,7 @@
 # Bug 137: parameters had other types and values than in PostgreSQL
 
+Found by: a comparison with PostgreSQL.
+
 ## How it showed
 
 Parameters of some thirty types, as text and in binary, were put in about a hundred places and compared with PostgreSQL 15. Then one undeclared parameter was put in two places at a time.

@@ -1,5 +1,7 @@
 # Bug 138: settings that change answers were accepted and ignored
 
+Found by: not recorded.
+
 ## How it showed
 
 After `SET transform_null_equals = on`, `WHERE reference = NULL` found no rows, where PostgreSQL finds those without a reference. So it went with

@@ -1,5 +1,7 @@
 # Bug 139: a second cluster that was founded on slow clocks was never stopped
 
+Found by: a reading of the code.
+
 ## How it showed
 
 By reading, and then in the simulator: a lone founder was initialised again on a clock that was an hour slow, and its new cluster got a lower id than the first.

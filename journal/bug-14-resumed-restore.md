@@ -1,5 +1,7 @@
 # 14. A resumed restore skipped layers
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A restore with `--at` was interrupted, old backups were pruned, and the same command was run again. It reported success

@@ -1,5 +1,7 @@
 # Bug 140: a revoked token paid after its node's machine was suspended
 
+Found by: not recorded.
+
 ## How it showed
 
 A node was frozen for 65 s with its monotonic clock, as when Linux suspends. A token was revoked 3 s into that. On waking, the node committed

@@ -1,5 +1,7 @@
 # Bug 141: a crafted request passes for the retry of another
 
+Found by: not recorded.
+
 ## How it showed
 
 Two atomic batches had the same first transfer, and other ids in their second and third. The second batch got a receipt for each of its transfers, though two were never made, on a real node over HTTP.

@@ -1,5 +1,7 @@
 # Bug 142: a backup with a damaged file reported success
 
+Found by: a test that damaged a backup under way.
+
 ## How it showed
 
 A test flipped one bit in a part while its backup was still under way. The backup succeeded, and only a restore would have told that it was worthless.

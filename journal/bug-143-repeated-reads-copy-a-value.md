@@ -1,5 +1,7 @@
 # Bug 143: each repeat of a key in a commit copied its value
 
+Found by: a reading of the code.
+
 ## How it showed
 
 By reading. A forged commit can write 64 KiB to a key, and then read that key in each of its other operations, at about 20 bytes each.

@@ -1,5 +1,7 @@
 # Bug 144: one disk from an earlier try at a recovery replaced the history that served
 
+Found by: a run of the simulator.
+
 ## How it showed
 
 In the simulator, a cluster went on from its survivors. The recovery was then done again, from copies of the survivors' disks. Later, one node was put back

@@ -1,5 +1,7 @@
 # Bug 145: a `CASE` in an `IN` list was taken for a constant
 
+Found by: random expressions, compared with PostgreSQL.
+
 ## How it showed
 
 Random expressions were compared with PostgreSQL 15. `WHERE 'big' IN (CASE WHEN amount > 20 THEN 'big' END, CASE WHEN legs > 2 THEN 'many' END)` kept all 1,208 transfers, and not 417.

@@ -1,5 +1,7 @@
 # Bug 146: a login's options could lose `tallydb.as_of`, or its time of day
 
+Found by: an attempt to break the fix of bug 138.
+
 ## How it showed
 
 With `PGOPTIONS='-c tallydb.as_of=2027-01-05 19:00:00'`, the session showed the books at midnight. With `-c tallydb.as_of 5` or `-c tallydb.as_of= 5` it showed the present.

@@ -1,5 +1,7 @@
 # Bug 147: refusals piled up on their way to the sessions
 
+Found by: an attempt to break the fix of bug 54.
+
 ## How it showed
 
 Routing clients sent three nodes of 256 MiB millions of small reads a second, and read the replies, which were nearly all refusals. On a crowded machine one node

@@ -1,5 +1,7 @@
 # Bug 148: a log that has lost its engine refuses every rescue
 
+Found by: the simulator's seeds.
+
 ## How it showed
 
 `tally-sim --seed 7801047 --stores` never settled. A range of three had two sound replicas, and both had restarted. The third node had lost part of its store, and had

@@ -1,5 +1,7 @@
 # 15. Pruning as documented made newer incremental backups worthless
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 An incremental backup ran while a full one was under way. After the folders older than the full backup were deleted,

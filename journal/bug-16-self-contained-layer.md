@@ -1,5 +1,7 @@
 # 16. A self-contained incremental backup still needed the archive
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `backup --incremental --self-contained` succeeded, on a base that only named the archive's files. Once the archive was

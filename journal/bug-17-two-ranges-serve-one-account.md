@@ -1,5 +1,7 @@
 # Bug 17: after going on from the survivors, two ranges served one account
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Two survivors had missed a split, and its right half had moved to another cell. With `--trust-disk`

@@ -1,5 +1,7 @@
 # Bug 18: a directory that went back in time used a range id again
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 After "Go on from the survivors", the next split got the id of a living range. Nodes that had lost

@@ -1,5 +1,7 @@
 # Bug 19: after going on from the survivors, a range was never routed to again
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 The survivors had missed a split or a move that the directory knew of. Some nodes answered 503 for the

@@ -1,5 +1,7 @@
 # Bug 20: a zone that was given up still counted
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 After zone 3 had been replaced by a zone 6, ranges had two voters in one zone for good, so the loss

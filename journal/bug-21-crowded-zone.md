@@ -1,5 +1,7 @@
 # Bug 21: decommissioning or a repair gave one zone a majority
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With two spare nodes in zone 1, the only nodes of zones 2 and 3 were decommissioned. They did not

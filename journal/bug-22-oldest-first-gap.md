@@ -1,5 +1,7 @@
 # Statements read oldest first left a gap between periods
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With `order=oldest` and a `through` a moment ahead of the leaseholder's clock, the page was complete, and a later transfer was

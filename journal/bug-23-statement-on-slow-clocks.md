@@ -1,5 +1,7 @@
 # On slow clocks, a finished period's statement gained entries
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With all clocks 5 s slow, a statement up to a moment that had truly passed was answered, and had another entry when it was read

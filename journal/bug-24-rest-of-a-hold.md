@@ -1,5 +1,7 @@
 # The rest of a hold was declined for good, with money left
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A hold debited 10 from one account and 90 from another. After a capture of the 10, a capture of the rest was `exceeds_hold`, and

@@ -1,5 +1,7 @@
 # An atomic batch blamed the wrong transfer
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With a balance of 50, a batch that paid 1,000 and then 1 gave `insufficient_funds` to the second. Refunds and overflows were laid

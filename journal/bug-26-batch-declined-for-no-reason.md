@@ -1,5 +1,7 @@
 # An atomic batch was declined with no reason, at several timestamps
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 In 42 of 400 seeds, all of a batch's transfers had `batch_declined`. Their timestamps differed, so a restore could keep only some,

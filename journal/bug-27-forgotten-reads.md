@@ -1,5 +1,7 @@
 # Bug 27: a restart on a wrong clock forgot a read
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Nodes restarted on clocks that were behind the ones that they had served on. A later transfer was stamped below a balance

@@ -1,5 +1,7 @@
 # Of two equal holds with one timestamp, one was captured twice
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 In a unit test, two holds had one timestamp, amount and duration, as they can after a restart on a slow clock. The first took two

@@ -1,5 +1,7 @@
 # Bug 29: a leader whose machine was suspended served stale reads
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A leaseholder was frozen together with its clocks, as when a hypervisor pauses a guest. Its successor acknowledged a transfer.

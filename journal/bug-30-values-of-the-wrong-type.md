@@ -1,5 +1,7 @@
 # 30. TypeScript gave a receipt for a payment with no id
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Two payments with `id: undefined` both got receipts, and only one was paid. `reference: null` took the reference `"null"`,

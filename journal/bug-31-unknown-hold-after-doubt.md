@@ -1,5 +1,7 @@
 # 31. A capture was reported as declined, and its earlier try then moved the money
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A capture's first try was delayed on its way. The retry, at another node, was declined as `unknown_hold`. The hold was then

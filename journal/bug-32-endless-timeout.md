@@ -1,5 +1,7 @@
 # 32. An endless timeout broke Python and TypeScript
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With `math.inf`, Python raised `OverflowError` while the payment committed. With `Infinity`, TypeScript gave each try 1 ms, or

@@ -1,5 +1,7 @@
 # Bug 33: the Rust client took a load balancer for one node
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Through a load balancer, the command line failed on a healthy cluster, and `range verify` gave a

@@ -1,5 +1,7 @@
 # 34. Exit code 4, "nothing changed", followed a change
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `transfer batch` exited with 4 after its first transfer had committed. `node drain` did so after it had drained the node.

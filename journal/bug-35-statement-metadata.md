@@ -1,5 +1,7 @@
 # 35. `statement --details` panicked on legal metadata
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Half an emoji or `1e999` in a transfer's metadata made the command panic, and `--json` rounded a long number.

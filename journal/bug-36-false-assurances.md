@@ -1,5 +1,7 @@
 # 36. Four false assurances
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 1. `status` succeeded while a founder had never started.

@@ -1,5 +1,7 @@
 # Bug 37: after a rollback a slice was published twice
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A whole cluster went back to older disks, and archived a slice again. Both files stayed under `history/`. Every later backup with `--archive` failed its checksum, and

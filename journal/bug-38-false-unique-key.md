@@ -1,5 +1,7 @@
 # A false unique key dropped rows and merged groups in SQL
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Group in a `WITH`, join that to a detail table, and group again by two columns: a count was 3 for 9, and `DISTINCT` and `ORDER BY`

@@ -1,5 +1,7 @@
 # After a `LEFT JOIN` with a constant, `ORDER BY` was ignored and groups repeated
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `LEFT JOIN transfers t ON ... AND t.status = 'declined' ORDER BY t.status LIMIT 3` gave rows of NULLs. A `GROUP BY` gave 14,083

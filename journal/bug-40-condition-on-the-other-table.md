@@ -1,5 +1,7 @@
 # After a `RIGHT` or `FULL JOIN`, a condition moved to the other table
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 "Which transfers have no entries" gave no rows, for two.

@@ -1,5 +1,7 @@
 # A condition on a label left a false total
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A union of labelled counts, filtered by the label, also gave `accounts 0`.

@@ -1,5 +1,7 @@
 # `count(*) OVER ()` was too low under a `LIMIT`
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A page's total was 2 for 200.

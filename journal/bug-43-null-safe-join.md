@@ -1,5 +1,7 @@
 # `IS NOT DISTINCT FROM` in a join was lost, or spread
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Counts were 4 for 53, and 53 for 0.

@@ -1,5 +1,7 @@
 # A subquery's `OFFSET` skipped the wrong rows
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A sum was 70 for 1800, and changed from run to run.

@@ -1,5 +1,7 @@
 # Correlated `EXISTS` and `IN` were wrong
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `EXISTS (... HAVING count(*) = 0)` found no accounts, for two. So it went with `OFFSET` and with windows. `5 NOT IN (SELECT ...)`

@@ -1,5 +1,7 @@
 # Comparisons with a constant on the left were merged wrongly
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `amount BETWEEN 200 AND 300 AND 200 < amount` included 200.

@@ -1,5 +1,7 @@
 # A window that built on a named one lost its partition
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `sum(amount) OVER (w ORDER BY timestamp)` ran over all accounts.

@@ -1,5 +1,7 @@
 # A time parameter ignored the session's zone
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 In New York, the parameter `2026-12-04 00:00:00` became 19:00 of the day before.

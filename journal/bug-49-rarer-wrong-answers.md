@@ -1,5 +1,7 @@
 # Eight rarer wrong answers in SQL
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A `WITH` that was named twice numbered its rows in two ways. A moving sum of doubles lost small values. `ORDER BY` was skipped

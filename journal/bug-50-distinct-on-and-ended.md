@@ -1,5 +1,7 @@
 # `DISTINCT ON` could panic, and an expired hold had no `ended`
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `SELECT DISTINCT ON (a) payer a, payer b ...` gave an error or dropped the session. An expired hold had `ended` NULL, and an

@@ -1,5 +1,7 @@
 # Declined atomic batches stopped a range for good
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 150 clients each sent one batch with large metadata, whose payer had no money. The range then refused everything as `overloaded`,

@@ -1,5 +1,7 @@
 # Bug 52: restarted seeds never found a directory that had left them
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 In a cluster of ten, repair had moved the directory's range off all five founders, which were the

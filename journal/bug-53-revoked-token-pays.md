@@ -1,5 +1,7 @@
 # Bug 53: a revoked token moved money at any later time
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A routing client sent many reads and a refund, ended its half of the stream, and read nothing. Its token was revoked. When it

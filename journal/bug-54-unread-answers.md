@@ -1,5 +1,7 @@
 # Bug 54: unread answers took memory without bound
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Twelve connections of health checks, with no token and no HTTP/2 window, took 2 GB of a node that was to aim for 512 MiB. So did

@@ -1,5 +1,7 @@
 # Bug 55: a lost wake-up leaked the permits for checking writes
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A client that paused for 1.5 s found its session open and dead. After an auditor's sessions had gone, captures and changes to

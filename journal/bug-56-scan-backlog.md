@@ -1,5 +1,7 @@
 # Bug 56: one message of scans stopped the feed, repairs and the directory
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A read-only token sent each node 60,000 checksums and hung up. For minutes, and after its revocation, the feed, the action log and

@@ -1,5 +1,7 @@
 # Bug 57: an admin could restore into a live cluster, unlogged
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 An admin sent the steps of a restore to one blank range of a live cluster. The books no longer balanced, and the action log had no

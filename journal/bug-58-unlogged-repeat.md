@@ -1,5 +1,7 @@
 # Bug 58: a repeated order left no entry in the action log
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 An admin decommissioned a node, recommissioned it, and sent the first order again with the same call id. The node was decommissioned,

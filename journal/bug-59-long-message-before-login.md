@@ -1,5 +1,7 @@
 # A client with no token could end everybody's SQL
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Three strangers each began a query of 1 GB in place of a password, and the SQL process ran out of memory.

@@ -1,5 +1,7 @@
 # One short query could stop SQL on a node for good
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 After two queries of 40 nested calls, nobody could log in, although their clients had left.

@@ -1,5 +1,7 @@
 # One intent in doubt kept a healthy range shut
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A range had a few credits in doubt, and a burst of large transfers to the range that was down. Long after those had failed, it

@@ -1,5 +1,7 @@
 # Payrolls in doubt stopped every write on a node
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A range with 32 payrolls that waited for a range that was down changed its tenure. Its node then refused writes in all its ranges,

@@ -1,5 +1,7 @@
 # Credits behind one in doubt shut their range to all writes
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Two busy accounts each had a credit in doubt. After 200,000 more credits, a payment between two other accounts of the range was

@@ -1,5 +1,7 @@
 # Bug 64: with the example configuration, a large range could never be copied
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 On a volume of 125 MB/s, a node still lacked a range of 431 MiB after 90 s, and its leader had sent it 3,199 MiB.

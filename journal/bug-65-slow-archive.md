@@ -1,5 +1,7 @@
 # Bug 65: with a store as slow as S3, backups and the feed never finished
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 One slice of 150 MB lay in a store that took 20 ms for each GET. A backup failed after two minutes. A consumer whose cursor lay in that slice got 503 for ever.

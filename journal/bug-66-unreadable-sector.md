@@ -1,5 +1,7 @@
 # Bug 66: an unreadable sector stopped a node again and again
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 One place in one table file gave `EIO`. The compactor read it, and the node stopped, six times in 20 s.

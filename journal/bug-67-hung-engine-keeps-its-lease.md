@@ -1,5 +1,7 @@
 # Bug 67: a leaseholder whose engine hung kept its lease
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 One node's reads of its engine hung, while its log still synced. Its range took no payment for 75 s. The node was ready, and

@@ -1,5 +1,7 @@
 # Bug 68: repair picked a node whose disk hung, and never picked again
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Ranges stayed at four replicas, and then three, beside healthy spare nodes. `status` succeeded.

@@ -1,5 +1,7 @@
 # Bug 69: a frozen node's replacement never heard from some peers
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 On an idle cluster, the replacement of a frozen process never became ready.

@@ -1,5 +1,7 @@
 # Bug 70: a dead node's news of broken links never expired
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 After two nodes had died one after the other, `status` named links that were sound, every survivor

@@ -1,5 +1,7 @@
 # Bug 71: a consumer of the feed never got a page beside 64 idle ones
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With 2,000 ranges, a poll of the whole feed took 0.9 s alone, and ended as `unavailable` after 25 s, every time, beside 64 idle consumers.

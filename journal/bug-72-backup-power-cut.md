@@ -1,5 +1,7 @@
 # 72. A power cut during a backup made every later incremental fail
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 After the cut, the backup's folder had an empty `manifest.json`, and each later incremental stopped at it as damage.

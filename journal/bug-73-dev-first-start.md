@@ -1,5 +1,7 @@
 # Bug 73: `dev --dir` never served if its first start was interrupted
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `tallydb dev --dir D` was stopped in its first milliseconds. Every later start said that it had found no cluster to join.

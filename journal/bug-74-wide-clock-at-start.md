@@ -1,5 +1,7 @@
 # Bug 74: a node that starts with a wide ε stays out for that long
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Five nodes started while their honest clocks had an ε of ten minutes. Two seconds later ε was 4 ms, and 40 s after that the cluster still refused reads.

@@ -1,5 +1,7 @@
 # Bug 75: a merge blocked a range that had all its replicas
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A range was offered to its left neighbour, on five other nodes, which then lost its majority. The range

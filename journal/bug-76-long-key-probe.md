@@ -1,5 +1,7 @@
 # Bug 76: the Rust client could not find the range of a long key
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With a key of 200 bytes, a new client's read at a timestamp took 2.1 s, and one across a failover was `unavailable` after 5 s.

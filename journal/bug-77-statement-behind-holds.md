@@ -1,5 +1,7 @@
 # An account with many holds and few entries had no statement
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 After 30,000 holds with no entry among them, every statement of the account was `unavailable` after 5 s.

@@ -1,5 +1,7 @@
 # A scan of over 2.5 s never got round a broken link
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With a slow archive and a broken link between a gateway and a leaseholder, the feed stood still on that gateway, though payments went round the link.

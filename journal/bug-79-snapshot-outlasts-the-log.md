@@ -1,5 +1,7 @@
 # A replica whose snapshot outlasted the log never caught up
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 In the simulator, with a small limit on the log, an emptied node took 60 snapshots of one range under steady load, and was never less than 162 entries behind.

@@ -1,5 +1,7 @@
 # Bug 80: a bad bit in a log file's header aborted every start
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `memory allocation of 72057594037927867 bytes failed`, at each start.

@@ -1,5 +1,7 @@
 # Accounts' metadata stayed cached, at 64 times what it was counted as
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Reading 50,000 accounts' metadata of 16 kB each took a node to 1,017 MiB, with `--memory-mib 256`.

@@ -1,5 +1,7 @@
 # Bug 82: one legal message took gigabytes
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 On a node that was to aim for 512 MiB, a batch of eight million empty transfers took 2.5 GB, twelve commits of empty operations took 3.1 GB,

@@ -1,5 +1,7 @@
 # A few batches of reversals took a node to five times its memory
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Four requests of 1,000 reversals each took a node from 183 to 2,964 MiB, with `--memory-mib 512`.

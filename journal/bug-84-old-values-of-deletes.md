@@ -1,5 +1,7 @@
 # A small commit of deletes kept every old value in memory
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Three commits of 37 kB, each deleting 4,096 values of 64 KiB, took a node from 340 to 1,110 MiB, with `--memory-mib 128`.

@@ -1,5 +1,7 @@
 # Stuck locks kept whole log entries in memory
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 Behind 40,000 stuck credits, transfers with large metadata took all five replicas to over 1,100 MiB, with `--memory-mib 512`.

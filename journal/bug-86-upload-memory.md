@@ -1,5 +1,7 @@
 # Bug 86: an upload held a range's rows several times over
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A node with 256 MiB, and a range with 192 MiB of rows, took 1,074 MiB at two small writes a second.

@@ -1,5 +1,7 @@
 # Bug 87: streams of the feed that stopped reading exceeded their budget
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 96 streams that started in turn and stopped reading took 740 MiB, where they were to share 128.

@@ -1,5 +1,7 @@
 # Bug 88: a flood's memory followed no setting, and was never given back
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A flood of plain transfers, during a short loss of the majority, left an idle node with 1,344 MiB where `memory_mib` was 512.

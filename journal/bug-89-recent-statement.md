@@ -1,5 +1,7 @@
 # Bug 89: a statement of recent days, and the action log, needed the archive
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 With the archive down, a statement with `after` set to a moment ago got 503. So did `GET /v1/actions`.

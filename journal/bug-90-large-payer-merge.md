@@ -1,5 +1,7 @@
 # Bug 90: a large payer's ranges, and its neighbour, could never merge
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 One payer had 2.5 million archived ids. The empty range before it was "too large to merge".

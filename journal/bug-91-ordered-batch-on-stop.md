@@ -1,5 +1,7 @@
 # Bug 91: an ordered batch got no answer when its node stopped
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A node was told to stop during a stream's ordered batch of 1,000 transfers. It closed the connection with no answer, and 385 had committed.

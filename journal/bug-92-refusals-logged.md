@@ -1,5 +1,7 @@
 # Bug 92: refusals were logged without limit
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 An auditor had 3,000 refusals logged in 1.1 s, where ten a second are promised.

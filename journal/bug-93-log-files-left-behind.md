@@ -1,5 +1,7 @@
 # Bug 93: a restart could leave log files behind for good
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 After eight restarts, each after a lagging replica had made the log grow, an empty log had 78 files.

@@ -1,5 +1,7 @@
 # Bug 94: a flood during a fault ends in doubt
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 A client that is refused should hear `overloaded`, which says that nothing happened. In the simulator, 30,000 transfers are sent in 0.3 s, and

@@ -1,5 +1,7 @@
 # Bug 95: a leader that can receive but not send
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 `a_leader_that_can_receive_but_not_send_is_soon_replaced` failed on 4 of 16 world seeds. Payments waited for 622 to 1,560 ms, against a limit of 500.

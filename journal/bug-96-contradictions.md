@@ -1,5 +1,7 @@
 # Twelve statements contradicted each other, or the code
 
+Found by: the audit of 4ba760e.
+
 ## How it showed
 
 By reading the documents side by side.

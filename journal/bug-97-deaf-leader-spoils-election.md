@@ -1,5 +1,7 @@
 # Bug 97: a leader that can send but not receive spoils the election
 
+Found by: the simulator's scenarios, on other world seeds.
+
 ## How it showed
 
 `a_leader_that_can_send_but_not_receive_is_soon_replaced` failed on 3 of 16 world seeds, with 504 to 515 ms against a limit of 500.

@@ -1,5 +1,7 @@
 # Bug 98: a relayed call that was overtaken is turned away
 
+Found by: the simulator's scenarios, on other world seeds.
+
 ## How it showed
 
 `a_chain` failed on 4 of 48 world seeds, and on 8 of 32 after an unrelated change. A few requests took 51 to 91 ms, against a limit of 50.

@@ -1,5 +1,7 @@
 # Bug 99: Go's gRPC could not read the error of a read
 
+Found by: the black-box suite.
+
 ## How it showed
 
 The black-box suite got `Internal: server closed the stream without sending trailers`, with no `tallydb-code`, where a unary read should
