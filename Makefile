@@ -14,6 +14,9 @@ OUTSIDE := test-monitoring test-console test-openapi test-clients test-s3
 build: setup
 	$(CARGO) build --locked --release --package tallydb --features sql
 
+# PGO gained about 7% on the nodes' own threads (2.37 to 2.43 cores fell to 2.21 to 2.27), and about
+# 4% of all CPU, at 70,000 transfers a second. It is off because it builds twice and needs a lab.
+# Use it for a binary whose node thread limits the rate. See journal/cadence.md.
 ## The same, with profile-guided optimisation. It builds twice, and runs a lab in between.
 build-pgo: setup
 	@scripts/setup.sh pgo

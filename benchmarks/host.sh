@@ -68,8 +68,12 @@ settings=(
     "$@"
 )
 if ((id <= ${#founders[@]})); then
+    # RELAYS gains founders that serve no time, a gain that was not measured. It is off because it
+    # needs more machines. Set it in a large cluster. No journal entry covers it.
     [[ -n ${RELAYS:-} ]] || relay "$reference"
     # A founder that has lost its disk must join like any other node: set JOIN for it.
+    # That keeps it from founding again; there is nothing to measure. It is off because a first
+    # start must found. See journal/bug-07-second-init.md.
     [[ -e $dir/node || -n ${JOIN:-} ]] || "$tallydb" init "${settings[@]}"
 fi
 launch node "$tallydb" start "${settings[@]}"

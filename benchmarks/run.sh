@@ -40,6 +40,10 @@ USAGE
     exit 2
 }
 
+# SECURE and WATCHED gain figures for a cluster as it is really run. At 100,000 transfers a second,
+# TLS cost about 5% of CPU, and monitoring nothing that showed (docs/measurements/benchmarks.md).
+# They are off so that runs compare with the published ones. Turn them on to size a real cluster.
+# See journal/security.md and journal/watching.md.
 tallydb=${TALLYDB:-target/release/tallydb}
 accounts=${ACCOUNTS:-5000000}
 nodes=${NODES:-5}

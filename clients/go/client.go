@@ -54,6 +54,9 @@ type Config struct {
 	// The gRPC addresses of some nodes, as host:port. Give several, to survive the loss of one.
 	Addresses []string
 	// For a secure cluster, settings that trust its authority, and a token.
+	// TLS gains encryption, and lets a token be sent. It is off because a cluster has none until it
+	// is given certificates; turn it on for every cluster that has them. Neither its gain nor its
+	// cost to a client was measured. See journal/security.md.
 	TLS   *tls.Config
 	Token string
 	// How long a call may take if its context has no deadline. The default is 30 seconds.

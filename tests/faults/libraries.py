@@ -13,6 +13,8 @@ from upsets import *
 sys.path.insert(0, str(ROOT / "clients/tests"))
 from driver import DRIVERS, CallFailed, Driver
 
+# --control gains proof that the check can fail; there is nothing to measure. It is off because it
+# plants the error. Use it after changing the check. No journal entry covers it.
 IS_CONTROL = sys.argv[1:] == ["--control"]
 LARGE = 2**62 + 1  # which no float can hold
 ERRORS = {"unavailable", "overloaded", "clock_uncertain", "outcome_unknown"}

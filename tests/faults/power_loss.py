@@ -12,9 +12,16 @@ flags = argparse.ArgumentParser(description=__doc__)
 flags.add_argument("--fs", default="ext4")
 flags.add_argument("--options", default="", help="more mount options, such as ,data=writeback")
 flags.add_argument("--seconds", type=int, default=120)
+# The modes below are off because each changes what a run stages, and no journal entry covers them.
+# The figures are from docs/measurements/power-loss.md. --control gains proof that the check can
+# fail: 200 of 200 balances were wrong. Use it after changing the check.
 flags.add_argument("--control", action="store_true", help="syncs do nothing before the cut; it holds only if the loss is noticed")
+# Gains cuts of the archive's power: 16 lost nothing. Use it after changing how its files are
+# written.
 flags.add_argument("--archive", action="store_true", help="with a directory archive, which loses power with all nodes")
+# Gains cuts while snapshots arrive: 12 lost nothing. Use it after changing snapshots.
 flags.add_argument("--snapshots", action="store_true", help="empty a node before some cuts, so that it is receiving snapshots")
+# Gains cuts while the log rotates, for which no figure is recorded. Use it after changing the log.
 flags.add_argument("--long-log", action="store_true", help="three nodes and large transfers, so that the log rotates and is purged")
 args = flags.parse_args()
 

@@ -14,6 +14,8 @@ import psycopg
 from compare import copy_books, postgres
 from random_queries import fill, rows
 
+# --control gains proof that the check can fail; there is nothing to measure. It is off because it
+# plants the error. Use it after changing the check. No journal entry covers it.
 IS_CONTROL = sys.argv[1:] == ["--control"]
 ACCOUNTS = list(range(1, 21))
 

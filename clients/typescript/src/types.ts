@@ -5,6 +5,9 @@
 export interface Config {
   /** The gRPC addresses of some nodes, as host:port. Give several, to survive the loss of one. */
   addresses: readonly string[];
+  // TLS gains encryption, and lets a token be sent. It is off because a cluster has none until it
+  // is given certificates; turn it on for every cluster that has them. Neither its gain nor its
+  // cost to a client was measured. See journal/security.md.
   /** Whether to use TLS. `ca` implies it. */
   tls?: boolean;
   /** The authority to trust, in PEM, in place of the usual ones. */

@@ -177,6 +177,9 @@ pub struct Balances {
     #[arg(long, value_parser = parse_time, conflicts_with = "max_staleness")]
     at: Option<Timestamp>,
     /// Accept a moment up to this long ago, which any replica can serve
+    // Gains an answer from a replica that has no leaseholder in reach, a gain that was not
+    // measured. Off because it may miss acknowledged commits. Turn it on where an old balance is
+    // better than none. No journal entry covers it.
     #[arg(long, value_parser = humantime::parse_duration)]
     max_staleness: Option<Duration>,
 }

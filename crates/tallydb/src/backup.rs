@@ -24,13 +24,22 @@ pub struct Backup {
     #[arg(long, value_name = "URL")]
     to: String,
     /// Copy only the history since the newest backup there
+    // Gains space: 6.2 MiB, 6 s after a full backup of 21.6 MiB. It saved no time in that run (1.6
+    // s against 1.4). Off because such a layer is worthless without those below it. Turn it on for
+    // frequent backups between full ones. See journal/backup.md.
     #[arg(long)]
     incremental: bool,
     /// The cluster's archive. What it holds is not copied, so a restore needs it too [default: a
     /// lab's --archive]
+    // Gains a smaller backup; by how much was not measured. Off because the backup is then worth
+    // only as much as the archive. Turn it on if the archive is kept as safe as the backups. No
+    // journal entry covers the choice; journal/bug-16-self-contained-layer.md has its risk.
     #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL")]
     archive: Option<String>,
     /// Copy what the archive holds too, so that the backup needs nothing else
+    // Gains a backup that outlives the archive. Off because `archive` is given in order to copy
+    // less; neither gain nor cost was measured. Turn it on where `archive` is set, for a backup
+    // that must stand alone. See journal/bug-16-self-contained-layer.md.
     #[arg(long)]
     self_contained: bool,
 }
@@ -44,6 +53,9 @@ pub struct Restore {
     #[arg(long, value_parser = parse_time)]
     at: Option<Timestamp>,
     /// If the backups do not have users' own keys as of that moment, restore all else
+    // Gains the ledger at a moment that would be refused; there is nothing to measure. Off because
+    // every key of users is then left out. Turn it on when restore refuses, and the ledger alone
+    // will do. No journal entry covers the flag; journal/backup.md says why keys can be missing.
     #[arg(long)]
     allow_no_keys: bool,
     /// Where the old cluster's archive is now [default: where it was at the backup]

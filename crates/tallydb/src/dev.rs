@@ -27,6 +27,8 @@ const USUAL_PG: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCA
 pub struct Args {
     /// Keep the data here, and resume from it. Other commands take the same --dir [default: keep
     /// nothing]
+    // Gains books that outlast the process. Off so that each test starts clean; a fresh start took
+    // 0.6 s, and a resumed one 1.5 s. Turn it on to keep your data. See journal/the-way-in.md.
     #[arg(long)]
     dir: Option<PathBuf>,
     /// Where to serve HTTP; port 0 picks a free one. With this flag, the other ports are free ones
@@ -40,6 +42,8 @@ pub struct Args {
     #[arg(long, value_name = "ADDRESS")]
     pg: Option<SocketAddr>,
     /// Allow addresses beyond loopback. Whoever reaches a port can then do anything
+    // Gains access from a container or another machine; there is nothing to measure. Off because
+    // `dev` has no tokens. Turn it on only on a network that you trust. No journal entry covers it.
     #[arg(long)]
     insecure: bool,
 }

@@ -18,12 +18,21 @@ pub struct Args {
     listen: String,
     /// The directory that `tallydb cert time-server` wrote. With it the server answers, and
     /// follows, only its cluster's members, and also listens for TCP on the same port
+    // Gains answers that cannot be forged, a gain that was not measured. A lab's ε was 4.06 to 4.07
+    // ms with it and without. Off because it needs a certificate. Turn it on whenever the nodes
+    // have `certs`. See journal/security.md.
     #[arg(long, value_name = "DIR")]
     certs: Option<PathBuf>,
     /// Listen beyond loopback without --certs, so that its answers can be forged
+    // Gains time for other machines with no certificate; there is nothing to measure. Off because
+    // forged time breaks real-time order. Turn it on only for tests, on a network of their own. No
+    // journal entry covers it.
     #[arg(long, env = "TALLYDB_INSECURE", conflicts_with = "certs")]
     insecure: bool,
     /// Where this server gets its own time
+    // `reference` and `follow` gain a common time on hosts that have no chrony, a gain that was not
+    // measured. Off because one machine's oscillator then defines the time, and ε grows by 200 µs a
+    // second if it dies. Use them only on such hosts. See journal/clock.md.
     #[arg(long, value_enum, default_value_t = Kind::Chrony)]
     source: Kind,
     /// Claim at least this uncertainty, however good the source
@@ -45,6 +54,8 @@ pub struct Args {
     #[arg(long, value_name = "NANOSECONDS")]
     boot_time: Option<u64>,
     /// A lab's file of faults to apply
+    // Gains clocks that fail on demand; there is nothing to measure. Off because the server then
+    // lies as the file says. Only a lab should turn it on. No journal entry covers it.
     #[arg(long, hide = true)]
     faults: Option<PathBuf>,
     /// Answer on the socket that is standard input

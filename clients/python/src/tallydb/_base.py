@@ -24,6 +24,9 @@ class BaseClient:
         self,
         addresses: Sequence[str],
         *,
+        # TLS gains encryption, and lets a token be sent. It is off because a cluster has none until
+        # it is given certificates; turn it on for every cluster that has them. Neither its gain nor
+        # its cost to a client was measured. See journal/security.md.
         tls: bool = False,
         ca: str | os.PathLike[str] | None = None,
         token: str | None = None,

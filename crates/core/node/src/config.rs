@@ -31,20 +31,26 @@ pub struct Config {
     pub is_evident_copy: bool,
     /// The store may be an old copy, for all that the operator knows. Until a range has admitted it
     /// again, it helps to make a majority only when every voter is present, and never alone.
+    // Off by default. `restored` in the server's `Config` (crates/io/server/src/config.rs) sets it,
+    // and says what it gains, why it is off and when to turn it on. See journal/lost-disks.md.
     pub may_be_restored: bool,
     /// A [`Node::synced_count`](crate::Node::synced_count) that was kept outside the log and the
     /// engine, or zero. A log that has not got so far is an old one.
     pub sealed: u64,
     /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
     /// range back with a bare majority, and can lose commits if the disk is an old copy.
+    // Off by default: likewise the server's `trust_disk`. See journal/lost-disks.md.
     pub trust_disk: bool,
     /// The cluster will never have another node, so its replicas campaign at once.
+    // Off by default: likewise the server's `is_alone`. See journal/the-way-in.md.
     pub is_alone: bool,
     /// How long rows that are garbage-collected keep their old versions.
     pub retention: Duration,
     /// If set, the ranges that this node leads move history of this age to the archive.
+    // Off by default: likewise the server's `archive`. See journal/archive.md.
     pub archive_after: Option<Duration>,
     /// Frames and replies leave at most this often, so that each packet carries more.
+    // Off by default: likewise the server's `send_every`. See journal/packets.md.
     pub send_every: Duration,
     /// In a cluster of more nodes than this, calls go through a replica in the caller's zone.
     pub relay_above: usize,

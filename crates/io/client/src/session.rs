@@ -32,10 +32,16 @@ pub struct Settings {
     pub max_in_flight: usize,
     /// Once this many bytes of answers wait for the futures that asked for them, further large reads
     /// fail as overloaded.
+    // Gains a bound on memory, which was not measured apart from the other budgets. Off because
+    // only the program knows how much it can spare. Set it in one that reads for others, as a
+    // node's gateway does. See journal/bug-54-unread-answers.md.
     pub max_untaken_bytes: usize,
     /// Called for each request that fails for either reason, so that it can be counted.
     pub on_overload: fn(),
     /// For a secure cluster.
+    // TLS gains encryption, and lets a token be sent. It is off because a cluster has none until it
+    // is given certificates; turn it on for every cluster that has them. Neither its gain nor its
+    // cost to a client was measured. See journal/security.md.
     pub credentials: Option<Credentials>,
 }
 

@@ -30,6 +30,9 @@ pub struct ClusterArgs {
     #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
     pub address: Vec<String>,
     /// For a secure cluster: its authority's certificate [default: the lab's]
+    // TLS gains encryption, and lets a token be sent. It is off because a cluster has none until it
+    // is given certificates; turn it on for every cluster that has them. Neither its gain nor its
+    // cost to a client was measured. See journal/security.md.
     #[arg(long, global = true, env = "TALLYDB_CA", value_name = "FILE", help_heading = "Cluster")]
     pub ca: Option<PathBuf>,
     /// And a token. Prefer the environment, since others can see flags [default: the lab's admin]

@@ -40,6 +40,9 @@ pub struct Config {
     #[arg(long, env = "TALLYDB_HTTP_LISTEN", default_value = "127.0.0.1:7402")]
     pub http_listen: SocketAddr,
     /// Where to listen for read-only SQL, over the Postgres protocol [default: nowhere].
+    // Gains SQL for auditors; what that saves them was not measured. Off because it opens another
+    // port, and the first connection starts a process, of 150 MiB and later 291 in a debug build.
+    // Turn it on where someone is to query the books. See journal/sql.md.
     #[arg(long, env = "TALLYDB_PG_LISTEN")]
     pub pg_listen: Option<SocketAddr>,
     /// The HOST:PORT at which other nodes reach this one, if not the one it listens on.
@@ -60,10 +63,17 @@ pub struct Config {
 
     /// The directory that `tallydb cert node` wrote. With it every port speaks TLS, and clients
     /// need tokens.
+    // Gains encryption and access control, a gain that was not measured. Off because it needs
+    // certificates that only an operator can issue. It cost 1.8% more CPU on average
+    // (journal/security.md), and about 5% at 100,000 transfers a second
+    // (docs/measurements/benchmarks.md). Turn it on for every real cluster.
     #[arg(long, env = "TALLYDB_CERTS", value_name = "DIR")]
     pub certs: Option<PathBuf>,
     /// The hash, from `tallydb token root`, of a token that this node takes for an admin's without
     /// asking the cluster. It makes the first tokens, and still works when a majority is lost.
+    // Gains a way in that needs no majority; there is nothing to measure. Off because a secret can
+    // have no default. Set it with `certs`, to make the first tokens and for outages. See
+    // journal/security.md.
     #[arg(long, env = "TALLYDB_ROOT_TOKEN_HASH", value_name = "HASH")]
     pub root_token_hash: Option<TokenHash>,
     /// How long the node goes on trusting its list of tokens when it cannot read it again.
@@ -72,6 +82,10 @@ pub struct Config {
     #[serde(with = "humantime_serde")]
     pub token_grace: Duration,
     /// Listen beyond loopback without `certs`. Whoever reaches a port can then do anything.
+    // Gains a cluster on several machines with no certificates, and saves what `certs` costs: 1.8%
+    // of CPU on average. Off because it leaves the books open to the network. Turn it on only for
+    // tests, on a network of their own. No journal entry covers the flag; journal/security.md has
+    // the figure.
     #[arg(long, env = "TALLYDB_INSECURE")]
     pub insecure: bool,
     /// The most connections on each port for clients. More wait to be accepted.
@@ -107,6 +121,10 @@ pub struct Config {
     pub retention: Duration,
     /// Move old history here, as Parquet: a directory that all nodes share, or s3://BUCKET/PREFIX.
     /// The same on every node, and for good [default: keep it all on the nodes].
+    // Gains disk: a node's engine grew by 6.3 bytes a transfer, and not 72. Off because it needs a
+    // store that all nodes share, and cannot be undone. With an age of 10 s, it and one consumer of
+    // the feed together cost 35 to 36% more CPU (docs/measurements/benchmarks.md). Turn it on
+    // before history outgrows the disks. See journal/archive.md.
     #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL")]
     pub archive: Option<String>,
     /// The age at which history moves to the `archive`.
@@ -122,18 +140,30 @@ pub struct Config {
     /// Send to peers and clients at most this often. Where packets are dear, a few milliseconds
     /// save processor time and shorten the tail, at the price of a slower median. In a cluster that relays
     /// calls, zero means 3ms, and nodes that share ranges send to each other three times as often.
+    // Gains fewer packets. On 20 nodes with relays, 4 ms sent 3,141 a second from a node where 2 ms
+    // sent 5,228, and the median rose from 26 ms to 30. The gain over zero was not measured. Off up
+    // to 25 nodes because each hop then waits. Turn it on where packets cost much processor time.
+    // See journal/packets.md.
     #[arg(long, env = "TALLYDB_SEND_EVERY", default_value = "0s")]
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub send_every: Duration,
     /// Count this node's votes in full before a leader has confirmed its disk. This brings a range
     /// back with a bare majority, and can lose commits if the disk is an old copy.
+    // Gains service when only a bare majority is left, a gain that was not measured. Off because a
+    // node cannot tell a sound disk from an old copy, which would lose commits. Turn it on only
+    // where docs/operators/runbook.md or `status` says to, and take it away afterwards. See
+    // journal/lost-disks.md and journal/bug-17-two-ranges-serve-one-account.md.
     #[arg(long, env = "TALLYDB_TRUST_DISK")]
     pub trust_disk: bool,
 
     /// This disk may be a snapshot of a volume. A copy of the files shows by itself, but that shows
     /// only to peers that have heard from the node since. It is safe to leave on, though a cluster
     /// of one node then refuses to serve.
+    // Gains safety from a rollback that nothing else shows, a gain that was not measured. Off
+    // because, if every node has it, one dead node stops the cluster after a power cut until an
+    // operator steps in. Turn it on whenever a volume has been, or may have been, rolled back. See
+    // journal/lost-disks.md and journal/bug-08-rolled-back-volumes.md.
     #[arg(long, env = "TALLYDB_RESTORED", conflicts_with = "trust_disk")]
     pub restored: bool,
 
@@ -146,6 +176,9 @@ pub struct Config {
     pub policy: Policy,
 
     /// Let anyone who reaches the HTTP port inject faults. Never for a real cluster.
+    // Gains faults on demand, for tests; there is nothing to measure. Off because anyone could then
+    // stop the node. `tallydb lab` turns it on, and nothing else should. No journal entry covers
+    // it.
     #[arg(long, env = "TALLYDB_LAB")]
     pub lab: bool,
     /// The faults that a lab's node starts with. Only in the file.
@@ -153,6 +186,9 @@ pub struct Config {
     pub faults: Faults,
     /// The cluster will never have another node, as in `tallydb dev`. So the node waits for none,
     /// when it starts or when it stops.
+    // Gains a quick start: `tallydb dev` serves in 0.6 s, or 1.5 s when it resumes. The time
+    // without it is not recorded. Off because the waits that it skips protect a node that has
+    // peers. Only `tallydb dev` should turn it on. See journal/the-way-in.md.
     #[arg(skip)]
     #[serde(skip)]
     pub is_alone: bool,

@@ -29,6 +29,9 @@ pub enum LogFormat {
 impl LogFormat {
     /// Logs to standard error from now on, at `level` unless `TALLYDB_LOG` gives another filter.
     pub fn start(self, level: &str) {
+        // Debug logs gain detail: `tally_server::driver=debug` names each step over 4 ms. They are
+        // off to keep the log short; neither gain nor cost was measured. Turn them on to chase a
+        // stall. See journal/the-tail.md.
         let filter = EnvFilter::try_from_env("TALLYDB_LOG").unwrap_or_else(|_| level.into());
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
         match self {

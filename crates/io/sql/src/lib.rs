@@ -59,6 +59,8 @@ pub struct Args {
     #[arg(long)]
     id: u16,
     /// The node's certificates. With them, clients need TLS and a token.
+    // Off unless the node has `certs`, which says what it gains, why it is off and when to turn it
+    // on (crates/io/server/src/config.rs). See journal/security.md.
     #[arg(long)]
     certs: Option<PathBuf>,
     /// The most sockets, whether logged in or not.

@@ -38,6 +38,9 @@ struct Settings {
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// Writes as fast as it can, with the timestamps and the batches that the rate would give.
+    // Gains a large store sooner; how much sooner was not measured. Off because the run then says
+    // nothing of latency at the rate. Turn it on to measure sizes. No journal entry covers the
+    // flag; journal/storage-engine.md covers this example.
     #[arg(long)]
     hurry: bool,
     #[arg(long, default_value = "hex")]

@@ -35,6 +35,9 @@ pub struct Args {
     pub trace: Option<PathBuf>,
     /// How transfers and reads reach the cluster. The set-up, audits, holds and the first pages of
     /// statements always use the Rust client
+    // The other ways gain a measure of what other languages get: the stream reached 70 and 83% of
+    // the Rust client's rate. Off because they are slower. Use them to measure a gateway. See
+    // journal/the-way-in.md.
     #[arg(long, value_enum, default_value = "rust")]
     pub via: Via,
     /// Use accounts 1 to N, opening and funding those that are missing
@@ -47,12 +50,19 @@ pub struct Args {
     #[arg(long, default_value_t = 10.0)]
     pub seconds: f64,
     /// Seconds of load before that, which are checked but not counted
+    // Gains figures free of cold caches, a gain that was not measured. Off to keep a run short.
+    // Turn it on for figures that you will quote. No journal entry covers it.
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub warmup: u32,
     /// Offer this many times the load during the warm-up, to see the recovery from an overload
+    // Gains a test of the recovery from overload, a gain that was not measured. Off because it
+    // spoils a steady run. Turn it on after a change to admission control. No journal entry covers
+    // the flag; journal/the-tail.md covers overload.
     #[arg(long, default_value_t = 1, value_name = "TIMES", value_parser = clap::value_parser!(u8).range(1..))]
     pub surge: u8,
     /// Offer uniform transfers for this long, before those of the workload
+    // Gains a view of how placement meets a sudden skew, a gain that was not measured. Off because
+    // it changes the load. Turn it on to watch hot ranges split. No journal entry covers it.
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub calm: u32,
     /// Reads offered per second; with --rate 0, a run of reads alone [default: 14 per 3 transfers]
@@ -62,12 +72,18 @@ pub struct Args {
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub accounts_per_read: u16,
     /// Offer no reads
+    // This and the next gain figures for transfers alone, a gain that was not measured. Off because
+    // the standard mix has reads and audits, and they are checks too. Turn them on to tell the
+    // costs apart. No journal entry covers them.
     #[arg(long, conflicts_with = "read_rate")]
     pub no_reads: bool,
     /// Do not start an audit every 10 seconds
     #[arg(long)]
     pub no_audits: bool,
     /// Follow the whole change feed too, check it, and report its lag and its rate
+    // Gains a check of the feed, and its lag: 213 ms at the median. Off because the standard mix
+    // has no consumer; at 20,000 transfers a second its cost was lost in the noise. Turn it on to
+    // test or size a feed. See journal/change-feed.md.
     #[arg(long, value_enum, value_name = "VIA", num_args = 0..=1, default_missing_value = "grpc")]
     pub feed: Option<FeedVia>,
     /// Picks the hot accounts and every request. Transfer ids are new regardless [default: random]
@@ -98,6 +114,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
     /// Share the load among this many machines. Give each the same flags, and --listen or --join
+    // Gains more load than one machine can offer: ten offered 800,000 transfers a second
+    // (docs/measurements/scale.md). Off because it needs those machines. Turn it on when the
+    // generator is the limit. See journal/scale-history.md.
     #[arg(long, default_value_t = 1, value_name = "N", requires = "meeting")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub machines: u16,

@@ -59,6 +59,9 @@ pub struct Args {
     #[arg(long, default_value_t = 1024)]
     memory_mib: usize,
     /// Use TLS and tokens
+    // Gains a test of TLS and tokens, a gain that was not measured. Off as in any lab; it cost 1.8%
+    // more CPU on average. Turn it on to test access, or what a real cluster runs. See
+    // journal/security.md.
     #[arg(long)]
     secure: bool,
     /// End with the findings as one line of JSON

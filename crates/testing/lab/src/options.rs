@@ -38,12 +38,18 @@ pub struct Options {
     #[arg(long, value_parser = parse_duration)]
     pub retention: Option<Duration>,
     /// Move old history to this directory, or s3://BUCKET/PREFIX, from now on
+    // Gains a lab whose engines grow by 6.3 bytes a transfer, and not 72. Off as on a node, and
+    // because it cannot be undone. Turn it on, or give `archive_after`, to try the archive or for
+    // long runs. See journal/archive.md.
     #[arg(long, value_name = "URL")]
     pub archive: Option<String>,
     /// The age at which it moves, by default to DIR/archive [default: 1h, or as before]
     #[arg(long, value_parser = parse_duration)]
     pub archive_after: Option<Duration>,
     /// TLS and tokens, from now on. lab.json gets the authority, and a token for each role
+    // Gains a test of TLS and tokens, a gain that was not measured. Off so that any client can
+    // connect with no set-up; it cost 1.8% more CPU on average. Turn it on to test access, or what
+    // a real cluster runs. See journal/security.md.
     #[arg(long)]
     pub secure: bool,
     /// More flags of `tallydb start`, for nodes that start from now on [default: as before]

@@ -139,6 +139,9 @@ fn no_deposed_tenure_overdraws_the_payer() {
     Commit { failures: 2, scarce: true, ..OVERLAP }.holds();
 }
 
+// `--ignored` gains models of up to 5,335,190 states, where the others reach 148,371. Off because
+// they take minutes. Run them after a change to commits or leases. See
+// journal/model-overlapping-leases.md.
 #[test]
 #[ignore = "takes minutes without --release"]
 fn the_largest_models_hold_with_any_clocks() {
@@ -150,6 +153,7 @@ fn the_largest_models_hold_with_any_clocks() {
     Commit { attempts: 2, failures: 2, ..OVERLAP }.holds();
 }
 
+// Likewise, with up to 2,007,948 states of commits. See journal/model-overlapping-leases.md.
 #[test]
 #[ignore = "takes minutes without --release"]
 fn the_largest_models_hold_with_honest_clocks() {
@@ -363,12 +367,15 @@ fn lost_disks_lose_no_commit() {
     Disks { losses: 1, ..FIVE_DISKS }.holds();
 }
 
+// `--ignored` gains five voters: 10,985,842 states, where three have 127,410. Off because that
+// takes minutes. Run it after a change to the quorum rule. See journal/store-identities.md.
 #[test]
 #[ignore = "takes minutes without --release"]
 fn two_lost_disks_of_five_lose_no_commit() {
     FIVE_DISKS.holds();
 }
 
+// Likewise; its gain was not measured. See journal/bug-08-rolled-back-volumes.md.
 #[test]
 #[ignore = "takes minutes without --release"]
 fn a_rollback_that_is_found_out_and_one_that_is_not_lose_no_commit() {

@@ -50,11 +50,17 @@ impl Layout {
             epsilon: ms(4),
             latency: ms(1),
             jitter: ms(1) / 10,
+            // These three are off as on a small cluster of real nodes. A scenario turns one on to
+            // reach its paths, a gain that was not measured. See journal/packets.md and
+            // journal/archive.md.
             send_every: Duration::ZERO,
             retention: Duration::from_secs(3600),
             archive_after: None,
             relays: false,
             limits: Limits::default(),
+            // Placement would gain splits and moves, which was not measured here. It is off so that
+            // ranges stay where a scenario puts them; turn it on to test it. See
+            // journal/placement.md.
             policy: Policy { automatic: false, ..Policy::default() },
         }
     }

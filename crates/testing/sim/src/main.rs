@@ -34,18 +34,31 @@ struct Args {
     #[arg(long, action = clap::ArgAction::Count, requires = "seed")]
     trace: u8,
     /// Has the nodes make this mistake, such as NoCommitWait.
+    // Gains proof that the checks can fail: of 150 seeds, 52 caught `NoCommitWait`. Off because the
+    // nodes are then wrong on purpose. Turn it on after changing a check or the workload. See
+    // journal/simulator.md.
     #[arg(long, value_parser = parse_bug)]
     plant: Option<Bug>,
     /// Has only these kinds of fault, such as Crash,Carve,Merge, in place of each seed's own.
     #[arg(long, value_enum, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Moves history to an archive, which fails now and then.
+    // Gains the archive's paths and faults. How many more bugs that finds was not measured; 4,400
+    // seeds passed with it (journal/test-runs.md). Off as on a node. Turn it on after a change to
+    // the archive, snapshots or merges. See journal/archive.md.
     #[arg(long)]
     archive: bool,
     /// Also loses parts of stores, moves old ones back, and brings replaced processes back.
+    // Gains faults that plain seeds lack: 2 of 400 seeds showed journal/bug-113-late-founder.md,
+    // and others bugs 103 and 148. Off because it gives each seed another run; no journal entry
+    // records a further reason. Turn it on after a change to elections, rescues or stores'
+    // identities.
     #[arg(long)]
     stores: bool,
     /// Gives most of users' keys values that are too large for a leaseholder to keep in memory
+    // Gains the path on which a leaseholder drops a value, which 293 of 300 seeds took. Off because
+    // it gives each seed another run; its cost was not measured. Turn it on after a change to
+    // users' keys or the cache of rows. See journal/bug-84-old-values-of-deletes.md.
     #[arg(long)]
     large_values: bool,
     /// How many seeds run at once. The default is one per core.

@@ -49,6 +49,9 @@ pub struct Scale {
     #[arg(long, default_value_t = 15.0)]
     pub rate: f64,
     /// Loses one node for good, in place of the other faults, and waits for its repair
+    // Gains the time to rebuild a node's 250 replicas: 17, 12 and 32 s on 20, 80 and 400 nodes. Off
+    // because it replaces the other faults. Turn it on after a change to placement or snapshots.
+    // See journal/cells-or-random.md.
     #[arg(long)]
     pub repair: bool,
     /// Picks the layout and the requests

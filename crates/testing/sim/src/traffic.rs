@@ -65,6 +65,9 @@ pub struct Traffic {
     #[arg(long, default_value = "2")]
     pub round_trip: u64,
     /// Cut the first nearly empty account off from its records, as happens to a hot payer.
+    // Gains a harder case: `hovering` at 20,000 a second had a p99 of 87 ms with it, and 37
+    // without. Off because placement now cuts before a contended payer and its records. Turn it on
+    // after a change to how scarce money is shared. See journal/scarce-money.md.
     #[arg(long)]
     pub apart: bool,
 }

@@ -129,6 +129,8 @@ fn recover(seed: u64, trace: Trace) -> String {
 
 #[test]
 fn a_recovery_from_survivors_ends_in_a_whole_cluster_or_says_why_not() {
+    // More seeds gain rarer failures: 16 of 120 runs once failed. Off to keep the tests short. Set
+    // it after a change to recovery. See journal/bug-17-two-ranges-serve-one-account.md.
     let seeds = env::var("RECOVERIES").unwrap_or("0..16".into());
     let number = |text: &str| text.parse::<u64>().expect("RECOVERIES is a seed, or a range");
     let Some((first, end)) = seeds.split_once("..") else {

@@ -641,6 +641,8 @@ fn fifty_nodes_lose_a_node_and_then_a_zone() {
     lose_a_node_and_then_a_zone(50);
 }
 
+// `--ignored` gains the full size, a gain that was not measured. Off because it takes minutes. Run
+// it after a change to placement. See journal/placement.md.
 #[test]
 #[ignore = "takes minutes without --release"]
 fn four_hundred_nodes_lose_a_node_and_then_a_zone() {

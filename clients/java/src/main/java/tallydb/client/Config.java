@@ -39,6 +39,9 @@ public record Config(
     return new Config(addresses, false, null, null, Duration.ofSeconds(30), Duration.ofSeconds(3));
   }
 
+  // TLS gains encryption, and lets a token be sent. It is off because a cluster has none until it
+  // is given certificates; turn it on for every cluster that has them. Neither its gain nor its
+  // cost to a client was measured. See journal/security.md.
   public Config withTls(Path ca) {
     return new Config(addresses, true, ca, token, timeout, silenceTimeout);
   }
