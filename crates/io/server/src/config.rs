@@ -550,7 +550,10 @@ mod tests {
     fn assert_reads_fit_beside_caches(memory_mib: usize) {
         let config = Config { memory_mib, ..Config::default() };
         let caches = config.engine_bytes() + config.node().limits.cached_rows * 256;
-        let fits = caches + config.read_bytes() <= memory_mib << 20;
+        // Not `read_bytes`, which sizes the caches: a budget that it left out would pass unseen.
+        let on_their_way = config.transit_bytes() + 3 * config.stage_bytes();
+        let reads = on_their_way + config.gathered_bytes() + config.unsent_bytes();
+        let fits = caches + reads <= memory_mib << 20;
         assert!(fits, "the budgets for reads can outgrow the node");
     }
 
