@@ -75,6 +75,9 @@ func reuseIDs(r *run) {
 
 		want(check.Once, 409, "", refund(id("refund"), seller, buyer, "second", "kept"))
 		want(check.Once, 409, "", payment(id("refund"), seller, buyer, 1, "kept"))
+		unlinked := refund(id("refund"), seller, buyer, "first", "kept")
+		delete(unlinked, "reverses") // It differs in nothing else, not even its date.
+		want(check.Once, 409, "", unlinked)
 		for _, ids := range [][]string{{id("a"), id("c")}, {id("c"), id("b")}, {id("a"), id("b"), id("c")}} {
 			want(check.Batches, 409, "/batch", atomic(ids...))
 		}
