@@ -15,19 +15,36 @@ sixteen chosen bytes of text make a collision. No money is lost or moved, but wh
 ## Fix
 
 The digest is the first 128 bits of a SHA-256. Records of format 6 are still understood. Each transfer of such a batch is looked up, so its digest is not trusted.
-Such a transaction can still be matched by a collision, since its record has nothing else (`known_issue_141_no_collision_matches_a_record_of_format_6`).
+
+A general transaction's record of format 6 has nothing but its digest, and a match no longer counts as proof. The client, or the gateway, reads the transaction's keys:
+
+| What it finds | Answer |
+|---|---|
+| The transaction only writes, and each key has its write at the record's timestamp | `committed` |
+| A key has some other write at that timestamp | `duplicate` |
+| Anything else | `outcome_unknown`, with the timestamp, and a message that a retry will not tell (`Error::Unverifiable`) |
+
+The third answer cannot be avoided. Let A and B collide, and differ only in values that were overwritten before the backup, or in what they read. A restore keeps each key's last version,
+so the restored cluster is the same whichever of them committed. Any answer to A but "unknown" is false in one of the two cases.
 
 ## Test
 
-`a_batch_with_other_ids_is_no_retry` and `a_transaction_with_another_value_is_no_retry`.
+`a_batch_with_other_ids_is_no_retry` and `a_transaction_with_another_value_is_no_retry`. For format 6, `no_collision_matches_a_record_of_format_6` and its neighbours,
+and `a_commit_with_the_digest_of_a_record_of_format_6_is_compared_with_its_keys`.
 
 ## Cost
 
 A new format, 7, for disks. This release refuses the data directories of the one before, but restores its backups.
 
+An honest retry of a general transaction from such a backup often gets `outcome_unknown` where it got `committed`: always if it read a key, and otherwise once one of its keys
+has been written again or deleted. It still takes effect only once. The runbook says to settle such transactions before the backup. The Rust client's `Error` has one more variant.
+
 ## Tried and failed
 
 Only reasoned about: a second digest after the first, which older nodes would skip. They would refuse a newer Rust client's commits, and their `restore --at` would miss writes to users' keys.
+
+Also only reasoned about: acknowledging a retry whose writes are all there, whatever it read. Most honest retries would keep their answer, but a crafted one could be told
+that reads were still true which nobody had checked. And `id_conflict` in place of `outcome_unknown` says that nothing happened, so an honest client would do its work twice.
 
 ## Attempts to break it
 

@@ -66,17 +66,55 @@ fn in_old_format(commit: &Commit) -> Response {
     committed(DataRequest::Commit(Transaction { memo, ..(*sent).clone() }.into()).into())
 }
 
-#[test]
-fn a_transaction_still_knows_its_record_of_format_6() {
-    let commit = put(WORDS[0]);
-    assert_eq!(commit.ending(in_old_format(&commit)), Ok(Ending::Committed(Timestamp(9))));
+/// A key that was last written at `written`.
+fn head(written: u64, value: &[u8]) -> Head {
+    Head { written: Timestamp(written), row: Some(Row::new(Value::new(value), 0, 0)) }
+}
+
+/// What `sent` is told by the record of `first`, while its keys have these `heads`.
+fn answer_in_old_format(first: &Commit, sent: &Commit, heads: &[Head]) -> Result<Ending, Error> {
+    match sent.ending(in_old_format(first)) {
+        Err(Error::Unverifiable(at)) => sent.verify(at, heads),
+        ending => ending,
+    }
 }
 
 #[test]
-#[should_panic(expected = "a write that was never made is acknowledged")]
-fn known_issue_141_no_collision_matches_a_record_of_format_6() {
-    let [first, second] = WORDS.map(put);
+fn a_transaction_still_knows_its_record_of_format_6() {
+    let (commit, key) = (put(WORDS[0]), head(9, text(8, 500, WORDS[0]).as_bytes()));
+    let answer = answer_in_old_format(&commit, &commit, &[key]);
+    assert_eq!(answer, Ok(Ending::Committed(Timestamp(9))));
+}
+
+#[test]
+fn no_collision_matches_a_record_of_format_6() {
+    let ([first, second], key) = (WORDS.map(put), head(9, text(8, 500, WORDS[0]).as_bytes()));
     let (answer, duplicate) =
-        (second.ending(in_old_format(&first)), Ending::Duplicate(Timestamp(9)));
+        (answer_in_old_format(&first, &second, &[key]), Ending::Duplicate(Timestamp(9)));
     assert_eq!(answer, Ok(duplicate), "a write that was never made is acknowledged");
+}
+
+#[test]
+fn neither_of_two_collisions_is_told_an_outcome_once_their_key_is_overwritten() {
+    let [first, second] = WORDS.map(put);
+    for (sent, words) in [&first, &second].into_iter().zip(WORDS) {
+        for key in [head(10, text(8, 500, words).as_bytes()), Head::default()] {
+            let answer = answer_in_old_format(&first, sent, &[key]);
+            assert_eq!(answer, Err(Error::Unverifiable(Timestamp(9))));
+        }
+    }
+}
+
+#[test]
+fn a_record_of_format_6_proves_no_read() {
+    let (mut getter, mut scanner) = (TransactionBuilder::default(), TransactionBuilder::default());
+    getter.read(b"k").unwrap();
+    scanner.scanned(KeyRange::prefix("other")).unwrap();
+    for mut builder in [getter, scanner] {
+        builder.snapshot = Some(Timestamp(5));
+        builder.write(b"k", Some(b"v")).unwrap();
+        let commit = builder.finish(b"id").unwrap().unwrap();
+        let error = answer_in_old_format(&commit, &commit, &[head(9, b"v")]).unwrap_err();
+        assert_eq!((error.code(), error.is_passing()), ("outcome_unknown", false));
+    }
 }

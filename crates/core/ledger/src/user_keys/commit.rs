@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::{Error, Invalid, Receipt, Status, Transfer};
 use tally_types::{
-    DataRequest, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp, Transaction,
-    Value, wire,
+    Action, DataRequest, Expect, Head, Op, Outcome, Record, Request, Response, ScannedSpans,
+    Timestamp, Transaction, Value, When, wire,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -77,17 +77,23 @@ impl Commit {
         DataRequest::Commit(self.transaction.clone()).into()
     }
 
-    /// Whether a record of stored format 6 has its digest.
-    fn made_in_old_format(&self, record: &Record) -> bool {
-        let Transaction { id, ops, scanned, .. } = &*self.transaction;
-        let ops = Vec::from_iter(ops.iter().filter(|op| keys::parse_row(&op.key).is_some()));
+    fn user_ops(&self) -> impl Iterator<Item = &Op> {
+        self.transaction.ops.iter().filter(|op| keys::parse_row(&op.key).is_some())
+    }
+
+    /// Whether a record of stored format 6 has its digest. Another transaction can be crafted to
+    /// share that.
+    fn has_old_digest(&self, record: &Record) -> bool {
+        let Transaction { id, scanned, .. } = &*self.transaction;
+        let ops = Vec::from_iter(self.user_ops());
         let digest = xxh3_128(&wire::encode(&(ops, scanned))).to_le_bytes();
         let rest = record.memo.strip_suffix(&digest);
         rest.is_some_and(|it| it.ends_with(&[memo::OLD_END_OF_METADATA]))
             && may_have_written(id, record)
     }
 
-    /// Reads the answer to [`Self::request`].
+    /// Reads the answer to [`Self::request`]. After [`Error::Unverifiable`], the
+    /// [evidence](Self::evidence) may still tell.
     pub fn ending(&self, response: Response) -> Result<Ending, Error> {
         let record = match &response {
             Response::Conflict => return Ok(Ending::Conflict),
@@ -96,21 +102,50 @@ impl Commit {
         };
         let own = &self.transaction;
         let is_own = !is_general(own)
-            || record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..])
-            || self.made_in_old_format(record);
+            || record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..]);
         let ending = if is_own {
-            Ending::Committed(record.timestamp)
+            Ok(Ending::Committed(record.timestamp))
+        } else if self.has_old_digest(record) {
+            Err(Error::Unverifiable(record.timestamp))
         } else {
-            Ending::Duplicate(record.timestamp)
+            Ok(Ending::Duplicate(record.timestamp))
         };
         match &self.transfer {
-            Some(transfer) => transfer.receipt(response).map(|receipt| match receipt.status {
+            Some(transfer) => transfer.receipt(response).and_then(|receipt| match receipt.status {
                 Status::Committed => ending,
-                _ => Ending::Declined(receipt),
+                _ => Ok(Ending::Declined(receipt)),
             }),
-            None if record.outcome == Outcome::Committed => Ok(ending),
+            None if record.outcome == Outcome::Committed => ending,
             None => Err(Error::Unintelligible),
         }
+    }
+
+    /// A read of each of its keys, for [`Self::verify`].
+    pub fn evidence(&self) -> Vec<DataRequest> {
+        let read = |op: &Op| DataRequest::Read { key: op.key.clone(), when: When::Now };
+        self.user_ops().map(read).collect()
+    }
+
+    /// Tells whether it is the transaction that committed at `at`, from the answers to
+    /// [`Self::evidence`], in order.
+    ///
+    /// A restore keeps only each key's last version. So this proves a write only until its key is
+    /// written again, and never that what was read was still true at `at`.
+    pub fn verify(&self, at: Timestamp, heads: &[Head]) -> Result<Ending, Error> {
+        let ops = Vec::from_iter(self.user_ops());
+        let mut is_proved = heads.len() == ops.len() && self.transaction.scanned.is_none();
+        for (op, head) in ops.into_iter().zip(heads) {
+            let is_same = match (&op.action, &head.row) {
+                (Action::Put { value, .. }, Some(row)) => *value == row.value,
+                (Action::Delete, None) => true,
+                _ => false,
+            };
+            if head.written == at && !is_same {
+                return Ok(Ending::Duplicate(at));
+            }
+            is_proved &= head.written == at && op.expect == Expect::Anything;
+        }
+        if is_proved { Ok(Ending::Committed(at)) } else { Err(Error::Unverifiable(at)) }
     }
 }
 
