@@ -127,3 +127,8 @@ A long list could also make a fragment too large, and a node that passed it on w
 On three and five real nodes under load, images of a minority's volumes were put back while the commit's other holder was down, one of them on a
 full disk at first. Each node restarted itself once, nothing was served until the holder returned, and no balance was wrong.
 Two images of one moment were also put back on five real nodes, once with both lagging nodes as witnesses and once with only one. Both were found out, and the four refused until the holder returned.
+
+Lists of processes, and quorums that leave a voter out, were tried in ten runs on five real nodes, with no load. A copy of the files with a hard link to the copy guard stood for a snapshot.
+In five, two volumes were put back, and their links to the only witness were broken. In three of those they had first run beside an old copy of the witness's files. Nothing was served until the commit's holder returned.
+In three more the holder was the only witness, and was up, with its links to the two broken. No balance was wrong. In the last two, four nodes served after a blackout with two broken links.
+With no witness, the same script lost the commit, as described above.

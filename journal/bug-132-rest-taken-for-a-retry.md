@@ -32,3 +32,6 @@ The first fix looked only for the reason `exceeds_hold`. But a capture of too mu
 The same model judged 52,000 more writes with the first fix, on three real nodes under kills, pauses, cuts, splits and merges, once with an archive and once with lying clocks.
 They mixed two currencies, amounts near 64 bits, reused ids, holds, captures, reversals, atomic batches and changes to accounts. It agreed with every outcome and
 reason, with the reads of accounts, holds and statements, and with the feed.
+
+The second fix was later tried on three real nodes, with no faults. A model judged 8,970 captures of holds with two to four legs in several ranges, among freezes and reused ids. No first outcome and no balance was wrong.
+Ten times a capture of the rest got an earlier `account_frozen` of its id, where the model expected `id_conflict`. In the one that was examined, a capture with no id had already ended the hold, and the rest does not count that capture.

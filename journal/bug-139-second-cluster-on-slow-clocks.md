@@ -30,6 +30,9 @@ At first any call was enough, and a mistake could stop the wrong cluster. One no
 peer's id at the seed's address. A rolling restart of the second cluster so stopped three of the first cluster's five real nodes. The hello now says whether the address is a member's, and the same run stops none.
 Test: `a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it`.
 
+That mend held on two real clusters of three, through two rolling restarts and a full one. But it let the bug back in for a founder that moves. A lone founder was initialised again on a clock that was an hour slow,
+at a new address behind its seed's name. The first cluster reached it only by the seed, and it still served empty books 25 s later, in three runs of three. With only the slow clock, or only the new address, it exited within 0.1 s.
+
 ## Still open
 
 A second cluster that has both mistakes, slow clocks and the first cluster's `seeds`, still passes for the older, and stops the nodes that it calls on.

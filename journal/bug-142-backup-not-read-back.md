@@ -26,4 +26,7 @@ A backup reads and decodes as many bytes as it wrote.
 
 ## Attempts to break it
 
-Only by reading. No way was found for a damaged part to pass. A manifest that does not read back fails the command, but its folder is not removed.
+At first only by reading. No way was found for a damaged part to pass. A manifest that does not read back fails the command, but its folder is not removed.
+
+Later, a part was spoiled while a real node's backup was under way, both full and incremental: a bit was flipped, or the file was cut, lengthened, zeroed, deleted or replaced by another backup's.
+All twelve backups failed, and left no folder. The next full backup and a layer on it restored the right balance.

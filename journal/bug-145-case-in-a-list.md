@@ -22,3 +22,9 @@ DataFusion decides whether a list is constant by computing it for no rows. A con
 ## Cost
 
 One more call for each such item and batch of rows, which was not timed. Lists of constants are as before.
+
+## Attempts to break it
+
+575 random queries with `IN`, `NOT IN`, `= ANY` and `<> ALL` were run on a real node and on PostgreSQL 15. Their items had `CASE`, `coalesce`, columns and subqueries.
+About 75 more were written by hand, with outer joins, `HAVING`, `ROLLUP`, windows and correlated subqueries, and 308 had an undeclared parameter beside a date or a time.
+Wherever both gave an answer, it was the same. An `IN` list whose first item is a subquery is refused as bad syntax.

@@ -22,3 +22,8 @@ Such a word refuses the login. A setting in `options` is the user's own choice, 
 ## Cost
 
 A login fails if its `options` have another of PostgreSQL's switches, such as `-e`, or a zone or an encoding that is not supported.
+
+## Attempts to break it
+
+25 strings of options were given to a real node and to PostgreSQL 15, and 11 with `tallydb.as_of` to the node alone. A zone outlasted `RESET` and `DISCARD ALL`, and a moment outlasted `DISCARD ALL`.
+But a backslash escaped only a space, where PostgreSQL lets it escape any character. So `-c application_name=a\\ --tallydb.as_of=...` showed the present, and `-c time\zone=Asia/Tokyo` stayed in UTC.

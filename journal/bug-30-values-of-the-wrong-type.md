@@ -36,3 +36,6 @@ Later, some twenty odd values were given to each of 28 arguments in Python and 1
 - TypeScript took a `Map`, or a promise that was not awaited, for options with nothing in them, and so captured the whole hold. It also ignored a capture's `amount`, which only HTTP has.
 
 Each is now `invalid`. The tests are `test_what_python_would_convert_is_still_of_the_wrong_type`, and four more calls in `test.js`. Go and Java were read again, and their compilers rule these out.
+
+Those checks were tried against a real node, with 374 calls in Python and 357 in TypeScript. No amount, account or moment of the wrong type passed. Python still took an empty `bytearray`, `memoryview` or `range`
+for a capture's legs, and a `dict` or a `memoryview` for a list of accounts. TypeScript ignored a misspelt option, such as `leg`. Such a capture takes the whole hold.

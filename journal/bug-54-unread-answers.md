@@ -148,6 +148,9 @@ against 426 to 628 before, on a machine too crowded to tell them apart. The sust
 
 **Tried and failed.** With a lighter sustained flood, smaller caches alone left the peak at 346 MiB. Giving memory back at every look left it at 320, and giving it back after 10 ms at 300.
 
+A release build was later tried on nodes of 256 MiB, on a crowded machine. In five runs of `tests/faults/sustained_reads.py` the highest peaks were 263 to 308 MiB, so one passed the 307 that are allowed.
+With such a flood for 25 s beside 3,000 transfers a second, they were 304, 308 and 311. The transfers alone took 156.
+
 ## Still open
 
 The budgets for reads have floors of 123 MiB together, and smaller ones would refuse the largest read of keys. So they do not fit in the smallest nodes: `tests/faults/sustained_reads.py 128` took one of 128 MiB to 300.

@@ -34,3 +34,8 @@ None can compare prose. `documents.rs` checks the links, and the names of files 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The statements on roles and on pages of the feed were tried on three real, secure nodes, and held. Every role read the feed and users' keys, and all but `auditor` wrote keys. An auditor could not pay, open or change an account, or split a range, and its three backups made one entry in the action log.
+720 large transfers came in pages of 139, under a `limit` of 1,000, and reading on until a page was empty gave each once. The other statements were not tried.
