@@ -219,7 +219,7 @@ impl Node {
             });
             response.unwrap_or_else(|| {
                 if heartbeat.to_voter {
-                    self.recovery.missed(self.host.uptime);
+                    self.recovery.missed(heartbeat.range, self.host.uptime);
                 }
                 HeartbeatResponse::missing(heartbeat)
             })

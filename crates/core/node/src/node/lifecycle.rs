@@ -37,6 +37,7 @@ impl Node {
                         Replica::from_split(*child, self.stopped.take(id), &mut self.host);
                     let events = right.take_events();
                     self.replicas.insert(right);
+                    self.recovery.split_off(id);
                     self.handle_events(id, events);
                 }
                 Event::Absorbed(right) => self.supersede(range, &right, events.as_slice()),

@@ -132,6 +132,7 @@ impl Node {
             let replica = self.replicas.replica(range).filter(|it| it.is_caught_up());
             replica.map(|it| &it.descriptor().span)
         });
+        self.recovery.expire(self.host.uptime);
         let has_directory = is_caught_up(RangeId::DIRECTORY);
         self.recover_blocks();
         self.recovery.directory_membership.review(has_directory, self.log.last_done);

@@ -6,7 +6,7 @@
 //! that count on it. The directory lists them after a [roll call](tally_types::RollCall) of the
 //! leaseholders, or at once for a node that it has never heard of.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{RangeId, Span, Uptime};
 
@@ -21,8 +21,9 @@ pub(crate) struct Recovery {
     /// The ranges that count on the node, and that it has yet to catch up in. `None` until the
     /// directory has listed them.
     lacking: Option<Vec<(RangeId, Span)>>,
-    /// When a heartbeat last came for a voting replica that the node does not have.
-    missed: Uptime,
+    began: Uptime,
+    /// When a heartbeat last came for each voting replica that the node did not have.
+    missed: BTreeMap<RangeId, Uptime>,
     pub directory_membership: DirectoryMembership,
     /// Whether this incarnation has been ready. It says that it is only once this is set.
     pub has_been_ready: bool,
@@ -32,7 +33,8 @@ impl Recovery {
     pub fn new(was_ready: bool, now: Uptime) -> Self {
         Self {
             lacking: was_ready.then(Vec::new),
-            missed: now,
+            began: now,
+            missed: BTreeMap::new(),
             directory_membership: DirectoryMembership::Unknown,
             has_been_ready: false,
         }
@@ -68,15 +70,28 @@ impl Recovery {
     }
 
     /// Notes a heartbeat for a voting replica that the node does not have.
-    pub fn missed(&mut self, now: Uptime) {
-        self.missed = now;
+    pub fn missed(&mut self, range: RangeId, now: Uptime) {
+        self.missed.insert(range, now);
+    }
+
+    /// Notes that the node has applied the split that made `range`. That range's first heartbeat
+    /// often comes a moment earlier, and is no sign that any other replica is missing.
+    pub fn split_off(&mut self, range: RangeId) {
+        if self.has_been_ready {
+            self.missed.remove(&range);
+        }
+    }
+
+    /// Forgets the heartbeats that no longer count.
+    pub fn expire(&mut self, now: Uptime) {
+        self.missed.retain(|_, last| now - *last <= NONE_MISSING_AFTER);
     }
 
     /// Whether, as far as the node can tell, it has a replica of every range that it votes in, and
     /// knows whether it is a member of the directory's range.
     pub fn is_complete(&self, now: Uptime) -> bool {
         !self.lacks_ranges()
-            && now - self.missed > NONE_MISSING_AFTER
+            && self.missed.values().chain([&self.began]).all(|it| now - *it > NONE_MISSING_AFTER)
             && self.directory_membership == DirectoryMembership::Known
     }
 }
