@@ -25,6 +25,9 @@ The copy cannot tell. Take disks that were copied at some moment, and an archive
 be set aside, or other programs count a slice twice. In another the original is only paused, or cut off from the store, for as long as the copy cares to wait: the files must stay. The copy's disks, its flags
 and the store are the same in both runs, so it does the same in both, and is wrong in one.
 
+That assumes that a cluster gets over a rollback by itself, as the guide promises. If every cluster that found strays waited for an operator, a copy would move nothing. But other programs would
+then go on seeing what a real rollback had lost, and the disks would fill meanwhile. The argument does not cover an original that is running and reaches the store. See below for that.
+
 ## Test
 
 `a_cluster_leaves_the_archive_of_another_alone`, `a_folder_belongs_to_the_first_cluster_that_claims_it`, `a_leaseholder_with_the_wrong_url_claims_nothing_there` and
@@ -36,7 +39,18 @@ One more listing for each new leaseholder. A cluster that is founded again under
 
 ## Tried and failed
 
-Two ways to narrow the open case were weighed, and not built. Every cluster could renew a lease in the store, and a copy wait until that has lapsed. That would spare an original that is running and reaches
+**Giving way to whoever puts a file back** was built in the simulator, and taken out again. Each leaseholder repeated its survey at every scrub, so a running original put its files back.
+A cluster moved no file that was in both `history/` and `strays/`, and archived nothing more. History was archived after 1 s beside the copy, and so scrubs were 4 s apart:
+
+| Case | Without it | With it |
+|---|---|---|
+| A copy starts beside its original, idle or taking transfers | The original's file is hidden for the rest of the minute | It is hidden for 4 s, and the copy stops archiving |
+| One cluster is rolled back, given its newer disks, and rolled back again | The lost transfer is set aside, and new ones are archived | **The lost transfer stays in `history/`, and a new one is not archived** |
+
+The expected failure then passed, but only because it looks at the end. The copy had still moved the file, and real scrubs are up to a day apart. And the second row is a new bug, in a cluster that has no copy.
+It cannot be mended, since that cluster's disks and store are those of a copy that restarts after its original has put the files back.
+
+Two other ways to narrow the open case were weighed, and not built. Every cluster could renew a lease in the store, and a copy wait until that has lapsed. That would spare an original that is running and reaches
 the store, but no other, and would hold up archiving after every restart of a whole cluster. Or the copy could take the claim over, but then a copy that is made for a test would stop the real cluster's archiving.
 
 ## Attempts to break it
