@@ -48,10 +48,12 @@ In the first, S has all its voters and no disk has forgotten anything. So [promi
 whatever X then chooses. In the second, R has all its voters, so it must commit too. Its clocks may lie, so let them read what makes X choose t, which is one of X's own. S's other voters get no
 message from s to u in either, and from u on X has the same bytes in both. So S's voters have the same states, clocks and messages in both, and commit at t in both.
 
-No record that a quorum keeps can help, since R's quorum has it and only S's is asked. The argument leaves two ways out:
+No record that a quorum keeps can help, since R's quorum has it and only S's is asked. Nor can chance: if X chose t at random, a tie would be rarer, but some pair of executions would still have one.
+The argument leaves two ways out:
 
 - Have S wait for R after a plain restart. That was tried, and is below.
-- Divide timestamps among ranges. The number of ranges has no limit, and each would get that share of the nanoseconds. With the 10 bits that name a node now, a cluster could have 1,023 ranges. This was not built.
+- Divide timestamps among ranges. That was tried too, and is below. It is *not* impossible, but it limits the number of ranges. If n ranges may each commit r transactions a second without hearing from each other,
+  no two may be able to choose one timestamp, so n × r is at most 10⁹. That is 10,000 ranges at 100,000 a second. Today neither has such a limit.
 
 ## Test
 
@@ -91,6 +93,12 @@ range that it is asked about. A ceiling that is renewed in every range, read or 
 A roll call after *every* restart was built, and taken out again. After a blackout, one range with no majority then stopped the writes of all the others:
 `a_range_takes_writes_after_a_blackout_though_another_has_no_majority` failed. And one commit from a fast clock kept every node that had restarted from writing, until that time had come.
 That trades a tie after three rare faults for an outage after two common ones.
+
+**Timestamps that name their range,** in the 10 bits that name a node now, were built in the simulator. Blocks were left out, since a tenure stamps above its range's log. With bits of their own for the two ranges, the
+expected failure passed. So did its neighbours, but for the one that watches a block being synced. With two ranges given the same bits, as any 1,024 ranges would force, the tie was back, and four
+neighbours tied too, two of them after a plain restart. So a real fix needs the directory to hand the bits out and take them back after merges, a new field in each range's state, and a refusal to split
+beyond 1,023 ranges, which is 512 GiB at the default size. That trades a tie after three rare faults for a cluster that cannot grow, so it was taken out again.
+A mixture was not tried: one more bit, so that 1,023 ranges have timestamps of their own, and the rest use their node's. It would close the case for small clusters only, and halve the timestamps that a node can give out.
 
 With `--trust-disk`, a new store used to give up on the roll call after 5 s, and go by its own replicas. That was a guess, and
 `a_trusted_copy_that_starts_cut_off_repeats_no_timestamp` showed it wrong.
