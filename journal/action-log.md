@@ -26,6 +26,9 @@ These were reasoned about, and only the last was built.
 The price is that a scan returns rows in order of key. The client keeps the oldest, and lowers the scan's timestamp as soon as its page is full. So the
 first page of a very long log still makes the nodes go over much of it. A change to an account now also touches a second range.
 
+Transfers do not slow a page, since their keys lie elsewhere. On one node, a page took 0.09 s after 17 million of them, and about 0.2 s after 14 million with an archive. Under that load it took at most 0.7 s.
+With 2 million actions, made in order of account, it took 0.1 s. Other orders were not timed.
+
 Entries about the cluster could not go with the others. A restore needs ranges that nothing was ever written to, and a secure cluster needs a token before anybody can
 restore into it. So they lie beside the tokens, in the directory's range.
 

@@ -50,6 +50,10 @@ During the payer's flood 8 of its 119 tries still failed; I did not find out why
 The standard mix at 50,000 a second took 169 µs of processor time a transfer before, and 163 with the one queue, which is within the noise.
 In the simulator, 160,000 transfers at 200,000 a second, with stalls of 250 and 150 ms, had none refused. Its nodes take no time to compute.
 
+A gateway that is starved can answer part of a batch with `unavailable`. On one core, a million transfers in 100 batches got only outcomes and `overloaded`. But when the process was also stopped for
+200 ms of every 220, up to 6% were `unavailable`. All 17,597 that were traced had reached the router in time, and waited until their deadline while it looked for a leaseholder. None had been sent.
+That is what `unavailable` means, so it was left.
+
 ## Options that lost
 
 These were reasoned about, and not built.
