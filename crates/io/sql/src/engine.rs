@@ -120,8 +120,11 @@ impl Engine {
         let mut state = self.state(plan.is_of_catalog);
         state.config_mut().set_extension(snapshot);
         let steps = state.query_planner().create_physical_plan(&plan.logical, &state).await?;
-        // `optimizer` has seen to this for the books.
-        let steps = if plan.is_of_catalog { interruptible(steps)? } else { steps };
+        // For the books, `optimizer` has seen to it that joins can be stopped, and do not spill.
+        if plan.is_of_catalog {
+            let context = spill::without_disk(&state.task_ctx())?;
+            return execute_stream(interruptible(steps)?, Arc::new(context));
+        }
         execute_stream(steps, state.task_ctx())
     }
 }

@@ -1,7 +1,8 @@
 //! The memory and the disk that all queries share.
 //!
 //! A sort that does not fit in memory is an external merge sort: DataFusion writes sorted runs to
-//! disk, and merges them. Grouping spills in the same way. Joins and windows cannot.
+//! disk, and merges them. Grouping spills in the same way. Windows cannot, and joins must
+//! not: see [`without_disk`].
 //!
 //! An operator spills when the pool refuses it more memory, but spilling and merging need memory
 //! too. So [`Pool`] refuses at half full, and keeps the rest for those who have no choice.
@@ -11,6 +12,7 @@ use std::{fmt, fs, io, sync::Arc};
 use datafusion::{
     common::{Result, resources_err},
     execution::{
+        TaskContext,
         disk_manager::{DiskManagerBuilder, DiskManagerMode},
         memory_pool::{GreedyMemoryPool, MemoryLimit, MemoryPool, MemoryReservation},
         runtime_env::RuntimeEnvBuilder,
@@ -43,6 +45,27 @@ pub fn runtime(args: &Args) -> io::Result<RuntimeEnvBuilder> {
     let limit = args.memory_mib << 20;
     let memory = Arc::new(Pool { limit, inner: GreedyMemoryPool::new(limit) });
     Ok(RuntimeEnvBuilder::new().with_memory_pool(memory).with_disk_manager_builder(disk))
+}
+
+/// `context`, but an operator that runs out of memory in it fails, and does not spill.
+///
+/// Given a disk, DataFusion's nested loop join starts again when its left side does not fit, and then
+/// loses rows. It executes that side a second time, though outer joins and `LIMIT`s there keep state from
+/// the first. It can also skip the unmatched rows of its right side.
+pub fn without_disk(context: &TaskContext) -> Result<TaskContext> {
+    let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled).build()?;
+    let mut runtime = (*context.runtime_env()).clone();
+    runtime.disk_manager = Arc::new(disk);
+    Ok(TaskContext::new(
+        context.task_id(),
+        context.session_id(),
+        context.session_config().clone(),
+        context.scalar_functions().clone(),
+        context.higher_order_functions().clone(),
+        context.aggregate_functions().clone(),
+        context.window_functions().clone(),
+        Arc::new(runtime),
+    ))
 }
 
 #[derive(Debug)]

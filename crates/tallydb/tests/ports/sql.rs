@@ -476,6 +476,27 @@ fn a_sort_larger_than_memory_spills_to_disk_within_a_bound() {
 }
 
 #[test]
+fn a_join_on_a_band_that_outgrows_memory_fails_and_loses_no_rows() {
+    let flags = vec!["--sql-memory-mib=64".into()];
+    let cluster = Cluster::empty(1, Options { flags, ..Options::default() });
+    let wide = |from| format!("(SELECT n, repeat('x', 3000) || n AS pad FROM {from}) wide");
+    let bands = "(VALUES (1, 40000), (-5, -1)) band(low, high) ON n BETWEEN low AND high";
+    let count = |left, join| format!("SELECT count(*), count(pad) FROM {left} {join} {bands}");
+    // Its left side cannot be executed twice.
+    let unmatched =
+        |rows| wide(format!("generate_series(1, {rows}) n LEFT JOIN (VALUES (1)) one(m) ON m = n"));
+    assert_eq!(cluster.sql(&count(unmatched(1000), "JOIN")), "1000|1000");
+    cluster.refuses(&count(unmatched(30_000), "JOIN"), "53200");
+    cluster.refuses(&count(wide("generate_series(1, 30000) n".into()), "RIGHT JOIN"), "53200");
+
+    // A sort below the join still spills.
+    let ranked = "(SELECT row_number() OVER (ORDER BY repeat('x', 200) || value) AS n
+        FROM range(500000)) ranked";
+    let small = format!("(SELECT n, n AS pad FROM {ranked} WHERE n <= 10) few");
+    assert_eq!(cluster.sql(&count(small, "JOIN")), "10|10");
+}
+
+#[test]
 fn jdbc_works() {
     let cluster = Cluster::start(1).with_extremes();
     let url = format!("jdbc:postgresql://{}/tallydb?user=auditor", cluster.node(1).pg);

@@ -39,6 +39,8 @@ use datafusion::{
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::{coop::consume_budget, yield_now};
 
+use crate::spill;
+
 /// How many pairs of rows a join compares between two chances to stop it.
 const PAIRS_AT_ONCE: usize = 1 << 23;
 /// So many that a join of distinct keys, of any size that fits in memory, keeps its batches whole.
@@ -55,7 +57,9 @@ impl PhysicalOptimizerRule for OneStream {
     }
 
     fn optimize(&self, plan: Step, _: &ConfigOptions) -> Result<Step> {
-        Ok(plan.transform_up(|step| supply(step).map(Transformed::yes))?.data)
+        let plan = plan.transform_up(|step| supply(step).map(Transformed::yes))?.data;
+        // The last step needs its `context_for` too.
+        Ok(OpaqueExec::over(plan, Role::Plain))
     }
 
     fn schema_check(&self) -> bool {
@@ -87,6 +91,16 @@ fn supply(step: Step) -> Result<Step> {
             None => input,
         });
     replace_children_if_necessary(step, sorted.collect())
+}
+
+/// Takes the disk away from a nested loop join, and gives it back to the steps below.
+fn context_for(step: &Step, above: Arc<TaskContext>) -> Result<Arc<TaskContext>> {
+    let with_disk = above.session_config().get_extension::<TaskContext>().unwrap_or(above);
+    if !step.is::<NestedLoopJoinExec>() {
+        return Ok(with_disk);
+    }
+    let config = with_disk.session_config().clone().with_extension(with_disk.clone());
+    Ok(Arc::new(spill::without_disk(&with_disk)?.with_session_config(config)))
 }
 
 /// Passes rows on as one stream, of which nothing is known. It also yields now and then, so that a
@@ -192,6 +206,7 @@ impl ExecutionPlan for OpaqueExec {
     }
 
     fn execute(&self, part: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let context = context_for(&self.input, context)?;
         // A task may do only so much before it yields. DataFusion's `make_cooperative` spends some
         // of that before it asks for a batch, so that a deep plan never reaches its tables.
         let batches = self.input.execute(part, context)?.then(|batch| async {
