@@ -5,7 +5,7 @@ use tally_ledger::{
     Account, AccountId, AsOf, AtomicBatch, Error, Invalid, NewAccount, Opened, Receipt, Reference,
     Status, Transfer, TransferId, TransferKey,
 };
-use tally_types::{Response, When};
+use tally_types::{Response, Timestamp, When};
 
 use crate::{Client, Cluster, cluster::WINDOW};
 
@@ -129,9 +129,10 @@ impl<C: Cluster> Client<C> {
         when: When,
     ) -> Result<AsOf<Vec<Option<Account>>>, Error> {
         let first = *ids.first().ok_or_else(|| Invalid::new("accounts", "must not be empty"))?;
-        // The first account's range picks the moment, which is why a client needs no clock.
+        // An account's range picks the moment, which is why a client needs no clock.
         let (timestamp, mut value) = match when {
             When::At(at) => (at, Vec::new()),
+            When::Within(_) if ids.len() > 1 => (self.oldest_pick(ids, when).await?, Vec::new()),
             _ => self.balance(first, when).await.map(|read| (read.timestamp, vec![read.value]))?,
         };
         let blame =
@@ -148,6 +149,19 @@ impl<C: Cluster> Client<C> {
             self.check_moment("at", timestamp).await?;
         }
         Ok(AsOf { timestamp, value })
+    }
+
+    /// The oldest of the moments that these accounts' ranges pick. A range without a majority can
+    /// serve no moment later than its own pick.
+    async fn oldest_pick(&self, ids: &[AccountId], when: When) -> Result<Timestamp, Error> {
+        let mut oldest = Timestamp::MAX;
+        for ids in ids.chunks(WINDOW) {
+            let requests = (0..ids.len()).map(|i| Account::request(ids[i], when));
+            for (id, result) in ids.iter().zip(self.cluster.call_all(requests).await) {
+                oldest = oldest.min(Account::from_response(*id, result?)?.timestamp);
+            }
+        }
+        Ok(oldest)
     }
 }
 

@@ -268,3 +268,36 @@ fn only_a_timestamp_that_the_user_supplied_can_be_invalid() {
     ];
     assert!(supplied.iter().all(|it| matches!(it, Some(Error::Invalid(_)))), "{supplied:?}");
 }
+
+/// Ranges without a majority. Account n's log covers only the moments up to `OPENED + n`.
+struct Leaderless(Shifting);
+
+impl Cluster for Leaderless {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        let Request::Data(DataRequest::Read { key, when }) = request else { panic!("{request:?}") };
+        let account = (1..=20).find(|id| keys::account(AccountId(*id)) == key).unwrap();
+        let covered = Timestamp(OPENED + account);
+        let when = match when {
+            When::Within(_) => When::At(covered),
+            When::At(at) if at <= covered => when,
+            _ => return Err(Failure::Unavailable),
+        };
+        self.0.call(DataRequest::Read { key, when }.into(), via).await
+    }
+}
+
+#[test]
+fn a_stale_read_without_a_majority_is_answered_in_any_order_of_accounts() {
+    let client = Client::over(Leaderless(cluster(1)));
+    let when = When::Within(std::time::Duration::from_secs(600));
+    for (ids, balances) in
+        [([1, 2, 9], [-1, 1, 0]), ([9, 2, 1], [0, 1, -1]), ([2, 1, 9], [1, -1, 0])]
+    {
+        let read = block_on(client.balances(&ids.map(AccountId), when)).unwrap();
+        assert_eq!(read.timestamp, Timestamp(OPENED + 1));
+        assert_eq!(
+            read.value.iter().map(|it| it.as_ref().unwrap().balance).collect::<Vec<_>>(),
+            balances
+        );
+    }
+}
