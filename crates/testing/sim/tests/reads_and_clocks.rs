@@ -170,6 +170,21 @@ fn a_replica_that_is_cut_off_answers_reads_up_to_its_ceiling() {
     assert!(read_without_a_majority(&mut scene, When::Within(ms(6000))));
 }
 
+#[test]
+fn a_replica_that_has_just_opened_picks_no_moment_before_the_books_began() {
+    let mut scene = idle_books();
+    let node = NodeId(4);
+    scene.kill(node);
+    scene.network.cut(&[node], &[NodeId(1), LEADER, NodeId(3), NodeId(5)]);
+    scene.start(node);
+    scene.run_for(ms(500));
+    let any_age = When::Within(std::time::Duration::MAX);
+    let (runtime, request) =
+        (scene.client.runtime().clone(), Account::request(AccountId(ALICE), any_age));
+    let answer = scene.finish(async move { runtime.call(request, Via::Node(node)).await });
+    assert!(!matches!(&answer, Ok(Response::Row { head, .. }) if head.row.is_none()), "{answer:?}");
+}
+
 /// The leader's clock has lost too little for anyone to have campaigned meanwhile.
 #[test]
 fn a_leader_that_was_suspended_briefly_does_not_read_below_what_others_have_stamped() {

@@ -47,7 +47,10 @@ impl Replica {
     fn below_safe_time(&self, request: &DataRequest, host: &Host) -> Option<(HistoricalRead, u64)> {
         let (SafePoint { time: safe, index }, span) =
             (self.safe.reached(), &self.state.descriptor.span);
-        let is_recent = |at, age| host.clock.is_some_and(|clock| clock.latest - at <= age);
+        // A replica that has only just opened has a safe time of zero, which is no moment to pick.
+        let has_begun = |at| self.state.founded.is_some_and(|founded| at >= founded);
+        let is_recent =
+            |at, age| has_begun(at) && host.clock.is_some_and(|clock| clock.latest - at <= age);
         let is_within = |age| is_recent(safe, age);
         let covered = safe.min(self.state.covered());
         let is_leaderless = self.leaderless_for(host) > LEADER_SUSPICION_TIMEOUT;
