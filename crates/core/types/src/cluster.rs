@@ -76,6 +76,8 @@ pub struct Health {
     pub disk_hangs: bool,
     /// Its engine has left a read or a write unfinished for seconds.
     pub engine_stuck: bool,
+    /// Its clock is too uncertain to serve with, or is in quarantine.
+    pub clock_failed: bool,
 }
 
 /// What each node tells the directory every second, and at once when a range of its changes.

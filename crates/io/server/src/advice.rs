@@ -100,7 +100,15 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
         more => format!("{first} Ranges that are as badly spread: {more} more."),
     });
     let reported = nodes.iter().filter_map(|node| node.health.as_ref()?.hazard.clone());
-    reported.chain(first).chain(nodes.iter().filter_map(disk_trouble)).collect()
+    let disks = nodes.iter().filter_map(disk_trouble);
+    reported.chain(first).chain(disks).chain(nodes.iter().filter_map(clock_trouble)).collect()
+}
+
+fn clock_trouble(node: &NodeStatus) -> Option<String> {
+    let id = node.member.id;
+    (node.health.as_ref()?.clock_failed && node.replicas > 0).then(|| {
+        format!("Node {id}'s clock is too uncertain, or in quarantine. Count the node as down.")
+    })
 }
 
 fn disk_trouble(node: &NodeStatus) -> Option<String> {

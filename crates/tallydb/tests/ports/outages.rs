@@ -51,6 +51,17 @@ fn with_no_majority_the_tools_name_the_nodes_that_are_down_and_say_what_to_do() 
 }
 
 #[test]
+fn status_fails_while_a_nodes_clock_keeps_it_from_serving() {
+    let cluster = Cluster::start(3);
+    assert_eq!(cluster.tallydb("lab clock --node 3 --skew 5s").0, 0);
+    let code = eventually(|| {
+        let (code, text) = cluster.tallydb("status");
+        text.contains("Node 3's clock").then_some(code)
+    });
+    assert_eq!(code, 3);
+}
+
+#[test]
 fn a_range_that_lost_its_majority_is_explained_while_the_directory_is_well() {
     let cluster = Cluster::empty(3, Options::default());
     // Node 4 takes node 3's place in the directory's range. An order keeps placement off the other.

@@ -46,6 +46,7 @@ impl Node {
                 hazard: None,
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
+                clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
             },
             leases,
             edition,
