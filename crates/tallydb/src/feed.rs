@@ -38,6 +38,9 @@ impl Verb for Feed {
     async fn run(self, client: &Client, _: Output) -> anyhow::Result<()> {
         let accounts = AccountId(self.first_account)..=AccountId(self.last_account);
         let mut feed = client.feed(accounts, self.after)?;
+        if let Some(through) = self.through {
+            client.check_moment("through", through).await?;
+        }
         let end = match self.through {
             None if self.once => client.clock().await?.latest,
             through => through.unwrap_or(Timestamp::MAX),

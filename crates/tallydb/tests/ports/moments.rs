@@ -80,8 +80,13 @@ fn a_moment_before_the_books_began_is_invalid() {
             assert!(answer.text.contains(hint), "{moment}: {}", answer.text);
             assert_eq!(answer.problem(400, "invalid"), field);
         }
-        for command in ["audit --at", "balance 2 --at", "statement 2 --after", "account list --at"]
-        {
+        for command in [
+            "audit --at",
+            "balance 2 --at",
+            "statement 2 --after",
+            "account list --at",
+            "feed --through",
+        ] {
             let (code, complaint) = cluster.run(&format!("{command} {moment}")).unwrap_err();
             assert!(code == INVALID && complaint.contains(hint), "{command}: {code}: {complaint}");
         }

@@ -1,0 +1,23 @@
+# Bug 153: `feed --through` in the wrong unit printed nothing, and succeeded
+
+Found by: a tester, on real processes.
+
+## How it showed
+
+`tallydb feed --through` was given milliseconds. It printed nothing and exited with 0, so an export of a period was empty.
+
+## Cause
+
+Unlike `--after`, it was never checked against when the books began.
+
+## Fix
+
+It is checked, and refused with the hint about units.
+
+## Test
+
+`a_moment_before_the_books_began_is_invalid`.
+
+## Cost
+
+One more request as the command starts.
