@@ -42,6 +42,7 @@ fn a_hold_is_captured_voided_or_left_to_expire() {
     let capture = "/v1/accounts/2/holds/hotel/capture";
     assert_eq!(cluster.post(capture, json!({"amount": 601})).problem(400, "invalid"), "amount");
     assert_eq!(cluster.post(capture, json!({"legs": []})).problem(400, "invalid"), "legs");
+    assert_eq!(cluster.post(capture, json!({"amount": null})).problem(400, "invalid"), "amount");
     let captured = cluster.post(capture, json!({"amount": "450"})).ok();
     assert_eq!(captured["status"], "captured");
     let legs = transfer("", 2, 300, 450)["legs"].take();

@@ -39,8 +39,8 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 #[serde(default, deny_unknown_fields)]
 struct NewCapture {
     /// This much, of a hold with two legs.
-    #[serde(with = "decimal")]
-    #[schema(value_type = Option<String>)]
+    #[serde(deserialize_with = "some_amount")]
+    #[schema(value_type = String)]
     amount: Option<i64>,
     /// Or these legs, in any order, and none larger than was held.
     #[serde(deserialize_with = "some_legs")]
@@ -52,6 +52,11 @@ struct NewCapture {
     /// Whether the rest is given back, as it is by default. Otherwise the rest stays held, and the
     /// capture needs an id.
     r#final: Option<bool>,
+}
+
+/// A null would pass for no amount at all, and so capture everything. JavaScript sends one for NaN.
+fn some_amount<'de, D: Deserializer<'de>>(from: D) -> Result<Option<i64>, D::Error> {
+    decimal::deserialize::<i64, D>(from).map(Some)
 }
 
 /// Further on, an empty list would pass for none at all, and so capture everything.
