@@ -115,14 +115,20 @@ async fn authenticate(node: &str, certs: &Path, socket: &mut Socket) -> Result<C
         Err(error) if error.denial().is_some() => return Err(Error::Password),
         connected => connected?,
     };
-    // The smallest possible scan, to refuse at login a role that could not read any table later.
+    // A role that could not read any table later is refused now.
+    check_token(&client).await?;
+    Ok(client)
+}
+
+/// Has the cluster judge the client's token, by the smallest possible scan.
+pub async fn check_token(client: &Client) -> Result<()> {
     match client
         .with_timeout(TOKEN_CHECK_TIMEOUT)
         .accounts(AccountId(u64::MAX), Timestamp::ZERO, 1)
         .await
     {
         Err(denied @ tally_client::Error::Denied(_)) => Err(denied.into()),
-        _ => Ok(client),
+        _ => Ok(()),
     }
 }
 

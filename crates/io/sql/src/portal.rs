@@ -3,7 +3,12 @@
 //! As in PostgreSQL, a cursor is a portal that `DECLARE` has named. `FETCH` is another portal, which
 //! takes the cursor's rows and sends them in a format of its own.
 
-use std::{collections::HashMap, mem, sync::Arc};
+use std::{
+    collections::HashMap,
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use arrow_pg::datatypes::encode_recordbatch;
 use datafusion::{
@@ -31,6 +36,7 @@ use pgwire::{
         response::{EmptyQueryResponse, TransactionStatus},
     },
 };
+use tally_client::Client;
 
 use crate::{
     connection::Connection,
@@ -38,10 +44,13 @@ use crate::{
     dialect::{self, Zone},
     engine::Plan,
     error::{Error, Result},
+    login::check_token,
     statement::{Command, Delivery},
 };
 
 const MAX_PORTALS: usize = 32;
+/// How long rows go out before the session's token is checked again.
+const TOKEN_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 pub type Portals = HashMap<String, Portal>;
 
@@ -100,6 +109,9 @@ struct Rows {
     /// What is left of the last batch.
     rest: Option<RecordBatch>,
     zone: Option<Zone>,
+    /// On a secure cluster, the session's client, and when its token was last checked. Scans check it
+    /// too, but a sort has done all its scans before its first row goes out.
+    token: Option<(Client, Instant)>,
 }
 
 impl Rows {
@@ -111,6 +123,13 @@ impl Rows {
     ) -> Result<Option<Vec<DataRow>>> {
         if self.rest.is_none() {
             self.rest = self.batches.get_mut().try_next().await?;
+        }
+        if let Some((client, checked)) = &mut self.token
+            && self.rest.is_some()
+            && checked.elapsed() >= TOKEN_CHECK_PERIOD
+        {
+            check_token(client).await?;
+            *checked = Instant::now();
         }
         let Some(batch) = self.rest.take() else { return Ok(None) };
         let taken = batch.num_rows().min(max_rows);
@@ -182,7 +201,9 @@ impl Connection {
             }
             _ => return Err(Error::Unsupported("FETCH from a portal that is not a query".into())),
         };
+        let is_secure = self.slot.server.args.certs.is_some();
         Ok(portal.rows.insert(Rows {
+            token: is_secure.then(|| (self.session.client().clone(), Instant::now())),
             batches: batches.into(),
             rest: None,
             zone: self.session.zone().cloned(),

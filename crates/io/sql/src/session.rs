@@ -194,6 +194,10 @@ impl Session {
     }
 
     /// The name given at login. It grants nothing.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     pub fn user(&self) -> &str {
         self.defaults.texts.get("user").map_or("", String::as_str)
     }

@@ -497,6 +497,17 @@ fn a_join_on_a_band_that_outgrows_memory_fails_and_loses_no_rows() {
 }
 
 #[test]
+fn an_id_with_a_nul_does_not_pass_for_another() {
+    let cluster = Cluster::start(1);
+    for id in ["a", "a\0x"] {
+        cluster.post("/v1/transfers", transfer(id, 2, 300, 1)).ok();
+    }
+    let ids = "SELECT id FROM transfers WHERE payer = 2 ORDER BY timestamp";
+    assert_eq!(cluster.sql(ids), "a\na\u{FFFD}x");
+    assert_eq!(cluster.sql(&format!("COPY ({ids}) TO STDOUT")), "a\na\u{FFFD}x");
+}
+
+#[test]
 fn jdbc_works() {
     let cluster = Cluster::start(1).with_extremes();
     let url = format!("jdbc:postgresql://{}/tallydb?user=auditor", cluster.node(1).pg);
@@ -568,6 +579,17 @@ fn a_secure_node_wants_tls_and_a_live_token_that_may_audit() {
     let error = run(&mut session).unwrap_err();
     assert!(error.starts_with("ERROR:  28000"), "{error}");
     assert!(psql(&ann, "SELECT 1").unwrap_err().contains("authentication failed"));
+
+    // A cursor that has all its rows by then, and so scans nothing more.
+    let made = run(Command::new("sh").args(["-c", &format!("{tokens} create bea --role auditor")]));
+    let mut session = Command::new("psql");
+    session.args(["-XAtqw", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=verbose"]);
+    let cursor =
+        "BEGIN; DECLARE held CURSOR FOR SELECT * FROM range(1000) ORDER BY 1; FETCH 1 FROM held";
+    session.args([&login(&made.unwrap()), "-c", cursor, "-c", &format!(r"\! {tokens} revoke bea")]);
+    session.args([["-c", "FETCH 1 FROM held", "-c", r"\! sleep 0.2"]; 200].concat());
+    let error = run(&mut session).unwrap_err();
+    assert!(error.starts_with("ERROR:  28000"), "{error}");
 }
 
 /// Each line is zero in books that are whole, and the last is how many transfers they hold.

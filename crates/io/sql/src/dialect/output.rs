@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow_pg::datatypes::field_into_pg_type;
 use datafusion::{
     arrow::{
-        array::{ArrayRef, BinaryArray, RecordBatch},
+        array::{ArrayRef, AsArray, BinaryArray, LargeStringArray, RecordBatch},
+        compute,
         datatypes::{DataType, Field},
     },
     common::Result,
@@ -77,12 +78,25 @@ pub fn encode_columns(
     if fields.is_empty() {
         return Ok(batch);
     }
-    let columns = batch
-        .columns()
-        .iter()
-        .zip(fields)
-        .map(|(column, field)| Ok((field.name(), encode(column, field.format(), zone)?)));
+    let columns = batch.columns().iter().zip(fields).map(|(column, field)| {
+        Ok((field.name(), without_nul(encode(column, field.format(), zone)?)?))
+    });
     Ok(RecordBatch::try_from_iter(columns.collect::<Result<Vec<_>>>()?)?)
+}
+
+/// PostgreSQL's text never has a NUL, and psql ends a value at one. It would show the id `a\0x` as `a`,
+/// which may be another transfer's. So a NUL is sent as the replacement character.
+fn without_nul(column: ArrayRef) -> Result<ArrayRef> {
+    if !column.data_type().is_string() {
+        return Ok(column);
+    }
+    let texts = compute::cast(&column, &DataType::LargeUtf8)?;
+    let texts = texts.as_string::<i64>();
+    if !texts.iter().flatten().any(|text| text.contains('\0')) {
+        return Ok(column);
+    }
+    let texts = texts.iter().map(|text| text.map(|it| it.replace('\0', "\u{FFFD}")));
+    Ok(Arc::new(LargeStringArray::from_iter(texts)))
 }
 
 fn encode(column: &ArrayRef, format: FieldFormat, zone: Option<&Zone>) -> Result<ArrayRef> {
