@@ -13,7 +13,7 @@ A cluster's id is the time of its founding, by its own clocks, and the handshake
 
 ## Fix
 
-A node that is serving now exits when another cluster of its name calls on it with a quorum, at the address of one of that cluster's members, whichever id is lower. That also stops a node of an earlier cluster of one, which
+A node that is serving now exits when another cluster of its name calls on it with a quorum, whichever id is lower. That also stops a node of an earlier cluster of one, which
 serves by itself, at an address that a new cluster counts on.
 
 ## Test
@@ -22,21 +22,25 @@ serves by itself, at an address that a new cluster counts on.
 
 ## Cost
 
-If a disk of the first cluster is started at an address that a serving second cluster counts on, that node may exit too. It keeps its data. A hello has one more field.
+If a disk of the first cluster is started at an address that a serving second cluster counts on, that node may exit too. It keeps its data.
 
 ## Attempts to break it
 
-At first any call was enough, and a mistake could stop the wrong cluster. One node of a second cluster was given the first cluster's `seeds`. Whenever one of its peers was down, it tried that
-peer's id at the seed's address. A rolling restart of the second cluster so stopped three of the first cluster's five real nodes. The hello now says whether the address is a member's, and the same run stops none.
-Test: `a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it`.
+A mistake can stop the wrong cluster. One node of a second cluster was given the first cluster's `seeds`. Whenever one of its peers was down, it tried that
+peer's id at the seed's address. A rolling restart of the second cluster so stopped three of the first cluster's five real nodes.
+
+## Tried and failed
+
+For a while, a serving node ignored a younger cluster that called on it only by a seed's address, and the same run stopped no node. But a tester then initialised a lone founder again
+on a slow clock, at a new address behind its seed's name. It is called in just that way, and it [served empty books](bug-07-second-init.md) for good. That is worse, so the change was undone.
+`a_second_cluster_that_serves_stops_though_it_was_founded_on_slow_clocks` dials by a seed's address, and fails with that change.
 
 That mend held on two real clusters of three, through two rolling restarts and a full one. But it let the bug back in for a founder that moves. A lone founder was initialised again on a clock that was an hour slow,
 at a new address behind its seed's name. The first cluster reached it only by the seed, and it still served empty books 25 s later, in three runs of three. With only the slow clock, or only the new address, it exited within 0.1 s.
 
 ## Still open
 
-A second cluster that has both mistakes, slow clocks and the first cluster's `seeds`, still passes for the older, and stops the nodes that it calls on.
-They keep their data. `known_issue_139_a_second_cluster_with_slow_clocks_and_wrong_seeds_stops_nobody` is expected to fail.
+A second cluster of the same name, whose `seeds` name a node of the first, stops that node if it calls on it. The node keeps its data.
+`known_issue_139_a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it` and `known_issue_139_a_second_cluster_with_slow_clocks_and_wrong_seeds_stops_nobody` are expected to fail.
 
-A serving node could ignore every call that comes only by a seed's address. But a founder that is initialised again at a new address, behind its seed's name, is called in just that way,
-and would then [serve empty books](bug-07-second-init.md) for good. That is worse, so it was not built.
+In both stories a cluster with a quorum looks for its member at a seed's address, and finds another cluster serving there. Only their clocks say which came first, and a clock can be wrong.

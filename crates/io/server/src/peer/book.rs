@@ -52,12 +52,6 @@ impl AddressBook {
         self.recalled.iter().find(|it| it.id == node).map(|it| it.address.clone())
     }
 
-    /// Whether the directory lists `node` at `address`, or an earlier process knew it there.
-    pub fn lists(&self, node: NodeId, address: &str) -> bool {
-        self.listed.get(&node).is_some_and(|it| it.peer == address)
-            || self.recalled_address(node).is_some_and(|it| it == address)
-    }
-
     pub fn any_recalled(&self) -> Option<Seed> {
         self.recalled.iter().choose(&mut rand::rng()).cloned()
     }

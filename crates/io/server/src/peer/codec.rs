@@ -33,8 +33,6 @@ pub struct Hello {
     pub cluster_id: Option<ClusterId>,
     /// See [`tally_node::Node::hears_a_quorum`].
     pub hears_a_quorum: bool,
-    /// The dialler's cluster has a member at the address that was dialled, which is not just a seed's.
-    pub dials_a_member: bool,
 }
 
 /// What a connection carries. Calls have their own, so that backpressure on calls delays no frame.
@@ -52,13 +50,10 @@ impl Hello {
     /// Whether the dialler shows that `answer` is from a cluster that was founded by mistake: another
     /// one of that name is serving, and has frames for a node at this address. Nodes that are left over
     /// from an abandoned cluster have no quorum, and show nothing. Only clocks say which cluster is the
-    /// older, so being older spares no node that `is_serving`, at the address of a member. A mistake in
-    /// the `seeds` of a younger cluster stops nobody.
+    /// older, so being older spares no node that `is_serving`.
     pub fn overrules(&self, answer: &Self, is_serving: bool) -> bool {
-        let is_in_the_way = is_serving && self.dials_a_member;
-        let prevails = |(own, other): (ClusterId, ClusterId)| {
-            own.0 < other.0 || (own != other && is_in_the_way)
-        };
+        let prevails =
+            |(own, other): (ClusterId, ClusterId)| own.0 < other.0 || (own != other && is_serving);
         self.cluster_id.zip(answer.cluster_id).is_some_and(prevails)
             && self.cluster == answer.cluster
             && self.purpose == Purpose::Frames

@@ -84,8 +84,7 @@ impl Peers {
         connection::tune(&socket)?;
         let mut socket =
             timeout(HANDSHAKE_TIMEOUT, link::connect(socket, self.identity.as_ref(), to)).await??;
-        let dials_a_member = self.book.read().lists(to, address);
-        let own = Hello { dials_a_member, ..self.hello(purpose) };
+        let own = self.hello(purpose);
         let cluster_id = own.cluster_id;
         self.greet(&mut socket, own).await?;
         let hello = timeout(HANDSHAKE_TIMEOUT, Hello::read(&mut socket)).await??;
@@ -108,16 +107,7 @@ impl Peers {
         let (cluster, member) = (self.cluster.clone(), self.me.clone());
         let cluster_id = self.cluster_id.get().copied();
         let (process, hears_a_quorum) = (self.process, self.hears_a_quorum.load(Ordering::Relaxed));
-        Hello {
-            cluster,
-            member,
-            purpose,
-            process,
-            id_taken_by: None,
-            cluster_id,
-            hears_a_quorum,
-            dials_a_member: false,
-        }
+        Hello { cluster, member, purpose, process, id_taken_by: None, cluster_id, hears_a_quorum }
     }
 
     /// Checks who is at the other end, and remembers where it lives.
