@@ -38,4 +38,4 @@ Later, some twenty odd values were given to each of 28 arguments in Python and 1
 Each is now `invalid`. The tests are `test_what_python_would_convert_is_still_of_the_wrong_type`, and four more calls in `test.js`. Go and Java were read again, and their compilers rule these out.
 
 Those checks were tried against a real node, with 374 calls in Python and 357 in TypeScript. No amount, account or moment of the wrong type passed. Python still took an empty `bytearray`, `memoryview` or `range`
-for a capture's legs, and a `dict` or a `memoryview` for a list of accounts. TypeScript ignored a misspelt option, such as `leg`. Such a capture takes the whole hold.
+for a capture's legs, and a `dict` or a `memoryview` for a list of accounts. TypeScript ignored a misspelt option, such as `leg`. Such a capture took the whole hold: see [bug 160](bug-160-mistaken-capture-takes-all.md).

@@ -51,6 +51,34 @@ test("a value of the wrong type is invalid before anything is sent", async (t) =
   }
 });
 
+test("an unknown field or option is invalid before anything is sent", async (t) => {
+  const client = connectToNobody(t);
+  const transfer = { id: "a", legs };
+  for (const [field, call] of Object.entries({
+    leg: () => client.captureHold(1n, "a", { leg: legs }),
+    amout: () => client.captureHold(1n, "a", { amout: 5n }),
+    isFinal: () => client.captureHold(1n, "a", { id: "b", legs, isFinal: false }),
+    Legs: () => client.captureHold(1n, "a", Object.create({ Legs: legs })),
+    legs: () => client.voidHold(1n, "a", { legs }),
+    reverse: () => client.transfer({ ...transfer, reverse: { payer: 2n, id: "sale" } }),
+    curency: () => client.transfer({ id: "a", legs: legs.map((leg) => ({ ...leg, curency: "EUR" })) }),
+    reference: () => client.transfer(transfer, { reference: "order" }),
+    referance: () => client.transferAtomically([{ ...transfer, referance: "order" }]),
+    mode: () => client.transferAtomically([transfer], { mode: "ordered" }),
+    currency: () => client.placeHold({ ...transfer, currency: "EUR" }, 1000),
+    timeout: () => client.placeHold(transfer, 1000, { timeout: 5 }),
+    allow_negative: () => client.openAccount({ id: 9n, allow_negative: true }),
+    asOf: () => client.account(1n, { asOf: 5n }),
+    through: () => client.balances([1n], { through: 5n }),
+    at: () => client.statement(1n, { at: 5n }).next(),
+    since: () => client.changes({ since: 5n }).next(),
+    after: () => client.audit({ after: 5n }),
+    tsl: async () => connectToNobody(t, { tsl: true }),
+  })) {
+    await assert.rejects(call, { code: "invalid", field }, String(call));
+  }
+});
+
 test("null is taken for absent", () => {
   const { toTransfer } = require("./dist/messages");
   const nulls = { metadata: null, reference: null, reverses: null, effectiveAt: null };

@@ -4,6 +4,8 @@ import math
 import threading
 import time
 import unittest
+from array import array
+from collections import UserString, deque
 from datetime import datetime
 from decimal import Decimal
 
@@ -61,6 +63,17 @@ class Test(unittest.TestCase):
         for number, call in enumerate(calls):
             with self.subTest(number), self.assertRaises(Invalid):
                 call()
+
+    def test_nothing_else_that_is_empty_passes_for_no_legs(self):
+        for legs in (bytearray(), memoryview(b""), range(0), array("q"), UserString(""), set(), None):
+            with self.subTest(legs), self.assertRaises(Invalid):
+                self.client.capture_hold(1, "id", legs=legs)
+        for legs in ([], (), deque([Leg(1, -5), Leg(2, 5)])):
+            _calls.capture_hold(1, "id", None, legs, True)
+
+    def test_an_iterator_is_no_list_of_legs_since_a_retry_would_find_it_empty(self):
+        with self.assertRaises(Invalid):
+            self.client.transfer(Transfer("id", iter([Leg(1, -5), Leg(2, 5)])))
 
     def test_a_call_with_an_endless_timeout_waits_until_the_client_is_closed(self):
         threading.Timer(0.2, self.client.close).start()

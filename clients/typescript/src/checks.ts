@@ -38,6 +38,15 @@ export function object<T extends object>(value: T, field: string): T {
   return value;
 }
 
+/** An object with no other fields than these. A misspelt one would leave its default in force. */
+export function only<T extends object>(names: readonly (keyof T)[], value: T, field: string): T {
+  for (const name in object(value, field)) {
+    if (!names.includes(name))
+      throw invalid(name, `is unknown in ${field}, which can have ${names.join(", ")}`);
+  }
+  return value;
+}
+
 /** Takes `null` for absent too, as JSON and databases give it. */
 export function optional<T>(
   check: (value: T, field: string) => T,

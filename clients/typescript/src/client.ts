@@ -1,5 +1,5 @@
 import { v7 as uuidV7 } from "uuid";
-import { flag, iterable, list, object, optional, text, timeout } from "./checks.js";
+import { flag, iterable, list, only, optional, text, timeout } from "./checks.js";
 import { Connection } from "./connection.js";
 import { TallyError } from "./errors.js";
 import { ChangePage, ListChangesRequest } from "./generated/tallydb/v1/changes.js";
@@ -44,6 +44,7 @@ export class Client {
 
   /** Returns at once, and connects in the background. It keeps the process alive until `close`. */
   constructor(config: types.Config) {
+    only(["addresses", "tls", "ca", "token", "timeoutMs", "silenceTimeoutMs"], config, "config");
     this.#timeoutMs = optional(timeout, config.timeoutMs, "timeoutMs") ?? 30_000;
     this.#connection = new Connection(config);
   }
@@ -60,7 +61,7 @@ export class Client {
 
   /** Opens an account. To find it open already, on the same terms, is no error. */
   async openAccount(account: types.NewAccount, options?: types.CallOptions): Promise<void> {
-    const { id, currency, allowNegative } = object(account, "account");
+    const { id, currency, allowNegative } = only(["id", "currency", "allowNegative"], account, "account");
     const openAccount = {
       id,
       currency: optional(text, currency, "currency"),
@@ -71,7 +72,9 @@ export class Client {
 
   /** Reads an account, or fails with `not_found` if it did not exist at that moment. */
   async account(id: bigint, options?: types.ReadOptions): Promise<types.Account> {
-    const answer = await this.#ask("read", { getAccount: { id, at: toTimestamp(options?.at) } }, options);
+    const answer = await this.#ask("read", { getAccount: { id, at: toTimestamp(options?.at) } }, options, [
+      "at",
+    ]);
     const { timestamp, state, ...rest } = answer.account!;
     return { ...rest, ...timestamped(timestamp), state: state as types.Account["state"] };
   }
@@ -79,7 +82,7 @@ export class Client {
   /** Reads up to 65,536 balances at one moment. */
   async balances(ids: Iterable<bigint>, options?: types.ReadOptions): Promise<types.Snapshot> {
     const getBalances = { accounts: [...iterable(ids, "ids")], at: toTimestamp(options?.at) };
-    const snapshot = (await this.#ask("read", { getBalances }, options)).balances!;
+    const snapshot = (await this.#ask("read", { getBalances }, options, ["at"])).balances!;
     const balances = new Map<bigint, bigint>();
     for (const { account, balance } of snapshot.balances) {
       if (balance !== undefined) balances.set(account, balance);
@@ -96,8 +99,9 @@ export class Client {
       order: optional(flag, options?.oldestFirst, "oldestFirst") ? "oldest" : "newest",
       details: optional(flag, options?.details, "details"),
     };
+    const names = ["after", "through", "oldestFirst", "details"] as const;
     do {
-      const page = (await this.#ask("read", { listEntries }, options)).statement!;
+      const page = (await this.#ask("read", { listEntries }, options, names)).statement!;
       if (page.through !== undefined && listEntries.through! <= toTimestamp(new Date())!) {
         const detail = "the period has ended by this machine's clock, but not by the cluster's";
         throw new TallyError("clock_uncertain", detail);
@@ -109,6 +113,7 @@ export class Client {
 
   /** Follows the change feed for ever. If nothing changes, an empty page comes every second. */
   async *changes(options?: types.FeedOptions): AsyncGenerator<types.ChangePage, void> {
+    const timeoutMs = this.#timeoutOf(options, ["after", "firstAccount", "lastAccount"]);
     const { firstAccount, lastAccount } = options ?? {};
     for (let after = toTimestamp(options?.after); ;) {
       const request = encode(ListChangesRequest, {
@@ -117,7 +122,7 @@ export class Client {
         firstAccount: firstAccount ?? undefined,
         lastAccount: lastAccount ?? undefined,
       });
-      const page = ChangePage.decode(await this.#call("Changes/ListChanges", request, POLL_MS, options));
+      const page = ChangePage.decode(await this.#call("Changes/ListChanges", request, POLL_MS, timeoutMs));
       yield { changes: page.changes.map(fromChange), through: page.through };
       after = page.through;
     }
@@ -125,8 +130,9 @@ export class Client {
 
   /** Sums every balance. It needs the role of an auditor or an admin. */
   async audit(options?: types.ReadOptions): Promise<types.Audit> {
+    const timeoutMs = this.#timeoutOf(options, ["at"]);
     const request = encode(pb.AuditRequest, { at: toTimestamp(options?.at) });
-    const sums = pb.Audit.decode(await this.#call("Ledger/RunAudit", request, Infinity, options));
+    const sums = pb.Audit.decode(await this.#call("Ledger/RunAudit", request, Infinity, timeoutMs));
     const totals = new Map(Object.entries(sums.totals).map(([currency, total]) => [currency, BigInt(total)]));
     return { ...sums, ...timestamped(sums.timestamp), totals };
   }
@@ -185,10 +191,6 @@ export class Client {
 
   /** Moves some or all of what a hold set aside. */
   async captureHold(payer: bigint, hold: string, options?: types.CaptureOptions): Promise<types.Receipt> {
-    // HTTP has such a field. If it were ignored here, the whole hold would be captured.
-    if ("amount" in (optional(object, options, "options") ?? {})) {
-      throw new TallyError("invalid", "amount: give the legs to capture", "amount");
-    }
     const captureHold = {
       payer,
       id: text(hold, "id"),
@@ -196,7 +198,7 @@ export class Client {
       legs: toLegs(options?.legs ?? []),
       final: optional(flag, options?.final, "final"),
     };
-    return fromReceipt((await this.#ask("write", { captureHold }, options)).receipt);
+    return fromReceipt((await this.#ask("write", { captureHold }, options, ["id", "legs", "final"])).receipt);
   }
 
   /** Gives back what is left of a hold. */
@@ -220,27 +222,28 @@ export class Client {
     );
   }
 
-  /** Every call comes here before it sends anything, so this also refuses options that are no object. */
-  #timeoutOf(options?: types.CallOptions): number {
-    return optional(timeout, optional(object, options, "options")?.timeoutMs, "timeoutMs") ?? this.#timeoutMs;
+  /** Every call comes here before it sends anything, so this also refuses all but its `names` of options. */
+  #timeoutOf<T extends types.CallOptions>(options: T | undefined, names: readonly (keyof T)[]): number {
+    const { timeoutMs } = only([...names, "timeoutMs"], options ?? ({} as T), "options");
+    return optional(timeout, timeoutMs, "timeoutMs") ?? this.#timeoutMs;
   }
 
   /** Sends a request on the stream. */
-  #ask(
+  #ask<T extends types.CallOptions>(
     effect: "read" | "write",
     call: Omit<StreamRequest, "tag">,
-    options?: types.CallOptions,
+    options: T | undefined,
+    names: readonly (keyof T)[] = [],
   ): Promise<StreamAnswer> {
     const tag = ++this.#lastTag;
     const encoded = encode(StreamRequests, { requests: [{ tag, ...call }] }, MAX_REQUEST_BYTES);
     const tryOnce = (msLeft: number) => this.#connection.send(tag, encoded, msLeft);
     const isUnrecorded = (answer: StreamAnswer) => answer.receipt?.reason === "unknown_hold";
-    return withRetries(effect, this.#timeoutOf(options), tryOnce, isUnrecorded);
+    return withRetries(effect, this.#timeoutOf(options, names), tryOnce, isUnrecorded);
   }
 
   /** Makes a unary call that changes nothing. `workMs` is how long a healthy node usually takes over it. */
-  #call(method: string, encoded: Uint8Array, workMs: number, options?: types.CallOptions): Promise<Buffer> {
-    const timeoutMs = this.#timeoutOf(options);
+  #call(method: string, encoded: Uint8Array, workMs: number, timeoutMs: number): Promise<Buffer> {
     // Each try gets longer than the last, so that a slow answer gets through in the end.
     const tryOnce = (msLeft: number) =>
       this.#connection.call(`/tallydb.v1.${method}`, encoded, msLeft, workMs + timeoutMs - msLeft);

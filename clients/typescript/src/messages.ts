@@ -1,6 +1,6 @@
 // Between the library's types and protobuf's.
 
-import { list, object, optional, text } from "./checks.js";
+import { list, object, only, optional, text } from "./checks.js";
 import { TallyError } from "./errors.js";
 import type * as feed from "./generated/tallydb/v1/changes.js";
 import type * as pb from "./generated/tallydb/v1/ledger.js";
@@ -19,6 +19,8 @@ import type {
 } from "./types.js";
 
 const NANOS_PER_MS = 1_000_000n;
+const LEG_FIELDS = ["account", "amount", "currency"] as const;
+const TRANSFER_FIELDS = ["id", "legs", "metadata", "reference", "reverses", "effectiveAt"] as const;
 
 /** Makes `invalid` of what protobuf cannot hold exactly, such as a number or an integer of 65 bits. */
 export function encode<T>(type: pb.MessageFns<T>, message: T, maxBytes = Infinity): Uint8Array {
@@ -52,7 +54,7 @@ function toOptionalDate(timestamp: bigint | undefined): Date | undefined {
 
 export function toLegs(legs: readonly Leg[]): pb.Leg[] {
   return Array.from(list(legs, "legs"), (leg) => {
-    const { account, amount, currency } = object(leg, "legs");
+    const { account, amount, currency } = only(LEG_FIELDS, leg, "legs");
     return { account, amount, currency: optional(text, currency, "currency") };
   });
 }
@@ -63,7 +65,11 @@ function toKey(key: TransferKey, field: string): TransferKey {
 }
 
 export function toTransfer(transfer: Transfer): pb.Transfer {
-  const { id, legs, metadata, reference, reverses, effectiveAt } = object(transfer, "transfer");
+  const { id, legs, metadata, reference, reverses, effectiveAt } = only(
+    TRANSFER_FIELDS,
+    transfer,
+    "transfer",
+  );
   return {
     id: text(id, "id"),
     legs: toLegs(legs),
@@ -76,7 +82,7 @@ export function toTransfer(transfer: Transfer): pb.Transfer {
 
 export function toHold(hold: Transfer, lifetimeMs: number): pb.Hold {
   const transfer = toTransfer(hold);
-  if (hold.reverses || hold.effectiveAt)
+  if (transfer.reverses !== undefined || transfer.effectiveAt !== undefined)
     throw new TallyError("invalid", "a hold reverses nothing, and has no effective date");
   if (!Number.isFinite(lifetimeMs)) throw new TallyError("invalid", "a hold needs a lifetime");
   return { ...transfer, expiresInMs: BigInt(Math.ceil(lifetimeMs)) };

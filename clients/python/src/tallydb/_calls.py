@@ -122,7 +122,7 @@ def balances(ids: Iterable[int], at: Moment | None) -> Call[Snapshot]:
         found = {it.account: it.balance for it in answer.balances.balances if it.HasField("balance")}
         return Snapshot(answer.balances.timestamp, found)
 
-    if isinstance(ids, bytes | bytearray):
+    if isinstance(ids, bytes | bytearray | memoryview):
         raise TypeError("bytes are no list of accounts")
     return _read(decode, get_balances=dict(accounts=list(ids), at=_timestamp(at)))
 
@@ -210,7 +210,7 @@ def find_transfer_by_reference(reference: str) -> Call[RecordedTransfer]:
 
 @_checked
 def place_hold(hold: Transfer, lifetime: timedelta) -> Call[Receipt]:
-    if hold.reverses or hold.effective_at:
+    if hold.reverses is not None or hold.effective_at is not None:
         raise Invalid("a hold reverses nothing, and has no effective date")
     request = dict(
         id=hold.id,
@@ -224,9 +224,6 @@ def place_hold(hold: Transfer, lifetime: timedelta) -> Call[Receipt]:
 
 @_checked
 def capture_hold(payer: int, hold: str, id: str | None, legs: Sequence[Leg], final: bool) -> Call[Receipt]:
-    # No legs mean all of the hold, so nothing else that is empty may pass for them.
-    if isinstance(legs, str | bytes) or not isinstance(legs, Sequence):
-        raise TypeError(f"{legs!r} is no list of legs")
     request = dict(payer=_account(payer), id=hold, capture_id=id, legs=_to_legs(legs), final=_flag(final))
     return _write(_decode_receipt, capture_hold=request)
 
@@ -279,6 +276,9 @@ def _flag(value: bool) -> bool:
 
 
 def _to_legs(legs: Sequence[Leg]) -> list[dict[str, Any]]:
+    # A capture with no legs takes all of the hold, so only an empty list or tuple may stand for none.
+    if not (isinstance(legs, list | tuple) or (isinstance(legs, Sequence) and len(legs) > 0)):
+        raise TypeError(f"{legs!r} is no list of legs")
     return [
         {"account": _account(leg.account), "amount": leg.amount, "currency": leg.currency} for leg in legs
     ]

@@ -15,8 +15,8 @@ function transfer(value: any): Transfer {
 }
 
 async function run(r: any): Promise<unknown> {
-  const timeoutMs = Number(r.timeoutMs);
-  const options = { ...r, timeoutMs, at: moment(r.at), after: moment(r.after), through: moment(r.through) };
+  const options = { timeoutMs: Number(r.timeoutMs) };
+  const [at, after, through] = [r.at, r.after, r.through].map(moment);
   switch (r.call) {
     case "connect":
       const ca = r.ca ? readFileSync(r.ca) : undefined;
@@ -40,22 +40,24 @@ async function run(r: any): Promise<unknown> {
         options,
       );
     case "account":
-      return client.account(r.account, options);
+      return client.account(r.account, { ...options, at });
     case "balances":
-      return client.balances(r.accounts, options);
+      return client.balances(r.accounts, { ...options, at });
     case "statement":
       const entries = [];
-      for await (const entry of client.statement(r.account, options)) entries.push(entry);
+      const query = { ...options, after, through, oldestFirst: r.oldestFirst, details: r.details };
+      for await (const entry of client.statement(r.account, query)) entries.push(entry);
       return entries;
     case "changes":
       const changes = [];
-      for await (const page of client.changes(options)) {
+      const span = { firstAccount: r.firstAccount, lastAccount: r.lastAccount };
+      for await (const page of client.changes({ ...options, ...span, after })) {
         changes.push(...page.changes);
         if (page.changes.some((change) => change.id === r.untilId)) return { changes, through: page.through };
       }
       throw new Error("the feed has ended");
     case "audit":
-      return client.audit(options);
+      return client.audit({ ...options, at });
     case "transfer":
       return client.transfer(transfer(r.transfer), options);
     case "transferMany":
@@ -73,7 +75,7 @@ async function run(r: any): Promise<unknown> {
     case "placeHold":
       return client.placeHold(transfer(r.transfer), Number(r.lifetimeMs), options);
     case "captureHold":
-      return client.captureHold(r.payer, r.hold, options);
+      return client.captureHold(r.payer, r.hold, { ...options, id: r.id, legs: r.legs, final: r.final });
     case "voidHold":
       return client.voidHold(r.payer, r.hold, options);
     case "findHold":
