@@ -45,6 +45,8 @@ const (
 	lastPause  = time.Second
 	// So that no sum of timeouts overflows.
 	maxSilenceTimeout = 24 * 24 * time.Hour
+	// How often a node is probed within the silence that it is allowed.
+	probes = 4
 	// An HTTP/2 window that no load fills.
 	windowBytes = 16 << 20
 )
@@ -176,7 +178,7 @@ func (c *Client) ask(ctx context.Context, effect effect, request *pb.StreamReque
 	return answer, err
 }
 
-// unbounded is the work of a call that may take all the time that its caller has.
+// unbounded is the work of a call that may take all the time that its caller has. Its node is probed.
 const unbounded = time.Duration(math.MaxInt64 / 2)
 
 // call makes a unary call that changes nothing. A healthy node usually takes no longer than work.
@@ -187,9 +189,13 @@ func (c *Client) call(ctx context.Context, method string, request, answer proto.
 			return ErrClosed
 		}
 		// Each try gets longer than the last, so that a slow answer gets through in the end.
-		ctx, cancel := context.WithTimeout(c.authorized(ctx), work+c.config.SilenceTimeout+time.Since(began))
+		silence := c.config.SilenceTimeout + time.Since(began)
+		ctx, cancel := context.WithTimeout(c.authorized(ctx), work+silence)
 		defer cancel()
 		node := c.unaryNode.Load()
+		if work == unbounded {
+			go probe(ctx, c.nodes[node], silence, cancel)
+		}
 		var trailers metadata.MD
 		err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Trailer(&trailers))
 		if err == nil {
@@ -201,6 +207,27 @@ func (c *Client) call(ctx context.Context, method string, request, answer proto.
 		}
 		return problem
 	})
+}
+
+// probe asks a node for small reads until ctx ends, and hangs up after a silence with no useful answer.
+func probe(ctx context.Context, node *grpc.ClientConn, silence time.Duration, hangUp func()) {
+	watchdog := time.AfterFunc(silence, hangUp)
+	defer watchdog.Stop()
+	request := &pb.GetBalancesRequest{Accounts: []uint64{0}}
+	for {
+		pause := time.NewTimer(silence / probes)
+		select {
+		case <-ctx.Done():
+			pause.Stop()
+			return
+		case <-pause.C:
+		}
+		var trailers metadata.MD
+		_, err := pb.NewLedgerClient(node).GetBalances(ctx, request, grpc.Trailer(&trailers))
+		if err == nil || !fromStatus(err, trailers).isTransient() {
+			watchdog.Reset(silence)
+		}
+	}
 }
 
 func (c *Client) next(node int32) int32 { return (node + 1) % int32(len(c.nodes)) }

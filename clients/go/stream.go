@@ -60,7 +60,7 @@ func (c *Client) try(ctx context.Context, a *attempt) (*pb.StreamAnswer, *Error)
 
 // keepStream keeps a stream open to one node after another, until the client is closed.
 func (c *Client) keepStream() {
-	for failures := 0; c.life.Err() == nil; c.streamNode.Store(c.next(c.streamNode.Load())) {
+	for failures := 0; c.life.Err() == nil; c.leaveNode() {
 		refusal := c.converse()
 		if refusal == nil {
 			failures = 0
@@ -78,6 +78,13 @@ func (c *Client) keepStream() {
 		}
 		c.pause(c.life, reconnectPause)
 	}
+}
+
+// leaveNode moves the stream on, and the unary calls too if they go to the same node.
+func (c *Client) leaveNode() {
+	node := c.streamNode.Load()
+	c.unaryNode.CompareAndSwap(node, c.next(node))
+	c.streamNode.Store(c.next(node))
 }
 
 // converse carries requests to the current node until the stream ends. If the stream cannot be

@@ -13,6 +13,7 @@ import uuid
 from contextlib import AsyncExitStack
 from pathlib import Path
 
+import long_audit
 import yaml
 from driver import DRIVERS, CallFailed, Driver, Lab, field_name, nanoseconds
 
@@ -185,7 +186,9 @@ async def main(names):
             began = time.monotonic()
             await run(lab, drivers, scenario)
             print(f"clients: {scenario['name']}: ok in {time.monotonic() - began:.1f} s", flush=True)
-    print(f"clients: {len(scenarios) * len(drivers)} passed, 0 failed")
+        await asyncio.gather(*map(long_audit.check, drivers))
+        print("clients: an audit leaves a faulty node, and stays with a slow one: ok", flush=True)
+    print(f"clients: {(len(scenarios) + 1) * len(drivers)} passed, 0 failed")
 
 
 asyncio.run(main(sys.argv[1:] or DRIVERS))

@@ -244,9 +244,8 @@ export class Client {
 
   /** Makes a unary call that changes nothing. `workMs` is how long a healthy node usually takes over it. */
   #call(method: string, encoded: Uint8Array, workMs: number, timeoutMs: number): Promise<Buffer> {
-    // Each try gets longer than the last, so that a slow answer gets through in the end.
     const tryOnce = (msLeft: number) =>
-      this.#connection.call(`/tallydb.v1.${method}`, encoded, msLeft, workMs + timeoutMs - msLeft);
+      this.#connection.call(`/tallydb.v1.${method}`, encoded, msLeft, workMs, timeoutMs - msLeft);
     return withRetries("read", timeoutMs, tryOnce);
   }
 }

@@ -4,7 +4,7 @@
 import * as grpc from "@grpc/grpc-js";
 import { optional, timeout } from "./checks.js";
 import { type ErrorCode, TallyError } from "./errors.js";
-import type { Problem } from "./generated/tallydb/v1/ledger.js";
+import { GetBalancesRequest, type Problem } from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, StreamAnswers } from "./generated/tallydb/v1/stream.js";
 import type { Config } from "./types.js";
 
@@ -12,6 +12,10 @@ import type { Config } from "./types.js";
 const BATCH_BYTES = 128 << 10;
 /** The bound on the random pause before a stream is opened to the next node. */
 const RECONNECT_PAUSE_MS = 50;
+/** How often a node is probed within the silence that it is allowed, and with what. */
+const PROBES = 4;
+const PROBE_METHOD = "/tallydb.v1.Ledger/GetBalances";
+const PROBE = Buffer.from(GetBalancesRequest.encode({ accounts: [0n] }).finish());
 const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.initial_reconnect_backoff_ms": 100,
   "grpc.max_reconnect_backoff_ms": 1000,
@@ -90,20 +94,33 @@ export class Connection {
     });
   }
 
-  /** Makes a unary call once. `workMs` is how long a healthy node may take over it. */
-  call(method: string, encoded: Uint8Array, timeoutMs: number, workMs: number): Promise<Buffer | TallyError> {
+  /**
+   * Makes a unary call once. `workMs` is how long a healthy node may take over it. If that is endless,
+   * the node is probed. `spentMs` is what earlier tries have taken.
+   */
+  call(
+    method: string,
+    encoded: Uint8Array,
+    timeoutMs: number,
+    workMs: number,
+    spentMs: number,
+  ): Promise<Buffer | TallyError> {
     return new Promise((resolve) => {
       if (this.isClosed) return resolve(closed());
       const node = this.unaryNode;
-      const options = { deadline: Date.now() + Math.min(timeoutMs, workMs + this.silenceTimeoutMs) };
+      // Each try gets longer than the last, so that a slow answer gets through in the end.
+      const silenceMs = timeout(this.silenceTimeoutMs + spentMs, "silenceTimeoutMs");
+      const options = { deadline: Date.now() + Math.min(timeoutMs, workMs + silenceMs) };
+      const stopProbing = workMs === Infinity ? this.probe(node, silenceMs, () => rpc.cancel()) : undefined;
       const finish = (status: grpc.ServiceError | null, answer?: Buffer) => {
+        stopProbing?.();
         const result = status ? fromStatus(status) : answer!;
         if (result instanceof TallyError && result.isTransient && this.unaryNode === node) {
           this.unaryNode = (node + 1) % this.nodes.length;
         }
         resolve(result);
       };
-      this.nodes[node].makeUnaryRequest(
+      const rpc = this.nodes[node].makeUnaryRequest(
         method,
         asIs,
         asIs,
@@ -113,6 +130,28 @@ export class Connection {
         finish,
       );
     });
+  }
+
+  /** Asks for small reads until it is stopped, and hangs up after a silence with no useful answer. */
+  private probe(node: number, silenceMs: number, hangUp: () => void): () => void {
+    let isStopped = false;
+    let rpc: grpc.ClientUnaryCall | undefined;
+    const ask = () => {
+      if (this.isClosed) return hangUp();
+      rpc = this.nodes[node].makeUnaryRequest(PROBE_METHOD, asIs, asIs, PROBE, this.headers, (status) => {
+        if (isStopped) return;
+        if (!status || !fromStatus(status).isTransient) watchdog.refresh();
+        pause.refresh();
+      });
+    };
+    const watchdog = setTimeout(hangUp, silenceMs);
+    const pause = setTimeout(ask, silenceMs / PROBES);
+    return () => {
+      isStopped = true;
+      clearTimeout(watchdog);
+      clearTimeout(pause);
+      rpc?.cancel();
+    };
   }
 
   /** Gives up on a try that has had no result, and says what is known of it. */
@@ -164,7 +203,9 @@ export class Connection {
         ending.code === "outcome_unknown" ? new TallyError("unavailable", ending.detail) : ending;
       if (!ending.isTransient) this.failWaiting(ending);
     }
-    this.streamNode = (this.streamNode + 1) % this.nodes.length;
+    const next = (this.streamNode + 1) % this.nodes.length;
+    if (this.unaryNode === this.streamNode) this.unaryNode = next;
+    this.streamNode = next;
     setTimeout(() => this.openStream(), Math.random() * RECONNECT_PAUSE_MS);
   }
 

@@ -52,7 +52,9 @@ class Call(Generic[T]):
     method: str = ""
     """The path of a unary call. It is empty for a request on the stream."""
     work_seconds: float | None = None
-    """How long a healthy node may take over a unary call, if that is known."""
+    """How long a healthy node may take over a unary call. If that is not known, the node is probed."""
+    spent_seconds: float = 0
+    """What the failed tries of a unary call have taken."""
 
 
 @dataclass(slots=True)

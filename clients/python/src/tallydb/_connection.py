@@ -18,12 +18,17 @@ import grpc
 
 from ._calls import Call
 from ._errors import Closed, Error, OutcomeUnknown, Unavailable, from_code
+from .v1.ledger_pb2 import GetBalancesRequest
 from .v1.stream_pb2 import StreamAnswers
 
 # A batch ends with the request that takes it over this size.
 BATCH_BYTES = 128 << 10
 # The bound on the random pause before a stream is opened to the next node.
 RECONNECT_PAUSE = 0.05
+# How often a node is probed within the silence that it is allowed, and with what.
+PROBES = 4
+PROBE_METHOD = "/tallydb.v1.Ledger/GetBalances"
+PROBE = GetBalancesRequest(accounts=[0]).SerializeToString()
 CHANNEL_OPTIONS = [
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
@@ -109,19 +114,42 @@ class Connection:
             if rpc.code() == grpc.StatusCode.OK:
                 on_result(rpc.result())
                 return
-            if call.work_seconds is not None:
-                call.work_seconds += (
-                    time.monotonic() - began
-                )  # So that a slow answer gets through in the end.
+            call.spent_seconds += time.monotonic() - began
             error = _from_status(rpc)
             if error.is_transient and self._unary_node == node:
                 self._unary_node = (node + 1) % len(self._channels)
             on_result(error)
 
+        # Each try gets longer than the last, so that a slow answer gets through in the end.
+        silence = self._silence_timeout + call.spent_seconds
         if call.work_seconds is not None:
-            timeout = min(timeout, call.work_seconds + self._silence_timeout)
+            timeout = min(timeout, call.work_seconds + silence)
         method: Any = self._channels[node].unary_unary(call.method)
-        method.future(call.encoded, timeout=timeout, metadata=self._headers).add_done_callback(finish)
+        rpc = method.future(call.encoded, timeout=timeout, metadata=self._headers)
+        rpc.add_done_callback(finish)
+        if call.work_seconds is None:
+            threading.Thread(
+                target=self._probe, args=(node, rpc, silence), name="tallydb-probe", daemon=True
+            ).start()
+
+    def _probe(self, node: int, rpc: Any, silence: float) -> None:
+        """Asks for small reads while `rpc` runs, and cancels it after `silence` with no useful answer."""
+        is_done = threading.Event()
+        rpc.add_done_callback(lambda _: is_done.set())
+        deadline = time.monotonic() + silence
+        while not is_done.wait(min(silence / PROBES, deadline - time.monotonic())):
+            if (left := deadline - time.monotonic()) <= 0:
+                rpc.cancel()
+                return
+            try:
+                method: Any = self._channels[node].unary_unary(PROBE_METHOD)
+                method(PROBE, timeout=left, metadata=self._headers)
+            except grpc.RpcError as failure:
+                if _from_status(failure).is_transient:
+                    continue
+            except ValueError:
+                return  # The channel has been closed.
+            deadline = time.monotonic() + silence
 
     def _fail_waiting(self, error: Error) -> None:
         for _, on_result in self._waiting.values():
@@ -133,7 +161,9 @@ class Connection:
         with self._lock:
             while not self._is_closed:
                 self._run_stream()
-                self._stream_node = (self._stream_node + 1) % len(self._channels)
+                left, self._stream_node = self._stream_node, (self._stream_node + 1) % len(self._channels)
+                if self._unary_node == left:
+                    self._unary_node = self._stream_node
                 self._watchdog_wakeup.wait(random.uniform(0, RECONNECT_PAUSE))
 
     def _run_stream(self) -> None:

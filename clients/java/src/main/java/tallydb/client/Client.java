@@ -167,7 +167,7 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<Audit> audit(Instant at) {
     var message = AuditRequest.newBuilder();
     setTime(message::setAt, at);
-    return call("Ledger/RunAudit", message, tallydb.v1.Audit.parser(), timeout)
+    return call("Ledger/RunAudit", message, tallydb.v1.Audit.parser(), null)
         .thenApply(Messages::fromAudit);
   }
 
@@ -296,14 +296,16 @@ public final class Client implements AutoCloseable {
     return new Retries<>(effect, timeout, nanos -> connection.send(tag, encoded, nanos)).run();
   }
 
-  /** Makes a unary call that changes nothing. A healthy node usually takes at most {@code work}. */
+  /**
+   * Makes a unary call that changes nothing. A healthy node usually takes at most {@code work},
+   * which is null if that is not known.
+   */
   private <T> CompletableFuture<T> call(
       String method, Message.Builder request, Parser<T> parser, Duration work) {
     byte[] encoded = request.build().toByteArray();
-    // Each try gets longer than the last, so that a slow answer gets through in the end.
-    long allowance = work.plus(timeout).toNanos();
+    long nanos = timeout.toNanos();
     return new Retries<>(
-            READ, timeout, left -> connection.call(method, encoded, left, allowance - left))
+            READ, timeout, left -> connection.call(method, encoded, left, work, nanos - left))
         .run()
         .thenApply(answer -> Messages.parse(parser, answer));
   }

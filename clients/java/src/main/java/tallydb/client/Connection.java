@@ -11,6 +11,7 @@ import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import tallydb.client.TallyException.Code;
+import tallydb.v1.GetBalancesRequest;
 import tallydb.v1.StreamAnswer;
 import tallydb.v1.StreamAnswers;
 
@@ -34,6 +36,12 @@ final class Connection {
 
   /** The bound on the random pause before a stream is opened to the next node. */
   private static final long RECONNECT_PAUSE_MILLIS = 50;
+
+  /** How often a node is probed within the silence that it is allowed. */
+  private static final int PROBES = 4;
+
+  private static final byte[] PROBE =
+      GetBalancesRequest.newBuilder().addAccounts(0).build().toByteArray();
 
   /**
    * One try at a request.
@@ -96,11 +104,23 @@ final class Connection {
     return result;
   }
 
-  /** Makes a unary call once. {@code workNanos} is how long a healthy node may take over it. */
-  CompletableFuture<byte[]> call(String method, byte[] encoded, long timeoutNanos, long workNanos) {
+  /**
+   * Makes a unary call once. {@code work} is how long a healthy node may take over it. If that is
+   * null, the node is probed. {@code spentNanos} is what earlier tries have taken.
+   */
+  CompletableFuture<byte[]> call(
+      String method, byte[] encoded, long timeoutNanos, Duration work, long spentNanos) {
     var call = new UnaryCall();
-    long nanos = Math.min(timeoutNanos, workNanos + silenceNanos);
-    loop.execute(() -> call.start(method, encoded, nanos));
+    // Each try gets longer than the last, so that a slow answer gets through in the end.
+    long silence = silenceNanos + spentNanos;
+    long nanos = work == null ? timeoutNanos : Math.min(timeoutNanos, work.toNanos() + silence);
+    loop.execute(
+        () -> {
+          call.start(unaryNode, method, encoded, nanos);
+          // This runs on the loop, and so before the next try starts there.
+          call.result.whenComplete((answer, error) -> leaveIfTransient(call.node, error));
+          if (work == null) new Prober(call, silence).start();
+        });
     return call.result;
   }
 
@@ -108,6 +128,14 @@ final class Connection {
   static TallyException withoutDoubt(TallyException error) {
     boolean inDoubt = error.code() == Code.OUTCOME_UNKNOWN;
     return inDoubt ? new TallyException(Code.UNAVAILABLE, error.detail()) : error;
+  }
+
+  private void leaveIfTransient(int node, Throwable error) {
+    if (isTransient(error) && unaryNode == node) unaryNode = nodes.next(node);
+  }
+
+  private static boolean isTransient(Throwable error) {
+    return error instanceof TallyException it && it.isTransient();
   }
 
   /** Gives up on a try that has had no result, and says what is known of it. */
@@ -226,6 +254,7 @@ final class Connection {
         refusal = withoutDoubt(ending);
         if (!ending.isTransient()) failWaiting(ending);
       }
+      if (unaryNode == streamNode) unaryNode = nodes.next(streamNode);
       streamNode = nodes.next(streamNode);
       long pause = ThreadLocalRandom.current().nextLong(RECONNECT_PAUSE_MILLIS);
       loop.schedule(Connection.this::openStream, pause, MILLISECONDS);
@@ -247,17 +276,18 @@ final class Connection {
   private final class UnaryCall extends ClientCall.Listener<byte[]> {
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
     int node;
+    ClientCall<byte[], byte[]> rpc;
     byte[] answer;
 
-    void start(String method, byte[] encoded, long timeoutNanos) {
+    void start(int node, String method, byte[] encoded, long timeoutNanos) {
       if (isClosed) {
         result.completeExceptionally(closed());
         return;
       }
-      node = unaryNode;
+      this.node = node;
       var options =
           CallOptions.DEFAULT.withExecutor(loop).withDeadlineAfter(timeoutNanos, NANOSECONDS);
-      var rpc = nodes.start(node, MethodType.UNARY, method, options, this);
+      rpc = nodes.start(node, MethodType.UNARY, method, options, this);
       rpc.sendMessage(encoded);
       rpc.halfClose();
     }
@@ -273,9 +303,45 @@ final class Connection {
         result.complete(answer);
         return;
       }
-      var error = Nodes.fromStatus(status, trailers);
-      if (error.isTransient() && unaryNode == node) unaryNode = nodes.next(node);
-      result.completeExceptionally(error);
+      result.completeExceptionally(Nodes.fromStatus(status, trailers));
+    }
+  }
+
+  /** Asks for small reads while a call runs, and cancels it if none has a useful answer in time. */
+  private final class Prober {
+    final UnaryCall call;
+    final long silence;
+    Future<?> watchdog;
+    Future<?> pause;
+
+    Prober(UnaryCall call, long silence) {
+      this.call = call;
+      this.silence = silence;
+    }
+
+    void start() {
+      goOn(true);
+      call.result.whenComplete(
+          (answer, error) -> {
+            if (watchdog != null) watchdog.cancel(false);
+            if (pause != null) pause.cancel(false);
+          });
+    }
+
+    private void goOn(boolean wasUseful) {
+      if (call.result.isDone()) return;
+      if (wasUseful) {
+        if (watchdog != null) watchdog.cancel(false);
+        Runnable hangUp = () -> call.rpc.cancel("the node has stopped answering", null);
+        watchdog = loop.schedule(hangUp, silence, NANOSECONDS);
+      }
+      pause = loop.schedule(this::ask, silence / PROBES, NANOSECONDS);
+    }
+
+    private void ask() {
+      var probe = new UnaryCall();
+      probe.start(call.node, "Ledger/GetBalances", PROBE, silence);
+      probe.result.whenComplete((answer, error) -> goOn(!isTransient(error)));
     }
   }
 
