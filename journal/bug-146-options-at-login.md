@@ -27,3 +27,6 @@ A login fails if its `options` have another of PostgreSQL's switches, such as `-
 
 25 strings of options were given to a real node and to PostgreSQL 15, and 11 with `tallydb.as_of` to the node alone. A zone outlasted `RESET` and `DISCARD ALL`, and a moment outlasted `DISCARD ALL`.
 But a backslash escaped only a space, where PostgreSQL lets it escape any character. So `-c application_name=a\\ --tallydb.as_of=...` showed the present, and `-c time\zone=Asia/Tokyo` stayed in UTC.
+
+The options are now split as PostgreSQL splits them: only at ASCII white space, and a backslash escapes any character. A `name=value` with neither `-c` nor `--` before it, or a `-c` with nothing after it,
+now refuses the login, as it does there. `OPTIONS` has seven more cases.

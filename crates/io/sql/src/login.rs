@@ -139,16 +139,35 @@ fn settings(parameters: &BTreeMap<String, String>) -> Result<Vec<(String, String
     // Drivers send their machine's zone and encoding unasked. They are told UTC and UTF-8.
     settings.retain(|(name, _)| name != "timezone" && name != "client_encoding");
 
-    let options = parameters.get("options").map_or("", String::as_str).replace("\\ ", "\0");
-    for option in options.split_whitespace().filter(|it| *it != "-c") {
+    let mut words = split_options(parameters.get("options").map_or("", String::as_str)).into_iter();
+    while let Some(word) = words.next() {
+        let setting = match word.as_str() {
+            "-c" => words.next(),
+            _ => word.strip_prefix("-c").or(word.strip_prefix("--")).map(String::from),
+        };
         // It may be the rest of a value, such as the time of day of `tallydb.as_of`.
         let stray = || Error::Setting {
             name: "options".into(),
             problem: "expected -c name=value, with a backslash before each space in the value",
         };
-        let setting = option.trim_start_matches("-c").trim_start_matches("--");
-        let (name, value) = setting.split_once('=').ok_or_else(stray)?;
-        settings.push((name.to_lowercase().replace('-', "_"), value.replace('\0', " ")));
+        let (name, value) = setting.as_ref().and_then(|it| it.split_once('=')).ok_or_else(stray)?;
+        settings.push((name.to_lowercase().replace('-', "_"), value.into()));
     }
     Ok(settings)
+}
+
+/// Splits as PostgreSQL does: at ASCII white space, and a backslash escapes any character.
+fn split_options(options: &str) -> Vec<String> {
+    let mut words = vec![String::new()];
+    let mut characters = options.chars();
+    while let Some(character) = characters.next() {
+        let word = words.last_mut().expect("there is one from the start");
+        match character {
+            '\\' => word.extend(characters.next()),
+            ' ' | '\t'..='\r' => words.push(String::new()),
+            _ => word.push(character),
+        }
+    }
+    words.retain(|word| !word.is_empty());
+    words
 }

@@ -110,6 +110,13 @@ OPTIONS = [
     "-c tallydb.as_of= 5",
     "--tallydb.as-of=5",
     "-ctallydb.as_of=5 -c TimeZone=Asia/Tokyo",
+    r"-c application_name=a\\ --tallydb.as_of=5",
+    r"-c application_name=a\\\ b -c tallydb.as_of=\5",
+    r"-c tallydb.as_of=5 -c time\zone=Asia/Tokyo",
+    "-c application_name=a\\\tb\t-c\ntallydb.as_of=5\\",
+    "-c tallydb.as_of=5 -c application_name=a\N{NO-BREAK SPACE}--timezone=Asia/Tokyo",
+    "tallydb.as_of=5",
+    "-c tallydb.as_of=5 -c",
 ]
 
 
