@@ -155,3 +155,10 @@ With such a flood for 25 s beside 3,000 transfers a second, they were 304, 308 a
 
 The budgets for reads have floors of 123 MiB together, and smaller ones would refuse the largest read of keys. So they do not fit in the smallest nodes: `tests/faults/sustained_reads.py 128` took one of 128 MiB to 300.
 `known_issue_54_the_smallest_nodes_budgets_for_reads_fit_beside_their_caches` is expected to fail.
+
+On a node of 256 MiB they fit, but leave no margin. A sustained flood takes it to about its 307 MiB and sometimes beyond, so `tests/faults/sustained_reads.py`, which is not part of `make test`, can fail.
+Beside 3,000 transfers a second, the highest peaks of five runs were 304 to 329 MiB.
+
+**Tried and failed.** Caches of 40 MiB, in place of 69, gave no margin. That was tried with `memory_mib` at 227, where the budgets for reads are the same: the highest peaks of four runs
+beside those transfers were 297, 302, 323 and 324 MiB. The three nodes of one run differed by up to 71 MiB, which is more than the caches can give. What takes that memory was not profiled.
+No size between 256 and 512 MiB has been measured, nor a node of 512 beside transfers.
