@@ -1,10 +1,10 @@
 //! Disks and machines are replaced, and each range admits the new store for itself. See
 //! `journal/store-identities.md`.
 
-use tally_client::{AccountId, Cluster, Via};
+use tally_client::{AccountId, Cluster, NewAccount, Via};
 use tally_ledger::keys;
 use tally_range::Replica;
-use tally_sim::{Disk, Layout, Scene, World, ms};
+use tally_sim::{Disk, DiskLatency, Layout, Scene, World, ms};
 use tally_types::{NodeId, RangeId, Request, Reshape};
 
 const ALICE: u64 = 10;
@@ -176,5 +176,48 @@ fn a_store_that_restarts_with_no_range_is_not_taken_for_a_second_lost_disk() {
     scene.run_for(ms(3000));
     scene.network.heal();
     black_out(&mut scene);
+    scene.verify();
+}
+
+/// Node 3 is the only one to remember that the last entry was committed, and its log begins there.
+#[test]
+fn a_log_without_its_engine_tells_the_others_that_its_snapshot_was_committed() {
+    let mut layout = Layout::plain(3);
+    (layout.limits.log_bytes, layout.limits.flush_bytes) = (1, 1);
+    let mut scene = Scene::new(&layout, &[(ALICE, 1)]);
+    scene.ask(async |client| client.open(NewAccount::new(AccountId(BOB))).await);
+    let range = scene.range_of(BOB);
+    let applied = |world: &World, node| world.replica(node, range).map(|it| it.state().applied);
+    scene.kill(N3);
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.run_for(ms(3000));
+
+    // The other two get no further on their disks than to store the entry.
+    let before = applied(&scene, N1);
+    let _payment = scene.begin_paying(ALICE, BOB, 5);
+    let mut disks = Vec::new();
+    while applied(&scene, N1) == before {
+        disks = Vec::from([N1, N2].map(|node| (node, scene.copy_disk(node))));
+        scene.run_for(ms(1) / 100);
+    }
+    [N1, N2].into_iter().for_each(|node| scene.machine(node).disk_latency.log = ms(2000));
+    scene.start(N3);
+    let snapshot = applied(&scene, N1);
+    assert!(scene.run_until(ms(1), ms(1500), |world| applied(world, N3) == snapshot));
+    scene.run_for(ms(200));
+
+    scene.kill(N3);
+    let log = scene.copy_disk(N3);
+    scene.swap_disk(N3, Disk::default().with_log_of(log));
+    for (node, disk) in disks {
+        scene.swap_disk(node, disk);
+        scene.machine(node).disk_latency = DiskLatency::HEALTHY;
+        scene.start(node);
+    }
+    scene.run_for(ms(3000));
+    assert!([N1, N2].iter().all(|node| applied(&scene, *node) != snapshot), "it is not staged");
+    scene.start(N3);
+    scene.run_for(ms(10_000));
+    assert!(scene.leaseholder(BOB).is_some(), "the range has no leader");
     scene.verify();
 }

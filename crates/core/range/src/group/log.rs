@@ -39,18 +39,23 @@ impl RangeLog {
     /// from before a snapshot, or from another copy of the disk, so it is reset.
     pub fn open(state: &RangeState, mut stored: StoredLog, host: &mut Host) -> Self {
         let (range, applied) = (state.descriptor.id, state.applied);
+        let on_disk = stored.hard_state.clone();
         if stored.term_at(applied.index) != Some(applied.term) {
             host.out.log.writes.push((range, LogWrite::Reset(applied)));
             let hard_state = HardState { commit: 0, ..stored.hard_state };
             stored =
                 StoredLog { hard_state, base: applied, terms: vec![], last_index: applied.index };
-            host.out.log.writes.push((range, LogWrite::HardState(stored.hard_state.clone())));
         }
         let last_term = stored.last().term;
         let hard = &mut stored.hard_state;
         hard.commit = hard.commit.clamp(applied.index, stored.last_index);
         if hard.term < last_term {
             (hard.term, hard.vote) = (last_term, raft::INVALID_ID);
+        }
+        // A log that loses its engine must still know that its base is committed, since it refuses
+        // older snapshots. It tells the candidates so (see `RaftMessage::farewell`).
+        if *hard != on_disk {
+            host.out.log.writes.push((range, LogWrite::HardState(hard.clone())));
         }
         let bytes = (stored.last_index - stored.base.index) * 4 * ENTRY_OVERHEAD;
         let (members, disk) = (state.members(), host.stores.log.clone());
