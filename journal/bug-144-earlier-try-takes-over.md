@@ -29,10 +29,8 @@ from a replica that has none (`node/install.rs`). A leader needs a majority of t
 
 Each case has an expected failure in `crates/testing/sim/tests/survivors/rehearsals.rs`. The first two give wrong balances and lose acknowledged transfers.
 
-- A range that lost no disk in the rehearsal stays on its branch, and commits other entries there than the real one does. The leftover is found to be rolled back, but keeps
-  its data, and the real leader appends after the rehearsal's entries. Once that replica has the lease, it serves a mix of both histories:
-  `known_issue_144_a_replica_that_served_beside_a_rehearsal_gives_no_wrong_balance`. Any copy of the cluster that has served leaves such disks, with or without `--trust-disk`.
-  A fix is left to try: admit a store that was put back only after a snapshot has replaced its data and log.
+- A range that has logged nothing since the copy was made can still elect a leftover, if fewer than a majority of its voters are real and trusted. It then serves the copy's transfers:
+  `known_issue_144_two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [The fix below](#a-replica-mixed-two-histories) does not reach this.
 - Enough leftovers elect the rehearsal's directory, even on nodes that the real cluster has left. Its routes look newer, so real replicas that have no leader are dropped as strays:
   `known_issue_144_a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_replica`. A fix is left to try: keep the data of a stray that only a revival has made obsolete.
 - A leftover disk remembers the other nodes as newer than they are. They take themselves for rolled back, and its ranges stop until the operator follows the runbook:
@@ -78,3 +76,35 @@ Nor is a node rescued while it has a log of the range on another branch, or a re
 - A node that had missed a recovery came back while two of the other four were down. The range waited, as "Cost" says, and served once they were back.
 - By reading, a fast clock blocks no later recovery, which takes a generation above the last whatever the time. Splits and merges have 2^32 generations to use, as before.
 - Neither the console nor a library reads a generation. The black-box suite and SQL read it as a signed 64-bit integer, which holds it until 2093. The API's description now warns of doubles.
+
+## A replica mixed two histories
+
+**How it showed.** A range that lost no disk in the rehearsal stayed on its branch, and committed other entries there than the real one did. The leftover was found to be rolled back, but kept
+its data, and the real leader appended after the rehearsal's entries. Once that replica had the lease, it served a mix of both histories. With a later term, it won the election. Any copy of
+the cluster that has served leaves such disks, with or without `--trust-disk`.
+
+**Cause.** Raft takes two entries with one index and term for the same, and both copies counted on from the same term.
+
+**Fix.** Each range's state names the last eras of its log, which differ between two copies. Replicas that have diverged exchange no votes or entries, and one on a store that the range has not admitted
+is replaced. [Lost disks](../docs/contributors/lost-disks.md#disks-from-a-copy-of-the-cluster) has the rules. A disk that was merely put back has not diverged, and keeps its log and its vote.
+
+**Test.** `a_replica_that_served_beside_a_rehearsal_gives_no_wrong_balance`, and `crates/testing/sim/tests/copies.rs`. The model of lost disks has no second copy. It checks the converse: that
+no replica of one cluster is taken for a copy's.
+
+**Cost.**
+
+- A range's state is up to about 500 bytes longer, and there is one more kind of log entry. Heartbeats, their responses and votes have more fields. These are part of formats 8 and 7, so builds from before
+  this cannot share a cluster or a disk with later ones.
+- A restarted replica serves no follower read until a leader has vouched for it. One that has missed 32 eras needs a snapshot, even if the log would do.
+- A replica that has diverged is no voter at all, not even the extra one. If its node has been down since the copy was made, it must be emptied by hand.
+- If the leftovers have a quorum, it is a real replica that has diverged. It keeps its data, unless its own store has yet to be admitted.
+
+**Tried and failed.**
+
+- Sending a snapshot to every store that has forgotten passed the first test. But it resent all data after each rollback, gave up logs that might have the last copy of a commit, and did nothing for a node that had been down since the copy.
+- Eras alone let a leftover take over a range that had been idle, since the real log was then a prefix of the copy's. A candidate now gives up if a trusted majority lacks what it has applied:
+  `a_disk_from_a_copy_of_the_cluster_takes_over_no_idle_range`. With fewer such voters, the entry may be on one that is down, and to refuse would stop ranges after ordinary failures.
+- Only reasoned about: random terms. They would make two logs differ, but the copy's later term would still win the election.
+
+By reading, three more cases are like the idle range. The real voters have yet to apply what they have logged since the copy, or the copy has begun 32 eras since, or it is of the machines' memory too, and so began none.
+In the first two, the same rule for candidates holds.

@@ -37,7 +37,9 @@ pub(crate) use self::progress::MemberChange;
 pub use self::{branch::branch_of, fetch::Fetch, trust::ReplicaTrust};
 use self::{election::Election, log::RangeLog, reorder::ReorderBuffer};
 use crate::{
-    Command, Disk, Fitness, Heartbeat, Host, Incarnation, RaftMessage, RangeState, fragment,
+    Command, Disk, Fitness, Heartbeat, Host, Incarnation, RaftMessage, RangeState,
+    eras::Era,
+    fragment,
     message::{VoteCheck, node_id},
     quorum::{Electorate, VoteTrust},
 };
@@ -58,6 +60,10 @@ pub(crate) struct Group {
     pub trust: ReplicaTrust,
     /// What the applied store table makes of this node's store.
     pub disk: Disk,
+    /// The era of the applied state.
+    pub era: Era,
+    /// The replica has had a tenure since it opened, and so has begun an era.
+    pub has_served: bool,
     election: Election,
     /// The later branches of the log in which the replica knows that it has voted. See `branch.rs`.
     voted_in: BTreeSet<u64>,
@@ -97,6 +103,8 @@ impl Group {
             node,
             trust,
             disk: state.stores.disk(host),
+            era: state.eras.current(),
+            has_served: false,
             election,
             voted_in: BTreeSet::new(),
             early_appends: ReorderBuffer::default(),
@@ -151,6 +159,21 @@ impl Group {
         }
         let log = &self.node.raft.raft_log;
         point.index <= log.committed || log.match_term(point.index, point.term)
+    }
+
+    /// Whether this leader's log allows that another member has applied `point`.
+    pub fn may_have_committed(&self, point: LogPoint) -> bool {
+        let log = &self.node.raft.raft_log;
+        point.index < self.log().base()
+            || (log.match_term(point.index, point.term)
+                && (point.term < self.term() || point.index <= log.committed))
+    }
+
+    /// Begins again with no entries, as a doubted replica. The term and the vote stay.
+    pub fn drop_log(&mut self, state: &RangeState, host: &mut Host) {
+        let empty = StoredLog { hard_state: self.node.raft.hard_state(), ..StoredLog::default() };
+        *self = Self::open(state, empty, ReplicaTrust::Doubted, false, host);
+        host.out.log.sync = true;
     }
 
     pub fn log(&self) -> &RangeLog {
@@ -253,6 +276,11 @@ impl Group {
             return;
         }
         if self.node.raft.state == StateRole::PreCandidate {
+            let log = &self.node.raft.raft_log;
+            let applied = LogPoint { index: log.applied, term: log.term(log.applied).unwrap_or(0) };
+            if self.election.is_unknown_to_voters(applied, electorate) {
+                return reached("candidate has applied what no voter has");
+            }
             self.choose_branch(self.election.needs_override(own, electorate), host);
             let term = self.term() + 1;
             for pre_vote in self.election.take_pre_votes() {
@@ -503,9 +531,16 @@ impl Group {
 
     fn send(&self, messages: Vec<Message>, host: &mut Host) {
         let vote_trust = self.trust.vote_trust(self.disk);
-        let pack = |message: Message| {
+        let pack = |mut message: Message| {
+            // A disk that only an operator trusts proves nothing by what it lacks.
+            if message.msg_type == MessageType::MsgRequestPreVoteResponse
+                && !host.incarnation.trust_disk
+            {
+                let log = &self.node.raft.raft_log;
+                (message.log_term, message.index) = (log.last_term(), log.last_index());
+            }
             let trust = if message.context == YIELDED { VoteTrust::YIELDED } else { vote_trust };
-            RaftMessage::pack(self.range, message, trust)
+            RaftMessage::pack(self.range, message, trust, self.era)
         };
         host.out.messages.extend(messages.into_iter().filter_map(pack));
     }

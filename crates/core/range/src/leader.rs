@@ -17,7 +17,7 @@ mod planner;
 mod read_index;
 mod traffic;
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use tally_storage::LogPoint;
 use tally_txn::{Effect, LeaseGuard, Referral, Tenure};
@@ -37,6 +37,7 @@ use crate::{
     deferred::Deferred,
     group::Group,
     quorum::Electorate,
+    replica::Comparison,
     safe_time::SafePoint,
     timing::{LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION},
 };
@@ -96,6 +97,8 @@ pub(crate) struct Leader {
     pub load_failed: Option<Uptime>,
     /// The members that have yet to catch up from a snapshot.
     pub snapshot_receivers: Vec<SnapshotReceiver>,
+    /// The members whose states have been compared with this one.
+    pub comparisons: BTreeMap<NodeId, Comparison>,
     phase: Phase,
     ceiling: Ceiling,
     admin_requests: Vec<AdminRequest>,
@@ -121,6 +124,7 @@ impl Leader {
             last_archive_step: 0,
             load_failed: None,
             snapshot_receivers: Vec::new(),
+            comparisons: BTreeMap::new(),
             phase: Phase::Closed,
             ceiling: Ceiling::default(),
             admin_requests: Vec::new(),
@@ -200,8 +204,8 @@ impl Leader {
             }
             Phase::Closed if applied == ctx.group.last_index() && !is_held => {
                 if let (Some(floor), Some(clock)) = (self.initial_floor(ctx), ctx.host.clock) {
-                    let open = Command::Open(clock.earliest);
-                    self.phase = Phase::Opening(ctx.group.propose(&open), floor);
+                    let open = if ctx.group.has_served { Command::Open } else { Command::OpenEra };
+                    self.phase = Phase::Opening(ctx.group.propose(&open(clock.earliest)), floor);
                     ctx.host.out.engine.hurry(ctx.state.descriptor.id);
                 }
             }
@@ -218,6 +222,7 @@ impl Leader {
                     Phase::Serving(TenureId { range: descriptor.id, opened }, Box::new(tenure));
                 self.traffic = Traffic::new(ctx.host.uptime);
                 self.ceiling = Ceiling::default();
+                ctx.group.has_served = true;
                 ctx.events.push(Event::Opened);
             }
             _ => {}

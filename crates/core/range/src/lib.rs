@@ -109,6 +109,7 @@
 
 mod archive;
 mod deferred;
+mod eras;
 mod fragment;
 mod group;
 mod host;

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tally_storage::StoredLog;
-use tally_types::{NodeId, RangeId, Timestamp, Uptime};
+use tally_types::{LogPoint, NodeId, RangeId, Timestamp, Uptime};
 
-use crate::{Admission, quorum::VoteTrust, safe_time::SafePoint};
+use crate::{Admission, eras::Era, quorum::VoteTrust, safe_time::SafePoint};
 
 /// A leader's request to extend its leases, common to all the heartbeats in one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +39,11 @@ pub struct Heartbeat {
     /// The log may be truncated up to this index. Some member still needs the entries above it.
     pub(crate) truncatable: u64,
     /// A quorum still followed this leader after the leader's node had heard from this incarnation
-    /// of the receiver.
+    /// of the receiver, and the leader has compared their states.
     pub(crate) vouches: bool,
+    /// The receiver has reported this era, and is on another history than the leader. A quorum has
+    /// followed the leader since.
+    pub(crate) diverged: Option<Era>,
     pub(crate) safe: SafePoint,
     /// The furthest lease end that this leader has asked for, if that is beyond the one that it asks
     /// for now, and otherwise zero. The receiver may have promised it before a restart.
@@ -102,13 +105,20 @@ pub struct FollowerStatus {
     /// The follower would accept a lease transfer.
     pub(crate) could_lead: bool,
     pub(crate) last_index: u64,
-    pub(crate) applied: u64,
+    pub(crate) applied: LogPoint,
+    pub(crate) era: Era,
     /// The descriptor generation that the follower would come back with after a crash.
     pub(crate) flushed_generation: u64,
     /// The follower cannot read all of its data, and asks for a snapshot.
     pub(crate) is_damaged: bool,
     /// A bound on the reads that rest on promises which the follower has forgotten, if it knows one.
     pub(crate) forgotten: Option<Timestamp>,
+}
+
+impl FollowerStatus {
+    pub(crate) fn is_vouched(&self) -> bool {
+        self.vote_trust == VoteTrust::Trusted
+    }
 }
 
 /// A Raft message in our own encoding, which can say only what we use.
@@ -124,6 +134,8 @@ pub struct RaftMessage {
     commit_term: u64,
     reject: Option<u64>,
     entries: Vec<WireEntry>,
+    /// The sender's era, in the messages of an election.
+    pub(crate) era: Option<Era>,
     pub(crate) vote_trust: VoteTrust,
 }
 
@@ -187,6 +199,7 @@ impl RaftMessage {
         range: RangeId,
         message: Message,
         vote_trust: VoteTrust,
+        era: Era,
     ) -> Option<(NodeId, Self)> {
         let (kind, _) = KINDS.into_iter().find(|(_, raft)| *raft == message.msg_type)?;
         let Message { to, term, log_term, index, commit, commit_term, .. } = message;
@@ -207,6 +220,7 @@ impl RaftMessage {
             commit_term,
             reject,
             entries,
+            era: (!matches!(kind, Kind::Append | Kind::AppendResponse)).then_some(era),
             vote_trust,
         };
         Some((node_id(to), packed))
@@ -249,6 +263,7 @@ impl RaftMessage {
             commit_term,
             reject,
             entries,
+            era: None,
             vote_trust,
         }
     }
@@ -303,7 +318,8 @@ impl RaftMessage {
 
     /// The response of a node that has only the `log` of a replica that is gone. A candidate that
     /// still counts on this node's vote has missed the commit of the node's removal, and learns of
-    /// that commit from this response.
+    /// that commit from this response. Or the node has lost its engine, and the candidate learns how
+    /// much it must apply before its snapshot will do.
     pub fn farewell(self, log: &StoredLog) -> Option<Self> {
         let commit = log.hard_state.commit;
         (self.kind == Kind::RequestPreVote).then(|| Self {
@@ -320,6 +336,10 @@ impl RaftMessage {
     /// Whether it is Raft's `AppendEntries`, with or without entries.
     pub fn is_append(&self) -> bool {
         self.kind == Kind::Append
+    }
+
+    pub(crate) fn is_request_for_vote(&self) -> bool {
+        matches!(self.kind, Kind::RequestPreVote | Kind::RequestVote)
     }
 
     pub(crate) fn is_acknowledgement(&self) -> bool {

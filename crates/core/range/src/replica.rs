@@ -3,6 +3,7 @@
 mod apply;
 mod archive;
 mod damage;
+mod divergence;
 mod follower_reads;
 mod heartbeats;
 mod merge;
@@ -17,6 +18,7 @@ use tally_types::{
     Descriptor, NodeId, RangeStatus, Route, Size, Timestamp, Uptime, testhooks::reached,
 };
 
+pub(crate) use self::divergence::Comparison;
 use self::serve::Queued;
 use crate::{
     Child, Command, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, StoreId, TenureId,
@@ -64,6 +66,10 @@ pub struct Replica {
     is_damaged: bool,
     /// When the replica last began to hold its proposals back for a repair.
     paused_at: Option<Uptime>,
+    /// A leader has said that the replica is on another history.
+    has_diverged: bool,
+    /// The log batch that drops the entries of that history.
+    log_dropped_in: Option<u64>,
 }
 
 impl Replica {
@@ -110,6 +116,8 @@ impl Replica {
             subsumed_at: host.uptime,
             is_damaged: false,
             paused_at: None,
+            has_diverged: false,
+            log_dropped_in: None,
         }
     }
 
@@ -238,7 +246,7 @@ impl Replica {
 
     /// Whether the replica waits for this log batch to be synced.
     pub fn awaits(&self, batch: u64) -> bool {
-        self.group.awaits(batch)
+        self.group.awaits(batch) || self.log_dropped_in == Some(batch)
     }
 
     /// The log index up to which queries of the engine see the range's changes.
@@ -255,6 +263,9 @@ impl Replica {
 
     /// Takes a message from another member, whose store is judged by this replica's store table.
     pub fn receive(&mut self, from: Sender, mut message: RaftMessage, host: &mut Host) {
+        if self.is_from_other_history(&message) {
+            return reached("vote across two histories dropped");
+        }
         if let Some(disk) = self.state.stores.objection_to(from) {
             // A newcomer knows that it is one. This process has been replaced as it ran.
             if message.is_acknowledgement() && message.vote_trust == VoteTrust::Trusted {
@@ -274,6 +285,7 @@ impl Replica {
     /// Notes that the log has synced up to this batch.
     pub fn synced(&mut self, batch: u64, host: &mut Host) {
         self.group.synced(batch, host);
+        self.finish_giving_way(batch);
     }
 
     /// Takes the result of a read of the replica's log.

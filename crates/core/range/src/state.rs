@@ -12,7 +12,9 @@ use tally_types::{
     wire,
 };
 
-use crate::{Admission, ArchiveState, ArchiveStep, message::node_id, store_table::StoreTable};
+use crate::{
+    Admission, ArchiveState, ArchiveStep, eras::Eras, message::node_id, store_table::StoreTable,
+};
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
 const FIRST: LogPoint = LogPoint { index: 1, term: 1 };
@@ -69,6 +71,8 @@ pub enum Command {
     Resume(Resumption),
     /// The tenure may serve reads up to this timestamp. See `leader/ceiling.rs`.
     Ceiling(Timestamp),
+    /// As `Open`, from a replica that has not served since it opened. See `eras.rs`.
+    OpenEra(Timestamp),
 }
 
 impl Command {
@@ -155,6 +159,8 @@ pub struct RangeState {
     pub(crate) revived: bool,
     /// No row has been read above both this and `high`.
     pub(crate) ceiling: Timestamp,
+    /// What tells this log from that of a copy of the cluster.
+    pub(crate) eras: Eras,
 }
 
 impl RangeState {
@@ -201,6 +207,7 @@ impl RangeState {
             retired: RangeId::FIRST_DATA,
             revived: false,
             ceiling: Timestamp::ZERO,
+            eras: Eras::founding(),
         }
     }
 
@@ -260,7 +267,8 @@ impl RangeState {
         let locks = self.locks.split_off(&descriptor.span);
         let stores = self.stores.clone();
         let archive = self.archive.split(&self.descriptor.span, &descriptor.span);
-        Self { descriptor, stores, applied: FIRST, locks, archive, end_since, refused, ..*self }
+        let (applied, eras) = (FIRST, self.eras.split());
+        Self { descriptor, stores, applied, locks, archive, end_since, refused, eras, ..*self }
     }
 
     /// The range may have forgotten tenures, so the next waits out their leases as if the last had

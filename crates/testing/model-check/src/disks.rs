@@ -275,6 +275,17 @@ impl Disks {
                 && (has_majority(Worth::Restored) || self.has(Flaw::ForgetfulMajority)))
     }
 
+    /// Whether a replica's campaign could be taken for that of a disk from a copy of the cluster.
+    fn is_unknown_to_voters(&self, state: &State, candidate: &Replica) -> bool {
+        let applied = &candidate.log[..candidate.applied];
+        let applied = (applied.last().map_or(0, |entry| entry.term), applied.len());
+        let lacking = state.replicas.iter().filter(|voter| {
+            self.worth_to(candidate, voter, voter.trust == Trust::Confirmed) == Worth::Trusted
+                && voter.last() < applied
+        });
+        lacking.count() * 2 > self.voters
+    }
+
     fn elect(&self, state: &mut State, index: usize, voters: u8) -> Option<()> {
         let (term, last) = (state.replicas[index].term + 1, state.replicas[index].last());
         let (mut votes, candidate) = (Vec::new(), state.replicas[index].clone());
@@ -446,6 +457,12 @@ impl Model for Disks {
         vec![
             Property::always(DURABLE, |_, state: &State| !state.lost_entry),
             Property::always(ONE_LEADER, |_, state: &State| !state.two_leaders),
+            Property::always("no replica is taken for a copy's", |model: &Self, state: &State| {
+                state.replicas.iter().all(|it| {
+                    state.committed.starts_with(&it.log[..it.applied])
+                        && !model.is_unknown_to_voters(state, it)
+                })
+            }),
             Property::sometimes("a new store is confirmed", |_, state: &State| {
                 state.replicas.iter().any(|it| it.store != 0 && it.trust == Trust::Confirmed)
             }),

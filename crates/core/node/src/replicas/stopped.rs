@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use tally_range::{Host, RangeState, Replica, ReplicaTrust, branch_of};
-use tally_storage::{LogPoint, LogWrite, StoredLog};
+use tally_storage::{HardState, LogPoint, LogWrite, StoredLog};
 use tally_types::{Descriptor, Map, NodeId, RangeId, Span};
 
 const MAX_CONFIRMED: usize = 1024;
@@ -122,8 +122,16 @@ impl StoppedReplicas {
             && branch_of(log.last().term) > branch
         {
             // A vote on that branch would let the next replica follow its leaders, so that term ends.
-            let mut hard_state = log.hard_state.clone();
-            (hard_state.term, hard_state.vote, hard_state.commit) = (hard_state.term + 1, 0, 0);
+            (log.hard_state.term, log.hard_state.vote) = (log.hard_state.term + 1, 0);
+            self.forget_log(range, host);
+        }
+    }
+
+    /// Empties a log that is of another history, and leaves no tombstone, since that could refuse this
+    /// history's snapshots.
+    pub fn forget_log(&mut self, range: RangeId, host: &mut Host) {
+        if let Some(log) = self.logs.get_mut(&range) {
+            let hard_state = HardState { commit: 0, ..log.hard_state.clone() };
             host.out.log.writes.push((range, LogWrite::HardState(hard_state.clone())));
             *log = StoredLog { hard_state, ..StoredLog::default() };
             host.out.log.writes.push((range, LogWrite::Reset(log.base)));

@@ -22,7 +22,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use raft::eraftpb::Message;
 use rand::RngExt;
-use tally_types::{Descriptor, NodeId, Uptime};
+use tally_types::{Descriptor, LogPoint, NodeId, Uptime};
 
 use crate::{
     Disk, Fitness, Host,
@@ -184,6 +184,24 @@ impl Election {
     /// Whether the votes so far are enough only thanks to [`VoteTrust::Overridden`].
     pub fn needs_override(&self, own: (NodeId, VoteTrust), electorate: Electorate) -> bool {
         needs_override(self.grants.iter(), own, electorate)
+    }
+
+    /// Whether the pre-votes show that the candidate has `applied` an entry that was never committed,
+    /// as one from a copy of the cluster has. Every trusted majority has each committed entry, and a
+    /// pre-vote says where its caster's log ends, if that proves anything.
+    pub fn is_unknown_to_voters(&self, applied: LogPoint, electorate: Electorate) -> bool {
+        let lacks_it = |Grant { message, vote_trust, .. }: &&Grant| {
+            *vote_trust == VoteTrust::Trusted
+                && message.log_term > 0
+                && (message.log_term, message.index) < (applied.term, applied.index)
+        };
+        quorum::is_safe_quorum(electorate, |voter| {
+            self.grants
+                .iter()
+                .filter(lacks_it)
+                .find(|it| it.voter() == voter)
+                .map(|it| it.vote_trust)
+        })
     }
 
     /// Takes all the pre-votes. They bind nobody, so they need no check.

@@ -302,7 +302,8 @@ impl Planner<'_> {
         // A member only a few entries behind still needs a snapshot if the log has dropped them.
         self.group.matched(node) >= self.group.log().base()
             && self.follower(node).is_some_and(|follower| {
-                follower.confirmed && follower.applied + MAX_CAUGHT_UP_LAG >= self.group.committed()
+                follower.confirmed
+                    && follower.applied.index + MAX_CAUGHT_UP_LAG >= self.group.committed()
             })
     }
 

@@ -52,6 +52,7 @@ impl Replica {
 
         let applied = self.state.applied.index;
         self.group.applied(applied);
+        self.group.era = self.state.eras.current();
         self.review_trust(host);
         self.safe.applied(applied);
         self.publish_safe_time();
@@ -81,6 +82,7 @@ impl Replica {
                 // bounds.
                 assert_eq!(state.opened, Some(opened), "work of a tenure that is not open");
                 state.high = state.high.max(redo.high);
+                state.eras.write(state.applied.index);
                 if state.contents == Contents::Blank && !redo.body.is_empty() {
                     state.contents = Contents::Written;
                 }
@@ -90,7 +92,10 @@ impl Replica {
                     host.out.engine.change(state.descriptor.id, changes);
                 }
             }
-            Command::Open(proposed) => {
+            Command::Open(proposed) | Command::OpenEra(proposed) => {
+                if matches!(command, Command::OpenEra(_)) {
+                    state.eras.begin(state.applied.index, proposed);
+                }
                 state.open(proposed);
                 self.safe.opened(state.applied.index, state.high);
             }

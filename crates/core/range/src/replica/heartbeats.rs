@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_types::{NodeId, Timestamp, Uptime};
 
-use super::Replica;
+use super::{Comparison, Replica};
 use crate::{
     Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
     leader::{MAX_CAUGHT_UP_LAG, SnapshotReceiver},
@@ -134,6 +134,15 @@ impl Replica {
         let asked = leader.lease.asked;
         let asked_earlier = if asked > renewal.until { asked } else { Timestamp::ZERO };
         for member in state.descriptor.members().filter(|member| *member != host.id) {
+            let (is_compared, diverged) = match leader.comparisons.get_mut(&member) {
+                None => (false, None),
+                Some(Comparison::Shared) => (true, None),
+                // A leader that has been deposed may lack what the member has applied.
+                Some(Comparison::Diverged(era, since)) => {
+                    let since = *since.get_or_insert(renewal.round);
+                    (false, leader.lease.is_granted_since(since).then_some(*era))
+                }
+            };
             let heartbeat = Heartbeat {
                 range: state.descriptor.id,
                 to_voter: !state.descriptor.learners.contains(&member),
@@ -141,8 +150,10 @@ impl Replica {
                 commit: group.matched(member).min(group.committed()),
                 last_index: group.last_index(),
                 truncatable: self.truncatable,
-                vouches: round_after_meeting(member)
-                    .is_some_and(|round| leader.lease.is_granted_since(round)),
+                vouches: is_compared
+                    && round_after_meeting(member)
+                        .is_some_and(|round| leader.lease.is_granted_since(round)),
+                diverged,
                 safe: self.safe.reached(),
                 asked_earlier,
             };
@@ -162,7 +173,10 @@ impl Replica {
             FollowerReply::Missing
         } else if self.group.follow(from, heartbeat, renewal.duration, host) {
             self.follow_role(host);
-            self.safe.learn(heartbeat.safe, self.state.applied.index);
+            self.hear_of_divergence(heartbeat, host);
+            if self.group.trust.is_vouched() {
+                self.safe.learn(heartbeat.safe, self.state.applied.index);
+            }
             self.truncatable = heartbeat.truncatable;
             if heartbeat.last_index > self.state.applied.index + MAX_CAUGHT_UP_LAG {
                 host.behind = host.uptime;
@@ -195,7 +209,8 @@ impl Replica {
             admission: self.state.stores.request(host).filter(|_| trust.is_vouched()),
             could_lead: host.wants_leases() && !self.stall.stepped_down_recently(host.uptime),
             last_index: self.group.last_index(),
-            applied: self.state.applied.index,
+            applied: self.state.applied,
+            era: self.state.eras.current(),
             flushed_generation: self.saves.as_of(host.stores.flushed).generation,
             is_damaged: self.is_damaged,
         }
@@ -211,9 +226,9 @@ impl Replica {
         holds_entries: bool,
         host: &mut Host,
     ) {
-        let (from, descriptor) = (sender.node, &self.state.descriptor);
-        let Some(leader) = &mut self.leader else { return };
-        if leader.term != response.term || !descriptor.members().any(|member| member == from) {
+        let from = sender.node;
+        let is_member = self.state.descriptor.members().any(|member| member == from);
+        if !is_member || self.leader.as_ref().is_none_or(|leader| leader.term != response.term) {
             return;
         }
         match response.reply {
@@ -223,21 +238,25 @@ impl Replica {
                 {
                     // Of two store tables, the one that has applied more is right.
                     let claims_own = follower.vote_trust == VoteTrust::Trusted;
-                    if claims_own && follower.applied <= self.state.applied.index {
+                    if claims_own && follower.applied.index <= self.state.applied.index {
                         return self.events.push(Event::Replaced(from, sender.store));
                     }
                     if !claims_own {
                         follower.vote_trust = follower.vote_trust.at_most(disk);
                     }
                 }
-                let electorate = Electorate::new(descriptor, host);
+                if !self.compare(from, &follower) {
+                    return;
+                }
+                let Some(leader) = &mut self.leader else { return };
+                let electorate = Electorate::new(&self.state.descriptor, host);
                 leader.lease.record_promise(from, renewal, follower, electorate, host.uptime);
                 if follower.is_damaged {
                     self.events.push(Event::NeedsSnapshot(from));
                 }
                 if self.group.is_behind_log_base(from) {
                     let base = self.group.log().base();
-                    if follower.applied < base {
+                    if follower.applied.index < base {
                         self.events.push(Event::NeedsSnapshot(from));
                     }
                     // Snapshots bypass Raft, which would otherwise never try this member again.
@@ -291,6 +310,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.lease.forget(member);
             leader.read_index.forget(member);
+            leader.comparisons.remove(&member);
             self.group.forget_progress(member);
         }
     }

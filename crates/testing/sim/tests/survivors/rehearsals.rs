@@ -105,8 +105,7 @@ fn reach_term(scene: &mut Scene, term: u64) {
 /// The range lost no disk in the rehearsal, so it stayed on its branch. The two histories then have
 /// different entries under the same term and index.
 #[test]
-#[should_panic(expected = "a replica has mixed two histories")]
-fn known_issue_144_a_replica_that_served_beside_a_rehearsal_gives_no_wrong_balance() {
+fn a_replica_that_served_beside_a_rehearsal_gives_no_wrong_balance() {
     let mut scene = cluster();
     let range = scene.range_of(BOB);
     move_over(&mut scene, range, 1..=5);
