@@ -31,17 +31,40 @@ Each case has an expected failure in `crates/testing/sim/tests/survivors/rehears
 
 - A range that has logged nothing since the copy was made can still elect a leftover, if fewer than a majority of its voters are real and trusted. It then serves the copy's transfers:
   `known_issue_144_two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [The fix below](#a-replica-mixed-two-histories) does not reach this.
-- Enough leftovers elect the rehearsal's directory, even on nodes that the real cluster has left. Its routes look newer, so real replicas that have no leader are dropped as strays:
-  `known_issue_144_a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_replica`. A fix is left to try: keep the data of a stray that only a revival has made obsolete.
-- A leftover disk remembers the other nodes as newer than they are. They take themselves for rolled back, and its ranges stop until the operator follows the runbook:
-  `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`.
-- An empty disk takes the first snapshot that it is offered, which may be the leftover's. The range can then stay down until that disk is emptied again:
-  `known_issue_144_an_empty_disk_takes_no_range_from_a_rehearsed_recovery`.
+- Enough leftovers elect the rehearsal's directory. If the rehearsal moved or merged a range that it had not revived, or merged a revived one with such a range, after the real range's last write, the real replicas fit its ancestry,
+  and those with no leader are dropped: `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica`, in `crates/testing/sim/tests/survivors/ancestry.rs`. By reading, such a range can also
+  move onto a real replica. The ancestry was the attempt. A fix is left to try: have a member of the newer range compare its eras with the stray's, before that is dropped.
+- A leftover disk remembers the other nodes as newer than they are. They take themselves for replaced, and its ranges stop until the operator follows the runbook:
+  `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`. No fix is possible: see below.
+- An empty disk takes the first snapshot that it is offered. A leftover still offers its directory while no directory answers, and any range that the rehearsal did not revive. The range can then stay down
+  until that disk is emptied again: `known_issue_144_an_empty_disk_takes_no_directory_from_a_rehearsed_recovery`. After a real recovery the same offer is needed, and nobody can be asked.
 
-No fix was tried for these. To the other nodes, the last three look just like a real recovery after which their own volumes were rolled back, and then the rescues are needed.
+### Why one leftover must stop its ranges
 
-A real replica that has had no leader for two seconds looks like one that missed a merge, so a leftover's rescue can still replace it, and lose its transfers:
-`known_issue_144_a_range_that_split_beside_a_rehearsal_replaces_no_leaderless_replica`.
+Copy the disks, recover, put the copies back, and then start one node on its disk from the recovery. If the recovery was a rehearsal, the other nodes should go on. If it was real, and the copies
+were put back by mistake, they must stop, since they lack acknowledged transfers. The steps are the same, so no node can tell which is meant.
+
+We tried it all the same: a node whose replicas all had leaders dropped the frames that said that it was replaced, and did not halt. The expected failure then passed, and
+`a_disk_from_a_real_recovery_stops_the_volumes_from_before_it` failed, since Bob could spend his money again. That change was undone.
+
+## Real replicas were dropped for a higher generation
+
+Enough leftovers elected the rehearsal's directory, whose routes looked newer, and real replicas with no leader were dropped. And a real replica with no leader looked like one that had missed a merge, so one
+leftover's rescue replaced it. Generations order the descriptors of one history only.
+
+Each descriptor now has its range's ancestry: the highest timestamp that its ancestors had logged, the highest id among those absorbed, and the last revival of all its keys. In one history, every older replica
+fits that, whatever the clocks say. One that does not is left out (`range/src/replica/ancestry.rs`). It is not dropped, no rescue replaces it, and no range moves onto it. Its node keeps all its strays, is not ready, and
+`status` says what to do. A directory is left out of a revival only if it has served since, because an ordinary recovery leaves some of its replicas behind.
+
+- A rescue replaces another range's replica only if the sender's range knows the lineage of the sender's store. A leftover gets a new one when a peer's mark shows it up.
+- A rescue's conditions are checked again when its last chunk has come. Before, a replica that had found its leader meanwhile was replaced. No test shows that.
+- A replica whose revival the directory does not know rescues nobody, and `status` names its node.
+
+`a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_replica`, `a_range_that_split_beside_a_rehearsal_replaces_no_leaderless_replica` and `an_empty_disk_takes_no_range_from_a_rehearsed_recovery`
+fail without these rules. `crates/testing/sim/tests/survivors/ancestry.rs` has a test for each part of them.
+
+A simpler rule is to keep every stray that a revived generation supersedes. But a merge passes that generation on, so sound replicas would be kept for as long as the cluster lives:
+`a_replica_that_missed_a_merge_with_a_revived_range_is_dropped`. We also did not let a node with a kept stray be ready. It could make an old majority with the next disks that are rolled back.
 
 ## Cost
 
@@ -51,6 +74,11 @@ A replica that missed a recovery's election counts towards no quorum until a lea
 `--trust-disk`. Each of 100 random recoveries ended as it did before.
 
 Nor is a node rescued while it has a log of the range on another branch, or a replica of another range on those keys that has a leader.
+
+Descriptors have the ancestry, in messages and on disks, and a rescue's offer has one more flag. Both are part of formats 8 and 7, so builds from before this cannot share a cluster or a disk with later ones.
+
+After a real recovery, a node that has a replica from before it, of a range that has left the node, must be emptied by hand. That was so in 35 of 300 random recoveries, mostly on nodes that the directory
+had forgotten. Each then ended as it did before. And a range whose revival the directory has missed gets its rescues only with `--trust-disk`.
 
 ## Attempts to break it
 

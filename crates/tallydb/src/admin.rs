@@ -358,7 +358,9 @@ fn broken_links(nodes: &[NodeStatus]) -> BTreeSet<[NodeId; 2]> {
 
 #[cfg(test)]
 mod tests {
-    use tally_types::{Descriptor, Health, Member, Position, RangeStatus, Route, Span, Timestamp};
+    use tally_types::{
+        Ancestry, Descriptor, Health, Member, Position, RangeStatus, Route, Span, Timestamp,
+    };
 
     use super::*;
 
@@ -410,6 +412,7 @@ mod tests {
             outgoing: outgoing.iter().copied().map(NodeId).collect(),
             learners: Vec::new(),
             pinned: true,
+            ancestry: Ancestry::NONE,
         };
         let route = Route { descriptor: descriptor.into(), term: 1, leader: None };
         let status = RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };

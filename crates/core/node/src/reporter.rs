@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Member, RangeStatus, Timestamp, Uptime};
+use tally_types::{Member, NodeId, RangeId, RangeStatus, Timestamp, Uptime};
 
 pub(crate) const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The least time between reports, when ranges are changing.
@@ -28,6 +28,36 @@ pub(crate) struct Reporter {
     pub members: Option<Vec<Member>>,
     /// See [`ReportResponse::wants_replicas`](tally_types::ReportResponse::wants_replicas).
     pub wants_replicas: bool,
+    /// What the last response showed that only an operator can settle.
+    pub dispute: Option<Dispute>,
+}
+
+/// A replica with no leader and the directory may be of different histories.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Dispute {
+    /// A newer route may lack what the node's replica of this range has.
+    LeftOut(RangeId),
+    /// That replica has been through a recovery that the directory does not know.
+    UnknownRevival(RangeId),
+}
+
+impl Dispute {
+    /// What to tell the operator.
+    pub fn advice(self, node: NodeId) -> String {
+        let advice = match self {
+            Self::LeftOut(range) => format!(
+                "Node {node} keeps a replica of range {range} that may have commits which the newer \
+                 range lacks. If any disks are left from a rehearsal, empty those. Otherwise empty \
+                 node {node}"
+            ),
+            Self::UnknownRevival(range) => format!(
+                "Node {node} has a replica of range {range} from a recovery that the directory does \
+                 not know. If that was a rehearsal, empty node {node}. Otherwise, if the range gets \
+                 no leader, restart that node with `--trust-disk`"
+            ),
+        };
+        format!("{advice}: see \"A lost majority\" in the runbook.")
+    }
 }
 
 impl Reporter {

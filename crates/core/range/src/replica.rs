@@ -1,5 +1,6 @@
 //! A replica: its parts, and the order in which they get to act.
 
+mod ancestry;
 mod apply;
 mod archive;
 mod damage;

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use tally_storage::LogPoint;
 use tally_txn::{Locks, Redo};
 use tally_types::{
-    Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Resumption, Span, Timestamp,
-    wire,
+    Ancestry, Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Resumption, Span,
+    Timestamp, wire,
 };
 
 use crate::{
@@ -153,8 +153,6 @@ pub struct RangeState {
     /// or zero. Like `end_since`, this belongs to the boundary, and goes to whichever range ends
     /// there.
     pub(crate) refused: u64,
-    /// The highest id of any range that once held these keys and was absorbed.
-    pub(crate) retired: RangeId,
     /// The range may have gone back in time, and waits for the directory's leave to serve.
     pub(crate) revived: bool,
     /// No row has been read above both this and `high`.
@@ -182,6 +180,7 @@ impl RangeState {
                 outgoing: Vec::new(),
                 learners: Vec::new(),
                 pinned: true,
+                ancestry: Ancestry::NONE,
             })
         })
     }
@@ -204,7 +203,6 @@ impl RangeState {
             promised: Timestamp::ZERO,
             end_since: 1,
             refused: 0,
-            retired: RangeId::FIRST_DATA,
             revived: false,
             ceiling: Timestamp::ZERO,
             eras: Eras::founding(),
@@ -288,6 +286,8 @@ impl RangeState {
         self.revived = false;
         let descriptor = Arc::make_mut(&mut self.descriptor);
         descriptor.generation = resumption.generation;
+        (descriptor.ancestry.high, descriptor.ancestry.revivals) =
+            (self.high, descriptor.revivals());
         let neighbour = resumption.neighbour.as_ref()?;
         let start = neighbour.span.start.clone();
         assert!(descriptor.span.start < start && start < descriptor.span.end);
@@ -325,16 +325,18 @@ impl RangeState {
     pub(crate) fn absorb(&mut self, right: Self) {
         assert!(self.opened.is_none() && !self.subsumed && right.subsumed);
         assert!(self.borders(&right.descriptor) && !self.refuses(&right.descriptor));
+        self.high = self.high.max(right.high);
         let merged = self.next_descriptor();
         merged.generation = merged.generation.max(right.descriptor.generation + 1);
         merged.span.end = right.descriptor.span.end.clone();
+        let (ours, theirs) = (&mut merged.ancestry, right.descriptor.ancestry);
+        ours.retired = ours.retired.max(theirs.retired).max(right.descriptor.id);
+        ours.revivals = ours.revivals.min(theirs.revivals);
         self.locks.absorb(right.locks);
         self.archive.absorb(right.archive, &right.descriptor.span);
-        self.high = self.high.max(right.high);
         self.horizon = self.horizon.max(right.horizon);
         self.contents = self.contents.max(right.contents);
         (self.end_since, self.refused) = (right.end_since, right.refused);
-        self.retired = self.retired.max(right.retired).max(right.descriptor.id);
     }
 
     pub(crate) fn set_members(&mut self, members: &ConfState, promised: Timestamp) {
@@ -364,6 +366,7 @@ impl RangeState {
     fn next_descriptor(&mut self) -> &mut Descriptor {
         let descriptor = Arc::make_mut(&mut self.descriptor);
         descriptor.generation += 1;
+        descriptor.ancestry.high = self.high;
         descriptor
     }
 }

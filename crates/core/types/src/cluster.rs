@@ -69,8 +69,8 @@ pub struct Health {
     pub activity: Activity,
     /// The first of its ranges whose data it cannot all read.
     pub damaged: Option<RangeId>,
-    /// What is wrong with one of the ranges that it leads, after a lost majority. The directory
-    /// fills this in, and puts what concerns no leader on the first node that reports.
+    /// What is wrong with one of the ranges that it leads or keeps, after a lost majority. The
+    /// directory adds to this, and puts what concerns no leader on the first node that reports.
     pub hazard: Option<String>,
     /// Whether its disk hangs, so that its replicas are of no use.
     pub disk_hangs: bool,

@@ -42,6 +42,27 @@ pub struct Descriptor {
     /// An operator asked for a range to start here, so the range merges only on an operator's
     /// order.
     pub pinned: bool,
+    /// What the range had inherited when it got this generation.
+    pub ancestry: Ancestry,
+}
+
+/// A summary of all the earlier descriptors that held a range's keys, and of their logs. A replica that
+/// does not fit it is of another history, however low its generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// The highest timestamp that any had logged.
+    pub high: Timestamp,
+    /// The highest id of any that was absorbed.
+    pub retired: RangeId,
+    /// The [revivals](Descriptor::revivals) that all of the keys have been through. A generation has
+    /// those of either half of a merge.
+    pub revivals: u64,
+}
+
+impl Ancestry {
+    /// That of a range that a cluster is founded with.
+    pub const NONE: Self =
+        Self { high: Timestamp::ZERO, retired: RangeId::FIRST_DATA, revivals: 0 };
 }
 
 impl Descriptor {

@@ -122,7 +122,10 @@ impl Invariants {
                 news.push(format!("node {node} makes {}", describe(descriptor)));
                 descriptor.clone()
             });
-        assert_eq!(first, descriptor, "a range has two descriptors of one generation");
+        // Copies of the disks can make the same change on the same branch, at other timestamps.
+        let ancestry = if self.allows_branches { first.ancestry } else { descriptor.ancestry };
+        let descriptor = Descriptor { ancestry, ..(**descriptor).clone() };
+        assert_eq!(**first, descriptor, "a range has two descriptors of one generation");
     }
 
     /// Notes the tenures that a node has ended. Those of a process that died run out by themselves.

@@ -1,6 +1,8 @@
 //! The runbook's "Go on from the survivors", in a cluster of two cells. Nodes 4 and 5 fall behind,
 //! and then nodes 1, 2 and 3 lose their disks.
 
+#[path = "survivors/ancestry.rs"]
+mod ancestry;
 #[path = "survivors/rehearsals.rs"]
 mod rehearsals;
 

@@ -76,7 +76,7 @@ impl<C: Copy> DirectoryLeader<C> {
         }
         let hazard = leases.iter().find_map(|it| revivals::clash(&it.route, &self.range_table));
         let leased = leases.iter().map(|lease| &lease.route.descriptor);
-        let held = leased.chain(replicas.iter().flatten());
+        let held = leased.chain(replicas.iter().flatten()).chain(&strays);
         let superseding = held.flat_map(|range| revivals::superseding(range, &self.range_table));
         let superseding = superseding.cloned().collect();
         self.node_table.get_or_insert(node).replicas = replicas.map(|all| (answered, all));
@@ -146,7 +146,7 @@ impl<C: Copy> DirectoryLeader<C> {
             }
         }
         if let Some((_, health)) = &mut self.node_table.get_or_insert(node).heard {
-            health.hazard = hazard;
+            health.hazard = hazard.or(health.hazard.take());
         }
         resumptions
     }

@@ -491,6 +491,19 @@ fn a_lease_on_keys_that_a_revived_range_took_back_is_a_hazard() {
     assert!(hazard_of_node_2(&mut toy).contains("money can be spent twice"));
 }
 
+/// Its node keeps such a stray, which may yet win an election.
+#[test]
+fn a_stray_is_told_that_a_revived_range_took_its_keys_back() {
+    let mut toy = manual(5);
+    let mut route = toy.range(DATA).route.clone();
+    let stray = route.descriptor.clone();
+    Arc::make_mut(&mut route.descriptor).generation = stray.generation_after_revival();
+    let revived = route.descriptor.clone();
+    let status = RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+    report(&mut toy, |report| report.leases.push(status));
+    assert_eq!(report(&mut toy, |report| report.strays.push(stray)).superseding, [revived]);
+}
+
 #[test]
 fn a_new_directory_leader_writes_no_row_that_is_right_already() {
     let mut toy = manual(15);

@@ -6,7 +6,7 @@ use tally_directory::{
     Policy,
     placement::{ChangeKind, Freedom, NodeState, NodeView, RangeView, Usage, View, plan},
 };
-use tally_types::{Descriptor, NodeId, RangeId, RangeStatus, Route, Span, Timestamp};
+use tally_types::{Ancestry, Descriptor, NodeId, RangeId, RangeStatus, Route, Span, Timestamp};
 
 use crate::toy::at;
 
@@ -19,6 +19,7 @@ fn range(id: u64, voters: [u16; 5]) -> RangeStatus {
         outgoing: Vec::new(),
         learners: Vec::new(),
         pinned: true,
+        ancestry: Ancestry::NONE,
     };
     let route = Route { descriptor: descriptor.into(), term: 1, leader: Some(NodeId(3)) };
     RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None }

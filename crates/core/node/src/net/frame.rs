@@ -221,8 +221,9 @@ pub(crate) struct HealthSample {
 pub(crate) enum SnapshotStep {
     /// The leader offers a snapshot of this range, as of this point in its log.
     Offer(Arc<Descriptor>, LogPoint),
-    /// An offer from a replica with no leader, for a voter that has no replica at all.
-    Rescue(Arc<Descriptor>, LogPoint),
+    /// An offer from a replica with no leader, for a voter that has no replica at all. It also says
+    /// whether the sender [is of a known lineage](tally_range::Replica::is_of_known_lineage).
+    Rescue(Arc<Descriptor>, LogPoint, bool),
     /// The receiver takes the offer, and wants the first chunk. Later steps use this new id.
     Accept(u64),
     /// The last chunk brings the range's state.

@@ -3,6 +3,9 @@
 //! A *stray* is a replica that has long heard from no leader. Either its range has moved on without
 //! it, and the node drops it, or its range lacks a quorum, and the node offers snapshots to the
 //! voters that have lost their replicas.
+//!
+//! If a newer route may not descend from a stray, the directory may be that of a rehearsed recovery, and
+//! the stray may hold the real history. The node then keeps all its strays, and tells the operator.
 
 use std::time::Duration;
 
@@ -14,7 +17,11 @@ use tally_types::{
 };
 
 use super::{Node, calls::RequestPurpose};
-use crate::{Config, rejoin::directory_membership::DirectoryMembership, reporter::REPORT_EVERY};
+use crate::{
+    Config,
+    rejoin::directory_membership::DirectoryMembership,
+    reporter::{Dispute, REPORT_EVERY},
+};
 
 /// A replica with no leader for this long asks whether its range has moved on without it.
 const STRAY_AFTER: Duration = Duration::from_secs(2);
@@ -43,7 +50,7 @@ impl Node {
                 broken_links: self.broken_links(),
                 activity: self.activity(),
                 damaged: self.damaged_ranges().min(),
-                hazard: None,
+                hazard: self.reporter.dispute.map(|it| it.advice(self.host.id)),
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
@@ -113,8 +120,11 @@ impl Node {
                 self.abandon(range, branch_of(term));
             }
         }
+        self.reporter.dispute = response.routes.iter().find_map(|it| self.left_out_of(it));
         for route in &response.routes {
-            self.drop_strays(route);
+            if !self.keeps_strays() {
+                self.drop_strays(route);
+            }
             self.router.learn(route.clone());
         }
 
@@ -139,7 +149,12 @@ impl Node {
             &mut self.stopped,
             &mut self.host,
         );
-        strays.into_iter().for_each(|range| self.rescue(range, &response.routes));
+        // A stray that is obsolete, but kept, must raise no second Raft group.
+        let kept = response.routes.iter().flat_map(|it| self.left_behind(&it.descriptor));
+        let kept = Vec::from_iter(kept.map(|stray| stray.descriptor().id));
+        for range in strays.into_iter().filter(|range| !kept.contains(range)) {
+            self.rescue(range, &response.routes);
+        }
     }
 
     /// Offers a snapshot of a stray to its other voters, in case they have no replica to vote with.
@@ -151,7 +166,12 @@ impl Node {
         let cached = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
         // A revival that the directory has not `listed` may have been a rehearsal, on copies of the disks.
         let mut listed = listed.iter().map(|route| &route.descriptor);
-        let newest = listed.find(|it| own.supersedes(it)).unwrap_or(cached);
+        let before_revival = listed.find(|it| own.supersedes(it));
+        if before_revival.is_some() && !self.host.incarnation.trust_disk {
+            self.reporter.dispute.get_or_insert(Dispute::UnknownRevival(range));
+            return;
+        }
+        let newest = before_revival.unwrap_or(cached);
         let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
         voters.retain(|node| newest.voters.contains(node) || newest.outgoing.contains(node));
         // The route is newer than the incarnations that this node has heard from, and the offer is
@@ -190,18 +210,32 @@ impl Node {
         replica.leaderless_for(&self.host) > STRAY_AFTER
     }
 
-    /// Drops the strays that a newer route shows to be obsolete. A range's start never changes. So
+    /// Whether the directory's last response showed that it has another history than some stray.
+    pub(super) fn keeps_strays(&self) -> bool {
+        matches!(self.reporter.dispute, Some(Dispute::LeftOut(_)))
+    }
+
+    fn left_out_of(&self, Route { descriptor: newer, .. }: &Route) -> Option<Dispute> {
+        let stray = self.left_behind(newer).find(|stray| stray.is_left_out_of(newer))?;
+        reached("stray kept");
+        Some(Dispute::LeftOut(stray.descriptor().id))
+    }
+
+    /// The strays that a newer range shows to be obsolete. A range's start never changes. So
     /// if a newer range contains a stray's start, the stray's range has been absorbed. If the
     /// stray's own range is newer and does not list this node, the range has moved away.
-    fn drop_strays(&mut self, Route { descriptor: newer, .. }: &Route) {
+    fn left_behind<'a>(&'a self, newer: &'a Descriptor) -> impl Iterator<Item = &'a Replica> {
         let is_member = newer.members().any(|member| member == self.host.id);
-        let left_behind = self.replicas.layout().overlapping(newer).filter(|here| {
+        let older = self.replicas.layout().overlapping(newer).filter(move |here| {
             here.generation < newer.generation
                 && newer.span.contains(&here.span.start)
                 && !(here.id == newer.id && is_member)
-                && self.replicas.get(here.id).is_some_and(|hosted| self.is_stray(&hosted.replica))
         });
-        for range in left_behind.map(|here| here.id).collect::<Vec<_>>() {
+        older.filter_map(|here| self.replica(here.id)).filter(|here| self.is_stray(here))
+    }
+
+    fn drop_strays(&mut self, Route { descriptor: newer, .. }: &Route) {
+        for range in Vec::from_iter(self.left_behind(newer).map(|stray| stray.descriptor().id)) {
             reached("stray dropped");
             self.destroy(range);
         }

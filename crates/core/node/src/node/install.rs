@@ -9,7 +9,10 @@ use tally_types::{Descriptor, NodeId, RangeId, Span, testhooks::reached};
 use super::Node;
 use crate::{
     net::frame::SnapshotStep,
-    replicas::{snapshot::MembershipCheck, stopped::Installing},
+    replicas::{
+        snapshot::{MembershipCheck, Origin},
+        stopped::Installing,
+    },
 };
 
 impl Node {
@@ -39,41 +42,37 @@ impl Node {
             _ => None,
         };
         let own = own.filter(|it| it.may_fill_gaps()).map(|replica| replica.state().applied);
+        let origin = match step {
+            SnapshotStep::Rescue(.., is_of_known_lineage) => Origin::Rescue { is_of_known_lineage },
+            _ => Origin::Leader,
+        };
         let is_wanted = match &step {
             SnapshotStep::DamagedOffer(new, applied) => {
                 // A replica that has the entry will soon be level with the sender.
                 let has_entry = self.replica(new.id).is_some_and(|it| it.holds(*applied));
                 let should_wait = has_entry && own.is_some_and(|own| own != *applied);
-                !should_wait && self.can_install(new, *applied)
+                !should_wait && self.can_install(new, *applied, origin)
             }
-            SnapshotStep::Offer(new, applied) => self.can_install(new, *applied),
-            // A stray may be all that is left of a history that was given up, however new it looks. So it
-            // takes no replica to another branch, and replaces only other strays, which missed a merge.
-            SnapshotStep::Rescue(new, applied) if self.replica(new.id).is_none() => {
+            SnapshotStep::Offer(new, applied) => self.can_install(new, *applied, origin),
+            SnapshotStep::Rescue(new, applied, _) if self.replica(new.id).is_none() => {
                 reached("rescue offered to a node with no replica");
-                let has_missed_merge = |here: &Arc<Descriptor>| {
-                    !new.supersedes(here)
-                        && self.replica(here.id).is_some_and(|it| self.is_stray(it))
-                };
-                self.replicas.layout().overlapping(new).all(has_missed_merge)
-                    && !self.stopped.is_on_other_branch(new.id, *applied)
-                    && self.can_install(new, *applied)
+                self.can_install(new, *applied, origin)
             }
-            SnapshotStep::Rescue(new, applied) => {
+            SnapshotStep::Rescue(new, applied, _) => {
                 let is_stuck = |it: &Replica| it.is_stuck_before(*applied);
-                self.replica(new.id).is_some_and(is_stuck) && self.can_install(new, *applied)
+                self.replica(new.id).is_some_and(is_stuck)
+                    && self.can_install(new, *applied, origin)
             }
             _ => false,
         };
         // A node with no replicas syncs nothing, and would not find out that its disk hangs.
         self.host.out.log.sync |= is_wanted;
-        let is_rescue = matches!(step, SnapshotStep::Rescue(..));
         let (snapshots, context) = &mut self.snapshots_and_context();
         match step {
             SnapshotStep::Offer(new, _)
             | SnapshotStep::DamagedOffer(new, _)
-            | SnapshotStep::Rescue(new, _) => {
-                snapshots.receiver.offered((peer, id), new.id, is_rescue, is_wanted, context);
+            | SnapshotStep::Rescue(new, ..) => {
+                snapshots.receiver.offered((peer, id), new.id, origin, is_wanted, context);
                 if let Some(applied) = own {
                     snapshots.receiver.pin_own(id, applied, context);
                 }
@@ -112,13 +111,14 @@ impl Node {
 
     pub(super) fn staged(&mut self, from: NodeId, id: u64, answer: &Answer) {
         let (snapshots, context) = &mut self.snapshots_and_context();
-        let Some((state, area)) = snapshots.receiver.staged((from, id), answer, context) else {
+        let Some((state, origin, area)) = snapshots.receiver.staged((from, id), answer, context)
+        else {
             return;
         };
         // The node may have changed while the chunks came.
         let old = self.replica(state.descriptor.id);
         let is_admission_lost = old.is_some_and(|old| old.would_lose_admission(&state, &self.host));
-        if self.can_install(&state.descriptor, state.applied) && !is_admission_lost {
+        if self.can_install(&state.descriptor, state.applied, origin) && !is_admission_lost {
             self.install(state, area);
         } else {
             self.host.out.engine.push(Write::Release(area));
@@ -126,7 +126,7 @@ impl Node {
     }
 
     /// Whether the node needs the snapshot, and the snapshot would replace only obsolete replicas.
-    fn can_install(&self, new: &Descriptor, applied: LogPoint) -> bool {
+    fn can_install(&self, new: &Descriptor, applied: LogPoint, origin: Origin) -> bool {
         let needed = match self.replica(new.id) {
             // The snapshot is of a range that went back in time, and this replica shows it.
             Some(replica) if replica.descriptor().generation > new.generation => false,
@@ -143,6 +143,31 @@ impl Node {
             && new.members().any(|member| member == self.host.id)
             && self.replicas.layout().overlapping(new).all(obsolete)
             && self.stopped.installing_in(&new.span).next().is_none()
+            && match origin {
+                Origin::Leader => self.may_follow(new),
+                Origin::Rescue { is_of_known_lineage } => {
+                    self.may_be_rescued(new, applied, is_of_known_lineage)
+                }
+            }
+    }
+
+    /// A range that moves here may be of another history than the replicas that it finds. It can
+    /// do without a learner, but may need each of its voters.
+    fn may_follow(&self, new: &Descriptor) -> bool {
+        let here = self.replicas.layout().overlapping(new);
+        let is_left_out =
+            here.filter_map(|it| self.replica(it.id)).any(|it| it.is_left_out_of(new));
+        !new.learners.contains(&self.host.id) || !(is_left_out || self.keeps_strays())
+    }
+
+    /// A stray may be all that is left of a history that was given up, however new it looks. So it
+    /// takes no replica to another branch, and replaces only other strays, which missed a merge.
+    fn may_be_rescued(&self, new: &Descriptor, applied: LogPoint, may_replace: bool) -> bool {
+        let has_missed_merge =
+            |here: &Replica| may_replace && self.is_stray(here) && !here.is_left_out_of(new);
+        let mut others = self.replicas.layout().overlapping(new).filter(|it| it.id != new.id);
+        others.all(|it| self.replica(it.id).is_some_and(has_missed_merge))
+            && !self.stopped.is_on_other_branch(new.id, applied)
     }
 
     fn install(&mut self, state: RangeState, staged: Handle) {

@@ -119,6 +119,8 @@ impl Node {
         let caught_up = self.monitor.fitness(now) != Fitness::Unable
             && (leaderless == 0 || leaderless < self.replicas.len())
             && unconfirmed == 0
+            // With the next disks that are rolled back, a stray could make an old majority.
+            && !self.keeps_strays()
             // A rescue means that a range counts on a replica which the node lacks.
             && !self.snapshots.receiver.is_being_rescued()
             && !self.stopped.is_installing_voter(self.host.id)

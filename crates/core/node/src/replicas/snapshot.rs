@@ -46,6 +46,7 @@ use tally_storage::{Handle, Write};
 use tally_types::{NodeId, Uptime};
 
 pub(crate) use self::merge::{MergeId, MergePurpose, MergeRequest};
+pub(crate) use self::receive::Origin;
 pub(crate) use self::send::MembershipCheck;
 use self::{merge::Merges, receive::Receiver, send::Sender};
 use crate::{

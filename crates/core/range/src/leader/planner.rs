@@ -162,7 +162,9 @@ impl Planner<'_> {
                 invalid("a history that is collected stays whole")
             }
             // An earlier copy of this request may have used the id, for a range since merged away.
-            false if id <= self.state.retired => invalid("the new range's id may have been used"),
+            false if id <= self.state.descriptor.ancestry.retired => {
+                invalid("the new range's id may have been used")
+            }
             false => log(Command::Split { at: at.clone(), id, pinned }),
         }
     }

@@ -22,6 +22,7 @@ pub fn route(id: u64, generation: u64, keys: std::ops::Range<u8>, voters: &[u16]
         outgoing: Vec::new(),
         learners: Vec::new(),
         pinned: false,
+        ancestry: Ancestry::NONE,
     };
     Route { descriptor: Arc::new(descriptor), term: 1, leader: Some(NodeId(voters[0])) }
 }

@@ -16,6 +16,7 @@ pub fn route(id: u64, generation: u64, start: Position, end: Position, leader: u
         outgoing: Vec::new(),
         learners: Vec::new(),
         pinned: false,
+        ancestry: Ancestry::NONE,
     };
     Route { descriptor: descriptor.into(), term: generation, leader: Some(NodeId(leader)) }
 }

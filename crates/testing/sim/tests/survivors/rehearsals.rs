@@ -3,7 +3,7 @@
 use tally_sim::{BANK, Disk, Scene, ms};
 use tally_types::{NodeId, RangeId};
 
-use super::{ALICE, BOB, CAROL, cluster, go_on_without, move_over, nodes, split};
+use super::{ALICE, BOB, CAROL, cluster, go_on_without, move_over, nodes, reasons, split};
 
 /// Rehearses a recovery on copies of the disks, and then starts the real cluster again. Returns the
 /// disk that the rehearsal left of `node`.
@@ -135,9 +135,17 @@ fn known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range() {
     assert!(scene.leaseholder(BOB).is_some(), "one disk has stopped the range");
 }
 
+/// The same steps, but the recovery was real, and then every volume was rolled back by mistake.
 #[test]
-#[should_panic(expected = "the rehearsal's range has spread")]
-fn known_issue_144_an_empty_disk_takes_no_range_from_a_rehearsed_recovery() {
+fn a_disk_from_a_real_recovery_stops_the_volumes_from_before_it() {
+    let mut scene = cluster();
+    let latest = rehearse(&mut scene, 1, |scene| _ = scene.pay(BOB, CAROL, 5).result.unwrap());
+    start_on(&mut scene, latest);
+    assert_eq!(scene.leaseholder(BOB), None, "Bob can spend his money again");
+}
+
+#[test]
+fn an_empty_disk_takes_no_range_from_a_rehearsed_recovery() {
     let mut scene = cluster();
     move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
     let range = scene.range_of(BOB);
@@ -150,12 +158,27 @@ fn known_issue_144_an_empty_disk_takes_no_range_from_a_rehearsed_recovery() {
     scene.run_for(ms(20_000));
     let branch = scene.replica(NodeId(2), range).map(|it| it.branch());
     assert!(branch.is_none_or(|it| it == 0), "the rehearsal's range has spread");
+    assert!(reasons(&mut scene).contains("If that was a rehearsal, empty node 1."));
+}
+
+/// No directory answers, so nothing tells the leftover that its revival is unknown.
+#[test]
+#[should_panic(expected = "the rehearsal's directory has spread")]
+fn known_issue_144_an_empty_disk_takes_no_directory_from_a_rehearsed_recovery() {
+    let mut scene = cluster();
+    let leftover = rehearse(&mut scene, 1, |_| {});
+    start_on(&mut scene, leftover);
+    scene.network.cut(&[NodeId(2)], &Vec::from_iter(nodes(3..=5)));
+    scene.swap_disk(NodeId(2), Disk::default());
+    scene.start(NodeId(2));
+    scene.run_for(ms(20_000));
+    let branch = scene.replica(NodeId(2), RangeId::DIRECTORY).map(|it| it.branch());
+    assert!(branch.is_none_or(|it| it == 0), "the rehearsal's directory has spread");
 }
 
 /// The real cluster has left the first cell, and that whole cell comes back as the rehearsal left it.
 #[test]
-#[should_panic(expected = "the real history is gone")]
-fn known_issue_144_a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_replica() {
+fn a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_replica() {
     let mut scene = cluster();
     let range = scene.range_of(BOB);
     let mut leftovers = Vec::new();
@@ -171,12 +194,23 @@ fn known_issue_144_a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_rep
     scene.run_for(ms(40_000));
     let has_it = |node| scene.replica(node, range).is_some();
     assert!(nodes(6..=7).all(has_it), "the real history is gone");
+    assert!(nodes(6..=7).all(|node| scene.replica(node, RangeId::DIRECTORY).is_some()));
+    assert!(nodes(6..=7).all(|node| !scene.status(node).unwrap().ready));
+    scene.client = scene.client(Some(NodeId(1)));
+    assert!(reasons(&mut scene).contains("Node 6 keeps a replica"));
+
+    // The runbook's way out.
+    nodes(1..=5).for_each(|node| scene.swap_disk(node, Disk::default()));
+    nodes(6..=10).for_each(|node| scene.kill(node));
+    nodes(1..=10).for_each(|node| scene.start(node));
+    scene.run_for(ms(20_000));
+    scene.client = scene.client(None);
+    assert_eq!(scene.balance(CAROL), 5);
 }
 
 /// With no leader, the real right half looks like a replica that has missed a merge.
 #[test]
-#[should_panic(expected = "the real history is gone")]
-fn known_issue_144_a_range_that_split_beside_a_rehearsal_replaces_no_leaderless_replica() {
+fn a_range_that_split_beside_a_rehearsal_replaces_no_leaderless_replica() {
     let mut scene = cluster();
     let range = scene.range_of(BOB);
     move_over(&mut scene, range, 1..=5);

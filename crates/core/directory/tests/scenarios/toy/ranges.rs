@@ -6,8 +6,8 @@ use std::{
 };
 
 use tally_types::{
-    DIRECTORY_PREFIX, Descriptor, Failure, NodeId, Position, RangeId, Reshape, Response, Route,
-    Span, Uptime,
+    Ancestry, DIRECTORY_PREFIX, Descriptor, Failure, NodeId, Position, RangeId, Reshape, Response,
+    Route, Span, Uptime,
 };
 
 use super::{Node, seconds};
@@ -80,7 +80,16 @@ impl Ranges {
         let (span, leader) = (Span { start, end }, Some(voters[0]));
         let (outgoing, learners, pinned) = Default::default();
         voters.sort();
-        let descriptor = Descriptor { id, generation: 1, span, voters, outgoing, learners, pinned };
+        let descriptor = Descriptor {
+            id,
+            generation: 1,
+            span,
+            voters,
+            outgoing,
+            learners,
+            pinned,
+            ancestry: Ancestry::NONE,
+        };
         let route = Route { descriptor: descriptor.into(), term: 1, leader };
         self.used_ids.insert(id);
         self.put(Range { route, since: Uptime::ZERO, learning_since: Uptime::ZERO });

@@ -18,12 +18,19 @@ const GAP_CHUNK_BYTES: usize = 64 << 10;
 #[derive(Debug, Default)]
 pub(crate) struct Receiver(BTreeMap<(NodeId, u64), IncomingSnapshot>);
 
+/// Who has offered a snapshot.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Origin {
+    Leader,
+    Rescue { is_of_known_lineage: bool },
+}
+
 #[derive(Debug)]
 struct IncomingSnapshot {
     /// The sender's id for its offer.
     offer: u64,
     range: RangeId,
-    is_rescue: bool,
+    origin: Origin,
     /// It is thrown away as soon as the engine has finished with its area.
     is_dropped: bool,
     area: Handle,
@@ -82,7 +89,7 @@ impl Receiver {
         &mut self,
         (from, offer): (NodeId, u64),
         range: RangeId,
-        is_rescue: bool,
+        origin: Origin,
         is_wanted: bool,
         context: &mut SnapshotContext,
     ) {
@@ -97,7 +104,7 @@ impl Receiver {
         let incoming = IncomingSnapshot {
             offer,
             range,
-            is_rescue,
+            origin,
             is_dropped: false,
             area: context.queries.new_handle(),
             number: 0,
@@ -191,14 +198,14 @@ impl Receiver {
         context.queries.ask(Query::Stage { area: incoming.area, chunk }, Job::Stage(from, id));
     }
 
-    /// Takes the engine's answer to a chunk. After the last chunk, returns the range's state and
-    /// the handle of its data, which the caller must install or release.
+    /// Takes the engine's answer to a chunk. After the last chunk, returns the range's state, its
+    /// origin, and the handle of its data, which the caller must install or release.
     pub fn staged(
         &mut self,
         (from, id): (NodeId, u64),
         answer: &Answer,
         context: &mut SnapshotContext,
-    ) -> Option<(RangeState, Handle)> {
+    ) -> Option<(RangeState, Origin, Handle)> {
         let mut incoming = self.0.remove(&(from, id))?;
         let staged = *answer == Answer::Staged && !incoming.is_dropped;
         if staged && incoming.state.is_none() {
@@ -225,7 +232,7 @@ impl Receiver {
         if state.is_none() {
             context.release(incoming.area);
         }
-        Some((state?, incoming.area))
+        Some((state?, incoming.origin, incoming.area))
     }
 
     /// The sender is still working on the chunk that was asked for.
@@ -236,7 +243,7 @@ impl Receiver {
     }
 
     pub fn is_being_rescued(&self) -> bool {
-        self.0.values().any(|incoming| incoming.is_rescue)
+        self.0.values().any(|incoming| matches!(incoming.origin, Origin::Rescue { .. }))
     }
 
     /// Makes sure that no snapshot which has been accepted so far is installed.

@@ -100,17 +100,22 @@ impl Sender {
         if is_rescue && range != RangeId::DIRECTORY {
             reached("rescue offered");
         }
+        let descriptor = state.descriptor.clone();
         let offer = if is_rescue {
-            SnapshotStep::Rescue
+            SnapshotStep::Rescue(
+                descriptor,
+                state.applied,
+                replica.is_of_known_lineage(context.host),
+            )
         } else if replica.is_damaged() {
-            SnapshotStep::DamagedOffer
+            SnapshotStep::DamagedOffer(descriptor, state.applied)
         } else {
-            SnapshotStep::Offer
+            SnapshotStep::Offer(descriptor, state.applied)
         };
         let (id, step) =
             (context.host.rng.random(), Step::Offered { at: context.host.uptime, is_rescue });
         self.outgoing.insert(id, OutgoingSnapshot { range, to, source: None, number: 0, step });
-        context.tell(to, id, offer(state.descriptor.clone(), state.applied));
+        context.tell(to, id, offer);
     }
 
     /// The receiver has accepted an offer, and drawn `id` for the snapshot. Returns the range, and

@@ -1,0 +1,39 @@
+//! Whether a newer range can have descended from a replica, and so may take its place.
+//!
+//! Generations order the descriptors of one history only. Copies of a cluster's disks that have run,
+//! as in a rehearsed recovery, have a history of their own, whose generations may be higher. So a
+//! replica's data is not given up for a higher generation alone. A descriptor also has the range's
+//! [`Ancestry`], which the replica must fit. In one history with no revival, it always does.
+
+use tally_types::{Ancestry, Descriptor, RangeId};
+
+use super::Replica;
+use crate::{Disk, Host};
+
+impl Replica {
+    /// Whether the range knows this store's lineage, or an operator vouches for it. Any other store
+    /// may have been found to have another past than its node's.
+    pub fn is_of_known_lineage(&self, host: &Host) -> bool {
+        matches!(self.disk(), Disk::Own | Disk::Restored) || host.incarnation.trust_disk
+    }
+
+    /// Whether `newer`, which holds the replica's first key, may lack what the replica has applied.
+    pub fn is_left_out_of(&self, newer: &Descriptor) -> bool {
+        let (own, Ancestry { high, retired, revivals }) = (self.descriptor(), newer.ancestry);
+        if newer.generation <= own.generation {
+            return false;
+        }
+        if own.id != RangeId::DIRECTORY {
+            // Nothing shows whether a revival was the cluster's own, or a rehearsal.
+            let was_never_absorbed = own.id != newer.id && own.id > retired;
+            return own.revivals() < revivals || was_never_absorbed || self.state.high > high;
+        }
+        // A recovery gives up a minority of a newer directory, and a directory that was revived for
+        // nothing (`tally_directory`'s `revivals.rs`). Neither holds any money.
+        if newer.supersedes(own) {
+            Descriptor::generation_of_revival_at(self.state.high) > newer.generation
+        } else {
+            !self.is_revived() && self.state.high > high
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Which replicas a newer range may take the place of, when copies of the disks have gone their own way.
+
+use std::ops::RangeInclusive;
+
+use tally_sim::{BANK, Disk, Scene, ms};
+use tally_types::{NodeId, RangeId};
+
+use super::{ALICE, BOB, CAROL, cluster, go_on_without, move_over, nodes, split};
+
+type Disks = Vec<(NodeId, Disk)>;
+
+/// Stops every node, and copies its disk.
+fn stop(scene: &mut Scene) -> Disks {
+    scene.run_for(ms(3000));
+    nodes(1..=10).for_each(|node| scene.kill(node));
+    scene.ignore_invariants();
+    nodes(1..=10).map(|node| (node, scene.copy_disk(node))).collect()
+}
+
+fn put_in(scene: &mut Scene, disks: Disks, ids: RangeInclusive<u16>) {
+    let chosen = disks.into_iter().filter(|(node, _)| ids.contains(&node.0));
+    chosen.for_each(|(node, disk)| scene.swap_disk(node, disk));
+}
+
+fn start(scene: &mut Scene, ids: RangeInclusive<u16>) {
+    scene.run_for(ms(5000));
+    nodes(ids).for_each(|node| scene.start(node));
+    scene.run_for(ms(20_000));
+    scene.client = scene.client(None);
+}
+
+fn recover(scene: &mut Scene) {
+    start(scene, 6..=10);
+    go_on_without(scene, [1, 2, 3]);
+}
+
+/// Runs two histories from the same disks, one after the other. The second's disks stay in the nodes,
+/// and the first's are returned.
+fn fork(
+    scene: &mut Scene,
+    first: impl FnOnce(&mut Scene),
+    second: impl FnOnce(&mut Scene),
+) -> Disks {
+    let common = stop(scene);
+    first(scene);
+    let disks = stop(scene);
+    put_in(scene, common, 1..=10);
+    second(scene);
+    stop(scene);
+    disks
+}
+
+fn serve_on_second_cell(scene: &mut Scene, range: RangeId) {
+    start(scene, 1..=10);
+    [RangeId::DIRECTORY, range].into_iter().for_each(|it| move_over(scene, it, 1..=5));
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+}
+
+fn move_back(scene: &mut Scene, range: RangeId) {
+    for (from, to) in nodes(6..=10).zip(nodes(1..=5)) {
+        scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
+    }
+}
+
+#[track_caller]
+fn assert_kept(scene: &Scene, range: RangeId, ids: RangeInclusive<u16>) {
+    let has_it = |node| scene.replica(node, range).is_some_and(|it| it.branch() == 0);
+    assert!(nodes(ids).all(has_it), "the real history is gone");
+}
+
+/// The rehearsal's descriptors have later timestamps than any that the real range has logged.
+#[test]
+fn a_range_that_a_later_rehearsal_revived_drops_no_real_replica() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    let rehearsal = |scene: &mut Scene| {
+        recover(scene);
+        scene.pay(BANK.0, ALICE, 1).result.unwrap();
+        split(scene, BOB);
+    };
+    let real = fork(&mut scene, |scene| serve_on_second_cell(scene, range), rehearsal);
+    put_in(&mut scene, real, 6..=10);
+    start(&mut scene, 1..=7);
+    assert_kept(&scene, range, 6..=7);
+}
+
+/// The real replica has a leader, and so is no stray.
+#[test]
+fn a_rehearsals_range_does_not_move_onto_a_real_replica() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    let leftovers = fork(&mut scene, recover, |scene| serve_on_second_cell(scene, range));
+    put_in(&mut scene, leftovers, 1..=5);
+    start(&mut scene, 1..=10);
+    let client = scene.client(Some(NodeId(1))).raw;
+    _ = scene.finish(async move { client.move_replica(range, NodeId(1), NodeId(6)).await });
+    let learners = scene.replica(NodeId(2), range).unwrap().descriptor().learners.clone();
+    assert_kept(&scene, range, 6..=10);
+    assert_eq!(learners, [NodeId(6)], "the move never began");
+}
+
+/// The range loses no disk in the rehearsal, which moves it off the nodes that the real one is on.
+fn move_away_in_a_rehearsal(is_rehearsal_later: bool) {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, 1..=5);
+    let rehearsal = |scene: &mut Scene| {
+        recover(scene);
+        move_back(scene, range);
+    };
+    let real = |scene: &mut Scene| {
+        start(scene, 1..=10);
+        scene.pay(BOB, CAROL, 5).result.unwrap();
+    };
+    if is_rehearsal_later {
+        let real = fork(&mut scene, real, |scene| {
+            rehearsal(scene);
+            scene.pay(BANK.0, ALICE, 1).result.unwrap();
+            split(scene, BOB);
+        });
+        put_in(&mut scene, real, 6..=10);
+    } else {
+        let leftovers = fork(&mut scene, rehearsal, real);
+        put_in(&mut scene, leftovers, 1..=5);
+    }
+    start(&mut scene, 1..=7);
+    assert_kept(&scene, range, 6..=7);
+}
+
+#[test]
+fn a_range_that_moved_beside_a_rehearsal_drops_no_replica_that_has_served_since() {
+    move_away_in_a_rehearsal(false);
+}
+
+#[test]
+#[should_panic(expected = "the real history is gone")]
+fn known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica() {
+    move_away_in_a_rehearsal(true);
+}
+
+/// No timestamp shows that the real half is of another history, but the rehearsal never absorbed it.
+#[test]
+fn a_range_that_moved_beside_a_later_rehearsal_drops_no_half_that_it_never_had() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, 1..=5);
+    let mut right = range;
+    let real = |scene: &mut Scene| {
+        start(scene, 1..=10);
+        right = split(scene, BOB);
+    };
+    let real = fork(&mut scene, real, |scene| {
+        recover(scene);
+        scene.pay(BANK.0, ALICE, 1).result.unwrap();
+        move_back(scene, range);
+    });
+    put_in(&mut scene, real, 6..=10);
+    start(&mut scene, 1..=7);
+    assert_kept(&scene, right, 6..=7);
+}
+
+#[test]
+fn a_rehearsals_directory_drops_no_directory_that_has_served_since() {
+    let mut scene = cluster();
+    let leftovers = fork(&mut scene, recover, |scene| {
+        start(scene, 1..=10);
+        move_over(scene, RangeId::DIRECTORY, 1..=5);
+    });
+    put_in(&mut scene, leftovers, 1..=5);
+    start(&mut scene, 1..=7);
+    assert_kept(&scene, RangeId::DIRECTORY, 6..=7);
+}
+
+/// The rehearsal has absorbed a range with a higher id than the real half's, and has the later timestamps.
+#[test]
+fn a_store_with_another_past_replaces_no_replica_by_a_rescue() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, 1..=5);
+    let mut right = range;
+    let real = |scene: &mut Scene| {
+        start(scene, 1..=10);
+        right = split(scene, BOB);
+        scene.pay(BOB, CAROL, 5).result.unwrap();
+    };
+    let mut leftover = Disk::default();
+    let real = fork(&mut scene, real, |scene| {
+        recover(scene);
+        scene.pay(BANK.0, ALICE, 1).result.unwrap();
+        let absorbed = split(scene, BOB);
+        scene.ask(async move |client| client.raw.merge(absorbed).await);
+        split(scene, BOB);
+        scene.run_for(ms(3000));
+        leftover = scene.copy_disk(NodeId(6));
+    });
+    put_in(&mut scene, real, 1..=10);
+    scene.swap_disk(NodeId(6), leftover);
+    start(&mut scene, 1..=8);
+    assert_kept(&scene, right, 7..=8);
+}
+
+/// The merged range's generation is a revived one, but the right half's keys lost nothing.
+#[test]
+fn a_replica_that_missed_a_merge_with_a_revived_range_is_dropped() {
+    let mut scene = cluster();
+    let right = split(&mut scene, BOB);
+    move_over(&mut scene, right, 1..=5);
+    super::fall_behind(&mut scene);
+    go_on_without(&mut scene, [1, 2, 3]);
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+    scene.kill(NodeId(10));
+    scene.ask(async move |client| client.raw.merge(right).await);
+    scene.start(NodeId(10));
+    scene.verify();
+    assert!(scene.replica(NodeId(10), right).is_none());
+}
