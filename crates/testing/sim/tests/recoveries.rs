@@ -82,6 +82,22 @@ fn trust(scene: &mut Scene, node: NodeId) {
     scene.machine(node).config.trust_disk = false;
 }
 
+/// Empties, one at a time, the nodes that keep replicas which the recovery left out. Returns whether
+/// the cluster has then settled.
+fn empty_keepers(scene: &mut Scene) -> bool {
+    for node in scene.nodes() {
+        let client = scene.client(None).raw;
+        let listed = scene.finish(async move { client.nodes().await }).unwrap_or_default();
+        let mut hazards = listed.into_iter().filter_map(|node| node.health?.hazard);
+        if hazards.any(|it| it.contains(&format!("Otherwise empty node {node}:"))) {
+            scene.swap_disk(node, Disk::default());
+            scene.start(node);
+            scene.run_for(ms(20_000));
+        }
+    }
+    scene.is_settled()
+}
+
 /// Returns how the run ended.
 fn recover(seed: u64, trace: Trace) -> String {
     use SecondCell::*;
@@ -111,7 +127,9 @@ fn recover(seed: u64, trace: Trace) -> String {
             trust(&mut scene, node);
         }
     }
-    if scene.run_until(ms(1000), ms(20_000), |world| world.is_settled()) {
+    if scene.run_until(ms(1000), ms(20_000), |world| world.is_settled())
+        || empty_keepers(&mut scene)
+    {
         assert!(is_whole(&scene));
         ACCOUNTS.into_iter().for_each(|account| _ = scene.pay(BANK.0, account, 1).result.unwrap());
         return "whole".into();
