@@ -112,3 +112,35 @@ fn a_duplicate_of_a_whole_rescue_raises_no_old_group() {
     scene.run_for(until_duplicates);
     assert_a_rollback_is_harmless(scene, range, old_disk);
 }
+
+/// Node 3 misses a merge and a new split. So does the directory, and the new range needs node 3's vote.
+#[test]
+fn a_rescue_replaces_a_replica_whose_merge_the_directory_has_missed_too() {
+    let mut scene = Scene::new(&Layout { spares: 4, ..Layout::plain(3) }, &[(ALICE, 1)]);
+    let (left, old) = (RangeId::FIRST_DATA, scene.range_of(ALICE));
+    for (from, to) in [N1, N2, N3].into_iter().zip(OTHERS) {
+        scene.ask(async move |client| client.raw.move_replica(RangeId::DIRECTORY, from, to).await);
+    }
+    scene.ask(async move |client| client.raw.move_lease(left, N1).await);
+    scene.run_for(ms(3000));
+
+    scene.network.cut(&[N1, N2, N4], &[&[N3][..], &OTHERS].concat());
+    let (start, new) = (keys::start_of(AccountId(ALICE)), RangeId(old.0 + 1_000_000));
+    let changes = [
+        (start.clone(), Reshape::Merge { range: old, ordered: true }),
+        (start.clone(), Reshape::Split { id: new, pinned: true }),
+        (start.just_before(), Reshape::Move { range: left, from: Some(N3), to: Some(N4) }),
+    ];
+    for (position, change) in changes {
+        let request = Request::Reshape { position, change: Box::new(change) };
+        scene.ask(async |client| Ok(client.runtime().call(request, Via::Route).await)).unwrap();
+    }
+    scene.kill(N2);
+    scene.run_for(ms(5000));
+    assert!(scene.replica(N3, old).is_some());
+    scene.network.heal();
+    scene.run_for(ms(15_000));
+    assert!(scene.replica(N3, new).is_some(), "{}", scene.unsettled());
+    scene.start(N2);
+    scene.verify();
+}
