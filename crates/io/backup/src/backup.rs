@@ -13,10 +13,13 @@ use crate::{
     archived::Archived,
     cluster::{self, PARALLEL},
     manifest::{Manifest, Part},
+    repository::Claim,
 };
 
 /// A part ends with the page that takes it past this, before compression.
 const PART_BYTES: usize = 8 << 20;
+/// How many folders a backup tries to claim.
+const MAX_CLAIMS: usize = 8;
 const PAGE_ROWS: u32 = 10_000;
 /// If the nodes keep less than this of the collected rows' past, a backup takes none of it.
 const MIN_REACH: Duration = Duration::from_millis(250);
@@ -43,16 +46,13 @@ pub async fn backup(
     glance_at_all(repository, below.iter().flat_map(|layer| &layer.history)).await?;
     let began = with_retries(|| client.beginning()).await?;
     let (uncovered, mut reach) = (base.map_or(began, |it| it.timestamp), Duration::MAX);
-    let manifest = loop {
-        let at = with_retries(|| client.clock()).await?.latest;
-        if let Some(base) = base.filter(|base| base.timestamp >= at) {
-            return Err(Error::FromTheFuture(base.timestamp));
-        }
+    let (manifest, claim) = loop {
+        let (at, claim) = claim_a_moment(client, repository, base).await?;
         let rows_since = uncovered.max(at - reach).min(at);
         let (parts, checksum) = Default::default();
         let job = Job { client, repository, progress, at, parts, checksum };
         let error = match job.run(base, began, rows_since).await {
-            Ok(manifest) => break manifest,
+            Ok(manifest) => break (manifest, claim),
             Err(error) => error,
         };
         // If this fails too, what is left has no manifest, and so is never restored.
@@ -71,6 +71,7 @@ pub async fn backup(
         return Err(error);
     }
     repository.write(&Manifest::name(at), manifest.encode()).await?;
+    repository.release(claim).await;
     repository.manifest(at).await?.ok_or(Error::Unfinished(at))?;
     let (items, archived_items, bytes) =
         Part::totals(manifest.history.iter().chain(&manifest.rows));
@@ -83,6 +84,26 @@ pub async fn backup(
         bytes,
         archived_items,
     })
+}
+
+/// A moment after all that has been acknowledged, whose folder no other job has.
+async fn claim_a_moment(
+    client: &Client,
+    repository: &Repository,
+    base: Option<&Manifest>,
+) -> Result<(Timestamp, Claim)> {
+    let mut at = with_retries(|| client.clock()).await?.latest;
+    if let Some(base) = base.filter(|base| base.timestamp >= at) {
+        return Err(Error::FromTheFuture(base.timestamp));
+    }
+    for _ in 0..MAX_CLAIMS {
+        if let Some(claim) = repository.claim(at).await? {
+            return Ok((at, claim));
+        }
+        // Both jobs may have given way, and must not meet again.
+        at = at + Duration::from_nanos(rand::random_range(1..1_000_000));
+    }
+    Err(Error::Unclaimed)
 }
 
 /// The newest full backup, and the newest layers on it. A layer that was taken while that backup was

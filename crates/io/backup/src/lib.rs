@@ -112,6 +112,8 @@ pub enum Error {
     BaseNeedsArchive(Timestamp),
     #[error("backup {0} is ahead of this cluster's clocks")]
     FromTheFuture(Timestamp),
+    #[error("other backups keep taking the folder that this one has chosen; run it again")]
+    Unclaimed,
     #[error("the earlier backups there are of another history; take a full one")]
     OtherHistory,
     #[error("the archive at {0}, or the earlier backups, lack some of this cluster's history")]

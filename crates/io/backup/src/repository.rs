@@ -19,6 +19,9 @@ pub struct Repository {
     pub(crate) archive: Option<String>,
 }
 
+/// The name of the file by which a job holds a backup's folder.
+pub(crate) struct Claim(Path);
+
 impl Repository {
     /// Takes a URL, as [`Bucket::open`] does.
     pub fn open(url: &str) -> Result<Self> {
@@ -113,6 +116,26 @@ impl Repository {
         Ok(self.bucket.put(&Path::from(name), bytes.into()).await?)
     }
 
+    /// Takes the folder of a backup, unless another job has anything there. Two jobs that start together
+    /// can be given one timestamp. Each writes its claim before it looks, so at most one succeeds.
+    pub(crate) async fn claim(&self, backup: Timestamp) -> Result<Option<Claim>> {
+        let claim = Claim(Path::from(format!("{backup}/claim-{:032x}", rand::random::<u128>())));
+        self.bucket.put(&claim.0, Vec::new().into()).await?;
+        let files = self.bucket.store.list(Some(&Path::from(backup.to_string())));
+        let files: Vec<_> = files.map_ok(|file| file.location).try_collect().await?;
+        if matches!(&files[..], [only] if *only == claim.0) {
+            return Ok(Some(claim));
+        }
+        self.release(claim).await;
+        Ok(None)
+    }
+
+    /// A claim that cannot be deleted is only an empty file, which nothing reads.
+    pub(crate) async fn release(&self, claim: Claim) {
+        let _ = self.bucket.store.delete(&claim.0).await;
+    }
+
+    /// Deletes a folder, which this job must have [claimed](Self::claim).
     pub(crate) async fn discard(&self, backup: Timestamp) -> Result<()> {
         let folder = backup.to_string();
         let files =
@@ -124,4 +147,20 @@ impl Repository {
             .as_ref()
             .map_or(Ok(()), |it| fs::remove_dir_all(it.join(folder)))?)
     }
+}
+
+#[tokio::test]
+async fn of_two_backups_with_one_timestamp_only_the_first_gets_the_folder() {
+    let place = tempfile::tempdir().unwrap();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let at = Timestamp(7);
+    let first = repository.claim(at).await.unwrap().expect("the folder is free");
+    assert!(repository.claim(at).await.unwrap().is_none(), "while the first is under way");
+
+    repository.write(&Manifest::name(at), b"whole".into()).await.unwrap();
+    repository.release(first).await;
+    assert!(repository.claim(at).await.unwrap().is_none(), "once the first has finished");
+    assert_eq!(fs::read_dir(place.path().join("7")).unwrap().count(), 1, "a claim is left");
+    assert_eq!(fs::read(place.path().join(Manifest::name(at))).unwrap(), b"whole");
+    assert!(repository.claim(Timestamp(70)).await.unwrap().is_some());
 }

@@ -1,0 +1,27 @@
+# Bug 164: a backup that had succeeded was deleted by one that started with it
+
+Found by: a tester, on real processes.
+
+## How it showed
+
+A full backup and an incremental one were started at the same instant, as a nightly and an hourly job are. In about one round in a hundred, one exited with 0,
+and the other said "the backup is damaged". Afterwards neither was there. No fault was needed.
+
+## Cause
+
+A backup's folder is named after a reading of the cluster's clock, and a leaseholder gives one reading to all the requests that one round confirms. Both jobs wrote the same files.
+The one whose part had been overwritten failed to read it back, and discarded the folder.
+
+## Fix
+
+A job claims its folder first. It writes an empty file with a random name, lists the folder, and goes on only if that file is alone. Otherwise it tries a moment that is up to
+a millisecond later. The claim is deleted once the manifest is there. That needs no conditional write, which not every store has.
+
+## Test
+
+`of_two_backups_with_one_timestamp_only_the_first_gets_the_folder` tests the claim. Only chance gives two real jobs one timestamp, so no test of the project stages that.
+
+## Cost
+
+One more write, listing and deletion for each backup. So a backup's credentials must allow listing, and should allow deleting, or the empty file stays.
+If both jobs give way, a directory keeps an empty folder, which is never restored.
