@@ -17,6 +17,7 @@ use crate::{
     exit::No,
     output::{Output, bytes, millis, table},
     remote::{Verb, answer, channel},
+    torn,
 };
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -56,8 +57,16 @@ enum RangeCommand {
         #[arg(long)]
         to: u16,
     },
-    /// Have every replica hash all that it holds, and compare them
-    Verify,
+    /// Have every replica hash all that it holds, and compare them. If a range has ever gone on
+    /// without its majority, also look for torn transactions
+    Verify {
+        /// Look for torn transactions in any case. That reads all history, as a full backup does
+        // Gains the check on books that were restored from a recovered cluster. Off because only a
+        // revival tears transactions, and all history is read. Turn it on after such a restore. See
+        // journal/bug-157-torn-by-survivors.md.
+        #[arg(long)]
+        transactions: bool,
+    },
 }
 
 impl Verb for Ranges {
@@ -85,7 +94,9 @@ impl Verb for Ranges {
                 client.move_lease(RangeId(range), NodeId(to)).await?;
                 (Some(RangeId(range)), None)
             }
-            RangeCommand::Verify => return verify(client, output).await,
+            RangeCommand::Verify { transactions } => {
+                return verify(client, transactions, output).await;
+            }
         };
         let listed = match account {
             Some(account) => client.range_of(AccountId(account)).await.map(|range| vec![range]),
@@ -145,7 +156,7 @@ fn explain(error: Error, nodes: &[NodeStatus]) -> anyhow::Error {
     if hazards.is_empty() { error.into() } else { No(hazards.join("\n")).into() }
 }
 
-async fn verify(client: &Client, output: Output) -> anyhow::Result<()> {
+async fn verify(client: &Client, transactions: bool, output: Output) -> anyhow::Result<()> {
     let comparisons = match client.compare_replicas().await {
         Err(error) => return Err(explain(error, &client.nodes().await.unwrap_or_default())),
         Ok(comparisons) => comparisons,
@@ -171,12 +182,22 @@ async fn verify(client: &Client, output: Output) -> anyhow::Result<()> {
     }
     let (nodes, listed) = tokio::try_join!(client.nodes(), client.reported_ranges())?;
     let hazards = advice::on_hazards(&nodes, &listed);
-    let text = hazards.iter().fold(rows.to_string(), |text, hazard| format!("{text}\n{hazard}"));
-    output.print(text, json!({ "ranges": ranges, "hazards": hazards }))?;
+    let mut text =
+        hazards.iter().fold(rows.to_string(), |text, hazard| format!("{text}\n{hazard}"));
+    let mut json = json!({ "ranges": ranges, "hazards": hazards });
     let agree = comparisons.iter().all(|comparison| comparison.agree());
+    let mut failure = None;
+    if agree
+        && hazards.is_empty()
+        && let Some(report) = torn::check(client, &listed, transactions).await?
+    {
+        text = format!("{text}\n\n{}", report.text);
+        (json["transactions"], failure) = (report.json, report.failure);
+    }
+    output.print(text, json)?;
     ensure!(agree, No("not every replica was shown to agree".into()));
     ensure!(hazards.is_empty(), No("the replicas agree, but not every range is safe".into()));
-    Ok(())
+    failure.map_or(Ok(()), |reason| Err(No(reason).into()))
 }
 
 #[derive(Debug, clap::Args)]

@@ -25,6 +25,7 @@ mod remote;
 mod show;
 mod time_server;
 mod tokens;
+mod torn;
 mod transfers;
 
 use std::process::ExitCode;

@@ -160,6 +160,19 @@ pub(crate) fn records(transaction: &Transaction) -> impl Iterator<Item = (&Key, 
     std::iter::once((&transaction.id, &transaction.memo[..])).chain(claims)
 }
 
+/// Whether these transfers, which were read from records, are all that their batches had.
+pub(crate) fn are_whole(mut transfers: Vec<Transfer>) -> bool {
+    let membership = |it: &Transfer| {
+        let batch = it.extras.as_ref().and_then(|extras| extras.batch.as_ref());
+        batch.map(|batch| (batch.digest, batch.place)).expect("it is one of a batch")
+    };
+    transfers.sort_by_key(membership);
+    transfers.chunk_by(|a, b| membership(a).0 == membership(b).0).all(|batch| {
+        let (identities, (digest, _)) = (identities(batch), membership(&batch[0]));
+        digest == memo::digest(&identities) || digest == xxh3_128(&identities).to_le_bytes()
+    })
+}
+
 fn check(transfers: &[Transfer]) -> Result<(), Invalid> {
     let total = |size: fn(&Transfer) -> usize| transfers.iter().map(size).sum::<usize>();
     let problem = if !(2..=MAX_BATCH_TRANSFERS).contains(&transfers.len()) {

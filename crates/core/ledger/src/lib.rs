@@ -102,6 +102,7 @@ mod admit;
 mod audit;
 mod batch;
 mod change;
+pub mod cross_check;
 mod error;
 mod extras;
 pub mod feed;

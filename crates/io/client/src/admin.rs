@@ -61,6 +61,11 @@ impl RangeInfo {
         }
     }
 
+    /// Whether it has ever gone on without its majority, or comes from a range that has.
+    pub fn was_revived(&self) -> bool {
+        self.status.route.descriptor.revivals() > 0
+    }
+
     /// Its exact bounds.
     pub fn span(&self) -> &Span {
         &self.status.route.descriptor.span

@@ -46,6 +46,7 @@ mod admin;
 mod audit;
 mod channel;
 mod cluster;
+mod cross_check;
 mod driver;
 pub mod feed;
 pub mod grpc;
@@ -68,6 +69,7 @@ pub use moments::{DATE_FORMATS, MOMENT_FORMATS, parse_date, parse_moment, refuse
 pub use payments::in_order;
 pub use retry::with_retries;
 pub use session::{Session, Settings};
+pub use tally_ledger::cross_check::{Findings, Torn};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
     Account, AccountId, AsOf, AtomicBatch, Audit, Capture, Change, Currency, Difference, Entry,

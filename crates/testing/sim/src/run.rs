@@ -138,6 +138,11 @@ impl Plan {
         let were_honest = world.history.borrow().lies.is_none();
         let tied = testhooks::was_reached("timestamps tied");
         assert!(!(were_honest && tied), "two writes of a row tied, though no clock lied");
+        // So little memory that it takes several windows.
+        let raw = world.client(None).raw;
+        let findings = world.finish(async move { raw.cross_check(128 << 10).await });
+        let torn = findings.expect("a healed cluster answers").earliest;
+        assert!(torn.is_empty(), "transactions are torn: {torn:?}");
         counts
     }
 }

@@ -5,6 +5,8 @@
 mod ancestry;
 #[path = "survivors/rehearsals.rs"]
 mod rehearsals;
+#[path = "survivors/torn.rs"]
+mod torn;
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 

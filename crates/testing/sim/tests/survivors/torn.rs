@@ -1,0 +1,163 @@
+//! A range goes back, and other ranges keep the rest of its transactions. The books still balance, so
+//! only a cross-check of records and rows can tell.
+
+use std::time::Duration;
+
+use tally_client::{
+    AccountId, AtomicBatch, Capture, Change, Client, Error, Findings, Hold, Leg, NewAccount,
+    Portion, Reference, Transfer, TransferId,
+};
+use tally_sim::{Scene, SimClient};
+use tally_types::RangeId;
+
+use super::{ALICE, BOB, CAROL, cluster, fall_behind, go_on_without, move_over, split};
+
+/// Her range is the last, and so also has references, allowances, metadata and users' keys.
+const DORA: u64 = 1000;
+const ERIK: u64 = 1001;
+
+fn id(id: &str) -> TransferId {
+    TransferId::new(id).unwrap()
+}
+
+fn transfer(name: &str, from: u64, to: u64) -> Transfer {
+    Transfer::new(id(name), [Leg::new(AccountId(from), -2), Leg::new(AccountId(to), 2)]).unwrap()
+}
+
+fn invoiced(name: &str) -> Transfer {
+    transfer(name, ALICE, BOB).with_reference(Reference::new(name).unwrap())
+}
+
+fn refund(name: &str) -> Transfer {
+    let legs = [Leg::new(AccountId(BOB), -1), Leg::new(AccountId(ALICE), 1)];
+    Transfer::new(id(name), legs).unwrap().reversing(&invoiced("paid")).unwrap()
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Back {
+    /// The range with Alice, Bob and Carol.
+    Accounts,
+    /// The range with Dora and Erik.
+    Last,
+    /// The same, but its survivors have missed nothing.
+    Neither,
+}
+
+/// Runs `work` while the survivors of one range are down, goes on from them, and cross-checks.
+fn findings_after(
+    back: Back,
+    work: impl AsyncFnOnce(&Client<SimClient>) -> Result<(), Error> + 'static,
+) -> Findings {
+    let mut scene = cluster();
+    let (accounts, last) = (scene.range_of(ALICE), split(&mut scene, DORA));
+    scene.ask(async |client| {
+        for account in [DORA, ERIK] {
+            let account =
+                NewAccount { allow_negative: true, ..NewAccount::new(AccountId(account)) };
+            client.raw.open_account(account).await?;
+        }
+        client.raw.transfer(&invoiced("paid")).await?;
+        let hold = Hold::new(transfer("held", ALICE, CAROL), Duration::from_secs(3600))?;
+        client.raw.hold(&hold).await
+    });
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    move_over(&mut scene, if let Back::Accounts = back { last } else { accounts }, 1..=5);
+    let work = |scene: &mut Scene| scene.ask(async |client| work(&client.raw).await);
+    if let Back::Neither = back {
+        work(&mut scene);
+        fall_behind(&mut scene);
+    } else {
+        fall_behind(&mut scene);
+        work(&mut scene);
+    }
+    go_on_without(&mut scene, [1, 2, 3]);
+    scene.ask(async |client| {
+        assert!(client.raw.audit(None).await?.balanced());
+        assert!(client.raw.ranges().await?.iter().any(|range| range.was_revived()));
+        let findings = client.raw.cross_check(1 << 20).await?;
+        assert_eq!(client.raw.cross_check(0).await?, findings, "the windows' lengths matter");
+        Ok(findings)
+    })
+}
+
+/// Whether each torn transaction has kept a record.
+fn records(findings: Findings) -> Vec<bool> {
+    findings.earliest.iter().map(|torn| torn.has_record).collect()
+}
+
+async fn one_of_each(client: &Client<SimClient>) -> Result<(), Error> {
+    let alice = AccountId(ALICE);
+    client.transfer(&invoiced("rent")).await?;
+    client.transfer(&refund("refund")).await?;
+    client
+        .capture_as(alice, &id("held"), Capture::Partial(id("part")), &Portion::Amount(1))
+        .await?;
+    client.change_account(alice, &id("note"), Change::Metadata("note".into())).await?;
+    Ok(())
+}
+
+async fn batch_over_both_ranges(client: &Client<SimClient>) -> Result<(), Error> {
+    let batch = AtomicBatch::new(vec![transfer("a", ALICE, BOB), transfer("b", DORA, ERIK)])?;
+    client.transfer_atomically(&batch).await.map(drop)
+}
+
+async fn transfer_with_a_key(client: &Client<SimClient>) -> Result<(), Error> {
+    let transaction = client.begin();
+    transaction.put("order", "paid")?;
+    transaction.transfer(transfer("order", ALICE, BOB))?;
+    client.commit(&transaction.finish(b"order")?.unwrap()).await.map(drop)
+}
+
+#[test]
+fn records_that_lost_a_reference_an_allowance_or_metadata_are_found() {
+    assert_eq!(records(findings_after(Back::Last, one_of_each)), [true; 4]);
+}
+
+#[test]
+fn rows_that_lost_their_records_are_found() {
+    assert_eq!(records(findings_after(Back::Accounts, one_of_each)), [false; 4]);
+}
+
+#[test]
+fn a_batch_that_lost_a_whole_transfer_is_found() {
+    for back in [Back::Accounts, Back::Last] {
+        assert_eq!(findings_after(back, batch_over_both_ranges).torn, 1, "{back:?}");
+    }
+}
+
+#[test]
+fn halves_that_cancel_are_found() {
+    let findings = findings_after(Back::Last, async |client| {
+        client.transfer(&transfer("there", ALICE, DORA)).await?;
+        client.transfer(&transfer("back", DORA, ALICE)).await.map(drop)
+    });
+    assert_eq!(records(findings), [true, false]);
+}
+
+#[test]
+fn a_users_key_that_lost_its_transfer_is_found() {
+    assert_eq!(records(findings_after(Back::Accounts, transfer_with_a_key)), [false]);
+}
+
+#[test]
+#[should_panic(expected = "the lost key went unnoticed")]
+fn known_issue_157_a_transfer_that_lost_its_users_keys_is_found() {
+    assert!(
+        findings_after(Back::Last, transfer_with_a_key).torn > 0,
+        "the lost key went unnoticed"
+    );
+}
+
+#[test]
+fn nothing_is_torn_if_the_survivors_missed_nothing() {
+    let findings = findings_after(Back::Neither, async |client| {
+        let twice = vec![invoiced("first"), refund("half"), refund("rest"), invoiced("last")];
+        client.transfer_atomically(&AtomicBatch::new(twice)?).await?;
+        one_of_each(client).await?;
+        batch_over_both_ranges(client).await?;
+        transfer_with_a_key(client).await?;
+        client.void(AccountId(ALICE), &id("held")).await.map(drop)
+    });
+    assert_eq!(findings.earliest, []);
+    assert!(findings.checked >= 9, "{findings:?}");
+}
