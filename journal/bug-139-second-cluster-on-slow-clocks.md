@@ -29,6 +29,9 @@ If a disk of the first cluster is started at an address that a serving second cl
 A mistake can stop the wrong cluster. One node of a second cluster was given the first cluster's `seeds`. Whenever one of its peers was down, it tried that
 peer's id at the seed's address. A rolling restart of the second cluster so stopped three of the first cluster's five real nodes.
 
+After the change below was undone, a lone founder that was initialised again exited within 0.1 s: on a slow clock, at a new address, with both and with neither.
+Wrong `seeds` in a second cluster of three stopped two of the first cluster's three nodes.
+
 ## Tried and failed
 
 For a while, a serving node ignored a younger cluster that called on it only by a seed's address, and the same run stopped no node. But a tester then initialised a lone founder again

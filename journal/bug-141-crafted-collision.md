@@ -50,3 +50,6 @@ that reads were still true which nobody had checked. And `id_conflict` in place 
 
 Only by reading. No way was found for a new record to match by its old digest, or for a retry to miss its record of format 6. The runbook did not say that data directories of format 6
 are refused, and now does. `tests/upgrade/test.sh` cannot pass from a release of format 6 to this one.
+
+On real nodes, eleven kinds of general transaction kept their first answers through two restores in a row, and five others with their ids were refused, two of them crafted.
+That backup was of format 7. The comparison for format 6 has not been tried on a real backup.

@@ -29,3 +29,9 @@ Some such joins got the right answer by spilling, and are now refused. The query
 ## Tried and failed
 
 Resetting the left side before its second run was not built, since it would leave the third way to lose rows.
+
+## Attempts to break it
+
+On a real node with 64 MiB, 462 queries of growing size were compared with PostgreSQL, half of them while another session held much of the memory. They had inner, outer and full joins,
+subqueries, `WITH`, groups and windows. 266 were right, 166 failed with `53200`, and 30 are not supported. None was wrong. Before the fix, 65 of the 231 that ran alone were.
+A join in a query of the catalog, which had given 1 row of 1,000, is refused too. psql's `\d` and `\dt` still work with half of the memory in use.

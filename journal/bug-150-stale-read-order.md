@@ -25,3 +25,8 @@ A stale read of several accounts reads each of them twice, and is as old as the 
 ## Tried and failed
 
 Asking again only after a refusal was not built. The refusal comes when the request's time is up.
+
+## Attempts to break it
+
+The first case is answered in both orders. On five real nodes under load, 3,924 stale reads of 40 shuffled accounts were answered across splits, merges, restarts, a pause and bad clocks.
+Each summed to zero and was within its bound, and 500 that were read again at their timestamps were the same. With three nodes killed, six reads of six were answered.

@@ -21,3 +21,8 @@ A replica picks no moment before its range was founded (`range/src/replica/follo
 ## Cost
 
 None was seen.
+
+## Attempts to break it
+
+The first case gave no empty answer in 2,007 reads over three merges, nor in 2,155 over three restarts. Nor did the reads that [tried bug 150](bug-150-stale-read-order.md#attempts-to-break-it),
+of which about a fifth allowed any staleness.

@@ -21,3 +21,8 @@ A node also reports whether its clock has failed. `status` then fails, and names
 ## Cost
 
 A node's report has one more field, in message format 8, which no release has had.
+
+## Attempts to break it
+
+On five real nodes, `status` failed and named the node for a clock in quarantine, for an ε of 900 ms, and for a node that started on a bad clock. It succeeded within 0.4 s of a good ε.
+It blamed no clock in some 270 runs under load, across splits, merges, restarts, a pause and an ε of 50 ms.

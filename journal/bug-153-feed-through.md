@@ -21,3 +21,7 @@ It is checked, and refused with the hint about units.
 ## Cost
 
 One more request as the command starts.
+
+## Attempts to break it
+
+Milliseconds are now refused. But the check was not retried: started while two of three real nodes were down, the command exited with 4. Before the fix it waited, and then printed its changes.

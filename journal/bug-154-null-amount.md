@@ -21,3 +21,8 @@ The test of a hold's life in `crates/tallydb/tests/ports/holds.rs` sends one.
 ## Cost
 
 A caller that sent null on purpose must leave the field out.
+
+## Attempts to break it
+
+On a real node, a null amount was refused alone, with an id, with legs and after another amount. So were `""`, `"NaN"`, `0`, `[]`, `false`, and a body of `null`.
+An empty body still takes the rest, as `{}` does.

@@ -21,3 +21,8 @@ Cursors, portals and `COPY` check the token again before they send a batch, if a
 ## Cost
 
 A long result makes one small scan a second on a secure cluster. While the last range has no replica in reach, each of those waits for 2 s.
+
+## Attempts to break it
+
+On a real node, a cursor and a suspended portal were refused after a revocation, and a rollback to a savepoint did not bring the portal back. A slow `COPY` of a sort or of groups was cut off.
+But a window over a whole table, or the unmatched rows of a `LEFT JOIN`, came as one batch. A slow `COPY` or `SELECT` of those read all 100,000 rows, after a pause of 5 s.

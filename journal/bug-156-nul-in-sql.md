@@ -25,3 +25,8 @@ Drivers that did pass a NUL on now get U+FFFD too, and cannot tell it from a rea
 ## Tried and failed
 
 Failing the query was not built. No SQL literal can name a NUL, so one payer could have made every export of the table fail for good. Nor was refusing such ids, since the retry of an old one would be told that nothing had happened.
+
+## Attempts to break it
+
+On a real node, no NUL came out in a row, as text or binary, through functions and aggregates, or in any format of `COPY`. But one did in an error that quotes a value, as a failed cast does.
+A NUL ends a field of an error, so the reference `7\0C40001\0M...` chose the error's code and message.

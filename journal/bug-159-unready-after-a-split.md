@@ -30,3 +30,8 @@ None. Only what the node reports has changed.
 ## Tried and failed
 
 Only reasoned about: ignoring such heartbeats for a moment would remove the short spell too. But a node that had missed a split, and needed a snapshot, would then pass for ready for that moment.
+
+## Attempts to break it
+
+On five real nodes under load, 120 splits left no node unready at any poll. With 60 ms added to one node's disk, each of 25 splits had left it unready for 0.5 to 0.6 s.
+Now all but two of its spells took about 0.1 s or less, and the longest 0.57 s. A node that was killed or emptied, and missed five splits, had every replica when it was first ready.
