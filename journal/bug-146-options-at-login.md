@@ -30,3 +30,6 @@ But a backslash escaped only a space, where PostgreSQL lets it escape any charac
 
 The options are now split as PostgreSQL splits them: only at ASCII white space, and a backslash escapes any character. A `name=value` with neither `-c` nor `--` before it, or a `-c` with nothing after it,
 now refuses the login, as it does there. `OPTIONS` has seven more cases.
+
+A real node without that change disagreed with PostgreSQL 15 on all seven. The new splitting was read, and a copy of it in Python was compared with PostgreSQL on 3,000 random strings.
+Where both took a string, they gave the same moment and zone. Only the copy refused a bare `--` at the end, and only PostgreSQL refused a lone backslash there, or an empty name.

@@ -28,3 +28,10 @@ An empty list of legs still means the whole hold, as `null` does in TypeScript. 
 
 A TypeScript program can no longer pass an object that has fields of its own as a transfer or a leg, or one object of options to calls that take different ones. The tests' driver did the latter.
 The check goes through each object's fields, which was not timed.
+
+## Attempts to break it
+
+On real nodes, 20 mistaken captures were tried in TypeScript, and 21 in Python. A transfer, a hold or legs that a library has returned can still be sent again, and an entry or a change still serves as `reverses`.
+A whole account, change or capture is now `invalid` as an argument, since it has more fields. Python refused all 21.
+
+TypeScript sees only enumerable fields. So options of a class whose `amount` is a getter captured the whole hold, though the check that this fix replaced had refused them. An argument too many is ignored.
