@@ -396,19 +396,26 @@ impl Coordinator {
         self.recent_order.push_back((recorded_in, self.recent.insert(id, (record, recorded_in))));
     }
 
-    /// Aborts an attempt whose reads were stale at `at`, and tells its caller. The id's other
-    /// callers may have read later, so they get another attempt.
+    /// Aborts an attempt whose reads were stale at `at`, and tells every caller that sent the same
+    /// transaction: a stale read stays stale. The id's other callers may have read later, so they get
+    /// another attempt.
     fn conflict(&mut self, handle: SlabHandle, at: Timestamp, context: &mut CoordinatorContext) {
         reached("conflict");
         let waiting = &mut self.open[handle].waiting;
-        let (place, _) = first_commit(waiting).expect("an attempt's caller waits for it");
-        let caller = waiting.remove(place).caller;
+        let (_, stale) = first_commit(waiting).expect("an attempt's caller waits for it");
+        let (stale, mut callers) = (stale.clone(), Vec::new());
+        waiting.retain(|Waiting { caller, want, .. }| {
+            let is_copy = matches!(want, Want::Commit(transaction) if *transaction == stale);
+            if is_copy {
+                callers.push(*caller);
+            }
+            !is_copy
+        });
         self.abort(handle, None, context);
-        reply_no_record(
-            Effect::Reply(caller, Ok(Response::Conflict), Reveals::up_to(at)),
-            context.guard,
-            context.out,
-        );
+        for caller in callers {
+            let reply = Effect::Reply(caller, Ok(Response::Conflict), Reveals::up_to(at));
+            reply_no_record(reply, context.guard, context.out);
+        }
     }
 
     /// Aborts an attempt that a range has barred, and starts another above the bar.

@@ -241,6 +241,41 @@ fn a_closure_is_not_run_again_while_its_commit_is_in_doubt() {
     assert_eq!((runs.get(), get(&mut scene, "count").unwrap().len()), (1, 1));
 }
 
+/// Each attempt takes a commit wait, so the abandoned copies come faster than attempts end.
+#[test]
+fn a_conflict_is_told_to_every_copy_that_waits_and_to_no_other_transaction() {
+    let mut scene = scene_with(Layout { epsilon: ms(250), ..Layout::plain(3) });
+    let book = |scene: &mut Scene, seat: &'static str| {
+        scene.ask(async move |client| {
+            let txn = client.raw.begin();
+            txn.scan(KeyRange::between("k", "p"), 10).await?;
+            txn.put(seat, "taken")?;
+            Ok(txn.finish(b"booking")?.unwrap())
+        })
+    };
+    let stale = book(&mut scene, "l");
+    write(&mut scene, "o", Some("taken"));
+    let fresh = book(&mut scene, "n");
+
+    let (impatient, patient) = (scene.client.with_timeout(ms(50)).raw, scene.client.raw.clone());
+    let (stale, fresh) = scene.finish(async move {
+        for _ in 0..60 {
+            let answer = impatient.commit(&stale).await;
+            assert!(matches!(answer, Ok(Ending::Conflict) | Err(Error::OutcomeUnknown)));
+        }
+        let last = patient.commit(&stale).await;
+        assert_eq!(last, Ok(Ending::Conflict));
+        join(patient.commit(&stale), async {
+            patient.cluster().pause(ms(50)).await;
+            patient.commit(&fresh).await
+        })
+        .await
+    });
+    assert_eq!(stale, Ok(Ending::Conflict));
+    assert!(matches!(fresh, Ok(Ending::Committed(_))), "{fresh:?}");
+    assert_eq!(get(&mut scene, "l"), None);
+}
+
 #[test]
 fn everyone_in_a_crowd_on_one_key_gets_through() {
     let mut scene = scene();
