@@ -34,4 +34,7 @@ They mixed two currencies, amounts near 64 bits, reused ids, holds, captures, re
 reason, with the reads of accounts, holds and statements, and with the feed.
 
 The second fix was later tried on three real nodes, with no faults. A model judged 8,970 captures of holds with two to four legs in several ranges, among freezes and reused ids. No first outcome and no balance was wrong.
-Ten times a capture of the rest got an earlier `account_frozen` of its id, where the model expected `id_conflict`. In the one that was examined, a capture with no id had already ended the hold, and the rest does not count that capture.
+Ten times a capture of the rest got an earlier `account_frozen` of its id, where the model expected `id_conflict`. In the one that was examined, a capture with no id had already ended the hold, and the rest did not count that capture.
+
+So the client now also looks for a void or a final capture before the decline, and answers `id_conflict` if there was one. That takes a few more reads, in the same case.
+`a_capture_of_the_rest_is_no_retry_of_a_capture_that_named_amounts_once_the_hold_was_over` fails without this. The model was not run again, so the other nine remain unexamined.

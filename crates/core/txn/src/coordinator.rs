@@ -291,7 +291,7 @@ impl Coordinator {
             Ok(Vote::Refused(at, why)) => {
                 let op = vote_id.op;
                 let transaction = first_commit(waiting).map(|(_, transaction)| transaction);
-                if transaction.is_some_and(|it| it.refusal_needs_other_votes(op)) {
+                if transaction.is_some_and(|it| it.refusal_needs_other_votes(op, &why)) {
                     // The refusal may come from stale reads, and must then not use the id up. Keep
                     // it until the other votes show that the reads were good, and the claims too.
                     round.refusals.push(Refused { op, at, why });

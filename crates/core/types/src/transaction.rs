@@ -28,10 +28,14 @@ impl Transaction {
     }
 
     /// Whether a refusal of this operation counts only once the others have shown the reads and the
-    /// claims to be good. An operation that takes a rest checks that read itself.
-    pub fn refusal_needs_other_votes(&self, op: u32) -> bool {
-        let takes_rest = self.ops.get(op as usize).is_some_and(|op| op.action.takes_rest());
-        !takes_rest && (self.has_reads() || self.has_claims())
+    /// claims to be good. An operation that takes a rest checks that read itself, but no other
+    /// row's. That its reservation is gone is true whatever they hold.
+    pub fn refusal_needs_other_votes(&self, op: u32, why: &Refusal) -> bool {
+        if !self.ops.get(op as usize).is_some_and(|op| op.action.takes_rest()) {
+            return self.has_reads() || self.has_claims();
+        }
+        let is_gone = matches!(why, Refusal::TooLate | Refusal::NotReserved);
+        !is_gone && self.ops.iter().filter(|op| op.action.takes_rest()).count() > 1
     }
 
     /// Whether it gives its outcome to other ids too.

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use futures::future::try_join;
 use tally_ledger::{
-    AccountId, Amendment, AsOf, Capture, Change, Error, FoundHold, Hold, HoldEnding, MAX_CAPTURES,
-    Placed, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId, keys,
+    AccountId, Amendment, AsOf, Capture, Change, Difference, Error, FoundHold, Hold, HoldEnding,
+    MAX_CAPTURES, Placed, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId, keys,
     metadata_from_response, metadata_request,
 };
 use tally_types::{Key, Position, Response, ScanKind, Span, Timestamp, When};
@@ -79,26 +79,36 @@ impl<C: Cluster> Client<C> {
 
     /// Sends the capture or the void of a hold that is at hand, which saves looking it up.
     pub async fn end_hold(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
-        let (held, mut ending) = (ending.hold().transfer(), Cow::Borrowed(ending));
+        let (mut ending, mut response) =
+            (Cow::Borrowed(ending), self.call(ending.request()).await?);
         // Each conflict means that another capture has committed.
         for _ in 0..=MAX_CAPTURES {
-            let response = self.call(ending.request()).await?;
-            if matches!(response, Response::Conflict) {
-                let earlier =
-                    self.named_captures(held.payer(), held.id(), When::Now, MAX_CAPTURES).await?;
-                ending = Cow::Owned(ending.after(&earlier)?);
-                continue;
+            if !matches!(response, Response::Conflict) {
+                let mut receipt = self.receipt_of(&ending, response).await?;
+                let hold = ending.hold().transfer().id();
+                // The decline is recorded, so no other error would be true.
+                self.explain(hold, &mut receipt).await.or(Err(Error::OutcomeUnknown))?;
+                return Ok(receipt);
             }
-            let mut receipt = self.receipt_of(&ending, response).await?;
-            // The decline is recorded, so no other error would be true.
-            self.explain(held.id(), &mut receipt).await.or(Err(Error::OutcomeUnknown))?;
-            return Ok(receipt);
+            // The conflict answered one copy. Another may have gone unanswered, and may yet be
+            // declined under this id, so no other error would be true.
+            let (next, answer) = self.send_anew(&ending).await.or(Err(Error::OutcomeUnknown))?;
+            (ending, response) = (Cow::Owned(next), answer);
         }
-        Err(Error::Unavailable)
+        Err(Error::OutcomeUnknown)
+    }
+
+    /// Works out a capture of the rest again, and sends it.
+    async fn send_anew(&self, ending: &HoldEnding) -> Result<(HoldEnding, Response), Error> {
+        let held = ending.hold().transfer();
+        let earlier = self.named_captures(held.payer(), held.id(), When::Now, MAX_CAPTURES).await?;
+        let ending = ending.after(&earlier)?;
+        let response = self.call(ending.request()).await?;
+        Ok((ending, response))
     }
 
     /// A capture of the rest names the whole hold at first. It is the retry of a declined capture
-    /// of those amounts only if they were still the rest at that decline.
+    /// of those amounts only if they were still the rest at that decline. A hold that was over had none.
     async fn receipt_of(&self, ending: &HoldEnding, response: Response) -> Result<Receipt, Error> {
         let receipt = ending.receipt(response.clone())?;
         let Status::Declined { reason, .. } = receipt.status else { return Ok(receipt) };
@@ -109,9 +119,18 @@ impl<C: Cluster> Client<C> {
         {
             return Ok(receipt);
         }
-        let (hold, then) = (ending.hold().transfer().id(), When::At(receipt.timestamp));
-        let earlier = self.named_captures(receipt.payer, hold, then, MAX_CAPTURES).await;
-        ending.after(&earlier.or(Err(Error::OutcomeUnknown))?)?.receipt(response)
+        let (hold, then) = (ending.hold().transfer().id(), receipt.timestamp);
+        let earlier = self.named_captures(receipt.payer, hold, When::At(then), MAX_CAPTURES);
+        let (earlier, last) = try_join(earlier, self.last_endings(receipt.payer, hold, then))
+            .await
+            .or(Err(Error::OutcomeUnknown))?;
+        let had_ended = last.iter().any(|(it, end)| {
+            it.is_final() && end.status == Status::Committed && end.timestamp <= then
+        });
+        if had_ended {
+            return Err(Error::IdConflict(Difference::Capture));
+        }
+        ending.after(&earlier)?.receipt(response)
     }
 
     /// If a capture or a void was declined because its hold was no longer in force, says why that was.

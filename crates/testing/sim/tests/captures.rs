@@ -144,6 +144,90 @@ fn a_capture_of_the_rest_is_the_retry_of_a_declined_capture_only_if_that_named_t
     }
 }
 
+#[test]
+fn a_capture_of_the_rest_is_no_retry_of_a_capture_that_named_amounts_once_the_hold_was_over() {
+    for ends_first in [true, false] {
+        let mut scene = split_bill();
+        let void = |scene: &mut Scene| scene.ask(async |it| it.raw.void(PAYER, &id("bill")).await);
+        if ends_first {
+            void(&mut scene);
+        }
+        scene.ask(async |it| it.raw.change_account(PAYER, &id("lost"), Change::Freeze).await);
+        let all = Portion::Legs(legs(&[(CARD, -10), (WALLET, -90), (SHOP, 100)]));
+        let first = capture(&mut scene, Capture::Unnamed, all);
+        assert!(matches!(first.status, Status::Declined { reason: Reason::AccountFrozen, .. }));
+        void(&mut scene);
+
+        let client = scene.client.raw.clone();
+        let rest = async move { client.capture(PAYER, &id("bill"), &Portion::Whole).await };
+        let conflict = Err(Error::IdConflict(Difference::Capture));
+        assert_eq!(scene.finish(rest), if ends_first { conflict } else { Ok(first) });
+    }
+}
+
+#[test]
+fn a_capture_of_the_rest_that_one_debit_declines_records_the_rest_of_the_others() {
+    let cases = [
+        (CARD, WALLET, [(CARD, -10), (WALLET, -85), (SHOP, 95)]),
+        (WALLET, CARD, [(CARD, -5), (WALLET, -90), (SHOP, 95)]),
+    ];
+    for (frozen, taken_from, left) in cases {
+        for which in [Capture::Final(id("rest")), Capture::Partial(id("rest"))] {
+            let (mut scene, account) = (split_bill(), AccountId(frozen));
+            parcel(&mut scene, "first", taken_from, 5);
+            scene.ask(async move |it| {
+                it.raw.change_account(account, &id("lost"), Change::Freeze).await
+            });
+            let rest = capture(&mut scene, which, Portion::Whole);
+            assert_eq!(rest.status, Status::Declined { account, reason: Reason::AccountFrozen });
+            let found = scene.ask(async |it| it.raw.find_transfer(PAYER, &id("rest")).await);
+            let (recorded, receipt) = found.unwrap();
+            assert_eq!((recorded.legs(), receipt), (&legs(&left)[..], rest));
+        }
+    }
+}
+
+/// Once it has seen a conflict, it turns away either the writes or the reads.
+struct FailingAfterConflict {
+    client: SimClient,
+    fails_writes: bool,
+    has_conflicted: Cell<bool>,
+}
+
+impl Cluster for FailingAfterConflict {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        if self.has_conflicted.get() && request.may_write() == self.fails_writes {
+            return Err(Failure::Unavailable);
+        }
+        let response = self.client.call(request, via).await;
+        self.has_conflicted.update(|it| it || matches!(response, Ok(Response::Conflict)));
+        response
+    }
+}
+
+/// The conflict answers one copy. Another, which went unanswered, is still on its way.
+#[test]
+fn a_capture_of_the_rest_that_fails_after_a_conflict_is_in_doubt() {
+    for fails_writes in [false, true] {
+        let mut scene = split_bill();
+        parcel(&mut scene, "first", CARD, 5);
+        let placed = bill(&mut scene).placed;
+        let rest = placed.capture_as(Capture::Final(id("rest")), &Portion::Whole).unwrap();
+        let (client, late_copy) = (scene.client.runtime().clone(), rest.request());
+        let failing =
+            FailingAfterConflict { client, fails_writes, has_conflicted: Cell::new(false) };
+        let answer = scene.finish(async move { Client::over(failing).end_hold(&rest).await });
+
+        let found = scene.ask(async move |client| {
+            client.raw.end_hold(&placed.void()).await?;
+            client.runtime().call(late_copy, Via::Route).await?;
+            client.raw.find_transfer(PAYER, &id("rest")).await
+        });
+        assert!(found.is_some(), "the late copy gives the id an outcome");
+        assert_eq!(answer, Err(Error::OutcomeUnknown));
+    }
+}
+
 /// The payer's ids before "b" get a range of their own, which node 2 leads, as it does the shop's.
 fn with_early_ids_apart() -> Scene {
     let mut scene = Scene::new(&Layout::plain(3), &[(CARD, 2), (SHOP, 2)]);
