@@ -21,6 +21,8 @@ Another transaction with the same id still gets its own attempt.
 
 `a_conflict_is_told_to_every_copy_that_waits_and_to_no_other_transaction`.
 
+The first case was run again on real nodes. The impatient client was told `conflict` after 21 s, since its deadline is still below a commit wait. With a deadline of 9 s it then took 0.5 s.
+
 ## Cost
 
 At a conflict, each waiting copy is compared with the transaction. That was not measured.

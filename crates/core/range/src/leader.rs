@@ -223,6 +223,8 @@ impl Leader {
                 self.traffic = Traffic::new(ctx.host.uptime);
                 self.ceiling = Ceiling::default();
                 ctx.group.has_served = true;
+                // The last tick may have counted entries that are applied by now, such as a merge's.
+                self.check_congestion(ctx);
                 ctx.events.push(Event::Opened);
             }
             _ => {}

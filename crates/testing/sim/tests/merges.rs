@@ -9,7 +9,7 @@ use tally_range::{MergeData, RangeState};
 use tally_sim::{BANK, Layout, Scene, World, ms};
 use tally_types::{
     Contents, Failure, NodeId, RangeId, RangeRequest, Request, Reshape, Response, Restore, Value,
-    testhooks, wire,
+    When, testhooks, wire,
 };
 
 const ALICE: u64 = 10;
@@ -299,4 +299,27 @@ fn a_range_whose_merges_keep_failing_is_subsumed_ever_more_seldom() {
     // At the start, and after 10 and 40 seconds more.
     assert_eq!(testhooks::take_reached()["range too large to merge after all"], 3);
     scene.verify();
+}
+
+/// The merge data fills more entries than a range may have unapplied, and a tick can see that just
+/// before they are all applied.
+#[test]
+fn a_range_that_has_absorbed_its_neighbour_is_not_overloaded_by_the_entries_that_it_has_applied() {
+    for moment in 0..10 {
+        let mut layout = Layout { latency: ms(1) / 20, ..Layout::plain(3) };
+        layout.limits.sizes = Layout::TINY;
+        let mut scene = Scene::new(&layout, &[(ALICE, 1), (BOB, 2)]);
+        (0..25).for_each(|number| pay_with_metadata(&mut scene, &number.to_string()));
+        scene.run_for(ms(1000 + moment));
+
+        let (merge, client) = (begin_merging(&scene, BOB), scene.client.raw.clone());
+        let (runtime, end) = (scene.client.runtime().clone(), scene.time() + ms(500));
+        scene.finish(async move {
+            while runtime.time() < end {
+                let read = client.balance(AccountId(ALICE), When::Now).await;
+                assert_eq!(read.err(), None);
+            }
+        });
+        scene.finish(merge).unwrap();
+    }
 }
