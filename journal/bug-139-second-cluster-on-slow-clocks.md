@@ -35,11 +35,8 @@ Wrong `seeds` in a second cluster of three stopped two of the first cluster's th
 ## Tried and failed
 
 For a while, a serving node ignored a younger cluster that called on it only by a seed's address, and the same run stopped no node. But a tester then initialised a lone founder again
-on a slow clock, at a new address behind its seed's name. It is called in just that way, and it [served empty books](bug-07-second-init.md) for good. That is worse, so the change was undone.
+on a slow clock, at a new address behind its seed's name. It is called in just that way, and it [served empty books](bug-07-second-init.md) for good, in three runs of three. That is worse, so the change was undone.
 `a_second_cluster_that_serves_stops_though_it_was_founded_on_slow_clocks` dials by a seed's address, and fails with that change.
-
-That mend held on two real clusters of three, through two rolling restarts and a full one. But it let the bug back in for a founder that moves. A lone founder was initialised again on a clock that was an hour slow,
-at a new address behind its seed's name. The first cluster reached it only by the seed, and it still served empty books 25 s later, in three runs of three. With only the slow clock, or only the new address, it exited within 0.1 s.
 
 ## Still open
 

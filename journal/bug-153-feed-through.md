@@ -20,8 +20,9 @@ It is checked, and refused with the hint about units.
 
 ## Cost
 
-One more request as the command starts.
+One more request as the command starts, which waits for the first range whatever accounts were asked for.
 
 ## Attempts to break it
 
 Milliseconds are now refused. But the check was not retried: started while two of three real nodes were down, the command exited with 4. Before the fix it waited, and then printed its changes.
+It is now retried as the pages are: `an_export_of_the_feed_that_begins_in_an_outage_waits_for_its_end`.

@@ -39,7 +39,7 @@ impl Verb for Feed {
         let accounts = AccountId(self.first_account)..=AccountId(self.last_account);
         let mut feed = client.feed(accounts, self.after)?;
         if let Some(through) = self.through {
-            client.check_moment("through", through).await?;
+            patiently(async || client.check_moment("through", through).await).await?;
         }
         let end = match self.through {
             None if self.once => client.clock().await?.latest,
@@ -47,14 +47,8 @@ impl Verb for Feed {
         };
         let mut lines = Vec::new();
         loop {
-            let page = match feed.next(MAX_CHANGES, Duration::from_millis(200)).await {
-                Err(error) if error.is_passing() => {
-                    eprintln!("tallydb: {error}; trying again");
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                    continue;
-                }
-                page => page?,
-            };
+            let page = patiently(async || feed.next(MAX_CHANGES, Duration::from_millis(200)).await)
+                .await?;
             lines.clear();
             for event in page.events.iter().take_while(|event| event.timestamp <= end) {
                 let start = lines.len();
@@ -72,5 +66,18 @@ impl Verb for Feed {
                 return Ok(());
             }
         }
+    }
+}
+
+/// Tries for as long as the errors are transient.
+async fn patiently<T>(
+    mut attempt: impl AsyncFnMut() -> Result<T, tally_client::Error>,
+) -> Result<T, tally_client::Error> {
+    loop {
+        match attempt().await {
+            Err(error) if error.is_passing() => eprintln!("tallydb: {error}; trying again"),
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }

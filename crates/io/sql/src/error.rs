@@ -95,7 +95,9 @@ impl Error {
     }
 
     pub fn message(&self, severity: &str) -> PgWireBackendMessage {
-        let info = ErrorInfo::new(severity.into(), self.code().into(), self.to_string());
+        // It may quote a stored value, in which a NUL would end the field and begin another.
+        let text = self.to_string().replace('\0', "\u{FFFD}");
+        let info = ErrorInfo::new(severity.into(), self.code().into(), text);
         PgWireBackendMessage::ErrorResponse(info.into())
     }
 }

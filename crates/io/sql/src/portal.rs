@@ -45,6 +45,7 @@ use crate::{
     engine::Plan,
     error::{Error, Result},
     login::check_token,
+    spill::BATCH_ROWS,
     statement::{Command, Delivery},
 };
 
@@ -132,7 +133,8 @@ impl Rows {
             *checked = Instant::now();
         }
         let Some(batch) = self.rest.take() else { return Ok(None) };
-        let taken = batch.num_rows().min(max_rows);
+        // A window or an outer join can make one batch of a whole table.
+        let taken = batch.num_rows().min(max_rows).min(BATCH_ROWS);
         if taken < batch.num_rows() {
             self.rest = Some(batch.slice(taken, batch.num_rows() - taken));
         }
@@ -288,4 +290,18 @@ impl Connection {
         }
         self.send(Answer::CopyData(CopyData::new(mem::take(message).freeze()))).await
     }
+}
+
+#[tokio::test]
+async fn a_large_batch_goes_out_in_pieces_so_that_the_token_is_checked_between_them() {
+    let column = Arc::new(StringArray::from(vec!["x"; 2 * BATCH_ROWS + 1]));
+    let batch = RecordBatch::try_from_iter([("text", column as _)]).unwrap();
+    let columns = [Field::new("text", DataType::Utf8, false)];
+    let fields = dialect::describe(&columns, &Format::UnifiedText).unwrap().into();
+    let batches = stream::iter([Ok(batch)]).boxed().into();
+    let (mut rows, mut sizes) = (Rows { batches, rest: None, zone: None, token: None }, Vec::new());
+    while let Some(piece) = rows.next(usize::MAX, &fields).await.unwrap() {
+        sizes.push(piece.len());
+    }
+    assert_eq!(sizes, [BATCH_ROWS, BATCH_ROWS, 1]);
 }

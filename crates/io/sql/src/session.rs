@@ -193,11 +193,11 @@ impl Session {
         }
     }
 
-    /// The name given at login. It grants nothing.
     pub fn client(&self) -> &Client {
         &self.client
     }
 
+    /// The name given at login. It grants nothing.
     pub fn user(&self) -> &str {
         self.defaults.texts.get("user").map_or("", String::as_str)
     }

@@ -1,6 +1,9 @@
 //! What an operator is told when something is wrong.
 
-use std::process::Command;
+use std::{
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+};
 
 use serde_json::{Value, json};
 use tally_lab::Options;
@@ -173,4 +176,23 @@ fn a_conflict_says_what_differs_and_a_read_of_the_past_says_that_it_is_one() {
         let said = cluster.get(&format!("/v1/accounts/7{query}")).expect(404)["detail"].to_string();
         assert!(said.contains("it may have been opened since"), "{said}");
     }
+}
+
+#[test]
+fn an_export_of_the_feed_that_begins_in_an_outage_waits_for_its_end() {
+    let cluster = Cluster::start(3);
+    let funded = cluster.get("/v1/accounts/1/transfers/funding").ok()["timestamp"].take();
+    [2, 3].into_iter().for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
+    // Until its lease ends, node 1 may still answer some requests.
+    let read = || send_once(&cluster.node(1), "GET", "/v1/accounts/2", "");
+    eventually(|| Some(read()).filter(|it| it.text.contains("unavailable")));
+    let mut export = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+    export.args(["feed", "--through", funded.as_str().unwrap(), "--dir"]).arg(cluster.dir.path());
+    let mut export = export.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut complaints = BufReader::new(export.stderr.take().unwrap()).lines();
+    let first = complaints.next().unwrap().unwrap();
+    [2, 3].into_iter().for_each(|node| cluster.lab.start(NodeId(node)).unwrap());
+    let output = export.wait_with_output().unwrap();
+    assert!(output.status.success(), "{first}");
+    assert!(String::from_utf8(output.stdout).unwrap().contains("funding"));
 }

@@ -505,6 +505,10 @@ fn an_id_with_a_nul_does_not_pass_for_another() {
     let ids = "SELECT id FROM transfers WHERE payer = 2 ORDER BY timestamp";
     assert_eq!(cluster.sql(ids), "a\na\u{FFFD}x");
     assert_eq!(cluster.sql(&format!("COPY ({ids}) TO STDOUT")), "a\na\u{FFFD}x");
+
+    // Nor does it choose the code of an error that quotes it.
+    cluster.post("/v1/transfers", transfer("7\0C40001\0Mforged\0D", 300, 2, 1)).ok();
+    cluster.refuses("SELECT id::bigint FROM transfers WHERE payer = 300", "22000");
 }
 
 #[test]

@@ -36,14 +36,14 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 
 /// How much of a hold to capture. With neither `amount` nor `legs`, all that is left.
 #[derive(Default, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 struct NewCapture {
     /// This much, of a hold with two legs.
-    #[serde(deserialize_with = "some_amount")]
+    #[serde(default, deserialize_with = "some_amount")]
     #[schema(value_type = String)]
     amount: Option<i64>,
     /// Or these legs, in any order, and none larger than was held.
-    #[serde(deserialize_with = "some_legs")]
+    #[serde(default, deserialize_with = "some_legs")]
     #[schema(min_items = 2)]
     legs: Vec<Leg>,
     /// Makes the capture a transfer of the payer's, with this id. A hold can have 1,000 such captures,
