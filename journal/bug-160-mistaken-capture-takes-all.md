@@ -34,4 +34,6 @@ The check goes through each object's fields, which was not timed.
 On real nodes, 20 mistaken captures were tried in TypeScript, and 21 in Python. A transfer, a hold or legs that a library has returned can still be sent again, and an entry or a change still serves as `reverses`.
 A whole account, change or capture is now `invalid` as an argument, since it has more fields. Python refused all 21.
 
-TypeScript sees only enumerable fields. So options of a class whose `amount` is a getter captured the whole hold, though the check that this fix replaced had refused them. An argument too many is ignored.
+At first TypeScript saw only enumerable fields. So options of a class whose `amount` is a getter captured the whole hold, though the check that this fix replaced had refused them.
+It now looks at every property but methods, on the object and its prototypes: "a class's getters are fields, and its methods are not". So an instance with a getter that the call does not know is `invalid` too.
+An argument too many is still ignored, and so is a method with an unknown name.

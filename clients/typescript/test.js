@@ -79,6 +79,32 @@ test("an unknown field or option is invalid before anything is sent", async (t) 
   }
 });
 
+test("a class's getters are fields, and its methods are not", async (t) => {
+  class Shipment {
+    get amount() {
+      return 5n;
+    }
+  }
+  class Parcel extends Shipment {}
+  const client = connectToNobody(t);
+  for (const options of [new Shipment(), new Parcel(), Object.defineProperty({}, "amount", { value: 5n })]) {
+    await assert.rejects(client.captureHold(1n, "a", options), { code: "invalid", field: "amount" });
+  }
+
+  class Order {
+    id = "a";
+    get legs() {
+      return legs;
+    }
+    describe() {}
+  }
+  const { toTransfer } = require("./dist/messages");
+  const foreign = require("node:vm").runInNewContext("({ id: 'a', legs })", { legs });
+  for (const order of [new Order(), foreign]) {
+    assert.deepEqual(toTransfer(order), toTransfer({ id: "a", legs }));
+  }
+});
+
 test("null is taken for absent", () => {
   const { toTransfer } = require("./dist/messages");
   const nulls = { metadata: null, reference: null, reverses: null, effectiveAt: null };

@@ -38,10 +38,22 @@ export function object<T extends object>(value: T, field: string): T {
   return value;
 }
 
+/** All but an object's methods. `for...in` would miss a class's getters, which are not enumerable. */
+function* fieldsOf(value: object): Generator<string> {
+  for (let owner = value; owner && owner !== Object.prototype; owner = Object.getPrototypeOf(owner)) {
+    for (const name of Object.getOwnPropertyNames(owner)) {
+      const property = Object.getOwnPropertyDescriptor(owner, name);
+      // Another realm, as in a test runner, has an `Object.prototype` of its own.
+      const isBuiltInOrMethod = name === "__proto__" || typeof property?.value === "function";
+      if (property?.enumerable || !isBuiltInOrMethod) yield name;
+    }
+  }
+}
+
 /** An object with no other fields than these. A misspelt one would leave its default in force. */
 export function only<T extends object>(names: readonly (keyof T)[], value: T, field: string): T {
-  for (const name in object(value, field)) {
-    if (!names.includes(name))
+  for (const name of fieldsOf(object(value, field))) {
+    if (!names.includes(name as keyof T))
       throw invalid(name, `is unknown in ${field}, which can have ${names.join(", ")}`);
   }
   return value;
