@@ -30,14 +30,40 @@ from a replica that has none (`node/install.rs`). A leader needs a majority of t
 Each case has an expected failure, in `crates/testing/sim/tests/survivors/rehearsals.rs` unless another file is named. The first two give wrong balances and lose acknowledged transfers.
 
 - A range that has logged nothing since the copy was made can still elect a leftover, if fewer than a majority of its voters are real and trusted. It then serves the copy's transfers:
-  `known_issue_144_two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [The fix below](#a-replica-mixed-two-histories) does not reach this.
+  `known_issue_144_two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [The fix below](#a-replica-mixed-two-histories) does not reach this, and [a stricter rule failed](#why-an-idle-range-can-follow-a-copy).
 - Enough leftovers elect the rehearsal's directory. If the rehearsal moved or merged a range that it had not revived, or merged a revived one with such a range, after the real range's last write, the real replicas fit its ancestry,
   and those with no leader are dropped: `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica`, in `crates/testing/sim/tests/survivors/ancestry.rs`. By reading, such a range can also
-  move onto a real replica. The ancestry was the attempt. A fix is left to try: have a member of the newer range compare its eras with the stray's, before that is dropped.
+  move onto a real replica. [Comparing eras](#comparing-eras-before-a-stray-is-dropped) narrowed this in a trial, which is not in the program.
 - A leftover disk remembers the other nodes as newer than they are. They take themselves for replaced, and its ranges stop until the operator follows the runbook:
   `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`. No fix is possible: see below.
 - An empty disk takes the first snapshot that it is offered. A leftover still offers its directory while no directory answers, and any range that the rehearsal did not revive. The range can then stay down
   until that disk is emptied again: `known_issue_144_an_empty_disk_takes_no_directory_from_a_rehearsed_recovery`. After a real recovery the same offer is needed, and nobody can be asked.
+
+### Comparing eras before a stray is dropped
+
+In the trial, a descriptor's ancestry also listed the last 16 eras of its ancestors, each with the highest timestamp logged by its end. A split passed the list on, and a merge joined two lists.
+A stray was left out if its era was not listed, or if it had got further in that era. One whose timestamps were no higher than those of an era that had left the list was not judged.
+
+The expected failure then passed, as did a new case in which the rehearsal merged the range. Both failed without the comparison. The simulator's other tests passed, as did 1,000 plain seeds
+and 999 of 1,000 with `--stores`. None of those kept a stray. In the other, 9501974, the healed cluster gave no answer while a range was changing its voters. The run was the same with the comparison turned off,
+so the longer messages probably only exposed that stall. Its cause was not found, and the seed passed on an earlier build without the list.
+
+It is no full fix. When the rehearsal began 20 more eras, the real replicas were dropped again. Any bounded list has that hole, unless a stray that is too old to judge is kept. But then an ordinary
+node that was down for long would have to be emptied by hand. The list also adds up to 33 numbers to each descriptor, and so to each route, and twice that to a range's state. Clients read routes too.
+
+Not tried: asking a member of the newer range, which would leave routes as they are. It has 32 eras of its own log, but none of a range that it absorbed.
+
+### Why an idle range can follow a copy
+
+We tried a stricter rule: a candidate gave up if two trusted voters of five lacked an entry that it had applied, in place of three. The expected failure then passed. But an ordinary cluster stopped.
+Nodes 1, 4 and 5 committed a transfer while 2 and 3 were cut off. Then those three crashed, and 4 and 5 came back. With four of five nodes up, the range was unavailable. Without the rule, it served the transfer.
+That change was undone.
+
+No rule can cover every copy. Take that same run, but copy nodes 1, 4 and 5, with their memory, at the moment of the cut, and stop the originals. Let the copies commit the transfer, and start 4 and 5
+on the copies' disks. Each of the four nodes now has the same disk, and gets the same messages, as in the ordinary run. There the transfer must be served, so here it is served too.
+
+This proof does not cover the expected failure's own run, in which only disks are copied. Restarted nodes need four of five for a quorum, so a copy of node 2 or 3 took part, and the real one might find that out.
+A log that named the processes that elected each era's leader could show it. That was not tried.
 
 ### Why one leftover must stop its ranges
 
