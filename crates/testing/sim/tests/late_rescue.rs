@@ -144,3 +144,51 @@ fn a_rescue_replaces_a_replica_whose_merge_the_directory_has_missed_too() {
     scene.start(N2);
     scene.verify();
 }
+
+/// Nodes 1 and 2 miss the end of a merge, and go on as a majority of the absorbed range. Its leader can
+/// learn of its end only from the range that now has its keys, and that needs node 2's vote.
+#[test]
+fn a_rescue_replaces_an_absorbed_replica_that_still_has_a_leader() {
+    let mut scene = Scene::new(&Layout { spares: 4, ..Layout::plain(3) }, &[(ALICE, 1)]);
+    let (left, old) = (RangeId::FIRST_DATA, scene.range_of(ALICE));
+    for (from, to) in [N1, N2, N3].into_iter().zip(OTHERS) {
+        scene.ask(async move |client| client.raw.move_replica(RangeId::DIRECTORY, from, to).await);
+    }
+    scene.ask(async move |client| client.raw.move_replica(left, N1, N4).await);
+    scene.ask(async move |client| client.raw.move_lease(left, N4).await);
+    scene.run_for(ms(3000));
+
+    let rest = [&[N3, N4][..], &OTHERS].concat();
+    let reshape = |scene: &Scene, position, change| {
+        let (runtime, change) = (scene.client.runtime().clone(), Box::new(change));
+        async move { runtime.call(Request::Reshape { position, change }, Via::Route).await }
+    };
+    scene.network.cut(&[N2], &rest);
+    let merge = Reshape::Merge { range: old, ordered: true };
+    let _merge =
+        scene.client.runtime().spawn(reshape(&scene, keys::start_of(AccountId(ALICE)), merge));
+    let end = scene.replica(N1, old).unwrap().descriptor().span.end.clone();
+    let is_merged =
+        |world: &mut World| world.replica(N4, left).unwrap().descriptor().span.end == end;
+    assert!(scene.run_until(ms(1) / 100, ms(5000), is_merged));
+    scene.network.cut(&[N1], &rest);
+    scene.run_for(ms(3000));
+
+    let (middle, new) = (keys::start_of(AccountId(ALICE / 2)), RangeId(old.0 + 1_000_000));
+    let changes = [
+        (middle.clone(), Reshape::Split { id: new, pinned: true }),
+        (middle.just_before(), Reshape::Move { range: left, from: Some(N2), to: Some(OTHERS[0]) }),
+    ];
+    for (position, change) in changes {
+        let change = reshape(&scene, position, change);
+        scene.finish(change).unwrap();
+    }
+    scene.kill(N4);
+    scene.run_for(ms(5000));
+    assert!([N1, N2].iter().any(|node| scene.replica(*node, old).unwrap().leads()));
+    scene.network.heal();
+    scene.run_for(ms(15_000));
+    assert!(scene.replica(N2, new).is_some(), "{}", scene.unsettled());
+    scene.start(N4);
+    scene.verify();
+}

@@ -161,10 +161,14 @@ impl Node {
     }
 
     /// A stray may be all that is left of a history that was given up, however new it looks. So it
-    /// takes no replica to another branch, and replaces only other strays, which missed a merge.
+    /// takes no replica to another branch, and replaces only replicas that missed a merge. Those are
+    /// strays too, unless a majority missed it. They then have a leader, which waits for the decision.
     fn may_be_rescued(&self, new: &Descriptor, applied: LogPoint, may_replace: bool) -> bool {
-        let has_missed_merge =
-            |here: &Replica| may_replace && self.is_stray(here) && !here.is_left_out_of(new);
+        let has_missed_merge = |here: &Replica| {
+            may_replace
+                && (self.is_stray(here) || here.may_be_absorbed())
+                && !here.is_left_out_of(new)
+        };
         let mut others = self.replicas.layout().overlapping(new).filter(|it| it.id != new.id);
         others.all(|it| self.replica(it.id).is_some_and(has_missed_merge))
             && !self.stopped.is_on_other_branch(new.id, applied)
