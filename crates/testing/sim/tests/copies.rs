@@ -138,6 +138,22 @@ fn known_issue_144_two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range(
     assert_idle_range_is_kept(&[NodeId(4), N5], &[]);
 }
 
+/// As with two disks from a copy, two trusted voters lack what the others have applied. But here it is real.
+#[test]
+fn two_restarted_voters_bring_a_transfer_to_two_that_were_cut_off() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 1)]);
+    let majority = [N1, NodeId(4), N5];
+    scene.network.cut(&majority, &[N2, NodeId(3)]);
+    scene.run_for(ms(10_000));
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    scene.run_for(ms(3000));
+    majority.into_iter().for_each(|node| scene.kill(node));
+    scene.network.heal();
+    [NodeId(4), N5].into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+}
+
 /// No peer can tell this disk from the node's own, so it may be the real one. It is kept.
 #[test]
 fn a_copy_of_a_node_that_has_been_down_since_is_left_out_until_it_is_emptied() {
