@@ -52,4 +52,9 @@ Only by reading. No way was found for a new record to match by its old digest, o
 are refused, and now does. `tests/upgrade/test.sh` cannot pass from a release of format 6 to this one.
 
 On real nodes, eleven kinds of general transaction kept their first answers through two restores in a row, and five others with their ids were refused, two of them crafted.
-That backup was of format 7. The comparison for format 6 has not been tried on a real backup.
+That backup was of format 7.
+
+Later, 85ad1f2f, the last build that writes format 6, took full and incremental backups under load, with and without an archive. They were restored to their ends, to earlier moments,
+and once more through a backup of format 7. In about 9,400 comparisons, reads and the retries of transfers, holds and batches got the same answers. No retry of a general transaction was called
+a duplicate or took effect twice, and none with another value was acknowledged. Most honest retries got `outcome_unknown`, as expected. So did those that delete a key themselves,
+even if nothing had touched their keys since, because a restore keeps no deletions. Data directories of formats 5 and 6 were refused unchanged, and their own builds then started on them.

@@ -25,3 +25,12 @@ a millisecond later. The claim is deleted once the manifest is there. That needs
 
 One more write, listing and deletion for each backup. So a backup's credentials must allow listing, and should allow deleting, or the empty file stays.
 If both jobs give way, a directory keeps an empty folder, which is never restored.
+
+## Attempts to break it
+
+On 1a8bb59b, the first case passed 189 rounds. Of 600 jobs that started nine or twelve at a time under load, 58 were killed at about their claims, and all the others saved whole backups.
+The claims and empty folders that were left did not disturb later layers, pruning or restores. Without the fix, 7 of 36 such jobs failed.
+
+That commit broke where a job discards its folder, as a healthy full backup does while it finds out how far back the nodes keep users' keys. Discarding deleted other jobs' claims too,
+so 7 of about 1,200 jobs failed with "No such file or directory". It also deleted the job's own claim before the folder. With deletions delayed by 3 s and new folders by 0.3 s,
+a second job saved its backup in between and exited with 0, and the first then removed it: 5 times in 110 jobs, and never in 50 when no job discarded.
