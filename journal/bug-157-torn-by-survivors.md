@@ -27,25 +27,48 @@ the versions. The transfers of an atomic batch must add up to its digest. A user
 The command fails, names the earliest torn transactions, and gives the moment before the first. A backup of the recovered cluster, restored to that moment, has no torn transaction.
 Nothing is repaired in place: a half cannot be undone once later transfers have spent it, and a row does not say what its lost record was.
 
+### Writes that no memo lists
+
+A memo has only a digest of its users' keys, and does not mention the action log. At first a transaction that had lost only those passed, with a note.
+`crates/core/ledger/src/cross_check/unlisted.rs` now judges them from the revived ranges' descriptors.
+
+- If a range with the action log was revived, a change to an account that has no row there is torn. Books can be older than that log, so this holds for the changes
+  after its first row, or above the range's `ancestry.high`.
+- A general transaction is *in doubt* if it is above `ancestry.high` of every revived range with users' keys, and no user's key, or other write in such a range, is as new. The command fails.
+  If all the ranges with users' keys were revived, the doubt outlasts later writes, for the transactions that are older than the time in those ranges' generations.
+- The moment to go back to is before the first general transaction that is not a second older than the lowest `high`. A lost write can be stamped below `high`, since
+  a log is not in the order of timestamps. A leaseholder's floor lags its clock by 50 ms.
+
 ## Still open
 
-A transaction that has kept its record and its ledger rows, and has lost only users' keys, is not found. Its memo has a digest of its reads and writes, and no list of keys. A list
-would not be enough: a key that is absent may have been deleted later, and then collected. For that reason a deletion or an overwritten value that lost its record is not found either,
-if nothing else is left of its transaction. Nor is a change to an account that lost only its row in the action log, since the server adds that row, and the memo does not say so.
+The attempt was to fail for every general transaction in the span of time that a range may have lost, with no change to the protocol. The descriptor does not give that span.
 
-`range verify` says so if a range with users' keys was revived, and the runbook has such clusters go back to before the survivors fell behind. To find these too, a revived range
-would have to keep the span of time that it may have lost. That is a change to the protocol, and has not been tried.
+| `range verify` still passes lost keys | Because |
+|---|---|
+| Once a key has been written after the recovery | The span has no known end. A generation has the time at which the directory's leader took over, which can be before the loss. So a lost write looks like a later one that was overwritten |
+| Once the range has split or merged, or has moved after a write | That overwrites `ancestry.high`. Falling back on the oldest possible time would refuse every recovered cluster after its first split |
+| If another range has kept a later user's key | A range that was idle looks like one that was behind. Judging each range alone would refuse clusters whose survivors missed nothing |
+| If every lost write is stamped below `high` | Doubting those too would refuse a cluster whose last transaction before a clean stop was a deletion |
+
+The command then exits 0 with a note, and the runbook has such clusters go back to before the survivors fell behind. A deletion or an overwritten value that lost its record is not found either,
+if nothing else is left of its transaction. Nor is a lost row of the action log, if it was the first, and its range has since split.
+
+The first two would be closed if a range kept both ends of the span for good, through splits and merges. The others need memos that say where their keys lie. Neither has been tried.
 
 ## Test
 
-`crates/testing/sim/tests/survivors/torn.rs` tears each kind of transaction, in books that still balance. `known_issue_157_a_transfer_that_lost_its_users_keys_is_found` is expected to fail.
-`tests/faults/torn_survivors.py` runs the three cases above on real nodes, and follows the way out. Against false alarms, every seed of the simulator now ends with a cross-check.
+`crates/testing/sim/tests/survivors/torn.rs` tears each kind of transaction, in books that still balance. Its three `known_issue_157_` tests, for the first three rows above, are expected to fail.
+`tests/faults/torn_survivors.py` runs the first three cases, a lost key and a lost action on real nodes, and follows the way out. Against false alarms, every seed of the simulator now ends with a cross-check.
 
 ## Cost
 
 No format changes. On a cluster that has ever had a range revived, every `range verify` reads all history through the command, as a full backup does, in about 256 MiB. It reads users' keys again for each
 half a million transactions. On any other cluster it asks each range for its descriptor once more.
 
+Some sound clusters are refused. That takes a general transaction which is newer than every user's key, and whose record lies in another range: one that only read or deleted, either after the recovery or in a range
+that did not go back. The next write to a key ends that. But a transaction that was under way at the failure can be stamped above `high` and still be whole. If no key
+as new as it is left from before the recovery, it can stay in doubt for good, and the only way out is the restore.
+
 ## Considered and rejected
 
-Failing whenever a transaction with users' keys is newer than every key of a revived range. One that only deleted, or only read, looks the same, and sound books would be refused.
+Judging by the keys alone, without `ancestry.high`. A range whose last transaction was a deletion would be refused, though it had lost nothing.

@@ -4,14 +4,19 @@ The runbook's checks must refuse, and after the way out that they name, sending 
     record      the range with a busy payer's ids goes back
     reference   the range with the accounts goes back, and not the one with the references
     refund      the range with the references and the reversals' allowances goes back
+    key         the range with users' keys goes back, and a transfer that wrote one keeps all else
+    action      the range with the action log goes back, and a change to an account keeps all else
 
 With `control` the survivors have missed nothing, and the checks must pass.
 """
+from types import SimpleNamespace
+
 from rig import *
+from wire import Connection, field
 
 MODE, CONTROL = sys.argv[1], sys.argv[2:] == ["control"]
 POLICY = {"hold": "1h", "merge_after": "1h", "repair_after": "1h", **({"split_bytes": 150000} if MODE == "record" else {})}
-PAYMENT = transfer("a-rent", 1, 2, 500, **({} if MODE == "record" else {"reference": "invoice-7"}))
+PAYMENT = transfer("a-rent", 1, 2, 500, **({"reference": "invoice-7"} if MODE in ("reference", "refund") else {}))
 SENT = [PAYMENT] + ([transfer("refund", 2, 1, 500, reverses={"payer": 1, "id": "a-rent"})] if MODE == "refund" else [])
 
 
@@ -28,7 +33,21 @@ def balances(rig):
     return [int(it["balance"]) for it in rig.ok("/v1/balances", {"accounts": [1, 2]})["balances"]]
 
 
+def pay_with_a_key(rig):
+    legs = field(2, field(1, 1) + field(2, 999)) + field(2, field(1, 2) + field(2, 1000))  # -500 and 500, in zigzag
+    link = Connection(SimpleNamespace(info={}, node=lambda id: {"grpc": rig[id].grpc}))
+    stream = link.open("Keys/Commit")
+    link.send(stream, field(5, field(1, b"order") + field(2, b"paid")) + field(6, field(1, b"a-rent") + legs), end=True)
+    until(lambda: link.pump(0.01) or stream in link.ended, 30)
+    if b"committed" not in link.data[stream]:
+        undecided(f"the transaction got {bytes(link.data[stream])}")
+
+
 def send(rig):
+    if MODE == "key":
+        return pay_with_a_key(rig)
+    if MODE == "action":
+        cli(rig, "account", "freeze", 3, "--id", "fraud")
     for sent in SENT:
         try:
             rig.ok("/v1/transfers", sent)
@@ -50,7 +69,7 @@ def place_ranges(rig):
     ranges = [it["id"] for it in json.loads(cli(rig, "range", "list", "--json"))["ranges"]]
     for id in ranges:
         for old in (1, 2, 3):
-            source, target = (old + 5, old) if id == ranges[-1 if MODE == "refund" else 1] else (old, old + 5)
+            source, target = (old + 5, old) if id == ranges[1 if MODE in ("record", "reference") else -1] else (old, old + 5)
             cli(rig, "range", "move", id, "--from", source, "--to", target)
 
 

@@ -12,7 +12,7 @@ const MEMORY_BYTES: usize = 256 << 20;
 pub struct Report {
     pub text: String,
     pub json: Value,
-    /// The reason and the way out, if a transaction is torn.
+    /// The reason and the way out, if a transaction is torn or in doubt.
     pub failure: Option<String>,
 }
 
@@ -29,11 +29,11 @@ pub async fn check(
         return Ok(None);
     }
     let has_users_keys = revived.iter().any(|it| it.span().overlaps(&user_keys::keys::span()));
-    Ok(Some(report(&client.cross_check(MEMORY_BYTES).await?, has_users_keys)))
+    Ok(Some(report(&client.cross_check_among(&described, MEMORY_BYTES).await?, has_users_keys)))
 }
 
 fn report(findings: &Findings, were_keys_revived: bool) -> Report {
-    let Findings { checked, torn, earliest, last_general } = findings;
+    let Findings { checked, torn, earliest, last_general, doubt, .. } = findings;
     let mut text = format!("{checked} transactions cross-checked: {torn} torn.");
     if !earliest.is_empty() {
         let mut rows = table(["time", "transaction", "what is lost"]);
@@ -41,21 +41,29 @@ fn report(findings: &Findings, were_keys_revived: bool) -> Report {
         text += &format!("\n\n{rows}");
     }
     let are_keys_unchecked = were_keys_revived && last_general.is_some();
-    if are_keys_unchecked {
+    if let Some(doubt) = doubt {
+        text += &format!(
+            "\n{} with users' keys, from {} on, are newer than all that revived ranges have kept \
+             of such keys.",
+            doubt.count,
+            time(doubt.first)
+        );
+    } else if are_keys_unchecked {
         text += "\nA range with users' keys has been revived. A transaction that has lost only \
-                 such keys cannot be found: see \"A lost majority\" in the runbook.";
+                 such keys is not always found: see \"A lost majority\" in the runbook.";
     }
-    let failure = earliest.first().map(|first| {
+    let failure = findings.go_back_to().map(|moment| {
+        let verb = if earliest.is_empty() { "may be" } else { "are" };
         format!(
-            "some transactions are torn, so sending them again could pay twice, or not at \
+            "some transactions {verb} torn, so sending them again could pay twice, or not at \
              all. Keep applications away, take a full backup, and restore it into a new cluster \
-             with `--at {}`. See \"A lost majority\" in the runbook",
-            first.timestamp.previous()
+             with `--at {moment}`. See \"A lost majority\" in the runbook"
         )
     });
     let describe = |it: &Torn| json!({ "timestamp": it.timestamp.to_string(), "transaction": name(it), "lost": loss(it) });
     let json = json!({
         "checked": checked, "torn": torn, "keys_unchecked": are_keys_unchecked,
+        "in_doubt": doubt.map_or(0, |it| it.count),
         "earliest": Vec::from_iter(earliest.iter().map(describe)),
     });
     Report { text, json, failure }

@@ -26,6 +26,16 @@ use crate::{AccountId, Amendment, Change, Error, keys};
 const PREFIX: u8 = 5;
 const CLUSTER_PREFIX: [u8; 2] = [DIRECTORY_PREFIX, b'u'];
 
+/// The rows of all actions on accounts.
+pub(crate) fn span_of_accounts() -> Span {
+    Span::of_prefix(PREFIX)
+}
+
+/// Whether this is the key of an action on an account.
+pub(crate) fn is_on_account(key: &[u8]) -> bool {
+    key.first() == Some(&PREFIX)
+}
+
 /// Who made a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Actor {

@@ -12,17 +12,21 @@
 //! History is taken one *window* of time after another. As in the [feed](crate::feed), a window that
 //! outgrows its memory is shortened in mid-scan. Nothing here sends anything.
 //!
-//! Left out: no memo lists users' keys, or the row in the action log. So such a row is seen to lack
-//! its record, but a record is not seen to lack such a row. Of a user's key, only the present value
-//! is looked at, because older versions and deletions are garbage-collected.
+//! No memo lists users' keys, or the row in the action log. `cross_check/unlisted.rs` judges whether a
+//! record lacks those. Of a user's key, only the present value is looked at, because older versions
+//! and deletions are garbage-collected.
+
+mod unlisted;
 
 use std::collections::BTreeMap;
 
-use tally_types::{Action, Head, Key, Op, Outcome, Record, Timestamp, Version};
+use tally_types::{Action, Descriptor, Head, Key, Op, Outcome, Record, Timestamp, Version};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+pub use self::unlisted::Doubt;
+use self::unlisted::{Traces, Unlisted};
 use crate::{
-    Amendment, Error, Hold, HoldEnding, Invalid, Leg, Transfer, batch, keys,
+    Amendment, Error, Hold, HoldEnding, Invalid, Leg, Transfer, actions, batch, keys,
     memo::{self, Special},
     user_keys,
 };
@@ -43,6 +47,19 @@ pub struct Findings {
     pub earliest: Vec<Torn>,
     /// The timestamp of the last transaction that may have written users' keys.
     pub last_general: Option<Timestamp>,
+    /// General transactions that are newer than all that revived ranges have kept of users' keys.
+    pub doubt: Option<Doubt>,
+    /// The first general transaction that is late enough to have lost keys, even if nothing shows that.
+    pub first_at_risk: Option<Timestamp>,
+}
+
+impl Findings {
+    /// The moment to restore to, if any transaction is torn or in doubt.
+    pub fn go_back_to(&self) -> Option<Timestamp> {
+        let torn = self.earliest.first().map(|torn| torn.timestamp);
+        let first = torn.into_iter().chain(self.doubt.map(|doubt| doubt.first)).min()?;
+        Some(self.first_at_risk.map_or(first, |at| at.min(first)).previous())
+    }
 }
 
 /// A transaction of which only a part is left.
@@ -65,6 +82,7 @@ struct Parts {
     has_record: bool,
     /// The transfers that belong to an atomic batch.
     batched: Vec<Transfer>,
+    traces: Traces,
     bytes: usize,
 }
 
@@ -77,14 +95,16 @@ pub struct CrossCheck {
     parts: BTreeMap<Timestamp, Parts>,
     bytes: usize,
     max_bytes: usize,
+    unlisted: Unlisted,
     findings: Findings,
 }
 
 impl CrossCheck {
-    /// For all history up to `until`, in about `max_bytes` of memory.
-    pub fn new(until: Timestamp, max_bytes: usize) -> Self {
+    /// For all history up to `until`, in about `max_bytes` of memory. `ranges` tell what has been revived.
+    pub fn new(until: Timestamp, max_bytes: usize, ranges: &[&Descriptor]) -> Self {
         let (after, parts, bytes, findings) = Default::default();
-        Self { after, through: until, until, parts, bytes, max_bytes, findings }
+        let unlisted = Unlisted::new(ranges);
+        Self { after, through: until, until, parts, bytes, max_bytes, unlisted, findings }
     }
 
     /// The window: it takes what is later than the first timestamp, and not later than the second.
@@ -106,7 +126,10 @@ impl CrossCheck {
         if record.outcome != Outcome::Committed {
             return Ok(());
         }
-        if user_keys::may_have_written(key, record) {
+        let is_general = user_keys::may_have_written(key, record);
+        let is_beside_keys = self.unlisted.is_beside_keys(key, record.timestamp);
+        let is_change = matches!(keys::parse_record(key), Some((_, _, Some(keys::Step::Change))));
+        if is_general {
             self.findings.last_general = self.findings.last_general.max(Some(record.timestamp));
         }
         let (ops, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
@@ -115,6 +138,9 @@ impl CrossCheck {
                 parts.difference = parts.difference.wrapping_add(hash(&op.key, op.action.delta()));
             }
             (parts.id, parts.has_record) = (Some(key.clone()), true);
+            parts.traces.is_general |= is_general;
+            parts.traces.is_beside_keys |= is_beside_keys;
+            parts.traces.is_change |= is_change;
             if let Some(transfer) = batched {
                 parts.bytes += BYTES_PER_ENTRY + size_of_val(transfer.legs()) + record.memo.len();
                 parts.batched.push(transfer);
@@ -128,11 +154,14 @@ impl CrossCheck {
         let is_in_memos = key
             .first()
             .is_some_and(|first| (keys::PREFIX..=keys::ALLOWANCE_PREFIX).contains(first));
+        let is_beside_keys = self.unlisted.is_beside_keys(key, version.head.written);
         for (delta, cause) in version.writes() {
             // A lone write has no record, and no other part.
             let Some(cause) = cause else { continue };
             self.change(version.head.written, |parts| {
                 parts.id.get_or_insert_with(|| cause.clone());
+                parts.traces.is_beside_keys |= is_beside_keys;
+                parts.traces.is_in_action_log |= actions::is_on_account(key);
                 if is_in_memos {
                     parts.difference = parts.difference.wrapping_sub(hash(key, delta));
                 }
@@ -142,7 +171,7 @@ impl CrossCheck {
 
     /// Takes a user's row, as of any moment from the window's end on. Only a transaction writes one.
     pub fn add_users_row(&mut self, head: &Head) {
-        self.change(head.written, |_| {});
+        self.change(head.written, |parts| parts.traces.is_beside_keys = true);
     }
 
     fn change(&mut self, at: Timestamp, change: impl FnOnce(&mut Parts)) {
@@ -165,9 +194,10 @@ impl CrossCheck {
     pub fn finish_window(&mut self) -> Option<Findings> {
         let findings = &mut self.findings;
         for (timestamp, parts) in std::mem::take(&mut self.parts) {
-            let Parts { difference, id, has_record, batched, .. } = parts;
+            let Parts { difference, id, has_record, batched, traces, .. } = parts;
+            let lacks_action = self.unlisted.judge(timestamp, traces);
             findings.checked += 1;
-            if difference != 0 || !has_record || !batch::are_whole(batched) {
+            if difference != 0 || lacks_action || !has_record || !batch::are_whole(batched) {
                 findings.torn += 1;
                 if findings.earliest.len() < MAX_NAMED {
                     findings.earliest.push(Torn { timestamp, id, has_record });
@@ -175,7 +205,8 @@ impl CrossCheck {
             }
         }
         if self.through == self.until {
-            return Some(findings.clone());
+            let (doubt, first_at_risk) = (self.unlisted.doubt(), self.unlisted.first_at_risk());
+            return Some(Findings { doubt, first_at_risk, ..findings.clone() });
         }
         let growth = if self.bytes < self.max_bytes / 2 { 2 } else { 1 };
         let length = (self.through.0 - self.after.0).saturating_mul(growth);

@@ -68,6 +68,7 @@ impl Ancestry {
 impl Descriptor {
     /// A revival raises the generation to a multiple of this, and so above any that was lost.
     const GENERATIONS_PER_REVIVAL: u64 = 1 << 32;
+    const START_OF_2025: u64 = 1_735_689_600;
 
     /// Rises when these keys go on from the survivors of a lost majority. The range may then have
     /// forgotten generations and terms, so terms from before and after cannot be compared.
@@ -89,8 +90,19 @@ impl Descriptor {
     /// copied, and revived before. Nothing on them shows that, so only time can tell the two apart.
     pub fn generation_of_revival_at(time: Timestamp) -> u64 {
         // Seconds from the start of 2025, as far as a signed 64-bit generation can hold them.
-        let seconds = (time - Timestamp::ZERO).as_secs().saturating_sub(1_735_689_600);
+        let seconds = (time - Timestamp::ZERO).as_secs().saturating_sub(Self::START_OF_2025);
         seconds.min(i32::MAX as u64) * Self::GENERATIONS_PER_REVIVAL
+    }
+
+    /// A moment before the range was last resumed, or zero if it never was. That is when the directory's
+    /// leader took over, which may be long before the range lost its majority.
+    pub fn resumed_after(&self) -> Timestamp {
+        match self.revivals() {
+            0 => Timestamp::ZERO,
+            seconds => {
+                Timestamp::ZERO + std::time::Duration::from_secs(Self::START_OF_2025 + seconds)
+            }
+        }
     }
 
     /// Whether the range is in joint consensus, between two sets of voters.

@@ -10,7 +10,7 @@ use tally_ledger::{
 };
 use tally_types::{Position, ScanKind, Scanned, Span, Timestamp};
 
-use crate::{Client, Runtime, Via};
+use crate::{Client, RangeInfo, Runtime, Via};
 
 const PARALLEL_SCANS: usize = 8;
 const PAGE_ROWS: u32 = 1000;
@@ -29,6 +29,16 @@ impl<C: Runtime> Client<C> {
     /// Checks that every transaction acknowledged so far has both its record and its rows. It reads
     /// all history, as a full backup does, and keeps about `max_bytes` in memory.
     pub async fn cross_check(&self, max_bytes: usize) -> Result<Findings, Error> {
+        self.cross_check_among(&[], max_bytes).await
+    }
+
+    /// The same, but it also looks for users' keys and rows of the action log that revived ranges have
+    /// lost. `ranges` are all the cluster's.
+    pub async fn cross_check_among(
+        &self,
+        ranges: &[RangeInfo],
+        max_bytes: usize,
+    ) -> Result<Findings, Error> {
         let users = user_keys::keys::span();
         let ledger = Span { start: keys::span().start, end: users.start.clone() };
         let mut scans = vec![(Source::UsersRows, users)];
@@ -45,7 +55,8 @@ impl<C: Runtime> Client<C> {
                 }
             }
         }
-        let mut check = CrossCheck::new(self.clock().await?.latest, max_bytes);
+        let ranges = Vec::from_iter(ranges.iter().map(|it| &*it.status.route.descriptor));
+        let mut check = CrossCheck::new(self.clock().await?.latest, max_bytes, &ranges);
         loop {
             self.fill_window(&mut check, scans.clone()).await?;
             if let Some(findings) = check.finish_window() {

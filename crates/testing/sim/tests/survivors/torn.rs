@@ -7,8 +7,9 @@ use tally_client::{
     AccountId, AtomicBatch, Capture, Change, Client, Error, Findings, Hold, Leg, NewAccount,
     Portion, Reference, Transfer, TransferId,
 };
-use tally_sim::{Scene, SimClient};
-use tally_types::RangeId;
+use tally_ledger::user_keys::Ending;
+use tally_sim::{Scene, SimClient, ms};
+use tally_types::{RangeId, Timestamp};
 
 use super::{ALICE, BOB, CAROL, cluster, fall_behind, go_on_without, move_over, split};
 
@@ -43,11 +44,8 @@ enum Back {
     Neither,
 }
 
-/// Runs `work` while the survivors of one range are down, goes on from them, and cross-checks.
-fn findings_after(
-    back: Back,
-    work: impl AsyncFnOnce(&Client<SimClient>) -> Result<(), Error> + 'static,
-) -> Findings {
+/// Only the range that is to go back is left on the first cell.
+fn two_ranges(back: Back) -> Scene {
     let mut scene = cluster();
     let (accounts, last) = (scene.range_of(ALICE), split(&mut scene, DORA));
     scene.ask(async |client| {
@@ -62,6 +60,15 @@ fn findings_after(
     });
     move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
     move_over(&mut scene, if let Back::Accounts = back { last } else { accounts }, 1..=5);
+    scene
+}
+
+/// Runs `work` while the survivors of one range are down, goes on from them, and cross-checks.
+fn findings_after(
+    back: Back,
+    work: impl AsyncFnOnce(&Client<SimClient>) -> Result<(), Error> + 'static,
+) -> Findings {
+    let mut scene = two_ranges(back);
     let work = |scene: &mut Scene| scene.ask(async |client| work(&client.raw).await);
     if let Back::Neither = back {
         work(&mut scene);
@@ -139,13 +146,114 @@ fn a_users_key_that_lost_its_transfer_is_found() {
     assert_eq!(records(findings_after(Back::Accounts, transfer_with_a_key)), [false]);
 }
 
+/// What `range verify` finds.
+fn verdict(scene: &mut Scene) -> Findings {
+    scene.ask(async |client| {
+        let ranges = client.raw.ranges().await?;
+        let findings = client.raw.cross_check_among(&ranges, 1 << 20).await?;
+        assert_eq!(client.raw.cross_check_among(&ranges, 1024).await?, findings);
+        Ok(findings)
+    })
+}
+
+/// Pays Bob, and puts or deletes a key. Returns the timestamp.
+fn pay_and_write(
+    scene: &mut Scene,
+    name: &'static str,
+    key: &'static str,
+    value: Option<&'static str>,
+) -> Timestamp {
+    scene.ask(async move |client| {
+        let transaction = client.raw.begin();
+        value.map_or_else(|| transaction.delete(key), |value| transaction.put(key, value))?;
+        transaction.transfer(transfer(name, ALICE, BOB))?;
+        match client.raw.commit(&transaction.finish(name.as_bytes())?.unwrap()).await? {
+            Ending::Committed(at) => Ok(at),
+            ending => panic!("{ending:?}"),
+        }
+    })
+}
+
+/// The last range loses a key of a transfer, and keeps an older one. Returns the transfer's timestamp.
+fn lose_a_key(scene: &mut Scene, value: Option<&'static str>) -> Timestamp {
+    pay_and_write(scene, "kept", "order", Some("placed"));
+    fall_behind(scene);
+    let lost = pay_and_write(scene, "lost", "order", value);
+    go_on_without(scene, [1, 2, 3]);
+    lost
+}
+
+#[test]
+fn a_transfer_that_lost_its_users_keys_is_found() {
+    for value in [Some("paid"), None] {
+        let mut scene = two_ranges(Back::Last);
+        let lost = lose_a_key(&mut scene, value);
+        let findings = verdict(&mut scene);
+        assert_eq!(findings.doubt.map(|it| (it.count, it.first)), Some((1, lost)));
+        assert!(findings.go_back_to().unwrap() < lost);
+    }
+}
+
+#[test]
+fn a_lost_key_is_found_after_later_writes_if_the_directory_went_back_too() {
+    let mut scene = cluster();
+    let accounts = scene.range_of(ALICE);
+    split(&mut scene, DORA);
+    move_over(&mut scene, accounts, 1..=5);
+    let lost = lose_a_key(&mut scene, Some("paid"));
+    pay_and_write(&mut scene, "later", "other", Some("paid"));
+    assert_eq!(verdict(&mut scene).doubt.map(|it| (it.count, it.first)), Some((1, lost)));
+}
+
 #[test]
 #[should_panic(expected = "the lost key went unnoticed")]
-fn known_issue_157_a_transfer_that_lost_its_users_keys_is_found() {
-    assert!(
-        findings_after(Back::Last, transfer_with_a_key).torn > 0,
-        "the lost key went unnoticed"
-    );
+fn known_issue_157_a_lost_key_is_found_after_later_writes() {
+    let mut scene = two_ranges(Back::Last);
+    lose_a_key(&mut scene, Some("paid"));
+    pay_and_write(&mut scene, "later", "other", Some("paid"));
+    assert!(verdict(&mut scene).go_back_to().is_some(), "the lost key went unnoticed");
+}
+
+#[test]
+#[should_panic(expected = "the lost key went unnoticed")]
+fn known_issue_157_a_lost_key_is_found_after_its_range_has_split() {
+    let mut scene = two_ranges(Back::Last);
+    lose_a_key(&mut scene, Some("paid"));
+    split(&mut scene, ERIK);
+    assert!(verdict(&mut scene).go_back_to().is_some(), "the lost key went unnoticed");
+}
+
+#[test]
+#[should_panic(expected = "the lost key went unnoticed")]
+fn known_issue_157_a_lost_key_is_found_though_another_range_has_a_later_one() {
+    let mut scene = two_ranges(Back::Last);
+    scene.ask(async |client| client.raw.split_at_key(b"p").await);
+    let ranges = scene.ask(async |client| client.raw.ranges().await);
+    move_over(&mut scene, ranges.last().unwrap().id, 1..=5);
+    fall_behind(&mut scene);
+    pay_and_write(&mut scene, "lost", "order", Some("paid"));
+    pay_and_write(&mut scene, "kept", "receipt", Some("sent"));
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert!(verdict(&mut scene).go_back_to().is_some(), "the lost key went unnoticed");
+}
+
+#[test]
+fn no_key_is_in_doubt_if_the_survivors_missed_nothing() {
+    let mut scene = two_ranges(Back::Neither);
+    scene.ask(async |client| client.raw.split_at_key(b"p").await);
+    pay_and_write(&mut scene, "first", "order", Some("placed"));
+    scene.run_for(ms(3000));
+    pay_and_write(&mut scene, "second", "receipt", Some("sent"));
+    pay_and_write(&mut scene, "third", "receipt", None);
+    fall_behind(&mut scene);
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert_eq!(verdict(&mut scene).go_back_to(), None);
+
+    // Nothing is left of the first two of these.
+    pay_and_write(&mut scene, "fourth", "order", None);
+    pay_and_write(&mut scene, "fifth", "receipt", Some("sent"));
+    pay_and_write(&mut scene, "sixth", "receipt", Some("read"));
+    assert_eq!(verdict(&mut scene).go_back_to(), None);
 }
 
 #[test]
