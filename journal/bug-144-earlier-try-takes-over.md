@@ -131,6 +131,12 @@ had forgotten. Each then ended as it did before. And a range whose revival the d
 - A node that had missed a recovery came back while two of the other four were down. The range waited, as "Cost" says, and served once they were back.
 - By reading, a fast clock blocks no later recovery, which takes a generation above the last whatever the time. Splits and merges have 2^32 generations to use, as before.
 - Neither the console nor a library reads a generation. The black-box suite and SQL read it as a signed 64-bit integer, which holds it until 2093. The API's description now warns of doubles.
+- **Eras, on real processes, with no copy.** A node was away for nine blackouts, each followed by four lease transfers. It then served as the fourth voter, as one of three with `--trust-disk`, and as one of two
+  survivors, and its old disk was put back. With the runbook's recoveries from copies and from lost engines, 46,804 reads were right, and no replica was taken for a copy's.
+- **Eras, with one leftover** from a copy that had served, in 21 runs, 11 of them without its engine. No read was wrong. In the four in which it joined during a blackout, the cluster stopped, as one leftover can make it.
+  The runbook's way out was tried once, and lost nothing.
+- **A hole that eras left.** The copy had split off some history, which a replica served with no safe time, and so while it was doubted. No real leader has that range, so none compared it. Reads of past moments
+  gave the copy's balances, through real nodes too, in 3 of 4 runs with one leftover and a failover. With the node on its own disk, all were right.
 
 ## A replica mixed two histories
 

@@ -34,3 +34,8 @@ One more small record in the log, when a replica opens with a commit index that 
 Scripted scenarios that cut the power just after a snapshot or a truncation did not show it: the other replicas always knew that the entry was committed. The test slows their disks first.
 
 Letting a store that has forgotten take any rescue also ends the stall. But its log may have the last copy of a commit, or be the only sign that the others have lost one, so that was not kept.
+
+## Attempts to break it
+
+On five real processes under load, one node lost its engine five times. Three of those were soon after it had taken snapshots, and in two of the three all the others restarted too. Each time every node was ready
+within three seconds. Three nodes also lost their engines at once, and came back by the runbook. No read was wrong. Nothing there made the other voters forget a commit, so the stall itself was not staged.
