@@ -137,6 +137,13 @@ had forgotten. Each then ended as it did before. And a range whose revival the d
   The runbook's way out was tried once, and lost nothing.
 - **A hole that eras left.** The copy had split off some history, which a replica served with no safe time, and so while it was doubted. No real leader has that range, so none compared it. Reads of past moments
   gave the copy's balances, through real nodes too, in 3 of 4 runs with one leftover and a failover. With the node on its own disk, all were right.
+- **The ancestry, on real processes, in one history.** Eight nodes took 49,449 transfers through 31 splits, 28 merges, 53 moves, four recoveries and six skewed clocks. Meanwhile nodes were down, emptied,
+  rolled back or decommissioned, 13 times in all. No stray was reported as kept, and no balance was wrong.
+- **Five leftovers** elected the rehearsal's directory beside a real cluster that had moved to other nodes. The rehearsal had merged in one run. In the other it had split, and was the later of the two.
+  The real replicas stayed, and the runbook's way out lost nothing.
+- **A real recovery waited for five nodes** that had missed moves. Their ranges resumed before those replicas counted as strays, so all five kept them, and `status` said to empty each, in 3 of 3 runs.
+  Emptying them together destroyed a sound range that only they held. Emptying one at a time lost nothing. Before the ancestry, or if they came back before the loss, none needed it.
+- **Four leftovers of five** elected a leader, which replaced the real replica of the fifth voter, with no move or merge. `status` and `range verify` then passed, with the rehearsal's balances.
 
 ## A replica mixed two histories
 
