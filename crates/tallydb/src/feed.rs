@@ -39,7 +39,7 @@ impl Verb for Feed {
         let accounts = AccountId(self.first_account)..=AccountId(self.last_account);
         let mut feed = client.feed(accounts, self.after)?;
         if let Some(through) = self.through {
-            patiently(async || client.check_moment("through", through).await).await?;
+            until_answered(async || client.check_moment("through", through).await).await?;
         }
         let end = match self.through {
             None if self.once => client.clock().await?.latest,
@@ -47,8 +47,9 @@ impl Verb for Feed {
         };
         let mut lines = Vec::new();
         loop {
-            let page = patiently(async || feed.next(MAX_CHANGES, Duration::from_millis(200)).await)
-                .await?;
+            let page =
+                until_answered(async || feed.next(MAX_CHANGES, Duration::from_millis(200)).await)
+                    .await?;
             lines.clear();
             for event in page.events.iter().take_while(|event| event.timestamp <= end) {
                 let start = lines.len();
@@ -70,7 +71,7 @@ impl Verb for Feed {
 }
 
 /// Tries for as long as the errors are transient.
-async fn patiently<T>(
+async fn until_answered<T>(
     mut attempt: impl AsyncFnMut() -> Result<T, tally_client::Error>,
 ) -> Result<T, tally_client::Error> {
     loop {
