@@ -36,7 +36,7 @@ and `a_commit_with_the_digest_of_a_record_of_format_6_is_compared_with_its_keys`
 
 A new format, 7, for disks. This release refuses the data directories of the one before, but restores its backups.
 
-An honest retry of a general transaction from such a backup often gets `outcome_unknown` where it got `committed`: always if it read a key, and otherwise once one of its keys
+An honest retry of a general transaction from such a backup often gets `outcome_unknown` where it got `committed`: always if it read or deleted a key, and otherwise once one of its keys
 has been written again or deleted. It still takes effect only once. The runbook says to settle such transactions before the backup. The Rust client's `Error` has one more variant.
 
 ## Tried and failed

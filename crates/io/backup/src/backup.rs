@@ -56,7 +56,7 @@ pub async fn backup(
             Err(error) => error,
         };
         // If this fails too, what is left has no manifest, and so is never restored.
-        let _ = repository.discard(at).await;
+        let _ = repository.discard(at, claim).await;
         // Only the nodes know how far back they keep those rows' versions.
         match (error, (at - rows_since) / 2) {
             (Error::Cluster(Invalid(_)), half) if !half.is_zero() => {
@@ -67,7 +67,7 @@ pub async fn backup(
     };
     let at = manifest.timestamp;
     if let Err(error) = check_files(repository, &manifest, progress).await {
-        let _ = repository.discard(at).await;
+        let _ = repository.discard(at, claim).await;
         return Err(error);
     }
     repository.write(&Manifest::name(at), manifest.encode()).await?;

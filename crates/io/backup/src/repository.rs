@@ -1,16 +1,19 @@
 //! The place where backups are kept.
 
-use std::fs;
+use std::{fs, future, io};
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
-use tally_archive::{Bucket, locate};
+use tally_archive::{Bucket, Error as BucketError, locate};
 use tally_types::{Item, Timestamp};
 
 use crate::{
     Error, Result,
     manifest::{Manifest, Part, damaged},
 };
+
+/// How the name of a claim begins.
+const CLAIM: &str = "claim-";
 
 /// A directory, or a prefix in an S3 bucket, with one folder for each backup.
 pub struct Repository {
@@ -119,8 +122,14 @@ impl Repository {
     /// Takes the folder of a backup, unless another job has anything there. Two jobs that start together
     /// can be given one timestamp. Each writes its claim before it looks, so at most one succeeds.
     pub(crate) async fn claim(&self, backup: Timestamp) -> Result<Option<Claim>> {
-        let claim = Claim(Path::from(format!("{backup}/claim-{:032x}", rand::random::<u128>())));
-        self.bucket.put(&claim.0, Vec::new().into()).await?;
+        let claim = Claim(Path::from(format!("{backup}/{CLAIM}{:032x}", rand::random::<u128>())));
+        match self.bucket.put(&claim.0, Vec::new().into()).await {
+            // Another job has just removed the empty folder.
+            Err(BucketError::Disk(error)) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok(None);
+            }
+            written => written?,
+        }
         let files = self.bucket.store.list(Some(&Path::from(backup.to_string())));
         let files: Vec<_> = files.map_ok(|file| file.location).try_collect().await?;
         if matches!(&files[..], [only] if *only == claim.0) {
@@ -135,17 +144,16 @@ impl Repository {
         let _ = self.bucket.store.delete(&claim.0).await;
     }
 
-    /// Deletes a folder, which this job must have [claimed](Self::claim).
-    pub(crate) async fn discard(&self, backup: Timestamp) -> Result<()> {
+    /// Deletes what this job has written, and its claim last, since the folder may then be another's.
+    pub(crate) async fn discard(&self, backup: Timestamp, claim: Claim) -> Result<()> {
         let folder = backup.to_string();
         let files =
             self.bucket.store.list(Some(&Path::from(&*folder))).map_ok(|file| file.location);
-        self.bucket.store.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await?;
-        Ok(self
-            .bucket
-            .directory
-            .as_ref()
-            .map_or(Ok(()), |it| fs::remove_dir_all(it.join(folder)))?)
+        let is_claim = |file: &Path| file.filename().is_some_and(|it| it.starts_with(CLAIM));
+        let parts = files.try_filter(move |file| future::ready(!is_claim(file)));
+        self.bucket.store.delete_stream(parts.boxed()).try_for_each(async |_| Ok(())).await?;
+        self.release(claim).await;
+        Ok(self.bucket.directory.as_ref().map_or(Ok(()), |it| fs::remove_dir(it.join(folder)))?)
     }
 }
 
@@ -163,4 +171,17 @@ async fn of_two_backups_with_one_timestamp_only_the_first_gets_the_folder() {
     assert_eq!(fs::read_dir(place.path().join("7")).unwrap().count(), 1, "a claim is left");
     assert_eq!(fs::read(place.path().join(Manifest::name(at))).unwrap(), b"whole");
     assert!(repository.claim(Timestamp(70)).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_backup_that_gives_up_leaves_the_claim_of_another() {
+    let place = tempfile::tempdir().unwrap();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let own = repository.claim(Timestamp(7)).await.unwrap().unwrap();
+    for name in ["7/00000000.part", "7/claim-other"] {
+        repository.write(name, Vec::new()).await.unwrap();
+    }
+    let _ = repository.discard(Timestamp(7), own).await;
+    let left = fs::read_dir(place.path().join("7")).unwrap().map(|it| it.unwrap().file_name());
+    assert_eq!(Vec::from_iter(left), ["claim-other"]);
 }
