@@ -1,9 +1,10 @@
 //! A copy of the cluster serves, and one of its disks then joins the real cluster. See
 //! `journal/bug-144-earlier-try-takes-over.md`.
 
-use tally_client::{AccountId, When};
+use tally_client::{AccountId, Cluster, Via, When};
+use tally_ledger::{Account, keys};
 use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
-use tally_types::NodeId;
+use tally_types::{NodeId, Position, RangeId, Request, Reshape, Response};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -192,4 +193,31 @@ fn a_node_that_has_missed_many_eras_is_a_fourth_voter_and_catches_up() {
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
     scene.start(N1);
     scene.verify();
+}
+
+/// No real leader has that range, so none ever compares it.
+#[test]
+fn history_that_a_copy_split_off_is_not_served() {
+    let [mut scene, mut copy] =
+        [(); 2].map(|_| Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 1)]));
+    let paid = copy.pay(BANK.0, BOB, 1000).result.unwrap().timestamp;
+    let later = copy.pay(BANK.0, BOB, 1000).result.unwrap().timestamp;
+    copy.pay(BANK.0, BOB, 1000).result.unwrap();
+    let position = Position { key: keys::account(AccountId(BOB)), at: later };
+    let change = Box::new(Reshape::Split { id: RangeId(1 << 30), pinned: true });
+    let split = Request::Reshape { position, change };
+    copy.ask(async |client| Ok(client.runtime().call(split, Via::Route).await)).unwrap();
+    copy.run_for(ms(3000));
+
+    scene.run_for(ms(5000));
+    scene.ignore_invariants();
+    scene.swap_disk(N5, copy.copy_disk(N5));
+    scene.start(N5);
+    scene.run_for(ms(500));
+    let (runtime, read) =
+        (scene.client.runtime().clone(), Account::request(AccountId(BOB), When::At(paid)));
+    let answer = scene.finish(async move { runtime.call(read, Via::Node(N5)).await });
+    if let Ok(Response::Row { head, .. }) = answer {
+        assert_eq!(head.row.unwrap().total, Scene::FUNDS);
+    }
 }

@@ -74,8 +74,10 @@ impl Replica {
             _ => return None,
         };
         let at = match when {
-            // History that has split off behind its row is final, whatever the safe time.
-            When::At(at) if at <= safe || !span.contains_key(key) => at,
+            When::At(at) if at <= safe => at,
+            // History that has split off behind its row is final, whatever the safe time. But until a
+            // leader has vouched for the replica, it may be the history of a copy of the cluster.
+            When::At(at) if !span.contains_key(key) && self.group.trust.is_vouched() => at,
             // With no leader to raise the ceiling, an older moment must do.
             When::Within(age) if is_leaderless && is_recent(covered, age) => covered,
             When::Within(age) if is_within(age) => safe,
