@@ -20,7 +20,7 @@ A node also reports whether its clock has failed. `status` then fails, and names
 
 ## Cost
 
-A node's report has one more field, in message format 8, which no release has had.
+A node's report has one more field, in message format 9.
 
 ## Attempts to break it
 

@@ -34,3 +34,6 @@ The claims and empty folders that were left did not disturb later layers, prunin
 That commit broke where a job discards its folder, as a healthy full backup does while it finds out how far back the nodes keep users' keys. Discarding deleted other jobs' claims too,
 so 7 of about 1,200 jobs failed with "No such file or directory". It also deleted the job's own claim before the folder. With deletions delayed by 3 s and new folders by 0.3 s,
 a second job saved its backup in between and exited with 0, and the first then removed it: 5 times in 110 jobs, and never in 50 when no job discarded.
+
+Now a job that gives up deletes only files that are no claims, then its own claim, and then the folder if that is empty. A claim that finds its folder gone tries another moment.
+Test: `a_backup_that_gives_up_leaves_the_claim_of_another`.

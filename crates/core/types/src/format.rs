@@ -20,11 +20,11 @@ pub struct Formats {
     pub newest: u8,
 }
 
-/// This release's formats for messages. Formats 1 to 7 were never released.
-pub const FORMATS: Formats = Formats { writes: 8, oldest: 8, newest: 8 };
+/// This release's formats for messages. Formats 1 to 8 were never released.
+pub const FORMATS: Formats = Formats { writes: 9, oldest: 9, newest: 9 };
 
 /// This release's formats for disks and backups.
-pub const STORED_FORMATS: Formats = Formats { writes: 7, oldest: 6, newest: 7 };
+pub const STORED_FORMATS: Formats = Formats { writes: 8, oldest: 6, newest: 8 };
 
 const _: () = assert!(FORMATS.reads(FORMATS.writes) && STORED_FORMATS.reads(STORED_FORMATS.writes));
 

@@ -429,6 +429,13 @@ mod tests {
         assert!(dir.store().join("books").exists());
     }
 
+    /// Its ranges' states have no eras and no ancestry, and would be taken for damage.
+    #[test]
+    fn a_disk_of_format_7_is_refused() {
+        let mark = FormatMark { holds: 7, ready_for: 7 };
+        assert!(mark.admit(STORED_FORMATS).is_err());
+    }
+
     #[test]
     fn a_corrupt_store_is_set_aside_once_and_kept() {
         let root = used();
