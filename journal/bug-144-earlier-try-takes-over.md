@@ -105,7 +105,7 @@ Nor is a node rescued while it has a log of the range on another branch, or a re
 Descriptors have the ancestry, in messages and on disks, and a rescue's offer has one more flag. Both are part of formats 8 and 7, so builds from before this cannot share a cluster or a disk with later ones.
 
 After a real recovery, a node that has a replica from before it, of a range that has left the node, must be emptied by hand. That was so in 35 of 300 random recoveries, mostly on nodes that the directory
-had forgotten. Each then ended as it did before. And a range whose revival the directory has missed gets its rescues only with `--trust-disk`.
+had forgotten. Each then ended as it did before. [Bug 166](bug-166-removed-replicas-kept.md) has since spared the nodes whose removal the survivors had seen. And a range whose revival the directory has missed gets its rescues only with `--trust-disk`.
 
 ## Attempts to break it
 
@@ -142,7 +142,7 @@ had forgotten. Each then ended as it did before. And a range whose revival the d
 - **Five leftovers** elected the rehearsal's directory beside a real cluster that had moved to other nodes. The rehearsal had merged in one run. In the other it had split, and was the later of the two.
   The real replicas stayed, and the runbook's way out lost nothing.
 - **A real recovery waited for five nodes** that had missed moves. Their ranges resumed before those replicas counted as strays, so all five kept them, and `status` said to empty each, in 3 of 3 runs.
-  Emptying them together destroyed a sound range that only they held. Emptying one at a time lost nothing. Before the ancestry, or if they came back before the loss, none needed it.
+  Emptying them together destroyed a sound range that only they held. Emptying one at a time lost nothing. Before the ancestry, or if they came back before the loss, none needed it. That is [bug 166](bug-166-removed-replicas-kept.md), now fixed.
 - **Four leftovers of five** elected a leader, which replaced the real replica of the fifth voter, with no move or merge. `status` and `range verify` then passed, with the rehearsal's balances.
 
 ## A replica mixed two histories

@@ -419,6 +419,11 @@ mod tests {
     }
 
     fn status_during_a_move(zones: &[u16], voters: &[u16], outgoing: &[u16]) -> Summary {
+        let (nodes, range) = cluster(zones, voters, outgoing);
+        summarise(&nodes, &[range])
+    }
+
+    fn cluster(zones: &[u16], voters: &[u16], outgoing: &[u16]) -> (Vec<NodeStatus>, RangeInfo) {
         let node = |(id, &zone)| {
             let [peer, grpc, http] = Default::default();
             let member = Member { id: NodeId(id), zone, cores: 1, peer, grpc, http };
@@ -437,7 +442,7 @@ mod tests {
         };
         let route = Route { descriptor: descriptor.into(), term: 1, leader: None };
         let status = RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
-        summarise(&Vec::from_iter((1..).zip(zones).map(node)), &[RangeInfo::new(status, true)])
+        (Vec::from_iter((1..).zip(zones).map(node)), RangeInfo::new(status, true))
     }
 
     #[test]
@@ -466,6 +471,18 @@ mod tests {
         let held =
             status_with(Health { hazard: Some("Range 7 waits.".into()), ..Health::default() });
         assert!(!held.well && held.text.contains("Range 7 waits."));
+    }
+
+    #[test]
+    fn status_names_one_node_to_empty_and_only_while_every_range_is_sound() {
+        let (mut nodes, mut range) = cluster(&[1, 2, 3], &[1, 2, 3], &[]);
+        nodes[1..].iter_mut().for_each(|it| it.health.as_mut().unwrap().keeps_strays = true);
+        let text = summarise(&nodes, &[range.clone()]).text;
+        assert!(text.contains("empty node 2,") && !text.contains("empty node 3"));
+        range.fresh = false;
+        assert!(!summarise(&nodes, &[range.clone()]).text.contains("empty node"));
+        (range.fresh, nodes[0].health) = (true, None);
+        assert!(!summarise(&nodes, &[range]).text.contains("empty node"));
     }
 
     #[test]

@@ -150,6 +150,8 @@ pub struct Status {
     pub unadmitted: usize,
     /// Replicas that hear from no leader.
     pub leaderless: usize,
+    /// It keeps a replica that a newer range has left out.
+    pub keeps_strays: bool,
     /// Replicas that have a leader, and entries that have long waited with none committing.
     pub stalled: usize,
     /// Replicas that have a leader, and have long been subsumed for a merge.

@@ -47,8 +47,7 @@ impl Dispute {
         let advice = match self {
             Self::LeftOut(range) => format!(
                 "Node {node} keeps a replica of range {range} that may have commits which the newer \
-                 range lacks. If any disks are left from a rehearsal, empty those. Otherwise empty \
-                 node {node}"
+                 range lacks. If any disks are left from a rehearsal, empty those"
             ),
             Self::UnknownRevival(range) => format!(
                 "Node {node} has a replica of range {range} from a recovery that the directory does \

@@ -285,6 +285,7 @@ impl RangeState {
     pub(crate) fn resume(&mut self, resumption: &Resumption) -> Option<Span> {
         self.revived = false;
         let descriptor = Arc::make_mut(&mut self.descriptor);
+        descriptor.ancestry.revived_from = descriptor.generation;
         descriptor.generation = resumption.generation;
         (descriptor.ancestry.high, descriptor.ancestry.revivals) =
             (self.high, descriptor.revivals());
@@ -329,9 +330,7 @@ impl RangeState {
         let merged = self.next_descriptor();
         merged.generation = merged.generation.max(right.descriptor.generation + 1);
         merged.span.end = right.descriptor.span.end.clone();
-        let (ours, theirs) = (&mut merged.ancestry, right.descriptor.ancestry);
-        ours.retired = ours.retired.max(theirs.retired).max(right.descriptor.id);
-        ours.revivals = ours.revivals.min(theirs.revivals);
+        merged.ancestry.absorb(&right.descriptor);
         self.locks.absorb(right.locks);
         self.archive.absorb(right.archive, &right.descriptor.span);
         self.horizon = self.horizon.max(right.horizon);

@@ -72,6 +72,8 @@ pub struct Health {
     /// What is wrong with one of the ranges that it leads or keeps, after a lost majority. The
     /// directory adds to this, and puts what concerns no leader on the first node that reports.
     pub hazard: Option<String>,
+    /// Whether it keeps a replica that a newer range has left out, and so waits for an operator.
+    pub keeps_strays: bool,
     /// Whether its disk hangs, so that its replicas are of no use.
     pub disk_hangs: bool,
     /// Its engine has left a read or a write unfinished for seconds.

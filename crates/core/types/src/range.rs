@@ -57,12 +57,33 @@ pub struct Ancestry {
     /// The [revivals](Descriptor::revivals) that all of the keys have been through. A generation has
     /// those of either half of a merge.
     pub revivals: u64,
+    /// The generation that the survivors had before the last of those revivals. Zero if unknown.
+    pub revived_from: u64,
 }
 
 impl Ancestry {
     /// That of a range that a cluster is founded with.
     pub const NONE: Self =
-        Self { high: Timestamp::ZERO, retired: RangeId::FIRST_DATA, revivals: 0 };
+        Self { high: Timestamp::ZERO, retired: RangeId::FIRST_DATA, revivals: 0, revived_from: 0 };
+
+    /// Whether the survivors had gone past `older`, a descriptor of some of the keys, before their revival.
+    pub fn had_survivors_passed(&self, older: &Descriptor) -> bool {
+        older.revivals() == self.survivors_revivals() && older.generation < self.revived_from
+    }
+
+    /// Takes in the ancestry of the range `right`, which this one's absorbs.
+    pub fn absorb(&mut self, right: &Descriptor) {
+        let theirs = right.ancestry;
+        self.retired = self.retired.max(theirs.retired).max(right.id);
+        self.revivals = self.revivals.min(theirs.revivals);
+        let are_comparable = self.survivors_revivals() == theirs.survivors_revivals();
+        self.revived_from =
+            if are_comparable { self.revived_from.min(theirs.revived_from) } else { 0 };
+    }
+
+    fn survivors_revivals(&self) -> u64 {
+        self.revived_from / Descriptor::GENERATIONS_PER_REVIVAL
+    }
 }
 
 impl Descriptor {

@@ -19,6 +19,10 @@ pub(crate) const UNADMITTED: &str = "the node's store is new, restored or incomp
     disks, or mend the network. If no better disks exist, see \"A lost majority\" in the runbook: \
     restore a backup, or accept the loss with `--trust-disk`";
 
+/// For a node that keeps a replica which a newer range has left out.
+pub(crate) const KEEPS_STRAYS: &str = "the node keeps a replica that may have commits which the \
+    newer range lacks. Its other replicas may be needed, so run `tallydb status` before you empty it";
+
 /// For a node that another cluster of the same name calls on.
 pub(crate) const SECOND_CLUSTER: &str = "another cluster of this name is serving, and counts on \
     a node at this address, so this node's cluster was probably founded by a second `init`. Keep \
@@ -100,8 +104,26 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
         more => format!("{first} Ranges that are as badly spread: {more} more."),
     });
     let reported = nodes.iter().filter_map(|node| node.health.as_ref()?.hazard.clone());
+    let reported = reported.chain(next_to_empty(nodes, ranges));
     let disks = nodes.iter().filter_map(disk_trouble);
     reported.chain(first).chain(disks).chain(nodes.iter().filter_map(clock_trouble)).collect()
+}
+
+/// The nodes that keep strays may hold every replica of a sound range. So only one is named, and only
+/// while every range can spare a replica.
+fn next_to_empty(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Option<String> {
+    let keeps_strays = |node: &&NodeStatus| node.health.as_ref().is_some_and(|it| it.keeps_strays);
+    let id = nodes.iter().find(keeps_strays)?.member.id;
+    let is_up = |id: &NodeId| nodes.iter().any(|it| it.member.id == *id && it.health.is_some());
+    let is_sound = |range: &RangeInfo| range.fresh && range.replicas.iter().all(is_up);
+    if ranges.is_empty() || !ranges.iter().all(is_sound) {
+        let wait = "Empty no node for keeping a replica until every range has a leader, and no silent replica.";
+        return Some(wait.into());
+    }
+    Some(format!(
+        "If no disks are left from a rehearsal, empty node {id}, but only once every node that you \
+         have emptied before answers `/readyz`. Never empty two at a time."
+    ))
 }
 
 fn clock_trouble(node: &NodeStatus) -> Option<String> {

@@ -108,6 +108,7 @@ impl Health {
             Some(Status { awaited_seeds: seeds, .. }) if !seeds.is_empty() => {
                 &advice::on_awaited_seeds(seeds)
             }
+            Some(Status { keeps_strays: true, .. }) => advice::KEEPS_STRAYS,
             Some(Status { unadmitted: 1.., .. }) => advice::UNADMITTED,
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
             Some(_) => "the node is not in touch with every range",

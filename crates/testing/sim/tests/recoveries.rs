@@ -85,15 +85,21 @@ fn trust(scene: &mut Scene, node: NodeId) {
 /// Empties, one at a time, the nodes that keep replicas which the recovery left out. Returns whether
 /// the cluster has then settled.
 fn empty_keepers(scene: &mut Scene) -> bool {
+    let accounts = ACCOUNTS.into_iter().chain([BANK.0]);
+    let served = Vec::from_iter(accounts.filter(|it| scene.leaseholder(*it).is_some()));
     for node in scene.nodes() {
         let client = scene.client(None).raw;
         let listed = scene.finish(async move { client.nodes().await }).unwrap_or_default();
-        let mut hazards = listed.into_iter().filter_map(|node| node.health?.hazard);
-        if hazards.any(|it| it.contains(&format!("Otherwise empty node {node}:"))) {
+        let health = listed.into_iter().find(|it| it.member.id == node).and_then(|it| it.health);
+        if health.is_some_and(|it| it.keeps_strays) {
+            println!("emptying node {node}");
             scene.swap_disk(node, Disk::default());
             scene.start(node);
             scene.run_for(ms(20_000));
         }
+    }
+    for account in served {
+        assert!(scene.leaseholder(account).is_some(), "emptying nodes stopped account {account}");
     }
     scene.is_settled()
 }

@@ -51,6 +51,7 @@ impl Node {
                 activity: self.activity(),
                 damaged: self.damaged_ranges().min(),
                 hazard: self.reporter.dispute.map(|it| it.advice(self.host.id)),
+                keeps_strays: self.keeps_strays(),
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),

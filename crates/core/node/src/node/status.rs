@@ -36,6 +36,7 @@ impl Node {
             unconfirmed,
             unadmitted: self.replicas.iter().filter(is_unadmitted).count(),
             leaderless,
+            keeps_strays: self.keeps_strays(),
             stalled: self.stalled_ranges().count(),
             stuck_merges: self.stuck_merges().count(),
             damaged: self.damaged_ranges().count(),

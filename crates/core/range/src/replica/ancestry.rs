@@ -19,14 +19,16 @@ impl Replica {
 
     /// Whether `newer`, which holds the replica's first key, may lack what the replica has applied.
     pub fn is_left_out_of(&self, newer: &Descriptor) -> bool {
-        let (own, Ancestry { high, retired, revivals }) = (self.descriptor(), newer.ancestry);
+        let (own, Ancestry { high, retired, revivals, .. }) = (self.descriptor(), newer.ancestry);
         if newer.generation <= own.generation {
             return false;
         }
         if own.id != RangeId::DIRECTORY {
             // Nothing shows whether a revival was the cluster's own, or a rehearsal.
+            let was_given_up =
+                own.revivals() < revivals && !newer.ancestry.had_survivors_passed(own);
             let was_never_absorbed = own.id != newer.id && own.id > retired;
-            return own.revivals() < revivals || was_never_absorbed || self.state.high > high;
+            return was_given_up || was_never_absorbed || self.state.high > high;
         }
         // A recovery gives up a minority of a newer directory, and a directory that was revived for
         // nothing (`tally_directory`'s `revivals.rs`). Neither holds any money.

@@ -214,3 +214,20 @@ fn a_replica_that_missed_a_merge_with_a_revived_range_is_dropped() {
     scene.verify();
     assert!(scene.replica(NodeId(10), right).is_none());
 }
+
+/// The recovery waits for node 6, and resumes the range before that node's replica is a stray.
+#[test]
+fn a_replica_that_was_removed_before_a_recovery_is_dropped() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, [1]);
+    scene.run_for(ms(3000));
+    scene.kill(NodeId(6));
+    scene.ask(async move |client| client.raw.move_replica(range, NodeId(6), NodeId(1)).await);
+    go_on_without(&mut scene, [1, 2, 3]);
+    scene.start(NodeId(6));
+    scene.run_for(ms(20_000));
+    assert_eq!(scene.balance(BOB), 5);
+    assert!(scene.replica(NodeId(6), range).is_none(), "the removed replica is kept");
+    scene.verify();
+}
