@@ -72,3 +72,13 @@ as new as it is left from before the recovery, it can stay in doubt for good, an
 ## Considered and rejected
 
 Judging by the keys alone, without `ancestry.high`. A range whose last transaction was a deletion would be refused, though it had lost nothing.
+
+## Attempts to break it
+
+On real nodes, as of 9f2b495d and a little before, so without the refusal of transactions that "may be torn". Twelve recoveries revived one to six data ranges at once, five of them under load, with references,
+refunds, atomic batches, holds, captures and metadata. Where the missed requests were known, exactly the predicted number were found torn. After a pass, or after the way out, sending everything again paid it once.
+No false alarm came under faults, with an archive, on 1.8 million transactions, after a restore, or from a real backup of format 6. Two things were found:
+
+- The way out needs a backup that has users' keys as of its moment. Once `--retention` has passed since the survivors fell behind, a new backup does not, and `restore` refuses.
+  With `--allow-no-keys` the older keys are gone, and sending their transactions again does not bring them back.
+- A *declined* atomic batch that has lost some of its records is not found. Sent again, it gets `id_conflict`. No money moves.
