@@ -335,12 +335,14 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
         |id: &NodeId| !nodes.iter().any(|it| it.member.id == *id && it.health.is_some());
     let leaderless = ranges.iter().filter(|range| !range.fresh).count();
     let degraded = ranges.iter().filter(|range| range.replicas.iter().any(is_silent)).count();
+    let shut = ranges.iter().filter(|range| range.status.is_shut).count();
     let reports = || nodes.iter().filter_map(|node| node.health.as_ref());
     let stalled: BTreeSet<_> = reports().filter_map(|health| health.stalled).collect();
     let merging: BTreeSet<_> = reports().filter_map(|health| health.stuck_merge).collect();
     let broken_links = broken_links(nodes);
     let hazards = advice::on_hazards(nodes, ranges);
     let well = leaderless + degraded + stalled.len() + merging.len() + broken_links.len() == 0
+        && shut == 0
         && hazards.is_empty();
     let advice = advice::on_lost_majority(nodes, ranges);
     let (rows, nodes) = describe_nodes(nodes);
@@ -348,6 +350,12 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
         "{rows}\n\n{} ranges: {leaderless} without a leader, {degraded} with a silent replica.",
         ranges.len()
     );
+    if shut > 0 {
+        text += &format!(
+            "\nA restore is unfinished, and keeps {shut} of them closed. If it is no longer \
+             running, run the same `tallydb restore` again."
+        );
+    }
     for range in &stalled {
         text += &format!("\nRange {range} is not committing.");
     }
@@ -362,7 +370,7 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     }
     let counts = json!({
         "total": ranges.len(), "leaderless": leaderless, "degraded": degraded,
-        "stalled": stalled, "stuck_merges": merging,
+        "stalled": stalled, "stuck_merges": merging, "restoring": shut,
     });
     let json = json!({ "well": well, "nodes": nodes, "ranges": counts, "broken_links": broken_links, "hazards": hazards, "advice": advice });
     Summary { well, text, json }
@@ -441,7 +449,13 @@ mod tests {
             ancestry: Ancestry::NONE,
         };
         let route = Route { descriptor: descriptor.into(), term: 1, leader: None };
-        let status = RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+        let status = RangeStatus {
+            route,
+            lease_expires: Timestamp::MAX,
+            size: None,
+            load: None,
+            is_shut: false,
+        };
         (Vec::from_iter((1..).zip(zones).map(node)), RangeInfo::new(status, true))
     }
 

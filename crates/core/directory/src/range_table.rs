@@ -239,7 +239,13 @@ impl RangeTable {
         let (usage, hot_key) =
             parent.map(|parent| parent.split_usage(descriptor)).unwrap_or_default();
         let route = Route { descriptor: descriptor.clone(), term: 0, leader: None };
-        let status = RangeStatus { route, lease_expires: Timestamp::ZERO, size: None, load: None };
+        let status = RangeStatus {
+            route,
+            lease_expires: Timestamp::ZERO,
+            size: None,
+            load: None,
+            is_shut: false,
+        };
         RangeEntry {
             status,
             reported: None,

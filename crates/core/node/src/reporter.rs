@@ -93,7 +93,7 @@ impl Reporter {
     /// is left out. An idle node's list is left out, so its size does not matter.
     pub fn list(&mut self, leases: Vec<RangeStatus>) -> (Vec<RangeStatus>, u64, Option<Timestamp>) {
         let alike = |(a, b): (&RangeStatus, &RangeStatus)| {
-            (&a.route, &a.size, &a.load) == (&b.route, &b.size, &b.load)
+            (&a.route, &a.size, &a.load, a.is_shut) == (&b.route, &b.size, &b.load, b.is_shut)
         };
         let is_same =
             leases.len() == self.listed.len() && leases.iter().zip(&self.listed).all(alike);

@@ -156,7 +156,8 @@ impl Replica {
     pub fn status(&self) -> Option<RangeStatus> {
         let leader = self.leader.as_ref().filter(|leader| leader.tenure().is_some())?;
         let (size, load) = (leader.size.clone(), leader.traffic.load.clone());
-        Some(RangeStatus { route: self.route(), lease_expires: leader.lease.end(), size, load })
+        let (lease_expires, is_shut) = (leader.lease.end(), self.state.contents.is_shut());
+        Some(RangeStatus { route: self.route(), lease_expires, size, load, is_shut })
     }
 
     /// The running tenure, if the replica is serving.

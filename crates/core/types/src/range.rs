@@ -169,6 +169,8 @@ pub struct RangeStatus {
     pub size: Option<Size>,
     /// How busy it is; `None` until watched for long enough under this lease.
     pub load: Option<Load>,
+    /// Whether it serves nothing, since a restore is unfinished.
+    pub is_shut: bool,
 }
 
 /// An estimate of a range's stored data.

@@ -470,6 +470,26 @@ fn interrupt_restore(target: &Blocking, archive: &Path, at: Option<Timestamp>) {
 }
 
 #[test]
+fn status_fails_and_says_why_until_an_interrupted_restore_is_finished() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    source.back_up(&[], archive.path());
+    let target = Cluster::empty(1, Options::default());
+    interrupt_restore(&target.connect(), archive.path(), None);
+    let mut status = std::process::Command::new(env!("CARGO_BIN_EXE_tallydb"));
+    status.args(["status", "--dir"]).arg(target.dir.path());
+    let mut run = || {
+        let output = status.output().unwrap();
+        (output.status.code(), String::from_utf8(output.stdout).unwrap())
+    };
+    let (code, text) = run();
+    assert!(code == Some(NO) && text.contains("A restore is unfinished"), "{code:?}: {text}");
+
+    target.command(&["restore", "--from"], archive.path()).unwrap();
+    let (code, text) = run();
+    assert!(code == Some(0) && !text.contains("restore"), "{code:?}: {text}");
+}
+
+#[test]
 fn an_interrupted_restore_goes_on_only_with_the_same_backups() {
     let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let source = Cluster::start(1);

@@ -81,7 +81,13 @@ fn a_late_report_changes_nothing() {
     let before_transfer = toy.range(DATA).route.clone();
     toy.order(Order::Lease { range: DATA, to: NodeId(3) }).unwrap();
     for route in [before_split, before_transfer] {
-        let status = RangeStatus { route, lease_expires: Timestamp::ZERO, size: None, load: None };
+        let status = RangeStatus {
+            route,
+            lease_expires: Timestamp::ZERO,
+            size: None,
+            load: None,
+            is_shut: false,
+        };
         report(&mut toy, |report| report.leases.push(status));
         assert_eq!(listed(&mut toy), actual(&toy));
     }
@@ -117,8 +123,13 @@ fn a_directory_leader_that_has_not_read_its_rows_leaves_no_stray_to_think_itself
 
 /// What this incarnation of an emptied node is told, once every range has answered `roll_call`.
 fn response_after(toy: &mut Toy, incarnation: u64, roll_call: Option<RollCall>) -> ReportResponse {
-    let status =
-        |route| RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+    let status = |route| RangeStatus {
+        route,
+        lease_expires: Timestamp::MAX,
+        size: None,
+        load: None,
+        is_shut: false,
+    };
     let leases = toy.ranges.iter().map(|range| status(range.route.clone())).collect();
     report(toy, |report| {
         (report.leases, report.roll_call, report.recovering) =
@@ -485,7 +496,13 @@ fn a_lease_on_keys_that_a_revived_range_took_back_is_a_hazard() {
     toy.order(Order::Split(at(10))).unwrap();
     toy.node(2).up = false;
     for route in [revived, toy.ranges.find(&at(10)).route.clone()] {
-        let status = RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+        let status = RangeStatus {
+            route,
+            lease_expires: Timestamp::MAX,
+            size: None,
+            load: None,
+            is_shut: false,
+        };
         report(&mut toy, |report| report.leases.push(status));
     }
     assert!(hazard_of_node_2(&mut toy).contains("money can be spent twice"));
@@ -499,7 +516,13 @@ fn a_stray_is_told_that_a_revived_range_took_its_keys_back() {
     let stray = route.descriptor.clone();
     Arc::make_mut(&mut route.descriptor).generation = stray.generation_after_revival();
     let revived = route.descriptor.clone();
-    let status = RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None };
+    let status = RangeStatus {
+        route,
+        lease_expires: Timestamp::MAX,
+        size: None,
+        load: None,
+        is_shut: false,
+    };
     report(&mut toy, |report| report.leases.push(status));
     assert_eq!(report(&mut toy, |report| report.strays.push(stray)).superseding, [revived]);
 }

@@ -229,7 +229,13 @@ impl World {
         Ok(match request {
             Request::Range(RangeRequest::Describe(_)) => {
                 let lease_expires = Timestamp::MAX;
-                Response::Ranges(vec![RangeStatus { route, lease_expires, size: None, load: None }])
+                Response::Ranges(vec![RangeStatus {
+                    route,
+                    lease_expires,
+                    size: None,
+                    load: None,
+                    is_shut: false,
+                }])
             }
             Request::Directory(_) => Response::Routes(self.directory.iter().cloned().collect()),
             _ => {
