@@ -27,17 +27,21 @@ from a replica that has none (`node/install.rs`). A leader needs a majority of t
 
 ## Still open
 
-Each case has an expected failure, in `crates/testing/sim/tests/survivors/rehearsals.rs` unless another file is named. The first two give wrong balances and lose acknowledged transfers.
+Each case has an expected failure, in `crates/testing/sim/tests/survivors/rehearsals.rs` unless another file is named. The first three give wrong balances and lose acknowledged transfers.
 
 - A range that has logged nothing since the copy was made can still elect a leftover, if fewer than a majority of its voters are real and trusted. It then serves the copy's transfers:
   `known_issue_144_two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [The fix below](#a-replica-mixed-two-histories) does not reach this, and [a stricter rule failed](#why-an-idle-range-can-follow-a-copy).
 - Enough leftovers elect the rehearsal's directory. If the rehearsal moved or merged a range that it had not revived, or merged a revived one with such a range, after the real range's last write, the real replicas fit its ancestry,
-  and those with no leader are dropped: `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica`, in `crates/testing/sim/tests/survivors/ancestry.rs`. By reading, such a range can also
-  move onto a real replica. [Comparing eras](#comparing-eras-before-a-stray-is-dropped) narrowed this in a trial, which is not in the program.
+  and those with no leader are dropped: `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica`, in `crates/testing/sim/tests/survivors/ancestry.rs`. That file also has the merge,
+  `known_issue_144_a_range_that_merged_in_a_later_rehearsal_drops_no_real_replica`, and a move onto a real replica, `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_moves_onto_no_real_replica`.
+  [Comparing eras](#comparing-eras-before-a-stray-is-dropped) narrowed this in a trial, which is not in the program.
+- Enough leftovers elect a leader of a range that the rehearsal revived. It replaces the real replica of any node that it counts as a voter, with no move or merge, and whatever that replica has written since:
+  `known_issue_144_a_leader_that_leftovers_elected_replaces_no_real_voter`, in `crates/testing/sim/tests/survivors/ancestry.rs`. The ancestry guards only learners, since a range may need each of its voters. No fix was tried.
 - A leftover disk remembers the other nodes as newer than they are. They take themselves for replaced, and its ranges stop until the operator follows the runbook:
   `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`. No fix is possible: see below.
 - An empty disk takes the first snapshot that it is offered. A leftover still offers its directory while no directory answers, and any range that the rehearsal did not revive. The range can then stay down
-  until that disk is emptied again: `known_issue_144_an_empty_disk_takes_no_directory_from_a_rehearsed_recovery`. After a real recovery the same offer is needed, and nobody can be asked.
+  until that disk is emptied again: `known_issue_144_an_empty_disk_takes_no_directory_from_a_rehearsed_recovery`, and `known_issue_144_an_empty_disk_takes_no_range_that_served_beside_a_rehearsal`
+  in `crates/testing/sim/tests/survivors/ancestry.rs`. After a real recovery the same offer is needed, and nobody can be asked.
 
 ### Comparing eras before a stray is dropped
 

@@ -138,6 +138,92 @@ fn known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_rep
     move_away_in_a_rehearsal(true);
 }
 
+/// Nothing moves or merges, and the real range has the later write. Node 5 starts after the election.
+#[test]
+#[should_panic(expected = "the real history is gone")]
+fn known_issue_144_a_leader_that_leftovers_elected_replaces_no_real_voter() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    let leftovers = fork(&mut scene, recover, |scene| {
+        start(scene, 1..=10);
+        scene.pay(BOB, CAROL, 5).result.unwrap();
+    });
+    put_in(&mut scene, leftovers, 1..=4);
+    start(&mut scene, 1..=4);
+    start(&mut scene, 5..=10);
+    assert_kept(&scene, range, 5..=5);
+}
+
+#[test]
+#[should_panic(expected = "the real history is gone")]
+fn known_issue_144_a_range_that_merged_in_a_later_rehearsal_drops_no_real_replica() {
+    let mut scene = cluster();
+    let right = split(&mut scene, BOB);
+    move_over(&mut scene, right, 1..=5);
+    let real = |scene: &mut Scene| {
+        start(scene, 1..=10);
+        scene.pay(BOB, CAROL, 5).result.unwrap();
+    };
+    let real = fork(&mut scene, real, |scene| {
+        recover(scene);
+        scene.pay(BANK.0, ALICE, 1).result.unwrap();
+        scene.ask(async move |client| client.raw.merge(right).await);
+    });
+    put_in(&mut scene, real, 6..=10);
+    start(&mut scene, 1..=7);
+    assert_kept(&scene, right, 6..=7);
+}
+
+/// The move comes before the real replica is taken for a stray.
+#[test]
+#[should_panic(expected = "the real history is gone")]
+fn known_issue_144_a_range_that_moved_beside_a_later_rehearsal_moves_onto_no_real_replica() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, 1..=5);
+    let real = |scene: &mut Scene| {
+        start(scene, 1..=10);
+        scene.pay(BOB, CAROL, 5).result.unwrap();
+    };
+    let real = fork(&mut scene, real, |scene| {
+        recover(scene);
+        move_back(scene, range);
+    });
+    put_in(&mut scene, real, 6..=10);
+    start(&mut scene, 1..=5);
+    scene.start(NodeId(6));
+    scene.run_for(ms(1000));
+    let is_real = |scene: &Scene| {
+        let replica = scene.replica(NodeId(6), range);
+        replica.is_some_and(|it| it.descriptor().voters.contains(&NodeId(7)))
+    };
+    assert!(is_real(&scene), "it was dropped before the move");
+    let client = scene.client(Some(NodeId(1))).raw;
+    _ = scene.finish(async move { client.move_replica(range, NodeId(1), NodeId(6)).await });
+    assert!(is_real(&scene), "the real history is gone");
+}
+
+/// The range lost no disk in the rehearsal, so the directory sees nothing wrong with the leftover.
+#[test]
+#[should_panic(expected = "the rehearsal's range has spread")]
+fn known_issue_144_an_empty_disk_takes_no_range_that_served_beside_a_rehearsal() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, 1..=5);
+    let rehearsal = |scene: &mut Scene| {
+        recover(scene);
+        split(scene, BOB);
+    };
+    let leftovers = fork(&mut scene, rehearsal, |scene| start(scene, 1..=10));
+    put_in(&mut scene, leftovers, 6..=6);
+    scene.swap_disk(NodeId(7), Disk::default());
+    start(&mut scene, 1..=7);
+    start(&mut scene, 8..=8);
+    let span = |node| scene.replica(NodeId(node), range).map(|it| it.descriptor().span.clone());
+    let real = span(8).unwrap();
+    assert!(span(7).is_none_or(|it| it == real), "the rehearsal's range has spread");
+}
+
 /// No timestamp shows that the real half is of another history, but the rehearsal never absorbed it.
 #[test]
 fn a_range_that_moved_beside_a_later_rehearsal_drops_no_half_that_it_never_had() {
