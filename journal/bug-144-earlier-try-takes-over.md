@@ -35,8 +35,10 @@ Each case has an expected failure, in `crates/testing/sim/tests/survivors/rehear
   and those with no leader are dropped: `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica`, in `crates/testing/sim/tests/survivors/ancestry.rs`. That file also has the merge,
   `known_issue_144_a_range_that_merged_in_a_later_rehearsal_drops_no_real_replica`, and a move onto a real replica, `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_moves_onto_no_real_replica`.
   [Comparing eras](#comparing-eras-before-a-stray-is-dropped) narrowed this in a trial, which is not in the program.
-- Enough leftovers elect a leader of a range that the rehearsal revived. It replaces the real replica of any node that it counts as a voter, with no move or merge, and whatever that replica has written since:
-  `known_issue_144_a_leader_that_leftovers_elected_replaces_no_real_voter`, in `crates/testing/sim/tests/survivors/ancestry.rs`. The ancestry guards only learners, since a range may need each of its voters. No fix was tried.
+- Enough leftovers elect a leader of a range that the rehearsal revived. It replaces the real replica of a node that it counts as a voter, if the rehearsal came after the last real write,
+  or if the leftovers have since written and then changed the descriptor: `known_issue_144_a_leader_from_a_later_rehearsal_replaces_no_real_voter` and
+  `known_issue_144_leftovers_that_have_served_and_split_replace_no_real_voter`, in `crates/testing/sim/tests/survivors/ancestry.rs`. [The rule for voters](#a-real-voter-was-replaced)
+  does not reach a range that was never revived, either.
 - A leftover disk remembers the other nodes as newer than they are. They take themselves for replaced, and its ranges stop until the operator follows the runbook:
   `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`. No fix is possible: see below.
 - An empty disk takes the first snapshot that it is offered. A leftover still offers its directory while no directory answers, and any range that the rehearsal did not revive. The range can then stay down
@@ -148,6 +150,28 @@ had forgotten. Each then ended as it did before. [Bug 166](bug-166-removed-repli
 - **A real recovery waited for five nodes** that had missed moves. Their ranges resumed before those replicas counted as strays, so all five kept them, and `status` said to empty each, in 3 of 3 runs.
   Emptying them together destroyed a sound range that only they held. Emptying one at a time lost nothing. Before the ancestry, or if they came back before the loss, none needed it. That is [bug 166](bug-166-removed-replicas-kept.md), now fixed.
 - **Four leftovers of five** elected a leader, which replaced the real replica of the fifth voter, with no move or merge. `status` and `range verify` then passed, with the rehearsal's balances.
+  [That is now narrowed](#a-real-voter-was-replaced).
+
+## A real voter was replaced
+
+Found by: a tester, on real processes.
+
+**How it showed.** A recovery was rehearsed, and the real cluster then took a transfer. Four nodes of five started on the rehearsal's disks. Their leader replaced the fifth's replica, and `status` passed.
+
+**Cause.** The ancestry guarded only learners, since the survivors of a real recovery are left out too, and must follow.
+
+**Fix.** A survivor has not served since the revival. A replica that has a later timestamp than both the revival and the newer range's ancestry has *outlived* that range (`range/src/replica/ancestry.rs`).
+It refuses the leader's snapshot, does not give way, and rescues nobody. Its node is not ready, and `status` says what to do. The rule applies only if all the range's keys were revived after the replica's were.
+The leftovers still serve the rehearsal's balances until the operator steps in.
+
+**Test.** `a_leader_that_leftovers_elected_replaces_no_real_voter` fails without the rule. No test shows the part about giving way, and the run on real processes was not repeated. Each of 120 random recoveries ended as it did without the rule.
+
+**Cost.** A revival has the time at which the directory's leader began, which may be long before. So after a real recovery, a voter that has writes which the range lost, and that got no snapshot before the range resumed,
+may be kept. The range then has one replica fewer until that node is emptied. Slow clocks during a recovery do the same. Whatever the clocks say, a voter that has no later timestamp than the survivors follows them.
+Fast clocks during a rehearsal hide the real writes of that much time. These costs are by reading.
+
+**Tried and failed.** The revival's time alone also protects a voter from leftovers that have served and split. But it keeps out a sound voter after a real recovery:
+`a_voter_that_has_nothing_that_a_revival_lost_follows_it`. Not tried: giving a revival the time at which it resumes.
 
 ## A replica mixed two histories
 

@@ -201,6 +201,7 @@ impl Node {
             && replica.branch() > branch
             && replica.descriptor().generation < new.generation
             && self.is_stray(replica)
+            && !replica.has_outlived(new)
         {
             self.abandon(new.id, replica.branch());
         }
@@ -224,15 +225,17 @@ impl Node {
 
     /// The strays that a newer range shows to be obsolete. A range's start never changes. So
     /// if a newer range contains a stray's start, the stray's range has been absorbed. If the
-    /// stray's own range is newer and does not list this node, the range has moved away.
+    /// stray's own range is newer and does not list this node, the range has moved away. If it
+    /// does, a snapshot will come, unless the stray has outlived the range and so refuses it.
     fn left_behind<'a>(&'a self, newer: &'a Descriptor) -> impl Iterator<Item = &'a Replica> {
         let is_member = newer.members().any(|member| member == self.host.id);
         let older = self.replicas.layout().overlapping(newer).filter(move |here| {
-            here.generation < newer.generation
-                && newer.span.contains(&here.span.start)
-                && !(here.id == newer.id && is_member)
+            here.generation < newer.generation && newer.span.contains(&here.span.start)
         });
-        older.filter_map(|here| self.replica(here.id)).filter(|here| self.is_stray(here))
+        older.filter_map(|here| self.replica(here.id)).filter(move |here| {
+            let is_listed = is_member && here.descriptor().id == newer.id;
+            self.is_stray(here) && (!is_listed || here.has_outlived(newer))
+        })
     }
 
     fn drop_strays(&mut self, Route { descriptor: newer, .. }: &Route) {

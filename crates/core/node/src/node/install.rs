@@ -152,12 +152,15 @@ impl Node {
     }
 
     /// A range that moves here may be of another history than the replicas that it finds. It can
-    /// do without a learner, but may need each of its voters.
+    /// do without a learner, but may need each of its voters. So those refuse only if they
+    /// have served since it was revived.
     fn may_follow(&self, new: &Descriptor) -> bool {
-        let here = self.replicas.layout().overlapping(new);
-        let is_left_out =
-            here.filter_map(|it| self.replica(it.id)).any(|it| it.is_left_out_of(new));
-        !new.learners.contains(&self.host.id) || !(is_left_out || self.keeps_strays())
+        let mut here = self.replicas.layout().overlapping(new).filter_map(|it| self.replica(it.id));
+        if new.learners.contains(&self.host.id) {
+            !self.keeps_strays() && !here.any(|it| it.is_left_out_of(new))
+        } else {
+            !here.any(|it| it.has_outlived(new))
+        }
     }
 
     /// A stray may be all that is left of a history that was given up, however new it looks. So it

@@ -17,6 +17,14 @@ impl Replica {
         matches!(self.disk(), Disk::Own | Disk::Restored) || host.incarnation.trust_disk
     }
 
+    /// Whether the replica has served since `newer` was revived, as the real one has after a rehearsal.
+    /// The time of a revival may be too early, so the replica must also have what `newer` did not inherit.
+    pub fn has_outlived(&self, newer: &Descriptor) -> bool {
+        self.descriptor().revivals() < newer.ancestry.revivals
+            && Descriptor::generation_of_revival_at(self.state.high) > newer.generation
+            && self.state.high > newer.ancestry.high
+    }
+
     /// Whether `newer`, which holds the replica's first key, may lack what the replica has applied.
     pub fn is_left_out_of(&self, newer: &Descriptor) -> bool {
         let (own, Ancestry { high, retired, revivals, .. }) = (self.descriptor(), newer.ancestry);

@@ -138,20 +138,74 @@ fn known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_rep
     move_away_in_a_rehearsal(true);
 }
 
+fn pay_carol(scene: &mut Scene) {
+    start(scene, 1..=10);
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+}
+
 /// Nothing moves or merges, and the real range has the later write. Node 5 starts after the election.
 #[test]
-#[should_panic(expected = "the real history is gone")]
-fn known_issue_144_a_leader_that_leftovers_elected_replaces_no_real_voter() {
+fn a_leader_that_leftovers_elected_replaces_no_real_voter() {
     let mut scene = cluster();
     let range = scene.range_of(BOB);
-    let leftovers = fork(&mut scene, recover, |scene| {
-        start(scene, 1..=10);
-        scene.pay(BOB, CAROL, 5).result.unwrap();
-    });
+    let leftovers = fork(&mut scene, recover, pay_carol);
     put_in(&mut scene, leftovers, 1..=4);
     start(&mut scene, 1..=4);
     start(&mut scene, 5..=10);
     assert_kept(&scene, range, 5..=5);
+    assert!(!scene.status(NodeId(5)).unwrap().ready);
+    let reasons = super::reasons(&mut scene);
+    assert!(reasons.contains("Node 5 keeps a replica"), "{reasons}");
+}
+
+#[test]
+#[should_panic(expected = "the real history is gone")]
+fn known_issue_144_a_leader_from_a_later_rehearsal_replaces_no_real_voter() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    let real = fork(&mut scene, pay_carol, recover);
+    put_in(&mut scene, real, 5..=10);
+    start(&mut scene, 1..=4);
+    start(&mut scene, 5..=10);
+    assert_kept(&scene, range, 5..=5);
+}
+
+#[test]
+#[should_panic(expected = "the real history is gone")]
+fn known_issue_144_leftovers_that_have_served_and_split_replace_no_real_voter() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    let leftovers = fork(&mut scene, recover, pay_carol);
+    put_in(&mut scene, leftovers, 1..=4);
+    start(&mut scene, 1..=4);
+    scene.client = scene.client(Some(NodeId(1)));
+    scene.pay(BANK.0, ALICE, 1).result.unwrap();
+    split(&mut scene, BOB);
+    start(&mut scene, 5..=10);
+    assert_kept(&scene, range, 5..=5);
+}
+
+/// Node 1 misses a real recovery. The revival has the time at which the directory's leader began,
+/// which is before the last write.
+#[test]
+fn a_voter_that_has_nothing_that_a_revival_lost_follows_it() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    scene.run_for(ms(5000));
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+    scene.run_for(ms(3000));
+    nodes(1..=5).for_each(|node| scene.kill(node));
+    nodes(2..=3).for_each(|node| scene.swap_disk(node, Disk::default()));
+    scene.forget_logs();
+    scene.network.cut(&[NodeId(1)], &Vec::from_iter(nodes(2..=5)));
+    start(&mut scene, 1..=5);
+    (0..2).for_each(|_| super::trust(&mut scene, NodeId(3)));
+    assert!(scene.replica(NodeId(4), range).unwrap().descriptor().revivals() > 0);
+    assert_kept(&scene, range, 1..=1);
+    scene.network.heal();
+    scene.run_for(ms(20_000));
+    assert!(scene.replica(NodeId(1), range).unwrap().branch() > 0);
 }
 
 #[test]
