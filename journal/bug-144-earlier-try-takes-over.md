@@ -108,7 +108,7 @@ A replica that missed a recovery's election counts towards no quorum until a lea
 
 Nor is a node rescued while it has a log of the range on another branch, or a replica of another range on those keys that has a leader.
 
-Descriptors have the ancestry, in messages and on disks, and a rescue's offer has one more flag. Both are part of formats 8 and 7, so builds from before this cannot share a cluster or a disk with later ones.
+Descriptors have the ancestry, in messages and on disks, and a rescue's offer has one more flag. Both are part of formats 9 and 8, so builds from before this cannot share a cluster or a disk with later ones.
 
 After a real recovery, a node that has a replica from before it, of a range that has left the node, must be emptied by hand. That was so in 35 of 300 random recoveries, mostly on nodes that the directory
 had forgotten. Each then ended as it did before. [Bug 166](bug-166-removed-replicas-kept.md) has since spared the nodes whose removal the survivors had seen. And a range whose revival the directory has missed gets its rescues only with `--trust-disk`.
@@ -143,6 +143,7 @@ had forgotten. Each then ended as it did before. [Bug 166](bug-166-removed-repli
   The runbook's way out was tried once, and lost nothing.
 - **A hole that eras left.** The copy had split off some history, which a replica served with no safe time, and so while it was doubted. No real leader has that range, so none compared it. Reads of past moments
   gave the copy's balances, through real nodes too, in 3 of 4 runs with one leftover and a failover. With the node on its own disk, all were right.
+  A replica now serves such history only once a leader has vouched for it: `history_that_a_copy_split_off_is_not_served`. So after a restart with no majority, it refuses those reads too.
 - **The ancestry, on real processes, in one history.** Eight nodes took 49,449 transfers through 31 splits, 28 merges, 53 moves, four recoveries and six skewed clocks. Meanwhile nodes were down, emptied,
   rolled back or decommissioned, 13 times in all. No stray was reported as kept, and no balance was wrong.
 - **Five leftovers** elected the rehearsal's directory beside a real cluster that had moved to other nodes. The rehearsal had merged in one run. In the other it had split, and was the later of the two.
@@ -189,7 +190,7 @@ no replica of one cluster is taken for a copy's.
 
 **Cost.**
 
-- A range's state is up to about 500 bytes longer, and there is one more kind of log entry. Heartbeats, their responses and votes have more fields. These are part of formats 8 and 7, so builds from before
+- A range's state is up to about 500 bytes longer, and there is one more kind of log entry. Heartbeats, their responses and votes have more fields. These are part of formats 9 and 8, so builds from before
   this cannot share a cluster or a disk with later ones.
 - A restarted replica serves no follower read until a leader has vouched for it. One that has missed 32 eras needs a snapshot, even if the log would do.
 - A replica that has diverged is no voter at all, not even the extra one. If its node has been down since the copy was made, it must be emptied by hand.

@@ -80,5 +80,6 @@ refunds, atomic batches, holds, captures and metadata. Where the missed requests
 No false alarm came under faults, with an archive, on 1.8 million transactions, after a restore, or from a real backup of format 6. Two things were found:
 
 - The way out needs a backup that has users' keys as of its moment. Once `--retention` has passed since the survivors fell behind, a new backup does not, and `restore` refuses.
-  With `--allow-no-keys` the older keys are gone, and sending their transactions again does not bring them back.
-- A *declined* atomic batch that has lost some of its records is not found. Sent again, it gets `id_conflict`. No money moves.
+  With `--allow-no-keys` the older keys are gone, and sending their transactions again does not bring them back. The runbook now sends the operator to an older backup.
+- A *declined* atomic batch that has lost some of its records is not found. Sent again, it gets `id_conflict`. No money moves. No fix was tried:
+  `known_issue_157_a_declined_batch_that_lost_a_record_is_found`.

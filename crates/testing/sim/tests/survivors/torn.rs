@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_client::{
     AccountId, AtomicBatch, Capture, Change, Client, Error, Findings, Hold, Leg, NewAccount,
-    Portion, Reference, Transfer, TransferId,
+    Portion, Reference, Status, Transfer, TransferId,
 };
 use tally_ledger::user_keys::Ending;
 use tally_sim::{Scene, SimClient, ms};
@@ -144,6 +144,18 @@ fn halves_that_cancel_are_found() {
 #[test]
 fn a_users_key_that_lost_its_transfer_is_found() {
     assert_eq!(records(findings_after(Back::Accounts, transfer_with_a_key)), [false]);
+}
+
+#[test]
+#[should_panic(expected = "the declined batch went unnoticed")]
+fn known_issue_157_a_declined_batch_that_lost_a_record_is_found() {
+    let findings = findings_after(Back::Last, async |client| {
+        let batch = vec![transfer("a", ALICE, BOB), transfer("b", DORA, ERIK + 1)];
+        let receipts = client.transfer_atomically(&AtomicBatch::new(batch)?).await?;
+        assert!(receipts.iter().all(|it| it.status != Status::Committed));
+        Ok(())
+    });
+    assert!(findings.torn > 0, "the declined batch went unnoticed");
 }
 
 /// What `range verify` finds.
