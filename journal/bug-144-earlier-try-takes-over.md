@@ -106,7 +106,7 @@ The generation of a range that has been revived is above 2^53. A program that re
 A replica that missed a recovery's election counts towards no quorum until a leader has sent it a snapshot. Without a leader, the range waits for its other replicas, or for
 `--trust-disk`. Each of 100 random recoveries ended as it did before.
 
-Nor is a node rescued while it has a log of the range on another branch, or a replica of another range on those keys that has a leader.
+Nor is a node rescued while it has a log of the range on another branch, or a replica of another range on those keys that has a leader and [is in no merge](bug-168-absorbed-range-keeps-a-leader.md).
 
 Descriptors have the ancestry, in messages and on disks, and a rescue's offer has one more flag. Both are part of formats 9 and 8, so builds from before this cannot share a cluster or a disk with later ones.
 
