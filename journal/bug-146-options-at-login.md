@@ -33,3 +33,6 @@ now refuses the login, as it does there. `OPTIONS` has seven more cases.
 
 A real node without that change disagreed with PostgreSQL 15 on all seven. The new splitting was read, and a copy of it in Python was compared with PostgreSQL on 3,000 random strings.
 Where both took a string, they gave the same moment and zone. Only the copy refused a bare `--` at the end, and only PostgreSQL refused a lone backslash there, or an empty name.
+
+A real node with the new splitting agreed with PostgreSQL 15 on all of `OPTIONS`. Of 1,310 random strings, none that both took gave another moment or zone. 430 were refused only by the node, and 15 only by PostgreSQL.
+An unknown name outside `tallydb.` is still ignored, as it is by `SET` ([bug 138](bug-138-ignored-settings.md)), so a misspelt `time_zone` leaves the session in UTC.

@@ -26,3 +26,5 @@ One more request as the command starts, which waits for the first range whatever
 
 Milliseconds are now refused. But the check was not retried: started while two of three real nodes were down, the command exited with 4. Before the fix it waited, and then printed its changes.
 It is now retried as the pages are: `an_export_of_the_feed_that_begins_in_an_outage_waits_for_its_end`.
+
+With that change, two exports that began while two of three real nodes were down waited for 25 s, and then printed their changes. `--once` still exits with 4 there, as it did before.

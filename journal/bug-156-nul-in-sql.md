@@ -31,3 +31,5 @@ Failing the query was not built. No SQL literal can name a NUL, so one payer cou
 On a real node, no NUL came out in a row, as text or binary, through functions and aggregates, or in any format of `COPY`. But one did in an error that quotes a value, as a failed cast does.
 A NUL ends a field of an error, so the reference `7\0C40001\0M...` chose the error's code and message.
 An error now has U+FFFD there too, and the same test checks that.
+
+With that change, on a real node, three such references gave the cast's own code, 22000.

@@ -37,3 +37,6 @@ A whole account, change or capture is now `invalid` as an argument, since it has
 At first TypeScript saw only enumerable fields. So options of a class whose `amount` is a getter captured the whole hold, though the check that this fix replaced had refused them.
 It now looks at every property but methods, on the object and its prototypes: "a class's getters are fields, and its methods are not". So an instance with a getter that the call does not know is `invalid` too.
 An argument too many is still ignored, and so is a method with an unknown name.
+
+With that change, 21 kinds of options were tried on a real node. An `amount` was `invalid` as a getter, inherited, not enumerable, or from another realm, and right `legs` were obeyed as a getter, frozen or from another realm.
+Two still captured the whole hold: a method named `amount`, and a `Proxy` that answers for `amount` but lists no properties.

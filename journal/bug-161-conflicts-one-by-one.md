@@ -26,3 +26,8 @@ The first case was run again on real nodes. The impatient client was told `confl
 ## Cost
 
 At a conflict, each waiting copy is compared with the transaction. That was not measured.
+
+## Attempts to break it
+
+On three real nodes, while leases moved, each of 166 ids was sent at once as eight copies of a stale transaction and three of a fresh one. Every fresh copy was told `committed`,
+every stale one `conflict` or `duplicate`, and each id took effect once. In the first case, the impatient client was told `conflict` after 1.5 s in this run.

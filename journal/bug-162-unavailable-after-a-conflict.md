@@ -26,3 +26,8 @@ answer so. A late copy of a general transaction that has met a conflict can neit
 ## Cost
 
 Such a capture is `outcome_unknown` even if every copy was answered, where it was `unavailable` or `overloaded`.
+
+## Attempts to break it
+
+In the runs under faults that [bug 163](bug-163-declined-rest-has-whole-legs.md) describes, nine captures were told only `unavailable`. None had a record afterwards.
+A late copy after a conflict was not staged on real nodes.

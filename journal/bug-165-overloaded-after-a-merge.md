@@ -22,3 +22,7 @@ The leader also looks when a tenure opens.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Three real nodes merged a range of 9,900 accounts 31 times, under a light load. All 5,690 reads and transfers succeeded. Entries were of the usual size, so this shows only that the fix does no harm there.

@@ -26,3 +26,8 @@ We did not use `Client::range_contents`. That needs an admin's rights, goes thro
 
 A range's description is one byte longer. That is part of format 9 for messages, so builds from before this cannot share a cluster, or a routing client, with later ones.
 `status` also fails while a restore is running. `/readyz`, `range list` and the console still do not show that a range is shut.
+
+## Attempts to break it
+
+A restore into three real nodes was killed while it was loading, three times. In one of those, the nodes were then restarted singly and all together, and a shut range was split.
+All 377 runs of `status` failed. Once the restore had been run again, all 77 succeeded, the first of them at once.

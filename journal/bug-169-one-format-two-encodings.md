@@ -22,3 +22,11 @@ Disks are now of format 8, and messages of format 9. A data directory of format 
 ## Cost
 
 There is no rolling upgrade from any earlier build. The way from formats 6 and 7 is a backup and a restore.
+
+## Attempts to break it
+
+Three real nodes of e5496256 were stopped or killed under load. `start` and `init` of f7ef9afc refused each directory, and changed no file. The old build then went on with the right balances. So it went the other way round too.
+Each build refused the other's command line, and an emptied node of one never became ready among nodes of the other.
+
+A full backup and two layers that e5496256 took under load, with an archive, were restored to their end and to an earlier moment. A layer of the new format on top of them was restored too.
+The compared reads were the same, and retries got their first answers.
