@@ -185,6 +185,26 @@ fn a_replica_that_has_just_opened_picks_no_moment_before_the_books_began() {
     assert!(!matches!(&answer, Ok(Response::Row { head, .. }) if head.row.is_none()), "{answer:?}");
 }
 
+/// Only node 5 has a safe time, since node 4 has restarted.
+#[test]
+#[should_panic(expected = "a read missed the replica that could answer")]
+fn known_issue_170_a_past_read_finds_the_one_replica_that_can_answer_it() {
+    let mut scene = idle_books();
+    let paid = When::At(scene.pay(ALICE, BOB, 5).result.unwrap().timestamp);
+    scene.run_for(ms(500));
+    (1..=4).for_each(|node| scene.kill(NodeId(node)));
+    scene.start(NodeId(4));
+    scene.run_for(ms(3000));
+    let (runtime, request) =
+        (scene.client.runtime().clone(), Account::request(AccountId(ALICE), paid));
+    scene.finish(async move { runtime.call(request, Via::Node(NodeId(5))).await }).unwrap();
+    for _ in 0..20 {
+        let client = scene.client(Some(NodeId(4))).raw;
+        let read = scene.finish(async move { client.balance(AccountId(ALICE), paid).await });
+        assert!(read.is_ok(), "a read missed the replica that could answer");
+    }
+}
+
 /// The leader's clock has lost too little for anyone to have campaigned meanwhile.
 #[test]
 fn a_leader_that_was_suspended_briefly_does_not_read_below_what_others_have_stamped() {
