@@ -152,6 +152,11 @@ had forgotten. Each then ended as it did before. [Bug 166](bug-166-removed-repli
   Emptying them together destroyed a sound range that only they held. Emptying one at a time lost nothing. Before the ancestry, or if they came back before the loss, none needed it. That is [bug 166](bug-166-removed-replicas-kept.md), now fixed.
 - **Four leftovers of five** elected a leader, which replaced the real replica of the fifth voter, with no move or merge. `status` and `range verify` then passed, with the rehearsal's balances.
   [That is now narrowed](#a-real-voter-was-replaced).
+- **The rule for voters, on real processes.** The fifth voter kept its replica in 5 of 5 runs, also when it had led, or was killed right after the transfer. It was not ready, `status` failed,
+  and reads gave the rehearsal's balances. In a real recovery, two voters were ahead and cut off. Both were kept, and `status` had them emptied one after the other, with no harm to another range of theirs.
+  In another, a lone voter was ahead, and had led. It followed the survivors, and the reason was not looked into.
+- **History that a copy split off, again.** In three runs with one leftover and a failover, all 4,517 reads were right. The node stayed unready, and neither `/readyz` nor `status` said to empty it.
+  In one run a transfer then found no leaseholder for ten seconds, after orders to move the leases to that node. That did not repeat, and its cause is not known.
 
 ## A real voter was replaced
 
@@ -165,7 +170,7 @@ Found by: a tester, on real processes.
 It refuses the leader's snapshot, does not give way, and rescues nobody. Its node is not ready, and `status` says what to do. The rule applies only if all the range's keys were revived after the replica's were.
 The leftovers still serve the rehearsal's balances until the operator steps in.
 
-**Test.** `a_leader_that_leftovers_elected_replaces_no_real_voter` fails without the rule. No test shows the part about giving way, and the run on real processes was not repeated. Each of 120 random recoveries ended as it did without the rule.
+**Test.** `a_leader_that_leftovers_elected_replaces_no_real_voter` fails without the rule. No test shows the part about giving way. Each of 120 random recoveries ended as it did without the rule.
 
 **Cost.** A revival has the time at which the directory's leader began, which may be long before. So after a real recovery, a voter that has writes which the range lost, and that got no snapshot before the range resumed,
 may be kept. The range then has one replica fewer until that node is emptied. Slow clocks during a recovery do the same. Whatever the clocks say, a voter that has no later timestamp than the survivors follows them.

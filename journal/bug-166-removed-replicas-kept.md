@@ -35,3 +35,11 @@ A node must still be emptied if the survivors had not seen its replica removed, 
 
 By reading, what is open of bug 144 is a little wider. If a copy of the cluster changes a range's descriptor and only then loses the range's majority, the real replicas pass for ancestors,
 unless they have a later timestamp. A rehearsal that begins with the disks lost cannot do that.
+
+## Attempts to break it
+
+On ten real nodes, with the first case and a second loss of the same three disks.
+
+- If the second loss came before the five nodes had answered for the first recovery, none had to be emptied.
+- If they answered, and went down again before they had dropped their removed replicas, all five kept those after the second recovery, since an ancestry has only the last survivors' generation.
+  `status` named one node at a time. Emptying each once the last was ready lost nothing, and the range that only they held still had its transfer.

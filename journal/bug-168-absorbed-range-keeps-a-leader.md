@@ -22,3 +22,8 @@ A rescue may also replace a replica that has been offered for a merge, and knows
 ## Cost
 
 While a real range waits for the decision on a merge, its leader no longer protects it from a disk that is left from a rehearsal. Only the ancestry does.
+
+## Attempts to break it
+
+On nine real nodes under load, three voters of a range were cut off as it was absorbed. The merged range then split and moved, and one or two more nodes were killed. In both rounds it served once the network was mended,
+and all 735 acknowledged transfers were there. But two of the three had dropped their replicas before that, so these runs did not reach the new rule.
