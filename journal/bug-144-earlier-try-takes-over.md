@@ -210,3 +210,8 @@ no replica of one cluster is taken for a copy's.
 
 By reading, three more cases are like the idle range. The real voters have yet to apply what they have logged since the copy, or the copy has begun 32 eras since, or it is of the machines' memory too, and so began none.
 In the first two, the same rule for candidates holds.
+
+## A kept replica may not be enough
+
+On real nodes, a real voter had kept its replica beside four leftovers. Those four were emptied, and `--trust-disk` was used. Nothing served, in three runs of three, and the cause was not found.
+The runbook asks for a restore there.
