@@ -81,8 +81,8 @@ No false alarm came under faults, with an archive, on 1.8 million transactions, 
 
 - The way out needs a backup that has users' keys as of its moment. Once `--retention` has passed since the survivors fell behind, a new backup does not, and `restore` refuses.
   With `--allow-no-keys` the older keys are gone, and sending their transactions again does not bring them back. The runbook now sends the operator to an older backup.
-- A *declined* atomic batch that has lost some of its records is not found. Sent again, it gets `id_conflict`. No money moves. No fix was tried:
-  `known_issue_157_a_declined_batch_that_lost_a_record_is_found`.
+- A *declined* atomic batch that has lost some of its records was not found. Sent again, it got `id_conflict`. No money moved. Its records must now add up to the digest too:
+  `a_declined_batch_that_lost_a_record_is_found`.
 
 Later, with the refusal, five nodes went through four recoveries in a row that lost nothing. They took 3,931 general transactions and 377 changes to an account, and twice the disks were lost under that load.
 `range verify` passed straight after each recovery, and never called a transaction torn. It said "may be torn" in 2 of 14 checks: after a deletion, and after a load of which a fifth was deletions.

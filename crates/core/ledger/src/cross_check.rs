@@ -79,11 +79,20 @@ struct Parts {
     /// The hashes of the writes that records stand for, less those of the writes that rows have.
     difference: u128,
     id: Option<Key>,
-    has_record: bool,
+    /// Whether there is a record of a commit, and whether there is a version of a row.
+    has_commit: bool,
+    has_version: bool,
     /// The transfers that belong to an atomic batch.
     batched: Vec<Transfer>,
     traces: Traces,
     bytes: usize,
+}
+
+impl Parts {
+    fn add_batched(&mut self, transfer: Transfer, record: &Record) {
+        self.bytes += BYTES_PER_ENTRY + size_of_val(transfer.legs()) + record.memo.len();
+        self.batched.push(transfer);
+    }
 }
 
 /// A cross-check of records and rows, part of the way through history.
@@ -124,7 +133,7 @@ impl CrossCheck {
     /// Takes a record. Each must come once in its window.
     pub fn add_record(&mut self, key: &Key, record: &Record) -> Result<(), Error> {
         if record.outcome != Outcome::Committed {
-            return Ok(());
+            return self.add_decline(key, record);
         }
         let is_general = user_keys::may_have_written(key, record);
         let is_beside_keys = self.unlisted.is_beside_keys(key, record.timestamp);
@@ -137,15 +146,29 @@ impl CrossCheck {
             for op in ops.iter().filter(|op| op.action != Action::Check) {
                 parts.difference = parts.difference.wrapping_add(hash(&op.key, op.action.delta()));
             }
-            (parts.id, parts.has_record) = (Some(key.clone()), true);
+            (parts.id, parts.has_commit) = (Some(key.clone()), true);
             parts.traces.is_general |= is_general;
             parts.traces.is_beside_keys |= is_beside_keys;
             parts.traces.is_change |= is_change;
             if let Some(transfer) = batched {
-                parts.bytes += BYTES_PER_ENTRY + size_of_val(transfer.legs()) + record.memo.len();
-                parts.batched.push(transfer);
+                parts.add_batched(transfer, record);
             }
         });
+        Ok(())
+    }
+
+    /// A decline writes no row, but that of an atomic batch has a record for each transfer.
+    fn add_decline(&mut self, key: &Key, record: &Record) -> Result<(), Error> {
+        if !memo::has_extras(&record.memo) {
+            return Ok(());
+        }
+        let (_, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
+        if let Some(transfer) = batched {
+            self.change(record.timestamp, |parts| {
+                parts.id.get_or_insert_with(|| key.clone());
+                parts.add_batched(transfer, record);
+            });
+        }
         Ok(())
     }
 
@@ -160,6 +183,7 @@ impl CrossCheck {
             let Some(cause) = cause else { continue };
             self.change(version.head.written, |parts| {
                 parts.id.get_or_insert_with(|| cause.clone());
+                parts.has_version = true;
                 parts.traces.is_beside_keys |= is_beside_keys;
                 parts.traces.is_in_action_log |= actions::is_on_account(key);
                 if is_in_memos {
@@ -171,7 +195,9 @@ impl CrossCheck {
 
     /// Takes a user's row, as of any moment from the window's end on. Only a transaction writes one.
     pub fn add_users_row(&mut self, head: &Head) {
-        self.change(head.written, |parts| parts.traces.is_beside_keys = true);
+        self.change(head.written, |parts| {
+            (parts.has_version, parts.traces.is_beside_keys) = (true, true)
+        });
     }
 
     fn change(&mut self, at: Timestamp, change: impl FnOnce(&mut Parts)) {
@@ -194,7 +220,9 @@ impl CrossCheck {
     pub fn finish_window(&mut self) -> Option<Findings> {
         let findings = &mut self.findings;
         for (timestamp, parts) in std::mem::take(&mut self.parts) {
-            let Parts { difference, id, has_record, batched, traces, .. } = parts;
+            let Parts { difference, id, has_commit, has_version, batched, traces, .. } = parts;
+            // A decline may share its timestamp with a commit, and is no record of that.
+            let has_record = has_commit || !has_version;
             let lacks_action = self.unlisted.judge(timestamp, traces);
             findings.checked += 1;
             if difference != 0 || lacks_action || !has_record || !batch::are_whole(batched) {

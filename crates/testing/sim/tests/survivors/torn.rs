@@ -146,16 +146,29 @@ fn a_users_key_that_lost_its_transfer_is_found() {
     assert_eq!(records(findings_after(Back::Accounts, transfer_with_a_key)), [false]);
 }
 
+async fn declined_batch(client: &Client<SimClient>) -> Result<(), Error> {
+    let batch = vec![transfer("a", ALICE, BOB), transfer("b", DORA, ERIK + 1)];
+    let receipts = client.transfer_atomically(&AtomicBatch::new(batch)?).await?;
+    assert!(receipts.iter().all(|it| it.status != Status::Committed));
+    Ok(())
+}
+
 #[test]
-#[should_panic(expected = "the declined batch went unnoticed")]
-fn known_issue_157_a_declined_batch_that_lost_a_record_is_found() {
+fn a_declined_batch_that_lost_a_record_is_found() {
+    for back in [Back::Accounts, Back::Last] {
+        assert_eq!(records(findings_after(back, declined_batch)), [true], "{back:?}");
+    }
+    assert_eq!(findings_after(Back::Neither, declined_batch).torn, 0);
+}
+
+#[test]
+fn a_transfer_to_an_account_whose_opening_was_lost_is_found() {
     let findings = findings_after(Back::Last, async |client| {
-        let batch = vec![transfer("a", ALICE, BOB), transfer("b", DORA, ERIK + 1)];
-        let receipts = client.transfer_atomically(&AtomicBatch::new(batch)?).await?;
-        assert!(receipts.iter().all(|it| it.status != Status::Committed));
-        Ok(())
+        client.open_account(NewAccount::new(AccountId(ERIK + 1))).await?;
+        client.transfer(&transfer("there", ALICE, ERIK + 1)).await?;
+        client.transfer(&transfer("back", ERIK + 1, ALICE)).await.map(drop)
     });
-    assert!(findings.torn > 0, "the declined batch went unnoticed");
+    assert_eq!(records(findings), [true, false]);
 }
 
 /// What `range verify` finds.
