@@ -222,3 +222,9 @@ SELECT count(*) FROM transfers WHERE 'big' IN (CASE WHEN amount > 20 THEN 'big' 
 SELECT count(*) FROM transfers WHERE status NOT IN ('declined', CASE WHEN amount > 20 THEN 'committed' WHEN amount > 0 THEN '' END)
 SELECT count(*) FROM (SELECT status, CASE WHEN amount > 20 THEN 'committed' END wanted FROM transfers) x WHERE status IN ('declined', wanted)
 SELECT count(*) FROM transfers WHERE status = ANY(ARRAY[CASE WHEN amount > 20 THEN 'committed' END])
+
+-- Subqueries that differ only in the rows of a scan
+SELECT coalesce((SELECT sum(amount) FROM (SELECT amount FROM entries WHERE account = 2 ORDER BY amount LIMIT 5) t), 0) AS a, coalesce((SELECT sum(amount) FROM (SELECT amount FROM entries WHERE account = 22 ORDER BY amount LIMIT 5) t), 0) AS b
+SELECT coalesce((SELECT max(n) FROM (SELECT row_number() OVER () AS n FROM holds) t), 0) - coalesce((SELECT max(n) FROM (SELECT row_number() OVER () AS n FROM accounts) t), 0) AS difference
+SELECT (SELECT count(*) FROM generate_series(1, 5) g) AS a, (SELECT count(*) FROM generate_series(1, 10) g) AS b
+SELECT * FROM (SELECT g FROM generate_series(1, 5) g ORDER BY g DESC LIMIT 1) t UNION ALL SELECT * FROM (SELECT g FROM generate_series(1, 10) g ORDER BY g DESC LIMIT 1) t ORDER BY 1

@@ -176,35 +176,35 @@ fn translate_table(table: &mut TableFactor) -> Result<()> {
             let is_integer = arguments.iter().all(|it| matches!(it, Expr::Cast { .. }));
             arguments.iter_mut().for_each(|it| uncast(it));
             let bounds: Option<Vec<_>> = arguments.iter().map(|it| digits(it)).collect();
-            match (name.as_str(), bounds) {
+            let column = alias.as_ref().map_or(Ident::new(&name), |it| it.name.clone());
+            let value = Expr::Identifier("value".into());
+            let (item, bounds) = match (name.as_str(), bounds) {
                 // PostgreSQL has no table function of this name.
-                ("range", Some(_)) => {}
+                ("range", Some(bounds)) => (value.to_string(), bounds),
                 // DataFusion's series is always of `bigint`, in a column called `value`.
                 ("generate_series", Some(bounds)) => {
-                    let column = alias.as_ref().map_or(Ident::new(&name), |it| it.name.clone());
-                    let value = Expr::Identifier("value".into());
                     let value =
                         cast_to(if is_integer { Type::Integer } else { Type::Bigint }, value);
-                    let query =
-                        format!("SELECT {value} AS {column} FROM {name}({})", bounds.join(", "));
-                    let subquery = Parser::new(&PostgreSqlDialect {})
-                        .try_with_sql(&query)
-                        .and_then(|mut it| it.parse_query());
-                    let subquery =
-                        subquery.map_err(|_| unsupported(format!("the alias {column}")))?;
-                    *table = TableFactor::Derived {
-                        lateral: false,
-                        subquery,
-                        alias: alias.take(),
-                        sample: None,
-                    };
+                    (format!("{value} AS {column}"), bounds)
                 }
                 _ => {
                     return Err(unsupported(format!(
                         "{name} in FROM, except generate_series of integer constants,"
                     )));
                 }
-            }
+            };
+            // DataFusion compares scans by name, so only the alias tells two series apart.
+            let call = format!("{name}({})", bounds.join(", "));
+            let subquery = Parser::new(&PostgreSqlDialect {})
+                .try_with_sql(&format!("SELECT {item} FROM {call} AS \"{call}\""))
+                .and_then(|mut it| it.parse_query());
+            let subquery = subquery.map_err(|_| unsupported(format!("the alias {column}")))?;
+            *table = TableFactor::Derived {
+                lateral: false,
+                subquery,
+                alias: alias.take(),
+                sample: None,
+            };
             Ok(())
         }
         TableFactor::Table {

@@ -68,7 +68,9 @@ fn replace(
             None => {
                 let plan = state.optimize(&replace((*named.input).clone(), repeated, state)?)?;
                 let table = provider_as_source(Arc::new(Once { plan, rows: OnceCell::new() }));
-                LogicalPlanBuilder::scan(named.alias.clone(), table, None)?.build()?
+                // DataFusion compares scans by name, and runs only one of two equal subqueries.
+                let scan = LogicalPlanBuilder::scan(format!("shared_{index}"), table, None)?;
+                scan.alias(named.alias.clone())?.build()?
             }
         };
         repeated[index].1 = Some(scan.clone());
