@@ -32,15 +32,16 @@ export const openStatement = view("statement", "account", async id => {
   const path = `v1/accounts/${encodeURIComponent(id)}`;
   const { balance, available, currency, timestamp } = await call("GET", path);
   const summary = figures([
-    ["Balance", `${money(balance, currency)} ${currency}`],
-    ["Available", `${money(available, currency)} ${currency}`],
+    ["Currency", currency],
+    ["Balance, in minor units", money(balance)],
+    ["Available", money(available)],
     ["As of, in UTC", moment(timestamp).slice(0, 23)],
   ]);
   const card = el("div.card.scrolls");
   const rows = [];
   async function load(cursor) {
     const { entries, next } = await call("GET", `${path}/entries?limit=${PAGE}&cursor=${cursor}`);
-    rows.push(...entries.map(entry => entryRow(entry, currency)));
+    rows.push(...entries.map(entryRow));
     const onclick = () => {
       older.disabled = true;
       load(next).catch(error => older.replaceWith(problem(error)));
@@ -54,27 +55,27 @@ export const openStatement = view("statement", "account", async id => {
   return [el("div.card", summary), card];
 });
 
-function entryRow({ timestamp, id, payer, amount, balance }, currency) {
-  const shown = money(amount, currency);
+function entryRow({ timestamp, id, payer, amount, balance }) {
+  const shown = money(amount);
   return [
     el("a", { href: `#audit/${timestamp}`, title: "Audit the books at this moment" }, moment(timestamp)),
     el("span.transfer-id", { title: id }, id),
     accountLink(payer),
     amount.startsWith("-") ? shown : el("span.credit", `+${shown}`),
-    money(balance, currency),
+    money(balance),
   ];
 }
 
 export const openAudit = view("audit", "at", async when => {
   const [body, began] = [when === "now" ? {} : { at: parseMoment(when) }, performance.now()];
   const { timestamp, accounts, totals, balanced } = await call("POST", "v1/audits", { body, patience: 120_000 });
-  const sums = Object.entries(totals).map(([currency, total]) => [currency, money(total, currency)]);
+  const sums = Object.entries(totals).map(([currency, total]) => [currency, money(total)]);
   return [el("div.card",
     el("header",
       el(`span.pill.${balanced ? "good" : "bad"}`, balanced ? "The books balance" : "The books do not balance"),
       el("span.muted", `at timestamp ${timestamp}`)),
     figures([["Moment, in UTC", moment(timestamp)], ["Accounts", count(accounts)], ["Took", millis(performance.now() - began)]]),
-    sums.length > 0 && table(["Currency", "#Sum of all balances"], sums))];
+    sums.length > 0 && table(["Currency", "#Sum of all balances, in minor units"], sums))];
 });
 
 for (const button of document.querySelectorAll("[data-ago]")) {

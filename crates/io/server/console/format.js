@@ -17,14 +17,8 @@ export const bytes = orDash(size => {
   return `${threeDigits(size / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 });
 
-/** Minor units, with as many decimals as the currency has. */
-export function money(units, currency) {
-  const style = new Intl.NumberFormat("en", { style: "currency", currency });
-  const decimals = style.resolvedOptions().maximumFractionDigits;
-  const digits = units.replace("-", "").padStart(decimals + 1, "0");
-  const whole = count(BigInt(digits.slice(0, digits.length - decimals)));
-  return `${units.startsWith("-") ? "−" : ""}${whole}${decimals ? `.${digits.slice(-decimals)}` : ""}`;
-}
+/** Minor units, as they are. The ledger does not know how many decimals a currency has. */
+export const money = units => count(BigInt(units)).replace("-", "−");
 
 /** A timestamp in UTC, to the nanosecond, which `parseMoment` takes back exactly. */
 export function moment(timestamp) {

@@ -68,12 +68,14 @@ visit("an application may watch, but may not audit or cause a failure", async ({
   await see("#view-audit .problem", /role/);
 });
 
+async function postAsTreasurer(page, path, data) {
+  const answer = await page.request.post(home + path, { data, headers: { authorization: `Bearer ${tokens.treasurer}` } });
+  return [429, 503, 504].includes(answer.status()) ? postAsTreasurer(page, path, data) : assert.ok(answer.ok(), await answer.text());
+}
+
 visit("an auditor follows a statement to the books at that moment", async ({ page, see, signIn }) => {
   const [mint, wallet] = ["18446744073709551615", "9007199254740993"];
-  const post = async (path, data) => {
-    const answer = await page.request.post(home + path, { data, headers: { authorization: `Bearer ${tokens.treasurer}` } });
-    return [429, 503, 504].includes(answer.status()) ? post(path, data) : assert.ok(answer.ok(), await answer.text());
-  };
+  const post = (path, data) => postAsTreasurer(page, path, data);
   const pay = (id, amount) =>
     post("v1/transfers", { id, legs: [{ account: mint, amount: `-${amount}` }, { account: wallet, amount }] });
   await post("v1/accounts/batch", { accounts: [{ id: mint, allow_negative: true }, { id: wallet }] });
@@ -89,10 +91,11 @@ visit("an auditor follows a statement to the books at that moment", async ({ pag
   await see("#view-statement .problem", /account/);
   await page.getByLabel("Account", { exact: true }).fill(wallet);
   await page.keyboard.press("Enter");
-  await see("#view-statement dd", "90,071,992,547,410.18 USD");
+  await see("#view-statement dd", /^9,007,199,254,741,018$/);
+  await see("#view-statement dd", /^USD$/);
   await page.getByRole("button", { name: "Older entries" }).click();
   const first = page.locator("tr", { hasText: "<b>first</b>" });
-  assert.match(await first.innerText(), /\+90,071,992,547,409\.93/);
+  assert.match(await first.innerText(), /\+9,007,199,254,740,993\s/);
   const hiddenWidth = page.locator("#view-statement .scrolls").evaluate(card => card.scrollWidth - card.clientWidth);
   assert.equal(await hiddenWidth, 0, "the balances are cut off");
 
@@ -106,6 +109,21 @@ visit("an auditor follows a statement to the books at that moment", async ({ pag
     await page.keyboard.press("Enter");
     await see(`#view-audit ${selector}`, text);
   }
+});
+
+visit("a statement and an audit show any currency in minor units", async ({ page, see, signIn }) => {
+  const post = (path, data) => postAsTreasurer(page, path, data);
+  await page.goto(`${home}#statement`);
+  await signIn(tokens.auditor);
+  for (const [currency, mint, wallet] of [["HUF", "9007199254741001", "9007199254741002"], ["USDC", "9007199254741003", "9007199254741004"]]) {
+    await post("v1/accounts/batch", { accounts: [{ id: mint, currency, allow_negative: true }, { id: wallet, currency }] });
+    await post("v1/transfers", { id: "issue", legs: [{ account: mint, amount: "-12345" }, { account: wallet, amount: "12345" }] });
+    await page.goto(`${home}#statement/${mint}`);
+    await see("#view-statement dl", new RegExp(`${currency}\\s*Balance, in minor units\\s*−12,345`));
+  }
+  await page.goto(`${home}#audit/now`);
+  await see("#view-audit .pill", "The books balance");
+  await see("#view-audit td", "USDC");
 });
 
 visit("a visitor starts traffic and watches the three failures", async ({ page, see, signIn }) => {
