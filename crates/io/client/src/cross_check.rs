@@ -121,6 +121,8 @@ impl<C: Runtime> Client<C> {
         for _ in 1..MAX_TRIES {
             match ask().await {
                 Err(error) if error.is_passing() => self.cluster.pause(PAUSE).await,
+                // The timestamp has left the retention window meanwhile. The next try picks another.
+                Err(Error::Invalid(_)) if matches!(source, Source::UsersRows) => {}
                 result => return result,
             }
         }

@@ -397,6 +397,15 @@ fn replicas_can_be_compared_though_that_takes_longer_than_the_window() {
     assert!(comparisons.iter().all(|range| range.agree()), "{comparisons:?}");
 }
 
+#[test]
+fn a_cross_check_outlasts_a_failover_that_is_longer_than_the_window() {
+    let mut scene = scene_with(Layout { retention: ms(300), ..Layout::plain(3) });
+    write(&mut scene, "a", Some("here"));
+    scene.kill(NodeId(3));
+    let findings = scene.ask(async |client| client.raw.cross_check(128 << 10).await);
+    assert!(findings.earliest.is_empty(), "{findings:?}");
+}
+
 /// Node 3 still has Bob's range as it was, when a merge brings it only the start of that span.
 #[test]
 fn a_replica_that_a_merge_replaces_in_part_leaves_no_data_behind() {
