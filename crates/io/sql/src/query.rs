@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::ControlFlow,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use arrow_pg::datatypes::{df::deserialize_parameters_with_server_types, field_into_pg_type};
@@ -69,6 +69,13 @@ pub struct Prepared {
     pub parameters: Vec<Type>,
     /// The query as it was given, if a parameter is an array.
     unplanned: Option<Box<ast::Statement>>,
+    /// The types of the result's columns, once the client has been told them.
+    described: OnceLock<Vec<Type>>,
+}
+
+fn column_types(plan: &Plan) -> Vec<Type> {
+    let fields = dialect::describe(&plan.columns(), &portal::Format::UnifiedText);
+    fields.unwrap_or_default().iter().map(|it| it.datatype().clone()).collect()
 }
 
 /// A parameter as the client sent it.
@@ -97,16 +104,17 @@ impl Prepared {
             }
         };
         let parameters = types.into_iter().map(|it| it.unwrap_or(Type::TEXT)).collect();
-        Ok(Self { work, parameters, unplanned })
+        Ok(Self { work, parameters, unplanned, described: OnceLock::new() })
     }
 
     /// Its work, with the result's columns as far as they can be known without the parameters.
     pub fn unbound(&self, engine: &Engine) -> Work {
         let mut work = self.work.clone();
-        if let Work::Query(plan, _) = &mut work
-            && let Ok(optimized) = engine.optimize(plan, None)
-        {
-            **plan = optimized;
+        if let Work::Query(plan, _) = &mut work {
+            if let Ok(optimized) = engine.optimize(plan, None) {
+                **plan = optimized;
+            }
+            self.described.get_or_init(|| column_types(plan));
         }
         work
     }
@@ -134,6 +142,12 @@ impl Prepared {
         }
         plan.logical = catalog::name_user(plan.logical.clone(), user)?;
         **plan = engine.optimize(plan, zone)?;
+        // The client would decode the values by the types that it was told.
+        if self.described.get().is_some_and(|told| *told != column_types(plan)) {
+            return Err(Error::Unsupported(
+                "a prepared statement whose result types are known only once it is bound".into(),
+            ));
+        }
         Ok(work)
     }
 

@@ -155,6 +155,15 @@ def after_failed_pipeline(db):
     return answer(db, "SHOW timezone")
 
 
+def described_and_sent(db, query, value):
+    """The types of a prepared statement's columns, as described and as sent, or None if it is refused."""
+    db.pgconn.prepare(b"", query.encode())
+    described, sent = db.pgconn.describe_prepared(b""), db.pgconn.exec_prepared(b"", [value.encode()])
+    if described.error_message or sent.error_message:
+        return None
+    return [[result.ftype(column) for column in range(result.nfields)] for result in (described, sent)]
+
+
 def problems(ours, theirs):
     def compare(may_refuse, *call):
         got, wanted = answer(ours, *call), answer(theirs, *call)
@@ -187,6 +196,13 @@ def problems(ours, theirs):
         got, wanted = check(ours, *arguments), check(theirs, *arguments)
         if got != wanted:
             yield f"{check.__name__} {arguments}: {got}, PostgreSQL: {wanted}"
+
+    # A column of mixed types, in a query that can be optimized only once it has its parameter, or at once.
+    for may_refuse, kind in [(True, "numeric"), (False, "bigint")]:
+        query = f"SELECT count(*) FROM generate_series(1, 9) g WHERE g::text = '' || $1::{kind} UNION ALL SELECT 2.5::float8"
+        got, wanted = described_and_sent(ours, query, "5"), described_and_sent(theirs, query, "5")
+        if wanted is None or got != wanted and not (may_refuse and got is None):
+            yield f"{query} was described and sent as {got}, PostgreSQL: {wanted}"
 
     # PostgreSQL 15 rejects these, and later versions read the first as 5.
     for query in ["SELECT 0b101", "SELECT 10L", f"SELECT count(DISTINCT *) {ROW}", f"SELECT count(i, n) {ROW}"]:
