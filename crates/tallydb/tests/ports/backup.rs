@@ -3,6 +3,8 @@
 use std::{
     cell::Cell,
     fs,
+    io::Write,
+    net::TcpStream,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -273,6 +275,25 @@ fn holds_states_metadata_and_users_keys_are_restored() {
         source.command(&["backup", "--incremental", "--to"], archive).unwrap_err();
     assert!(code == NO && complaint.contains("another history"), "{complaint}");
     assert_eq!(fs::read_dir(archive).unwrap().count(), 3);
+}
+
+#[test]
+fn a_poll_that_was_abandoned_before_a_restore_hides_no_change_after_it() {
+    let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let target = Cluster::empty(1, Options::default());
+    target.get("/v1/changes").ok();
+    let cursor = source.get("/v1/changes").ok()["through"].take();
+    source.post("/v1/transfers", transfer("late", 2, 300, 1)).ok();
+    source.back_up(&[], archive.path());
+
+    let mut poll = TcpStream::connect(target.lab.manifest().unwrap().nodes[0].http).unwrap();
+    poll.write_all(b"GET /v1/changes?wait_ms=60000 HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
+    thread::sleep(Duration::from_secs(1));
+    drop(poll);
+    target.command(&["restore", "--from"], archive.path()).unwrap();
+
+    let page = target.get(&format!("/v1/changes?after={}", cursor.as_str().unwrap())).ok();
+    assert_eq!(page["changes"][0]["id"], "late", "{page}");
 }
 
 #[test]

@@ -61,11 +61,18 @@ fn accounts(first: Option<u64>, last: Option<u64>) -> RangeInclusive<AccountId> 
     AccountId(first.unwrap_or(0))..=AccountId(last.unwrap_or(u64::MAX))
 }
 
+/// A feed, and when the books began that it has read.
+struct Opened {
+    feed: Feed,
+    /// A restore changes this, and adds history where the feed may have found none.
+    began: Timestamp,
+}
+
 /// What one node keeps for the consumers that it serves.
 pub struct Feeds {
     gateway: client::Client,
     /// Each with when it was parked, oldest first.
-    parked: Mutex<VecDeque<(Instant, Feed)>>,
+    parked: Mutex<VecDeque<(Instant, Opened)>>,
     /// What the feeds that are scanning share. The parked feeds may hold as much again.
     max_bytes: usize,
     scans: Arc<Semaphore>,
@@ -81,21 +88,32 @@ impl Feeds {
         }
     }
 
-    fn unpark(&self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> Option<Feed> {
+    /// A parked feed that can go on from `after`, or else a new one.
+    async fn open(
+        &self,
+        accounts: RangeInclusive<AccountId>,
+        after: Option<u64>,
+    ) -> std::result::Result<Opened, Error> {
+        let after = after.map(Timestamp);
+        let feed = self.gateway.feed(accounts.clone(), after)?;
+        let began = self.gateway.beginning().await?;
+        // An earlier poll from the beginning may have left its first window unfinished.
+        let after = after.unwrap_or(began.previous());
         let mut parked = self.parked.lock();
-        let found = parked.iter_mut().rposition(|(_, feed)| feed.seek(accounts, after))?;
-        parked.remove(found).map(|(_, feed)| feed)
+        let fits = |it: &mut Opened| it.began == began && it.feed.seek(&accounts, after);
+        let found = parked.iter_mut().rposition(|(_, it)| fits(it));
+        Ok(found.and_then(|it| parked.remove(it)).map_or(Opened { feed, began }, |(_, it)| it))
     }
 
-    fn park(&self, feed: Feed) {
+    fn park(&self, opened: Opened) {
         let mut parked = self.parked.lock();
-        parked.push_back((Instant::now(), feed));
-        let mut bytes: usize = parked.iter().map(|(_, feed)| feed.bytes()).sum();
+        parked.push_back((Instant::now(), opened));
+        let mut bytes: usize = parked.iter().map(|(_, it)| it.feed.bytes()).sum();
         loop {
             let is_full = parked.len() > MAX_CONSUMERS || bytes > self.max_bytes;
-            let feeds = parked.iter().map(|(since, feed)| (since.elapsed(), feed.is_unfinished()));
+            let feeds = parked.iter().map(|(since, it)| (since.elapsed(), it.feed.is_unfinished()));
             let Some(place) = next_to_drop(&Vec::from_iter(feeds), is_full) else { return };
-            bytes -= parked.remove(place).map_or(0, |(_, feed)| feed.bytes());
+            bytes -= parked.remove(place).map_or(0, |(_, it)| it.feed.bytes());
         }
     }
 }
@@ -114,12 +132,12 @@ fn next_to_drop(feeds: &[(Duration, bool)], is_full: bool) -> Option<usize> {
 /// A poll's feed, which is parked however the poll ends, even if its client hangs up.
 struct Polled<'a> {
     feeds: &'a Feeds,
-    feed: Option<Feed>,
+    opened: Option<Opened>,
 }
 
 impl Drop for Polled<'_> {
     fn drop(&mut self) {
-        self.feeds.park(self.feed.take().expect("only this takes it"));
+        self.feeds.park(self.opened.take().expect("only this takes it"));
     }
 }
 
@@ -138,15 +156,9 @@ impl Api {
             }
             let _slot = admit(grant.as_ref())?;
             let page = async {
-                let mut feed = self.open_feed(first_account, last_account, after)?;
-                if after.is_none() {
-                    // An earlier poll from the beginning may have left its first window unfinished.
-                    let before_all = self.feeds.gateway.beginning().await?.previous();
-                    let accounts = accounts(first_account, last_account);
-                    feed = self.feeds.unpark(&accounts, before_all).unwrap_or(feed);
-                }
-                let mut polled = Polled { feeds: &self.feeds, feed: Some(feed) };
-                let feed = polled.feed.as_mut().expect("it was just opened");
+                let opened = self.feeds.open(accounts(first_account, last_account), after).await?;
+                let mut polled = Polled { feeds: &self.feeds, opened: Some(opened) };
+                let feed = &mut polled.opened.as_mut().expect("it was just opened").feed;
                 self.next_page(feed, limit.unwrap_or(DEFAULT_LIMIT), wait).await
             };
             self.unless_cut_off(grant.as_ref(), page).await
@@ -166,25 +178,12 @@ impl Api {
     ) -> Result<impl Stream<Item = Result<ChangePage>>> {
         let slot = admit(grant.as_ref())?;
         // This refuses a span that is empty before the stream begins.
-        self.open_feed(request.first_account, request.last_account, None)?;
+        let span = accounts(request.first_account, request.last_account);
+        self.feeds.gateway.feed(span, None).map_err(Error::from)?;
         let follower = Follower { api: self, request, grant, _slot: slot };
         Ok(stream::try_unfold(follower, async |mut follower| {
             Ok(Some((follower.next().await?, follower)))
         }))
-    }
-
-    fn open_feed(
-        &self,
-        first: Option<u64>,
-        last: Option<u64>,
-        after: Option<u64>,
-    ) -> std::result::Result<Feed, Error> {
-        let accounts = accounts(first, last);
-        let after = after.map(Timestamp);
-        match after.and_then(|after| self.feeds.unpark(&accounts, after)) {
-            Some(feed) => Ok(feed),
-            None => Ok(self.feeds.gateway.feed(accounts, after)?),
-        }
     }
 
     async fn next_page(
@@ -228,19 +227,27 @@ struct Follower {
 impl Follower {
     async fn next(&mut self) -> Result<ChangePage> {
         let Self { api, request, grant, .. } = self;
-        let mut feed = api.open_feed(request.first_account, request.last_account, request.after)?;
+        let accounts = accounts(request.first_account, request.last_account);
         let limit = request.limit.unwrap_or(MAX_CHANGES);
         let page = async {
-            loop {
-                match api.next_page(&mut feed, limit, HEARTBEAT_INTERVAL).await {
+            let open = || api.feeds.open(accounts.clone(), request.after);
+            let mut opened = loop {
+                match open().await {
                     Err(error) if error.is_passing() => sleep(RETRY_PAUSE).await,
-                    result => return result,
+                    result => break result?,
                 }
-            }
+            };
+            let page = loop {
+                match api.next_page(&mut opened.feed, limit, HEARTBEAT_INTERVAL).await {
+                    Err(error) if error.is_passing() => sleep(RETRY_PAUSE).await,
+                    result => break result?,
+                }
+            };
+            api.feeds.park(opened);
+            Ok(page)
         };
         let page = api.unless_cut_off(grant.as_ref(), page).await?;
         request.after = Some(page.through);
-        api.feeds.park(feed);
         Ok(page)
     }
 }
