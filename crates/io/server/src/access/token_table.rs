@@ -48,7 +48,7 @@ pub struct TokenTable {
 
 impl TokenTable {
     /// Reads the table, with every change that has been acknowledged.
-    pub async fn read(client: &Client) -> Result<Self, Error> {
+    pub async fn read(client: &Client<impl Cluster>) -> Result<Self, Error> {
         let read = DataRequest::Read { key: Key::new(TOKENS_KEY), when: When::Now }.into();
         let Response::Row { head, .. } = client.cluster().call(read, Via::Route).await? else {
             return Err(Error::Unintelligible);
@@ -66,33 +66,61 @@ impl TokenTable {
         self.tokens.values().map(|(_, hash)| *hash).zip(self.holders()).collect()
     }
 
-    pub async fn add(client: &Client, holder: &Holder, hash: TokenHash) -> Result<(), Error> {
+    pub async fn add(
+        client: &Client<impl Cluster>,
+        holder: &Holder,
+        hash: TokenHash,
+    ) -> Result<(), Error> {
         let (name, entry) = (&holder.name, (holder.role, hash));
-        let add = |table: &mut Self| match table.tokens.insert(name.clone(), entry) {
-            Some(old) if old != entry => Err(Error::IdConflict(Difference::Other)),
-            None if table.tokens.len() > MAX_TOKENS => {
-                Err(Invalid::new("name", format!("there are {MAX_TOKENS} tokens already")).into())
+        let mut first = None;
+        let add = |table: &mut Self| {
+            // An earlier copy of the swap may have made this token, and it may be revoked by now.
+            let first = first.get_or_insert_with(|| table.clone());
+            if table.tokens.get(name) != Some(&entry) && table.hides_a_change_since(first) {
+                return Err(Error::OutcomeUnknown);
             }
-            _ => Ok(()),
+            match table.tokens.insert(name.clone(), entry) {
+                Some(old) if old != entry => Err(Error::IdConflict(Difference::Other)),
+                None if table.tokens.len() > MAX_TOKENS => {
+                    Err(Invalid::new("name", format!("there are {MAX_TOKENS} tokens already"))
+                        .into())
+                }
+                _ => Ok(()),
+            }
         };
         Self::change(client, add).await
     }
 
     /// Returns whose token it was, if there was one.
-    pub async fn remove(client: &Client, name: &str) -> Result<Option<Holder>, Error> {
-        let mut removed = None;
+    pub async fn remove(
+        client: &Client<impl Cluster>,
+        name: &str,
+    ) -> Result<Option<Holder>, Error> {
+        let mut first = None;
         let remove = |table: &mut Self| {
-            let entry = table.tokens.remove_entry(name);
-            removed = entry.map(|(name, (role, _))| Holder { name, role }).or(removed.take());
+            // A token that has taken the name since the first try is another.
+            let found = table.tokens.get(name).copied();
+            if *first.get_or_insert(found) == found {
+                table.tokens.remove(name);
+            }
             Ok(())
         };
-        Self::change(client, remove).await.map(|()| removed)
+        Self::change(client, remove).await?;
+        Ok(first.flatten().map(|(role, _)| Holder { name: name.into(), role }))
+    }
+
+    /// Whether a token has been both made and revoked since `earlier`. Each revision does one or the other.
+    fn hides_a_change_since(&self, earlier: &Self) -> bool {
+        let only_in = |one: &Self, other: &Self| {
+            one.tokens.iter().filter(|(name, entry)| other.tokens.get(*name) != Some(entry)).count()
+        };
+        earlier.revision + (only_in(self, earlier) + only_in(earlier, self)) as u64 != self.revision
     }
 
     /// Applies `edit` in a compare-and-swap loop, until a swap succeeds, `edit` finds nothing to
     /// do, or the client's deadline comes.
     async fn change(
-        client: &Client,
+        client: &Client<impl Cluster>,
         mut edit: impl FnMut(&mut Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut old = Self::read(client).await?;
@@ -121,7 +149,11 @@ impl TokenTable {
         Ok((new.tokens != self.tokens).then_some(new))
     }
 
-    async fn compare_and_swap(&self, client: &Client, new: &Self) -> Result<bool, Error> {
+    async fn compare_and_swap(
+        &self,
+        client: &Client<impl Cluster>,
+        new: &Self,
+    ) -> Result<bool, Error> {
         let encode = |table: &Self| Value::new(&wire::encode(table));
         let expect = if self.revision == 0 { Expect::Absent } else { Expect::Value(encode(self)) };
         let action = Action::Put { value: encode(new), minimum: 0 };
@@ -131,5 +163,87 @@ impl TokenTable {
             Response::Written { refusal, .. } => Ok(refusal.is_none()),
             _ => Err(Error::Unintelligible),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+
+    use tally_security::Token;
+    use tally_types::{Failure, Head, Refusal, Request, Row, Timestamp};
+
+    use super::*;
+
+    /// Makes the token of this name, or revokes it.
+    fn toggle(table: &mut TokenTable, name: &str) {
+        table.revision += 1;
+        if table.tokens.remove(name).is_none() {
+            table.tokens.insert(name.into(), (Role::Admin, Token::generate().hash()));
+        }
+    }
+
+    /// Refuses the first swap, since others have toggled these names `meanwhile`.
+    struct Raced {
+        table: RefCell<TokenTable>,
+        meanwhile: Cell<&'static [&'static str]>,
+        /// An earlier copy of the swap came before them, and its reply was lost.
+        was_applied: bool,
+    }
+
+    impl Cluster for Raced {
+        async fn call(&self, request: Request, _: Via) -> Result<Response, Failure> {
+            let (mut table, at) = (self.table.borrow_mut(), Timestamp::ZERO);
+            let Request::Data(DataRequest::Write(write)) = request else {
+                let row = Row::new(Value::new(&wire::encode(&*table)), 0, 0);
+                return Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
+            };
+            let Action::Put { value, .. } = write.action else { unreachable!() };
+            let others = self.meanwhile.take();
+            if others.is_empty() || self.was_applied {
+                *table = wire::decode(&value).unwrap();
+            }
+            others.iter().for_each(|name| toggle(&mut table, name));
+            let refusal = (!others.is_empty()).then_some(Refusal::Absent);
+            Ok(Response::Written { timestamp: at, refusal })
+        }
+    }
+
+    /// The table starts with the token "old".
+    fn raced(was_applied: bool, meanwhile: &'static [&'static str]) -> Client<Raced> {
+        let mut table = TokenTable::default();
+        toggle(&mut table, "old");
+        Client::over(Raced { table: table.into(), meanwhile: meanwhile.into(), was_applied })
+    }
+
+    async fn add_new(client: &Client<Raced>) -> Result<(), Error> {
+        TokenTable::add(client, &Holder::new("new", Role::Admin)?, Token::generate().hash()).await
+    }
+
+    fn names(client: &Client<Raced>) -> Vec<String> {
+        client.cluster().table.borrow().tokens.keys().map(ToString::to_string).collect()
+    }
+
+    #[tokio::test]
+    async fn a_token_that_is_revoked_before_its_maker_hears_of_it_stays_revoked() {
+        let client = raced(true, &["new"]);
+        assert_eq!(add_new(&client).await, Err(Error::OutcomeUnknown));
+        assert_eq!(names(&client), ["old"]);
+    }
+
+    #[tokio::test]
+    async fn a_token_is_made_though_others_are_made_and_revoked_meanwhile() {
+        for was_applied in [false, true] {
+            let client = raced(was_applied, &["old", "other"]);
+            assert_eq!(add_new(&client).await, Ok(()));
+            assert_eq!(names(&client), ["new", "other"]);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_revocation_spares_the_next_token_of_that_name() {
+        let client = raced(true, &["old"]);
+        assert!(TokenTable::remove(&client, "old").await.unwrap().is_some());
+        assert_eq!(names(&client), ["old"]);
     }
 }
