@@ -105,6 +105,12 @@ test("a class's getters are fields, and its methods are not", async (t) => {
   }
 });
 
+test("the last moment of a business day stays in that day", () => {
+  const { fromChange } = require("./dist/messages");
+  const last = BigInt(Date.UTC(2027, 0, 1)) * 1_000_000n - 1n;
+  assert.equal(fromChange({ timestamp: last, effectiveAt: last }).effectiveAt.getUTCFullYear(), 2026);
+});
+
 test("null is taken for absent", () => {
   const { toTransfer } = require("./dist/messages");
   const nulls = { metadata: null, reference: null, reverses: null, effectiveAt: null };

@@ -48,8 +48,9 @@ export function timestamped(timestamp: bigint): Timestamped {
   return { timestamp, time: toDate(timestamp) };
 }
 
-function toOptionalDate(timestamp: bigint | undefined): Date | undefined {
-  return timestamp === undefined ? undefined : toDate(timestamp);
+/** Rounds down, since the last moment of a day must stay in that day. */
+function toBusinessDate(timestamp: bigint | undefined): Date | undefined {
+  return timestamp === undefined ? undefined : new Date(Number(timestamp / NANOS_PER_MS));
 }
 
 export function toLegs(legs: readonly Leg[]): pb.Leg[] {
@@ -96,7 +97,7 @@ export function fromRecordedTransfer(found: pb.RecordedTransfer): RecordedTransf
     metadata,
     reference,
     reverses,
-    effectiveAt: toOptionalDate(found.effectiveAt),
+    effectiveAt: toBusinessDate(found.effectiveAt),
   };
   return { transfer, receipt: fromReceipt(found), hold };
 }
@@ -113,11 +114,12 @@ export function fromRecordedHold(found: pb.RecordedHold): RecordedHold {
 }
 
 export function fromEntry(entry: pb.Entry): Entry {
-  return { ...entry, time: toDate(entry.timestamp), effectiveAt: toOptionalDate(entry.effectiveAt) };
+  return { ...entry, time: toDate(entry.timestamp), effectiveAt: toBusinessDate(entry.effectiveAt) };
 }
 
 export function fromChange(change: feed.Change): Change {
-  const [effectiveAt, expiresAt] = [change.effectiveAt, change.expiresAt].map(toOptionalDate);
+  const effectiveAt = toBusinessDate(change.effectiveAt);
+  const expiresAt = change.expiresAt === undefined ? undefined : toDate(change.expiresAt);
   return { ...change, time: toDate(change.timestamp), effectiveAt, expiresAt };
 }
 

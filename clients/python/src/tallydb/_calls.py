@@ -250,7 +250,14 @@ def _timestamp(moment: Moment | None) -> int | None:
         return moment
     if moment.utcoffset() is None:
         raise Invalid(f"{moment} has no time zone")
-    return (moment - EPOCH) // timedelta(microseconds=1) * 1000
+    # A pandas.Timestamp is a datetime that also has nanoseconds.
+    nanoseconds: int = getattr(moment, "nanosecond", 0)
+    return (moment - EPOCH) // timedelta(microseconds=1) * 1000 + nanoseconds
+
+
+def _business_date(timestamp: int) -> datetime:
+    """Rounds down, since the last moment of a day must stay in that day."""
+    return EPOCH + timedelta(microseconds=timestamp // 1000)
 
 
 def _account(value: int) -> int:
@@ -315,7 +322,7 @@ def _details(message: Any) -> dict[str, Any]:
     return {
         "metadata": _optional(message, "metadata"),
         "reference": _optional(message, "reference"),
-        "effective_at": _optional(message, "effective_at", to_datetime),
+        "effective_at": _optional(message, "effective_at", _business_date),
     }
 
 
