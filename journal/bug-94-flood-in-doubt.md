@@ -47,6 +47,9 @@ is the only true answer. No fix can remove that case. A node's log falls over a 
 The rest is not known to be beyond a fix: the doubt of commits whose own leaseholder lives, and that of splits and lease transfers. In every case the answer is true, as
 [promise 5](../docs/promises.md) defines it. Reads still have no bulkhead.
 
+On five real nodes whose disks took 150 ms a write, with no other fault, three floods from six payers left 319 to 1,319 transfers in doubt. Placement split and moved the busy ranges one after another,
+for about 1.5 s each. With placement held off, or at 100 ms, none was in doubt. The machine was overloaded throughout.
+
 ## Tried and failed
 
 Two more narrowings were built, and run on the flood of 30,000 at many moments. [admission.md](admission.md) has the earlier attempts.
