@@ -87,6 +87,19 @@ impl Bucket {
         self.sync(to).await
     }
 
+    /// Gives `to` the contents of `from`, which may be gone afterwards. It does not sync.
+    ///
+    /// In a directory the library's own copy can leave a second name beside `to`.
+    pub(crate) async fn install(&self, from: &Path, to: &Path) -> object_store::Result<()> {
+        if self.directory.is_none() {
+            return self.store.copy(from, to).await;
+        }
+        match self.store.copy_if_not_exists(from, to).await {
+            Err(object_store::Error::AlreadyExists { .. }) => self.store.rename(from, to).await,
+            linked => linked,
+        }
+    }
+
     /// Returns once the file, which need not exist, would not come back after a loss of power.
     pub(crate) async fn delete(&self, name: &Path) -> Result<()> {
         match self.store.delete(name).await {

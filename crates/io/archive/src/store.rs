@@ -295,7 +295,7 @@ impl ParquetArchive {
         match self.check(&staged, &file.digest) {
             // In a directory the copy is a hard link, so it never replaces a synced file with one
             // that is not.
-            Ok(true) => self.unless_gone(store.copy(&staged, &published))?,
+            Ok(true) => self.unless_gone(self.bucket.install(&staged, &published))?,
             Ok(false) => {}
             Err(Error::Damaged(problem)) => {
                 tracing::warn!(file = %staged, problem, "discarding a damaged upload");
@@ -371,7 +371,16 @@ impl FileWriter for Writer<'_> {
             if digest != file.digest {
                 return Err(Error::Damaged("this node cannot make it again"));
             }
-            archive.wait(WRITE_TIMEOUT, archive.bucket.put(&archive.locate(&name)?, contents))?;
+            let (bucket, place) = (&archive.bucket, archive.locate(&name)?);
+            if bucket.directory.is_none() {
+                archive.wait(WRITE_TIMEOUT, bucket.put(&place, contents))?;
+            } else {
+                // A crash must leave no partial file among those that other programs read.
+                let copy = Path::from(format!("{}.again", archive.staged(file)));
+                archive.wait(WRITE_TIMEOUT, bucket.put(&copy, contents))?;
+                archive.unless_gone(bucket.store.rename(&copy, &place))?;
+                archive.wait(WRITE_TIMEOUT, bucket.sync(&place))?;
+            }
             tracing::warn!(file = %name, "uploaded a missing or damaged file again");
             Ok(())
         })

@@ -183,6 +183,19 @@ fn a_file_is_published_once_and_only_if_it_is_whole() {
 }
 
 #[test]
+fn a_file_whose_publisher_died_halfway_gets_no_second_name() {
+    let fixture = Fixture::new();
+    let (file, published) = (fixture.stage(&[a_page()]), fixture.published());
+    let folder = published.parent().unwrap();
+    fs::create_dir_all(folder).unwrap();
+    fs::hard_link(fixture.staged(), &published).unwrap();
+
+    assert_eq!(fixture.archive().publish(&file), Ok(true));
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 1);
+    assert!(published.exists() && !fixture.staged().exists());
+}
+
+#[test]
 fn a_bad_file_is_found_and_replaced_only_by_the_same_bytes() {
     let fixture = Fixture::new();
     let (file, archive, path) =
