@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tally_ledger::{AccountId, Error, keys};
 use tally_types::{
-    DirectoryRequest, Duty, NodeId, NodeStatus, Order, Position, RangeId, RangeRequest,
+    Denial, DirectoryRequest, Duty, NodeId, NodeStatus, Order, Position, RangeId, RangeRequest,
     RangeStatus, Request, Response, Scan, ScanKind, Scanned, Span, Timestamp,
 };
 
@@ -199,6 +199,11 @@ impl<C: Cluster> Client<C> {
         let (end, mut done, mut tries) = (range.span().end.clone(), Vec::new(), 0..MAX_RECOUNTS);
         loop {
             let comparison = self.compare(&range, at).await;
+            // That says nothing about the replicas.
+            let mut errors = comparison.checksums.iter().filter_map(|(_, sum)| sum.as_ref().err());
+            if let Some(denied @ Error::Denied(Denial::Forbidden)) = errors.next() {
+                return Err(denied.clone());
+            }
             if !comparison.agree()
                 && !comparison.diverge()
                 && tries.next().is_some()

@@ -387,6 +387,7 @@ fn orders_are_logged_by_name_and_no_secret_is_logged_or_stored() {
     assert_eq!(run("range split 77", wrong.reveal()).0, 6);
     assert_eq!(run("range split 77", &alice).0, 0);
     assert_eq!(run("range verify --timeout 60s", &alice).0, 0);
+    assert_eq!(run("range verify --timeout 60s", bob.trim()).0, 6);
     assert_eq!(run("token revoke bob", &alice).0, 0);
     assert!(!run("token list", &alice).1.contains("bob"));
     secure.0.lab.down().unwrap();
