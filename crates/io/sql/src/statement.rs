@@ -103,10 +103,17 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
                 return Err(error.into());
             }
             (_, Ok(statements)) => statements,
-            (strict, Err(_)) => strict.map_err(|error| match first_word(text) {
-                _ if text.to_uppercase().contains("TO STDOUT") => error.into(),
-                word if WRITES.contains(&word.as_str()) => Error::ReadOnly(word),
-                _ => error.into(),
+            (strict, Err(_)) => strict.map_err(|error| {
+                let upper = text.to_uppercase();
+                let is_copy_out = upper.contains("TO STDOUT");
+                match first_word(text) {
+                    _ if is_copy_out && upper.replace(' ', "_").contains("FORCE_QUOTE") => {
+                        Error::Unsupported("FORCE_QUOTE".into())
+                    }
+                    _ if is_copy_out => error.into(),
+                    word if WRITES.contains(&word.as_str()) => Error::ReadOnly(word),
+                    _ => error.into(),
+                }
             })?,
         },
     };
