@@ -7,6 +7,8 @@
 //! An operator spills when the pool refuses it more memory, but spilling and merging need memory
 //! too. So [`Pool`] refuses at half full, and keeps the rest for those who have no choice.
 
+mod checked;
+
 use std::{fmt, fs, io, sync::Arc};
 
 use datafusion::{
@@ -38,9 +40,12 @@ pub fn runtime(args: &Args) -> io::Result<RuntimeEnvBuilder> {
     // The disk is the node's, which must not find it full.
     let space = rustix::fs::statvfs(&args.spill_dir)?;
     let max_bytes = (args.spill_mib << 20).min(space.f_bavail * space.f_frsize / 4);
-    let disk = DiskManagerBuilder::default()
+    let files = DiskManagerBuilder::default()
         .with_mode(DiskManagerMode::Directories(vec![args.spill_dir.clone()]))
-        .with_max_temp_directory_size(max_bytes)
+        .with_max_temp_directory_size(max_bytes);
+    let files = checked::Files(Arc::new(files.build().map_err(io::Error::other)?));
+    let disk = DiskManagerBuilder::default()
+        .with_temp_file_factory(Arc::new(files))
         .with_max_spill_merge_fan_in(MAX_MERGED_RUNS);
     let limit = args.memory_mib << 20;
     let memory = Arc::new(Pool { limit, inner: GreedyMemoryPool::new(limit) });
