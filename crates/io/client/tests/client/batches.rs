@@ -37,3 +37,25 @@ fn a_batch_whose_decline_was_restored_in_part_is_a_conflict() {
         assert_eq!(answer, Err(tally_client::Error::IdConflict(Difference::Batch)));
     }
 }
+
+/// Has the record that a commit asks for at hand, and all others in an archive file that is damaged.
+struct PartlyArchived(Records);
+
+impl Cluster for PartlyArchived {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        match request {
+            Request::Data(DataRequest::Commit(_)) => self.0.call(request, via).await,
+            _ => Err(Failure::Archive(ArchiveFault::Damaged)),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the error does not name the archive")]
+fn known_issue_185_a_retry_that_needs_a_damaged_file_says_so() {
+    let batch = AtomicBatch::new(vec![pay("first"), pay("second")]).unwrap();
+    let declined = record(batch.request(), Outcome::Refused { op: 0, why: Refusal::BelowMinimum });
+    let client = Client::over(PartlyArchived(Records(vec![declined])));
+    let error = block_on(client.transfer_atomically(&batch)).unwrap_err();
+    assert!(error.to_string().contains("archive"), "the error does not name the archive");
+}
