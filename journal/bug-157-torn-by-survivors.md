@@ -29,49 +29,46 @@ Nothing is repaired in place: a half cannot be undone once later transfers have 
 
 ### Writes that no memo lists
 
-A memo has only a digest of its users' keys, and does not mention the action log. At first a transaction that had lost only those passed, with a note.
-`crates/core/ledger/src/cross_check/unlisted.rs` now judges them from the revived ranges' descriptors.
+A memo had only a digest of its users' keys, and does not mention the action log. `crates/core/ledger/src/cross_check/unlisted.rs` judges those.
 
-- If a range with the action log was revived, a change to an account that has no row there is torn. Books can be older than that log, so this holds for the changes
-  after its first row, or above the range's `ancestry.high`.
-- A general transaction is *in doubt* if it is above `ancestry.high` of every revived range with users' keys, and no user's key, or other write in such a range, is as new. The command fails.
-  If all the ranges with users' keys were revived, the doubt outlasts later writes, for the transactions that are older than the time in those ranges' generations.
-- The moment to go back to is before the first general transaction that is not a second older than the lowest `high`. A lost write can be stamped below `high`, since
-  a log is not in the order of timestamps. A leaseholder's floor lags its clock by 50 ms.
+- A general transaction's memo now says how many keys it put or deleted. Exactly as many versions must have its timestamp, and every version, even a deletion or an overwritten value, must have a record.
+- Those versions last only for `--retention`. So a revived range keeps the moment at which its survivors' log ended, as `ancestry.intact_through`, for good, through splits, merges and moves.
+  If the versions no longer reach to a second before that, and the books have any trace of users' keys, the command fails: transactions "may be torn". The second is there because a log is not in the order
+  of timestamps. A leaseholder's floor lags its clock by 50 ms. The command also fails for a record that is as late and has no count.
+- An idle range would look as if its survivors had been behind since its last write. So it logs a ceiling sixteen times in each retention window.
+- If a range with the action log was revived, every change to an account needs its row there, unless it was restored from a backup.
 
-## Still open
+On the way out, `restore --at` now refuses a backup in which a key was written between that moment and the backup's first, even if no record says so. It used to leave that key out.
 
-The attempt was to fail for every general transaction in the span of time that a range may have lost, with no change to the protocol. The descriptor does not give that span.
+## What is not checked
 
-| `range verify` still passes lost keys | Because |
-|---|---|
-| Once a key has been written after the recovery | The span has no known end. A generation has the time at which the directory's leader took over, which can be before the loss. So a lost write looks like a later one that was overwritten |
-| Once the range has split or merged, or has moved after a write | That overwrites `ancestry.high`. Falling back on the oldest possible time would refuse every recovered cluster after its first split |
-| If another range has kept a later user's key | A range that was idle looks like one that was behind. Judging each range alone would refuse clusters whose survivors missed nothing |
-| If every lost write is stamped below `high` | Doubting those too would refuse a cluster whose last transaction before a clean stop was a deletion |
-
-The command then exits 0 with a note, and the runbook has such clusters go back to before the survivors fell behind. A deletion or an overwritten value that lost its record is not found either,
-if nothing else is left of its transaction. Nor is a lost row of the action log, if it was the first, and its range has since split.
-
-The first two would be closed if a range kept both ends of the span for good, through splits and merges. The others need memos that say where their keys lie. Neither has been tried.
+A cluster that was restored from a torn one, to a later moment than the command named, has no revived range and no old versions. `--transactions` finds its torn transfers, but not its lost keys.
+A backup that is taken too late to have the keys of the moment cannot tell that one was deleted since, if the deletion lost its record and no other general transaction is as late. The runbook asks for an older backup then.
+An account's opening is no transaction, and nor is the row that the action log gets before it. Either can be lost alone, like any commit that only the lost disks held. A transfer that survived its account's opening is found.
 
 ## Test
 
-`crates/testing/sim/tests/survivors/torn.rs` tears each kind of transaction, in books that still balance. Its three `known_issue_157_` tests, for the first three rows above, are expected to fail.
-`tests/faults/torn_survivors.py` runs the first three cases, a lost key and a lost action on real nodes, and follows the way out. Against false alarms, every seed of the simulator now ends with a cross-check.
+`crates/testing/sim/tests/survivors/torn.rs` tears each kind of transaction, in books that still balance. It loses keys before a later write, a split, a merge and a move, beside another range's later key, and below the survivors' last timestamp.
+`tests/faults/torn_survivors.py` runs the first three cases, a lost key and a lost action on real nodes, and follows both ways out. Against false alarms, every seed of the simulator now ends with a cross-check, which counts keys too.
 
 ## Cost
 
-No format changes. On a cluster that has ever had a range revived, every `range verify` reads all history through the command, as a full backup does, in about 256 MiB. It reads users' keys again for each
+Disks and backups are of format 9, and messages of format 10. A general transaction's record is 3 bytes longer, and a descriptor 1 to 10. An idle range logs an entry every 225 s, by default.
+
+On a cluster that has ever had a range revived, every `range verify` reads all history through the command, as a full backup does, in about 256 MiB. It reads users' keys again for each
 half a million transactions. On any other cluster it asks each range for its descriptor once more.
 
-Some sound clusters are refused. That takes a general transaction which is newer than every user's key, and whose record lies in another range: one that only read or deleted, either after the recovery or in a range
-that did not go back. The next write to a key ends that. But a transaction that was under way at the failure can be stamped above `high` and still be whole. If no key
-as new as it is left from before the recovery, it can stay in doubt for good, and the only way out is the restore.
+Some sound clusters are refused. One that has users' keys, and has had a range revived, fails the command for good once `--retention` has passed since its survivors' log ended, even if it passed before.
+Nothing stores that verdict. Only a restore makes it pass again.
 
 ## Considered and rejected
 
-Judging by the keys alone, without `ancestry.high`. A range whose last transaction was a deletion would be refused, though it had lost nothing.
+The first fix changed no format. It doubted the general transactions above `ancestry.high` until a later key showed that the range had got that far. That passed a lost key after any later write to keys, in any range,
+after a split, merge or move, and if it was stamped below `high`. It never found a lone deletion. It also refused some clusters whose last transaction was a deletion.
+
+Checking the versions against the memo's digest. That covers the transaction's snapshot and the keys that it only read, which leave no trace.
+
+Failing for every general transaction in the span of time that may be lost. That would refuse every recovery under load, even one that lost nothing.
 
 ## Attempts to break it
 
@@ -86,4 +83,4 @@ No false alarm came under faults, with an archive, on 1.8 million transactions, 
 
 Later, with the refusal, five nodes went through four recoveries in a row that lost nothing. They took 3,931 general transactions and 377 changes to an account, and twice the disks were lost under that load.
 `range verify` passed straight after each recovery, and never called a transaction torn. It said "may be torn" in 2 of 14 checks: after a deletion, and after a load of which a fifth was deletions.
-That is the false alarm under "Cost", and the next write to a key ended it both times.
+That was the first fix's false alarm, and the next write to a key ended it both times.

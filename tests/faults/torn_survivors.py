@@ -7,7 +7,8 @@ The runbook's checks must refuse, and after the way out that they name, sending 
     key         the range with users' keys goes back, and a transfer that wrote one keeps all else
     action      the range with the action log goes back, and a change to an account keeps all else
 
-With `control` the survivors have missed nothing, and the checks must pass.
+With `control` the survivors have missed nothing, and the checks must pass. With `later`, another key is written
+and the last range splits before the checks. With `expired`, old versions are gone by then, so the way out is an older backup.
 """
 from types import SimpleNamespace
 
@@ -15,6 +16,7 @@ from rig import *
 from wire import Connection, field
 
 MODE, CONTROL = sys.argv[1], sys.argv[2:] == ["control"]
+IS_LATER, IS_EXPIRED = "later" in sys.argv, "expired" in sys.argv
 POLICY = {"hold": "1h", "merge_after": "1h", "repair_after": "1h", **({"split_bytes": 150000} if MODE == "record" else {})}
 PAYMENT = transfer("a-rent", 1, 2, 500, **({"reference": "invoice-7"} if MODE in ("reference", "refund") else {}))
 SENT = [PAYMENT] + ([transfer("refund", 2, 1, 500, reverses={"payer": 1, "id": "a-rent"})] if MODE == "refund" else [])
@@ -35,9 +37,17 @@ def balances(rig):
 
 def pay_with_a_key(rig):
     legs = field(2, field(1, 1) + field(2, 999)) + field(2, field(1, 2) + field(2, 1000))  # -500 and 500, in zigzag
+    commit(rig, field(5, field(1, b"order") + field(2, b"paid")) + field(6, field(1, b"a-rent") + legs))
+
+
+def put(rig, key):
+    commit(rig, field(1, key) + field(5, field(1, key) + field(2, b"set")))
+
+
+def commit(rig, request):
     link = Connection(SimpleNamespace(info={}, node=lambda id: {"grpc": rig[id].grpc}))
     stream = link.open("Keys/Commit")
-    link.send(stream, field(5, field(1, b"order") + field(2, b"paid")) + field(6, field(1, b"a-rent") + legs), end=True)
+    link.send(stream, request, end=True)
     until(lambda: link.pump(0.01) or stream in link.ended, 30)
     if b"committed" not in link.data[stream]:
         undecided(f"the transaction got {bytes(link.data[stream])}")
@@ -106,26 +116,31 @@ def send_again(rig, acknowledged):
     holds("each transfer took effect once")
 
 
-with Rig(fs=None, policy=POLICY) as rig:
+with Rig(fs=None, policy=POLICY, **({"retention": "4s"} if IS_EXPIRED else {})) as rig:
     rig.found()
     rig.ok("/v1/accounts/batch", {"accounts": [{"id": id, "allow_negative": True} for id in (1, 2, 3)]})
     place_ranges(rig)
+    if IS_EXPIRED:
+        cli(rig, "backup", "--to", f"{rig.dir}/backup")
     if not CONTROL:
         rig[4].kill(), rig[5].kill(), time.sleep(2)
     send(rig), time.sleep(3)
     acknowledged = balances(rig)
     go_on_from_the_survivors(rig)
+    if IS_LATER:
+        put(rig, b"later"), cli(rig, "range", "split", 2000)
     cli(rig, "audit")
     moment = verdict(rig)
     if bool(moment) == CONTROL:
         broken("a false alarm" if CONTROL else "the runbook's checks pass, though a transfer is torn")
     if CONTROL:
         send_again(rig, acknowledged)
-    cli(rig, "backup", "--to", f"{rig.dir}/backup")
+    if not IS_EXPIRED:
+        cli(rig, "backup", "--to", f"{rig.dir}/backup")
     for node in rig.all:
         node.kill()
     with Rig(3, fs=None) as restored:
         restored.found()
-        cli(restored, "restore", "--from", f"{rig.dir}/backup", "--at", moment)
+        cli(restored, "restore", "--from", f"{rig.dir}/backup", *([] if IS_EXPIRED else ["--at", moment]))
         cli(restored, "range", "verify", "--transactions")
         send_again(restored, acknowledged)

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tally_client::{Client, Findings, RangeInfo, Torn};
-use tally_ledger::{keys, user_keys};
+use tally_ledger::keys;
 
 use crate::output::{table, time};
 
@@ -24,46 +24,50 @@ pub async fn check(
     wanted: bool,
 ) -> anyhow::Result<Option<Report>> {
     let described = client.ranges().await?;
-    let revived = Vec::from_iter(described.iter().chain(listed).filter(|it| it.was_revived()));
-    if revived.is_empty() && !wanted {
+    if !wanted && !described.iter().chain(listed).any(RangeInfo::was_revived) {
         return Ok(None);
     }
-    let has_users_keys = revived.iter().any(|it| it.span().overlaps(&user_keys::keys::span()));
-    Ok(Some(report(&client.cross_check_among(&described, MEMORY_BYTES).await?, has_users_keys)))
+    Ok(Some(report(&client.cross_check_among(&described, MEMORY_BYTES).await?)))
 }
 
-fn report(findings: &Findings, were_keys_revived: bool) -> Report {
-    let Findings { checked, torn, earliest, last_general, doubt, .. } = findings;
+fn report(findings: &Findings) -> Report {
+    let Findings { checked, torn, earliest, doubt } = findings;
     let mut text = format!("{checked} transactions cross-checked: {torn} torn.");
     if !earliest.is_empty() {
         let mut rows = table(["time", "transaction", "what is lost"]);
         rows.add_rows(earliest.iter().map(|it| [time(it.timestamp), name(it), loss(it).into()]));
         text += &format!("\n\n{rows}");
     }
-    let are_keys_unchecked = were_keys_revived && last_general.is_some();
-    if let Some(doubt) = doubt {
+    if let Some(after) = doubt {
         text += &format!(
-            "\n{} with users' keys, from {} on, are newer than all that revived ranges have kept \
-             of such keys.",
-            doubt.count,
-            time(doubt.first)
+            "\nA revived range may have lost writes from {} on. Transactions with users' keys \
+             cannot be checked that far back: `--retention` has passed, or their records are of \
+             an older format.",
+            time(*after)
         );
-    } else if are_keys_unchecked {
-        text += "\nA range with users' keys has been revived. A transaction that has lost only \
-                 such keys is not always found: see \"A lost majority\" in the runbook.";
     }
     let failure = findings.go_back_to().map(|moment| {
         let verb = if earliest.is_empty() { "may be" } else { "are" };
+        let way_out = match doubt {
+            None => "take a full backup, and restore it into a new cluster with",
+            Some(_) => {
+                "and restore into a new cluster a backup from before the recovery, or one that has \
+                 users' keys as of"
+            }
+        };
+        let unless = match earliest.is_empty() {
+            true => "Unless this check has passed since the last recovery, keep",
+            false => "Keep",
+        };
         format!(
             "some transactions {verb} torn, so sending them again could pay twice, or not at \
-             all. Keep applications away, take a full backup, and restore it into a new cluster \
-             with `--at {moment}`. See \"A lost majority\" in the runbook"
+             all. {unless} applications away, {way_out} `--at {moment}`. \
+             See \"A lost majority\" in the runbook"
         )
     });
     let describe = |it: &Torn| json!({ "timestamp": it.timestamp.to_string(), "transaction": name(it), "lost": loss(it) });
     let json = json!({
-        "checked": checked, "torn": torn, "keys_unchecked": are_keys_unchecked,
-        "in_doubt": doubt.map_or(0, |it| it.count),
+        "checked": checked, "torn": torn, "in_doubt_after": doubt.map(|it| it.to_string()),
         "earliest": Vec::from_iter(earliest.iter().map(describe)),
     });
     Report { text, json, failure }

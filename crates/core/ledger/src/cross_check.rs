@@ -12,23 +12,22 @@
 //! History is taken one *window* of time after another. As in the [feed](crate::feed), a window that
 //! outgrows its memory is shortened in mid-scan. Nothing here sends anything.
 //!
-//! No memo lists users' keys, or the row in the action log. `cross_check/unlisted.rs` judges whether a
-//! record lacks those. Of a user's key, only the present value is looked at, because older versions
-//! and deletions are garbage-collected.
+//! A memo only counts users' keys, and does not mention the row in the action log.
+//! `cross_check/unlisted.rs` judges those.
 
 mod unlisted;
 
 use std::collections::BTreeMap;
 
-use tally_types::{Action, Descriptor, Head, Key, Op, Outcome, Record, Timestamp, Version};
+use tally_types::{Action, Head, Key, Op, Outcome, Record, Timestamp, Version};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-pub use self::unlisted::Doubt;
-use self::unlisted::{Traces, Unlisted};
+pub use self::unlisted::Exposure;
+use self::unlisted::Traces;
 use crate::{
     Amendment, Error, Hold, HoldEnding, Invalid, Leg, Transfer, actions, batch, keys,
     memo::{self, Special},
-    user_keys,
+    user_keys::{self, KeysWritten},
 };
 
 /// How many torn transactions are named. The rest are only counted.
@@ -45,20 +44,25 @@ pub struct Findings {
     pub torn: u64,
     /// The earliest that are, in order.
     pub earliest: Vec<Torn>,
-    /// The timestamp of the last transaction that may have written users' keys.
-    pub last_general: Option<Timestamp>,
-    /// General transactions that are newer than all that revived ranges have kept of users' keys.
-    pub doubt: Option<Doubt>,
-    /// The first general transaction that is late enough to have lost keys, even if nothing shows that.
-    pub first_at_risk: Option<Timestamp>,
+    /// General transactions after this moment may be torn, and nothing can show whether they are.
+    pub doubt: Option<Timestamp>,
 }
 
 impl Findings {
     /// The moment to restore to, if any transaction is torn or in doubt.
     pub fn go_back_to(&self) -> Option<Timestamp> {
-        let torn = self.earliest.first().map(|torn| torn.timestamp);
-        let first = torn.into_iter().chain(self.doubt.map(|doubt| doubt.first)).min()?;
-        Some(self.first_at_risk.map_or(first, |at| at.min(first)).previous())
+        let before_torn = self.earliest.first().map(|torn| torn.timestamp.previous());
+        before_torn.into_iter().chain(self.doubt).min()
+    }
+
+    /// Adds what was found in a `later` part of history.
+    pub fn followed_by(mut self, later: Self) -> Self {
+        self.checked += later.checked;
+        self.torn += later.torn;
+        self.earliest.extend(later.earliest);
+        self.earliest.truncate(MAX_NAMED);
+        self.doubt = self.doubt.or(later.doubt);
+        self
     }
 }
 
@@ -104,16 +108,29 @@ pub struct CrossCheck {
     parts: BTreeMap<Timestamp, Parts>,
     bytes: usize,
     max_bytes: usize,
-    unlisted: Unlisted,
+    exposure: Exposure,
+    /// Users' keys come as versions after this moment, and as present values up to it.
+    counted_after: Timestamp,
     findings: Findings,
 }
 
 impl CrossCheck {
-    /// For all history up to `until`, in about `max_bytes` of memory. `ranges` tell what has been revived.
-    pub fn new(until: Timestamp, max_bytes: usize, ranges: &[&Descriptor]) -> Self {
+    /// For all history up to `until`, in about `max_bytes` of memory. It takes the present values of
+    /// users' keys.
+    pub fn older(until: Timestamp, max_bytes: usize, exposure: Exposure) -> Self {
         let (after, parts, bytes, findings) = Default::default();
-        let unlisted = Unlisted::new(ranges);
-        Self { after, through: until, until, parts, bytes, max_bytes, unlisted, findings }
+        let (through, counted_after) = (until, until);
+        Self { after, through, until, parts, bytes, max_bytes, exposure, counted_after, findings }
+    }
+
+    /// For the rest of history, from `after` on. It takes every version of users' keys.
+    pub fn recent(
+        after: Timestamp,
+        until: Timestamp,
+        max_bytes: usize,
+        exposure: Exposure,
+    ) -> Self {
+        Self { after, counted_after: after, ..Self::older(until, max_bytes, exposure) }
     }
 
     /// The window: it takes what is later than the first timestamp, and not later than the second.
@@ -135,20 +152,20 @@ impl CrossCheck {
         if record.outcome != Outcome::Committed {
             return self.add_decline(key, record);
         }
-        let is_general = user_keys::may_have_written(key, record);
-        let is_beside_keys = self.unlisted.is_beside_keys(key, record.timestamp);
+        let written = user_keys::keys_written(key, record);
         let is_change = matches!(keys::parse_record(key), Some((_, _, Some(keys::Step::Change))));
-        if is_general {
-            self.findings.last_general = self.findings.last_general.max(Some(record.timestamp));
-        }
         let (ops, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
         self.change(record.timestamp, |parts| {
             for op in ops.iter().filter(|op| op.action != Action::Check) {
                 parts.difference = parts.difference.wrapping_add(hash(&op.key, op.action.delta()));
             }
             (parts.id, parts.has_commit) = (Some(key.clone()), true);
-            parts.traces.is_general |= is_general;
-            parts.traces.is_beside_keys |= is_beside_keys;
+            parts.traces.is_general |= written.is_some();
+            match written {
+                Some(KeysWritten::Counted(count)) => parts.traces.missing_keys += i64::from(count),
+                Some(KeysWritten::Unknown) => parts.traces.lacks_count = true,
+                None => {}
+            }
             parts.traces.is_change |= is_change;
             if let Some(transfer) = batched {
                 parts.add_batched(transfer, record);
@@ -172,19 +189,20 @@ impl CrossCheck {
         Ok(())
     }
 
-    /// Takes a version of a row whose whole history is kept. Each must come once in its window.
+    /// Takes a version of a row. Each must come once in its window.
     pub fn add_version(&mut self, key: &Key, version: &Version) {
         let is_in_memos = key
             .first()
             .is_some_and(|first| (keys::PREFIX..=keys::ALLOWANCE_PREFIX).contains(first));
-        let is_beside_keys = self.unlisted.is_beside_keys(key, version.head.written);
+        let is_users = user_keys::keys::parse_row(key).is_some();
         for (delta, cause) in version.writes() {
             // A lone write has no record, and no other part.
             let Some(cause) = cause else { continue };
             self.change(version.head.written, |parts| {
                 parts.id.get_or_insert_with(|| cause.clone());
                 parts.has_version = true;
-                parts.traces.is_beside_keys |= is_beside_keys;
+                parts.traces.is_general |= is_users;
+                parts.traces.missing_keys -= i64::from(is_users);
                 parts.traces.is_in_action_log |= actions::is_on_account(key);
                 if is_in_memos {
                     parts.difference = parts.difference.wrapping_sub(hash(key, delta));
@@ -196,7 +214,7 @@ impl CrossCheck {
     /// Takes a user's row, as of any moment from the window's end on. Only a transaction writes one.
     pub fn add_users_row(&mut self, head: &Head) {
         self.change(head.written, |parts| {
-            (parts.has_version, parts.traces.is_beside_keys) = (true, true)
+            (parts.has_version, parts.traces.is_general) = (true, true)
         });
     }
 
@@ -223,9 +241,11 @@ impl CrossCheck {
             let Parts { difference, id, has_commit, has_version, batched, traces, .. } = parts;
             // A decline may share its timestamp with a commit, and is no record of that.
             let has_record = has_commit || !has_version;
-            let lacks_action = self.unlisted.judge(timestamp, traces);
+            let (exposure, counted_after) = (&self.exposure, self.counted_after);
+            let lacks_unlisted = exposure.is_torn(timestamp, traces, counted_after);
+            findings.doubt = findings.doubt.or(exposure.doubt(timestamp, traces, counted_after));
             findings.checked += 1;
-            if difference != 0 || lacks_action || !has_record || !batch::are_whole(batched) {
+            if difference != 0 || lacks_unlisted || !has_record || !batch::are_whole(batched) {
                 findings.torn += 1;
                 if findings.earliest.len() < MAX_NAMED {
                     findings.earliest.push(Torn { timestamp, id, has_record });
@@ -233,8 +253,7 @@ impl CrossCheck {
             }
         }
         if self.through == self.until {
-            let (doubt, first_at_risk) = (self.unlisted.doubt(), self.unlisted.first_at_risk());
-            return Some(Findings { doubt, first_at_risk, ..findings.clone() });
+            return Some(findings.clone());
         }
         let growth = if self.bytes < self.max_bytes / 2 { 2 } else { 1 };
         let length = (self.through.0 - self.after.0).saturating_mul(growth);

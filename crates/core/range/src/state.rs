@@ -14,6 +14,7 @@ use tally_types::{
 
 use crate::{
     Admission, ArchiveState, ArchiveStep, eras::Eras, message::node_id, store_table::StoreTable,
+    timing::CEILING_AHEAD,
 };
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
@@ -286,6 +287,9 @@ impl RangeState {
         self.revived = false;
         let descriptor = Arc::make_mut(&mut self.descriptor);
         descriptor.ancestry.revived_from = descriptor.generation;
+        let reached = self.high.max(self.ceiling - CEILING_AHEAD);
+        let intact_through = descriptor.ancestry.intact_through.get_or_insert(reached);
+        *intact_through = reached.min(*intact_through);
         descriptor.generation = resumption.generation;
         (descriptor.ancestry.high, descriptor.ancestry.revivals) =
             (self.high, descriptor.revivals());

@@ -71,6 +71,12 @@ pub const fn election_timeout(lease_duration: Duration) -> Duration {
     ms(lease_duration.as_millis() as u64 * 3 / 4)
 }
 
+/// How often a range that is neither read nor written logs a ceiling. After a lost majority, users'
+/// keys must still have their versions from the last one on.
+pub fn idle_ceiling_interval(retention: Duration) -> Duration {
+    (retention / 16).max(ms(5000))
+}
+
 /// A follower that heard from its leader this recently ignores other candidates.
 pub const fn leader_stickiness(election_timeout: Duration) -> Duration {
     ms(election_timeout.as_millis() as u64 * 5 / 8)

@@ -59,12 +59,20 @@ pub struct Ancestry {
     pub revivals: u64,
     /// The generation that the survivors had before the last of those revivals. Zero if unknown.
     pub revived_from: u64,
+    /// If any of the keys were ever revived, the earliest moment at which the survivors' log ended.
+    /// Writes from about then on may be lost.
+    pub intact_through: Option<Timestamp>,
 }
 
 impl Ancestry {
     /// That of a range that a cluster is founded with.
-    pub const NONE: Self =
-        Self { high: Timestamp::ZERO, retired: RangeId::FIRST_DATA, revivals: 0, revived_from: 0 };
+    pub const NONE: Self = Self {
+        high: Timestamp::ZERO,
+        retired: RangeId::FIRST_DATA,
+        revivals: 0,
+        revived_from: 0,
+        intact_through: None,
+    };
 
     /// Whether the survivors had gone past `older`, a descriptor of some of the keys, before their revival.
     pub fn had_survivors_passed(&self, older: &Descriptor) -> bool {
@@ -76,6 +84,7 @@ impl Ancestry {
         let theirs = right.ancestry;
         self.retired = self.retired.max(theirs.retired).max(right.id);
         self.revivals = self.revivals.min(theirs.revivals);
+        self.intact_through = self.intact_through.into_iter().chain(theirs.intact_through).min();
         let are_comparable = self.survivors_revivals() == theirs.survivors_revivals();
         self.revived_from =
             if are_comparable { self.revived_from.min(theirs.revived_from) } else { 0 };
@@ -113,17 +122,6 @@ impl Descriptor {
         // Seconds from the start of 2025, as far as a signed 64-bit generation can hold them.
         let seconds = (time - Timestamp::ZERO).as_secs().saturating_sub(Self::START_OF_2025);
         seconds.min(i32::MAX as u64) * Self::GENERATIONS_PER_REVIVAL
-    }
-
-    /// A moment before the range was last resumed, or zero if it never was. That is when the directory's
-    /// leader took over, which may be long before the range lost its majority.
-    pub fn resumed_after(&self) -> Timestamp {
-        match self.revivals() {
-            0 => Timestamp::ZERO,
-            seconds => {
-                Timestamp::ZERO + std::time::Duration::from_secs(Self::START_OF_2025 + seconds)
-            }
-        }
     }
 
     /// Whether the range is in joint consensus, between two sets of voters.

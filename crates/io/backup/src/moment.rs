@@ -53,6 +53,10 @@ impl Moment {
     pub fn survey_rows(&mut self, items: Vec<Item>) {
         for item in items {
             let written = item.timestamp();
+            // A torn transaction may have left no record of this.
+            if self.at < written && written <= self.rows_since {
+                self.unknown_write = self.unknown_write.max(Some(written));
+            }
             if let Item::Version(key, _) = item
                 && self.rows_since < written
                 && written <= self.at
@@ -76,4 +80,30 @@ impl Moment {
             _ => true,
         }
     }
+}
+
+#[test]
+fn a_key_that_was_written_after_the_moment_is_unknown_even_without_its_record() {
+    use tally_types::{COLLECTED_PREFIX, Head, Row, Value, Version};
+
+    let (at, rows_since) = (Timestamp(5), Timestamp(9));
+    let backup = Manifest {
+        timestamp: rows_since,
+        cluster: None,
+        began: Timestamp::ZERO,
+        base: None,
+        checksum: 0,
+        history: Vec::new(),
+        rows: Vec::new(),
+        rows_since,
+    };
+    let unknown_write = |written| {
+        let head =
+            Head { written: Timestamp(written), row: Some(Row::new(Value::default(), 0, 0)) };
+        let mut moment = Moment::new(at, &backup);
+        let key = Key::new(&[COLLECTED_PREFIX, 0]);
+        moment.survey_rows(vec![Item::Version(key, Version::new(head, 0, None))]);
+        moment.unknown_write
+    };
+    assert_eq!([5, 6, 10].map(unknown_write), [None, Some(Timestamp(6)), None]);
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tally_ledger::{
     Error,
-    cross_check::{CrossCheck, Findings},
+    cross_check::{CrossCheck, Exposure, Findings},
     keys, user_keys,
 };
-use tally_types::{Position, ScanKind, Scanned, Span, Timestamp};
+use tally_types::{Contents, Position, RangeRequest, Response, ScanKind, Scanned, Span, Timestamp};
 
 use crate::{Client, RangeInfo, Runtime, Via};
 
@@ -17,6 +17,8 @@ const PAGE_ROWS: u32 = 1000;
 /// How often a page is asked for, while the errors are transient.
 const MAX_TRIES: u32 = 10;
 const PAUSE: Duration = Duration::from_millis(200);
+/// It is not worth looking for versions of users' keys over a shorter time than this.
+const MIN_REACH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 enum Source {
@@ -32,16 +34,50 @@ impl<C: Runtime> Client<C> {
         self.cross_check_among(&[], max_bytes).await
     }
 
-    /// The same, but it also looks for users' keys and rows of the action log that revived ranges have
-    /// lost. `ranges` are all the cluster's.
+    /// The same, but it also asks for the action log's rows, and says if it cannot vouch for users' keys.
+    /// Both depend on which of `ranges`, which are all the cluster's, have been revived.
     pub async fn cross_check_among(
         &self,
         ranges: &[RangeInfo],
         max_bytes: usize,
     ) -> Result<Findings, Error> {
+        let began = self.own_beginning().await?;
+        let ranges = Vec::from_iter(ranges.iter().map(|it| &*it.status.route.descriptor));
+        let (exposure, until) = (Exposure::new(&ranges, began), self.clock().await?.latest);
+
+        // Recent history comes first, while it has its versions. Only the nodes know how far back that is.
+        let needed = exposure.keys_after.unwrap_or(until);
+        let (mut after, mut recent) = (began.min(until), Findings::default());
+        while after < until {
+            let check = CrossCheck::recent(after, until, max_bytes, exposure);
+            match self.run_check(check, Source::Versions).await {
+                Ok(findings) => {
+                    recent = findings;
+                    break;
+                }
+                Err(Error::Invalid(_)) => after = later_start(after, needed, until),
+                Err(error) => return Err(error),
+            }
+        }
+        let older = CrossCheck::older(after, max_bytes, exposure);
+        Ok(self.run_check(older, Source::UsersRows).await?.followed_by(recent))
+    }
+
+    /// When the books began, or if they were restored, the moment that they were restored to.
+    async fn own_beginning(&self) -> Result<Timestamp, Error> {
+        // All ranges agree on that moment, and asking the first would be logged as a backup.
+        let request = RangeRequest::Backup(user_keys::keys::span().start).into();
+        match self.cluster.call(request, Via::RouteWithRetries).await? {
+            Response::Contents { contents: Contents::Restored { backup, .. }, .. } => Ok(backup),
+            Response::Contents { .. } => self.beginning().await,
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
+    async fn run_check(&self, mut check: CrossCheck, of_users: Source) -> Result<Findings, Error> {
         let users = user_keys::keys::span();
         let ledger = Span { start: keys::span().start, end: users.start.clone() };
-        let mut scans = vec![(Source::UsersRows, users)];
+        let mut scans = Vec::new();
         for (source, span) in [
             (Source::Records, keys::span()),
             (Source::Records, Span::of_prefix(user_keys::keys::RECORD_PREFIX)),
@@ -55,8 +91,8 @@ impl<C: Runtime> Client<C> {
                 }
             }
         }
-        let ranges = Vec::from_iter(ranges.iter().map(|it| &*it.status.route.descriptor));
-        let mut check = CrossCheck::new(self.clock().await?.latest, max_bytes, &ranges);
+        // The last is asked first.
+        scans.push((of_users, users));
         loop {
             self.fill_window(&mut check, scans.clone()).await?;
             if let Some(findings) = check.finish_window() {
@@ -128,4 +164,12 @@ impl<C: Runtime> Client<C> {
         }
         ask().await
     }
+}
+
+/// Where to try next, if users' keys have lost versions since `refused`: half as far back, but not
+/// skipping the moment that is `needed`.
+fn later_start(refused: Timestamp, needed: Timestamp, until: Timestamp) -> Timestamp {
+    let half = (until - refused) / 2;
+    let next = if half < MIN_REACH { until } else { until - half };
+    if refused < needed { next.min(needed) } else { next }
 }

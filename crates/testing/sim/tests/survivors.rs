@@ -28,8 +28,11 @@ fn cluster() -> Scene {
 }
 
 fn cluster_without(absent: &[NodeId]) -> Scene {
-    let layout = Layout { spares: 5, ..Layout::plain(5) };
-    let mut scene = Scene::without(&layout, &[(ALICE, 1)], absent);
+    cluster_of(&Layout { spares: 5, ..Layout::plain(5) }, absent)
+}
+
+fn cluster_of(layout: &Layout, absent: &[NodeId]) -> Scene {
+    let mut scene = Scene::without(layout, &[(ALICE, 1)], absent);
     for account in [BOB, CAROL] {
         scene.ask(async move |client| client.open(NewAccount::new(AccountId(account))).await);
     }

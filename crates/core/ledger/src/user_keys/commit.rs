@@ -13,6 +13,7 @@ use crate::{memo, user_keys::keys};
 
 /// A record's memo ends with a mark and a digest, which tell a repeated commit from another that
 /// has the same identity. The mark is never part of a transfer's metadata, which comes before it.
+/// From stored format 9 on, another mark and the [number of keys written](keys_written) lie between.
 pub(crate) const DIGEST_SUFFIX_BYTES: usize = 17;
 
 /// A finished transaction. It is idempotent: it can be sent any number of times, and takes effect
@@ -59,7 +60,9 @@ impl Commit {
         if !ops.is_empty() || scanned.is_some() {
             let digest = memo::digest(&wire::encode(&(&ops, &scanned)));
             let mark = [crate::END_OF_METADATA];
-            transaction.memo = Value::concat(&[&transaction.memo, &mark, &digest]);
+            let writes = ops.iter().filter(|op| op.action != Action::Check).count();
+            let count = u16::try_from(writes).expect("the builder bounds it").to_le_bytes();
+            transaction.memo = Value::concat(&[&transaction.memo, &mark, &count, &mark, &digest]);
         }
         // After the legs, so that a refusal's number is that of its leg.
         transaction.ops.extend(ops);
@@ -152,15 +155,33 @@ impl Commit {
 /// Whether this is the record of a general transaction that committed. No other kind writes to users'
 /// keys.
 pub fn may_have_written(key: &[u8], record: &Record) -> bool {
-    let (own, suffix) = record.memo.split_at(record.memo.len().saturating_sub(DIGEST_SUFFIX_BYTES));
-    if record.outcome != Outcome::Committed || !suffix.first().is_some_and(memo::ends_metadata) {
-        return false;
+    keys_written(key, record).is_some()
+}
+
+/// How many users' keys a general transaction put or deleted. Each got a version at its timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum KeysWritten {
+    Counted(u16),
+    /// Its record is older than stored format 9.
+    Unknown,
+}
+
+/// `None` unless this is the record of a general transaction that committed.
+pub(crate) fn keys_written(key: &[u8], record: &Record) -> Option<KeysWritten> {
+    let (rest, suffix) = record.memo.split_at(record.memo.len().checked_sub(DIGEST_SUFFIX_BYTES)?);
+    if record.outcome != Outcome::Committed || !memo::ends_metadata(&suffix[0]) {
+        return None;
     }
     // The same byte can lie there by chance. Only the mark has a transfer's whole memo before it.
-    match crate::keys::parse_transfer(key).map(|(_, id)| Transfer::from_memo(id, &record.memo)) {
-        Some(transfer) => transfer.is_ok_and(|transfer| *transfer.memo() == *own),
-        None => key.first() == Some(&keys::RECORD_PREFIX),
-    }
+    let between = match crate::keys::parse_transfer(key) {
+        Some((_, id)) => rest.strip_prefix(&*Transfer::from_memo(id, &record.memo).ok()?.memo())?,
+        None if key.first() == Some(&keys::RECORD_PREFIX) => rest,
+        None => return None,
+    };
+    Some(match *between {
+        [_mark, low, high] => KeysWritten::Counted(u16::from_le_bytes([low, high])),
+        _ => KeysWritten::Unknown,
+    })
 }
 
 /// Whether a transaction touches users' keys, and not only the ledger's. Users' rows come last.

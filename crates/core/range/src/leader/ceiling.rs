@@ -4,7 +4,8 @@
 //! A read is not logged, so only the voters' promises keep a successor from stamping a commit below
 //! it. A voter that restarts has forgotten those, and its clock, from which it assumes them, may be
 //! wrong. So no read is answered until the log has a ceiling above it. The ceiling is logged well
-//! ahead, and raised before reads reach it. A range that nobody reads logs none.
+//! ahead, and raised before reads reach it. A range that nobody reads logs one only now and then,
+//! so that the survivors of a lost majority can show how far their log had got.
 //!
 //! A successor needs the ceiling only in place of promises that were forgotten. So a failover among
 //! voters that remember waits for the lease alone. And since the ceiling reaches no further than a
@@ -13,11 +14,14 @@
 use tally_txn::{Effect, HistoricalRead};
 use tally_types::{
     Response, Timestamp,
-    testhooks::{Bug, planted},
+    testhooks::{Bug, planted, reached},
 };
 
 use super::{Leader, LeaderContext};
-use crate::{Command, timing::CEILING_AHEAD};
+use crate::{
+    Command,
+    timing::{CEILING_AHEAD, idle_ceiling_interval},
+};
 
 /// The last ceiling that the running tenure has proposed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,6 +48,17 @@ impl Ceiling {
 }
 
 impl Leader {
+    /// Proposes a ceiling if the log has had no timestamp for a long while. Otherwise a range that was idle
+    /// would look like one whose survivors were behind. A tenure must be running, within its lease.
+    pub fn log_ceiling_if_idle(&mut self, ctx: &mut LeaderContext) {
+        let due = ctx.state.covered().max(self.ceiling.time)
+            + idle_ceiling_interval(ctx.host.incarnation.retention);
+        if let Some(clock) = ctx.host.clock.filter(|clock| clock.earliest > due) {
+            reached("idle range logged a ceiling");
+            self.raise_ceiling(clock.earliest, ctx);
+        }
+    }
+
     /// Proposes a higher ceiling if a read at `at` needs one, or if reads soon will. A tenure must
     /// be running.
     pub(super) fn raise_ceiling(&mut self, at: Timestamp, ctx: &mut LeaderContext) {

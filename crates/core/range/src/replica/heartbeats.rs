@@ -8,7 +8,7 @@ use tally_types::{NodeId, Timestamp, Uptime};
 use super::{Comparison, Replica};
 use crate::{
     Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
-    leader::{MAX_CAUGHT_UP_LAG, SnapshotReceiver},
+    leader::{Leader, MAX_CAUGHT_UP_LAG, SnapshotReceiver},
     message::FollowerStatus,
     quorum::{Electorate, VoteTrust},
     safe_time::SafePoint,
@@ -28,6 +28,9 @@ impl Replica {
             tenure.collect(&guard, retention);
             tenure.sweep(&mut guard)
         });
+        if safe.is_some() {
+            self.lead(host, Leader::log_ceiling_if_idle);
+        }
         if let Some(leader) = &mut self.leader {
             leader.roll_traffic(host.uptime);
             if leader.proposed_safe.is_none() {

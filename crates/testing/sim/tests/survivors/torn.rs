@@ -1,17 +1,17 @@
 //! A range goes back, and other ranges keep the rest of its transactions. The books still balance, so
 //! only a cross-check of records and rows can tell.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tally_client::{
     AccountId, AtomicBatch, Capture, Change, Client, Error, Findings, Hold, Leg, NewAccount,
     Portion, Reference, Status, Transfer, TransferId,
 };
 use tally_ledger::user_keys::Ending;
-use tally_sim::{Scene, SimClient, ms};
+use tally_sim::{Layout, Scene, SimClient, ms};
 use tally_types::{RangeId, Timestamp};
 
-use super::{ALICE, BOB, CAROL, cluster, fall_behind, go_on_without, move_over, split};
+use super::{ALICE, BOB, CAROL, cluster, cluster_of, fall_behind, go_on_without, move_over, split};
 
 /// Her range is the last, and so also has references, allowances, metadata and users' keys.
 const DORA: u64 = 1000;
@@ -46,7 +46,10 @@ enum Back {
 
 /// Only the range that is to go back is left on the first cell.
 fn two_ranges(back: Back) -> Scene {
-    let mut scene = cluster();
+    two_ranges_in(cluster(), back)
+}
+
+fn two_ranges_in(mut scene: Scene, back: Back) -> Scene {
     let (accounts, last) = (scene.range_of(ALICE), split(&mut scene, DORA));
     scene.ask(async |client| {
         for account in [DORA, ERIK] {
@@ -208,14 +211,18 @@ fn lose_a_key(scene: &mut Scene, value: Option<&'static str>) -> Timestamp {
     lost
 }
 
+fn assert_only_torn(scene: &mut Scene, at: Timestamp) {
+    let findings = verdict(scene);
+    assert_eq!((findings.torn, findings.doubt), (1, None), "{findings:?}");
+    assert_eq!(findings.go_back_to(), Some(at.previous()));
+}
+
 #[test]
 fn a_transfer_that_lost_its_users_keys_is_found() {
     for value in [Some("paid"), None] {
         let mut scene = two_ranges(Back::Last);
         let lost = lose_a_key(&mut scene, value);
-        let findings = verdict(&mut scene);
-        assert_eq!(findings.doubt.map(|it| (it.count, it.first)), Some((1, lost)));
-        assert!(findings.go_back_to().unwrap() < lost);
+        assert_only_torn(&mut scene, lost);
     }
 }
 
@@ -227,12 +234,11 @@ fn a_lost_key_is_found_after_later_writes_if_the_directory_went_back_too() {
     move_over(&mut scene, accounts, 1..=5);
     let lost = lose_a_key(&mut scene, Some("paid"));
     pay_and_write(&mut scene, "later", "other", Some("paid"));
-    assert_eq!(verdict(&mut scene).doubt.map(|it| (it.count, it.first)), Some((1, lost)));
+    assert_only_torn(&mut scene, lost);
 }
 
 #[test]
-#[should_panic(expected = "the lost key went unnoticed")]
-fn known_issue_157_a_lost_key_is_found_after_later_writes() {
+fn a_lost_key_is_found_after_later_writes() {
     let mut scene = two_ranges(Back::Last);
     lose_a_key(&mut scene, Some("paid"));
     pay_and_write(&mut scene, "later", "other", Some("paid"));
@@ -240,8 +246,7 @@ fn known_issue_157_a_lost_key_is_found_after_later_writes() {
 }
 
 #[test]
-#[should_panic(expected = "the lost key went unnoticed")]
-fn known_issue_157_a_lost_key_is_found_after_its_range_has_split() {
+fn a_lost_key_is_found_after_its_range_has_split() {
     let mut scene = two_ranges(Back::Last);
     lose_a_key(&mut scene, Some("paid"));
     split(&mut scene, ERIK);
@@ -249,8 +254,7 @@ fn known_issue_157_a_lost_key_is_found_after_its_range_has_split() {
 }
 
 #[test]
-#[should_panic(expected = "the lost key went unnoticed")]
-fn known_issue_157_a_lost_key_is_found_though_another_range_has_a_later_one() {
+fn a_lost_key_is_found_though_another_range_has_a_later_one() {
     let mut scene = two_ranges(Back::Last);
     scene.ask(async |client| client.raw.split_at_key(b"p").await);
     let ranges = scene.ask(async |client| client.raw.ranges().await);
@@ -260,6 +264,121 @@ fn known_issue_157_a_lost_key_is_found_though_another_range_has_a_later_one() {
     pay_and_write(&mut scene, "kept", "receipt", Some("sent"));
     go_on_without(&mut scene, [1, 2, 3]);
     assert!(verdict(&mut scene).go_back_to().is_some(), "the lost key went unnoticed");
+}
+
+#[test]
+fn a_lost_key_is_found_though_its_own_range_has_kept_a_later_timestamp() {
+    let mut scene = two_ranges(Back::Last);
+    fall_behind(&mut scene);
+    let lost = pay_and_write(&mut scene, "lost", "order", Some("paid"));
+    go_on_without(&mut scene, [1, 2, 3]);
+    let findings = scene.ask(async move |client| {
+        // As if the survivors' last entry had been stamped just after the one that they missed.
+        let mut ranges = client.raw.ranges().await?;
+        let ancestry =
+            &mut Arc::make_mut(&mut ranges.last_mut().unwrap().status.route.descriptor).ancestry;
+        (ancestry.high, ancestry.intact_through) = (lost.next(), Some(lost.next()));
+        client.raw.cross_check_among(&ranges, 1 << 20).await
+    });
+    assert_eq!(findings.go_back_to(), Some(lost.previous()));
+}
+
+#[test]
+fn one_lost_key_of_two_is_found() {
+    let mut scene = two_ranges(Back::Last);
+    scene.ask(async |client| client.raw.split_at_key(b"p").await);
+    let ranges = scene.ask(async |client| client.raw.ranges().await);
+    move_over(&mut scene, ranges.last().unwrap().id, 1..=5);
+    fall_behind(&mut scene);
+    let ending = scene.ask(async |client| {
+        let transaction = client.raw.begin();
+        transaction.put("order", "paid")?;
+        transaction.put("receipt", "sent")?;
+        client.raw.commit(&transaction.finish(b"both")?.unwrap()).await
+    });
+    let Ending::Committed(lost) = ending else { panic!("{ending:?}") };
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert_only_torn(&mut scene, lost);
+}
+
+#[test]
+fn a_deletion_or_an_overwritten_value_that_lost_its_transfer_is_found() {
+    for value in [None, Some("paid")] {
+        let mut scene = two_ranges(Back::Accounts);
+        let lost = lose_a_key(&mut scene, value);
+        pay_and_write(&mut scene, "later", "order", Some("sent"));
+        assert_only_torn(&mut scene, lost);
+    }
+}
+
+#[test]
+fn a_first_change_that_has_no_row_in_the_action_log_is_found_after_a_split() {
+    let mut scene = two_ranges(Back::Last);
+    fall_behind(&mut scene);
+    // Only a server adds the row, so here it is missing from the start.
+    scene.ask(async |client| {
+        client.raw.change_account(AccountId(ALICE), &id("fraud"), Change::Freeze).await
+    });
+    go_on_without(&mut scene, [1, 2, 3]);
+    scene.ask(async |client| client.raw.transfer(&transfer("later", DORA, ERIK)).await);
+    split(&mut scene, ERIK);
+    assert_eq!(records(verdict(&mut scene)), [true]);
+}
+
+const RETENTION: Duration = Duration::from_secs(60);
+
+/// The cluster is older than the versions that it keeps, and has just written to two ranges.
+/// The bank's range, which goes back too, has long been idle.
+fn old_cluster(back: Back) -> Scene {
+    let layout = Layout { spares: 5, retention: RETENTION, ..Layout::plain(5) };
+    let mut scene = two_ranges_in(cluster_of(&layout, &[]), back);
+    pay_and_write(&mut scene, "first", "order", Some("new"));
+    pay_and_write(&mut scene, "second", "order", None);
+    scene.run_for(2 * RETENTION);
+    pay_and_write(&mut scene, "third", "receipt", Some("sent"));
+    scene
+}
+
+#[test]
+fn an_old_cluster_whose_survivors_missed_nothing_passes_after_a_split_and_a_merge() {
+    let mut scene = old_cluster(Back::Neither);
+    fall_behind(&mut scene);
+    go_on_without(&mut scene, [1, 2, 3]);
+    pay_and_write(&mut scene, "later", "receipt", None);
+    let right = split(&mut scene, ERIK);
+    scene.ask(async move |client| client.raw.merge(right).await);
+    assert_eq!(verdict(&mut scene).go_back_to(), None);
+}
+
+#[test]
+fn transactions_are_in_doubt_once_what_was_left_of_them_may_have_been_collected() {
+    for back in [Back::Accounts, Back::Last] {
+        let mut scene = old_cluster(back);
+        let lost = lose_a_key(&mut scene, None);
+        assert_only_torn(&mut scene, lost);
+
+        // The revived range's keys pass through a split, a move and a merge with a sound range.
+        split(&mut scene, ERIK);
+        let revived = if let Back::Accounts = back { ALICE } else { DORA };
+        let (revived, right) = (scene.range_of(revived), scene.range_of(DORA));
+        move_over(&mut scene, revived, 1..=5);
+        scene.ask(async move |client| client.raw.merge(right).await);
+        scene.run_for(2 * RETENTION);
+        let findings = verdict(&mut scene);
+        assert!(
+            findings.doubt.is_some_and(|it| it < lost && lost - it < RETENTION),
+            "{findings:?}"
+        );
+    }
+}
+
+#[test]
+fn books_without_users_keys_are_never_in_doubt() {
+    let layout = Layout { spares: 5, retention: ms(1000), ..Layout::plain(5) };
+    let mut scene = two_ranges_in(cluster_of(&layout, &[]), Back::Neither);
+    fall_behind(&mut scene);
+    go_on_without(&mut scene, [1, 2, 3]);
+    assert_eq!(verdict(&mut scene).go_back_to(), None);
 }
 
 #[test]
