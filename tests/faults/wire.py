@@ -54,7 +54,7 @@ class Connection:
         host, number = lab.node(node)[port].rsplit(":", 1)
         self.socket = socket.create_connection((host, int(number)))
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.headers = [("te", "trailers"), ("content-type", "application/grpc"), ("tallydb-format", "9")]
+        self.headers = [("te", "trailers"), ("content-type", "application/grpc"), ("tallydb-format", "10")]
         self.scheme = "http"
         if info.get("ca"):
             context = ssl.create_default_context(cafile=info["ca"])

@@ -21,10 +21,10 @@ pub struct Formats {
 }
 
 /// This release's formats for messages. Formats 1 to 8 were never released.
-pub const FORMATS: Formats = Formats { writes: 9, oldest: 9, newest: 9 };
+pub const FORMATS: Formats = Formats { writes: 10, oldest: 10, newest: 10 };
 
 /// This release's formats for disks and backups.
-pub const STORED_FORMATS: Formats = Formats { writes: 8, oldest: 6, newest: 8 };
+pub const STORED_FORMATS: Formats = Formats { writes: 9, oldest: 6, newest: 9 };
 
 const _: () = assert!(FORMATS.reads(FORMATS.writes) && STORED_FORMATS.reads(STORED_FORMATS.writes));
 

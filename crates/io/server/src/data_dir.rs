@@ -436,6 +436,13 @@ mod tests {
         assert!(mark.admit(STORED_FORMATS).is_err());
     }
 
+    /// Its ranges' descriptors have a shorter ancestry.
+    #[test]
+    fn a_disk_of_format_8_is_refused() {
+        let mark = FormatMark { holds: 8, ready_for: 8 };
+        assert!(mark.admit(STORED_FORMATS).is_err());
+    }
+
     #[test]
     fn a_corrupt_store_is_set_aside_once_and_kept() {
         let root = used();
