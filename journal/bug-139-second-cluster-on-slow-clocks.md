@@ -43,4 +43,19 @@ on a slow clock, at a new address behind its seed's name. It is called in just t
 A second cluster of the same name, whose `seeds` name a node of the first, stops that node if it calls on it. The node keeps its data.
 `known_issue_139_a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it` and `known_issue_139_a_second_cluster_with_slow_clocks_and_wrong_seeds_stops_nobody` are expected to fail.
 
-In both stories a cluster with a quorum looks for its member at a seed's address, and finds another cluster serving there. Only their clocks say which came first, and a clock can be wrong.
+No fix is possible that also keeps [a second cluster from serving for good](bug-07-second-init.md#still-open). Take two executions, with clusters X and Y of one name.
+
+| | X must not stop | X must stop |
+|---|---|---|
+| At noon | X is founded | Y is founded, on clocks that are an hour fast |
+| At one | Y is founded | X is founded by a mistaken `init`, on clocks that are an hour slow |
+| Later | The clocks are right. Y's `seeds` name an address of X, and Y calls on it with a quorum | The same |
+
+If the nodes are stopped while the clocks are set right, each cluster has the same id, disks and configuration in both, and gets the same messages. So X's node does the same in both.
+If it serves on, the second execution's clients are told of empty books for good. If it exits, the first loses a node until the `seeds` are corrected, and no data. So it exits.
+
+Three narrower rules were weighed, and none was built. Each lets some second cluster serve that is stopped today:
+
+- **Spare a node whose own cluster has a live member with the caller's id.** New machines that join the second cluster under the old ids have just that.
+- **Call only on a seed's address that has once answered as the caller's own cluster.** That misses a founder which is initialised again at a new address, when the `seeds` are changed to name it.
+- **Compare the clusters' ages, and not their ids.** A node's running time shows that its cluster is at least so old. Only a clock can show that the caller's is younger.
