@@ -151,14 +151,48 @@ against 426 to 628 before, on a machine too crowded to tell them apart. The sust
 A release build was later tried on nodes of 256 MiB, on a crowded machine. In five runs of `tests/faults/sustained_reads.py` the highest peaks were 263 to 308 MiB, so one passed the 307 that are allowed.
 With such a flood for 25 s beside 3,000 transfers a second, they were 304, 308 and 311. The transfers alone took 156.
 
+Caches of 40 MiB, in place of 69, gave no margin either: beside those transfers, the highest peaks of four runs were 297 to 324 MiB.
+
+## Where the rest was
+
+A sampling profile of the heap, during `tests/faults/sustained_reads.py`, found two causes that no budget covered. The values themselves were only about 20 MiB.
+
+**The allocator's pages.** Nodes that peaked at 224 to 250 MiB never had more than 116 in use by Rust code, beside 45 of program text and 10 of RocksDB's cache. Mimalloc gives each thread its own pages, of up to 4 MiB,
+for each size of block, and gives back only a page that is wholly free. On a node of less than 1,024 MiB, a block of more than 80 KiB now has a page to itself (`crates/tallydb/src/memory.rs`).
+
+**The reads that waited.** Their limits were numbers that suit a large node, and did not follow `memory_mib`:
+
+| Where | The most in the profile | Now |
+|---|---|---|
+| The admission queue | 24 MiB | 128 reads for each MiB of `memory_mib`, where it had 131,072 on any node |
+| Waiting for the engine | 22 MiB | 64 for each MiB, where it had 65,536 |
+| Batches of replies, with their spare room | 28 MiB | A turn takes a weight of 32 for each MiB, where it took 65,536. A batch that waits gives up its spare room, for which it was not charged |
+| Waiting for a lease, or for a leader check | 16 MiB | A range's queues give their room back once they are empty. Their limits are the same |
+
+These are the highest peaks of three nodes, in MiB, on a crowded machine. "After" is a debug build, and "before" is from the sections above and from the same day.
+
+| Flood | `memory_mib` | May take | Before | After |
+|---|---|---|---|---|
+| `tests/faults/sustained_reads.py` | 256 | 307 | 250 to 308 | 199 to 208, in five runs |
+| The same for 25 s, beside 3,000 transfers a second | 256 | 307 | 302 to 329 | 210 and 221 |
+| `tests/faults/large_reads.py`, the worst of its eight | 256 | 307 | 209 or more | 200 |
+| `tests/faults/sustained_reads.py` | 512 | 614 | 320 | 314 |
+| The same | 128 | 153 | 274 and 300 | 183 |
+
+**Test.** `a_small_node_gives_back_a_large_block_though_its_neighbours_are_in_use`, `the_reads_that_wait_follow_the_memory`, `a_small_node_queues_few_reads_and_goes_by_their_number`
+and `a_batch_that_waits_keeps_no_more_than_it_is_charged_for`.
+
+**Cost.** On a node of less than 1,024 MiB, a burst of reads is `overloaded` sooner, and each large block takes page faults, a system call and at least 576 KiB of addresses.
+At 3,000 transfers a second on nodes of 256 MiB, a transfer took 681 µs of processor time in one run, against 548 and 669 before, on a machine too crowded to tell them apart.
+On a larger node each allocation has one more comparison, which was not timed.
+
+**Tried and failed.** Mimalloc's own settings for keeping and collecting pages left the peak at 238 to 247 MiB.
+Pages of their own for all blocks of 32 KiB or more, and so for each large value, brought it down to 174, and to 156 on a node of 128 MiB. But loading many such values then took three times as long,
+and the commits of `tests/faults/large_deletes.py` failed.
+
 ## Still open
 
-The budgets for reads have floors of 123 MiB together, and smaller ones would refuse the largest read of keys. So they do not fit in the smallest nodes: `tests/faults/sustained_reads.py 128` took one of 128 MiB to 300.
-`known_issue_54_the_smallest_nodes_budgets_for_reads_fit_beside_their_caches` is expected to fail.
+The budgets for reads have floors of 123 MiB together, and smaller ones would refuse the largest read of keys. So they do not fit in the smallest nodes: floods took one of 128 MiB to 183, where 153 are allowed,
+and one of 64 MiB to 176. An idle node takes 53. `known_issue_54_the_smallest_nodes_budgets_for_reads_fit_beside_their_caches` is expected to fail.
 
-On a node of 256 MiB they fit, but leave no margin. A sustained flood takes it to about its 307 MiB and sometimes beyond, so `tests/faults/sustained_reads.py`, which is not part of `make test`, can fail.
-Beside 3,000 transfers a second, the highest peaks of five runs were 304 to 329 MiB.
-
-**Tried and failed.** Caches of 40 MiB, in place of 69, gave no margin. That was tried with `memory_mib` at 227, where the budgets for reads are the same: the highest peaks of four runs
-beside those transfers were 297, 302, 323 and 324 MiB. The three nodes of one run differed by up to 71 MiB, which is more than the caches can give. What takes that memory was not profiled.
-No size between 256 and 512 MiB has been measured, nor a node of 512 beside transfers.
+A node could refuse to start with so little. It does not, since tests and labs run many nodes of 64 and 128 MiB on one machine.

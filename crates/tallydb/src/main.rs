@@ -35,7 +35,7 @@ use remote::Remote;
 use tally_server::{ConfigArgs, LogFormat};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: memory::Allocator = memory::Allocator;
 
 /// A sharded, replicated transactional database for payments
 ///

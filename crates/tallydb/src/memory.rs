@@ -9,8 +9,17 @@
 
 #![allow(unsafe_code, reason = "the allocator and madvise have no safe interface")]
 
-use std::{collections::BTreeSet, ffi::c_long, fs, ptr, thread, time::Duration};
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    collections::BTreeSet,
+    ffi::c_long,
+    fs, ptr,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
 
+use mimalloc::MiMalloc;
 use rustix::mm::{Advice, madvise};
 
 /// The allocator takes memory from the system in aligned chunks of this size.
@@ -21,6 +30,77 @@ const SMALL: usize = 192 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// About what a flood can allocate before the next look.
 const BURST: usize = 128 << 20;
+
+/// On a small node, a block of this size or more is given back to the system as soon as it is freed.
+/// Mimalloc would put it in its largest pages. One value is smaller, which matters: page faults for
+/// each would make reading many of them three times as slow.
+const MIN_UNSHARED_BYTES: usize = (80 << 10) + 1;
+/// Mimalloc gives a block of this size or more a page to itself.
+const OWN_PAGE_BYTES: usize = (512 << 10) + 1;
+
+static KEEPS_NOTHING_SPARE: AtomicBool = AtomicBool::new(false);
+
+/// Mimalloc, except that a small node's large blocks share no pages.
+///
+/// Mimalloc's pages have up to 4 MiB, and each thread has its own for each size of block. It gives a
+/// page back only when that is wholly free, and a flood of large values leaves many part used. So a
+/// small node asks for enough to get a page for each block, and never touches the excess, which
+/// therefore takes addresses but no memory.
+pub struct Allocator;
+
+#[inline]
+fn is_unshared(size: usize) -> bool {
+    size >= MIN_UNSHARED_BYTES && KEEPS_NOTHING_SPARE.load(Relaxed)
+}
+
+// SAFETY: every block comes from mimalloc, with at least the size and the alignment that were asked
+// for. Mimalloc frees and resizes a block by its address, whatever size it is told that it had.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, mut layout: Layout) -> *mut u8 {
+        if is_unshared(layout.size()) {
+            let padded = Layout::from_size_align(layout.size().max(OWN_PAGE_BYTES), layout.align());
+            layout = padded.unwrap_or(layout);
+        }
+        // SAFETY: the size is not zero, as the caller has promised.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the block is mimalloc's.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    /// Mimalloc would write zeros to the excess too. Few blocks are asked for in this way, so they
+    /// share pages.
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller has promised the same.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller has promised that the block has `layout`, and that `size` is valid for
+        // its alignment. The new block is another, and both have room for what is copied.
+        unsafe {
+            if !is_unshared(size) {
+                return MiMalloc.realloc(block, layout, size);
+            }
+            if size > layout.size() && size <= libmimalloc_sys::mi_usable_size(block.cast()) {
+                return block;
+            }
+            // Mimalloc would copy the excess too.
+            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !new.is_null() {
+                ptr::copy_nonoverlapping(block, new, layout.size().min(size));
+                self.dealloc(block, layout);
+            }
+            new
+        }
+    }
+}
 
 /// Keeps freed memory for reuse. Call it before there are other threads.
 pub fn keep_freed() {
@@ -34,6 +114,7 @@ pub fn keep_freed() {
 /// frees between two looks adds more. Either is more than a small node's fifth.
 pub fn keep_nothing_spare() {
     set_purge_delay(0);
+    KEEPS_NOTHING_SPARE.store(true, Relaxed);
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
@@ -102,5 +183,37 @@ fn touch(chunk: usize) {
         // SAFETY: this advice changes no contents, whoever owns the memory by now, and fails
         // harmlessly if nobody does.
         let _ = unsafe { madvise(page, HUGE_PAGE, Advice::LinuxPopulateWrite) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{env, process::Command};
+
+    use super::*;
+
+    /// The settings are for a whole process, so the test runs itself again with this set.
+    const IS_ALONE: &str = "MEMORY_TEST_IS_ALONE";
+
+    #[test]
+    fn a_small_node_gives_back_a_large_block_though_its_neighbours_are_in_use() {
+        if env::var_os(IS_ALONE).is_none() {
+            let mut again = Command::new(env::current_exe().unwrap());
+            again.args([thread::current().name().unwrap(), "--exact"]).env(IS_ALONE, "1");
+            let output = again.output().unwrap();
+            return assert!(output.status.success(), "{output:?}");
+        }
+        keep_nothing_spare();
+        let before = anonymous_resident();
+        let grown = |_| {
+            let mut block = Vec::new();
+            (0..100).for_each(|byte| block.extend([byte; 1000]));
+            block
+        };
+        let blocks: Vec<Vec<u8>> = (0..1000).map(grown).collect();
+        let kept: Vec<_> = blocks.into_iter().step_by(10).collect();
+        let held = anonymous_resident().saturating_sub(before);
+        assert!(held < 30_000_000, "blocks of 10 MB together hold {held} bytes");
+        assert!(kept.iter().all(|block| *block == grown(0)));
     }
 }

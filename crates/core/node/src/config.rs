@@ -9,7 +9,7 @@ use tally_types::{
 };
 
 use crate::admission::limits::{
-    MAX_COMMITS_PER_ACCOUNT, MAX_OPEN_COMMITS, MAX_QUEUED, MAX_QUEUED_PREPARES,
+    MAX_COMMITS_PER_ACCOUNT, MAX_ENGINE_READS, MAX_OPEN_COMMITS, MAX_QUEUED, MAX_QUEUED_PREPARES,
 };
 
 /// A node's settings.
@@ -100,6 +100,11 @@ pub struct Limits {
     /// The weight of the writes that wait in one lane of the admission queue, and behind all its
     /// bulkheads together.
     pub queued_writes: usize,
+    /// How many other calls wait in one lane. They go by number, since a read is small while it
+    /// waits, whatever the weight of its answer.
+    pub queued_reads: usize,
+    /// How many of clients' reads wait for the engine.
+    pub engine_reads: usize,
     /// Prepares that the node has queued at other nodes. More commits would only queue there too,
     /// where they keep locks and can no longer be refused cheaply.
     pub queued_prepares: usize,
@@ -132,6 +137,8 @@ impl Default for Limits {
             cached_rows: 4_000_000,
             open_commits: MAX_OPEN_COMMITS,
             queued_writes: MAX_QUEUED,
+            queued_reads: MAX_QUEUED,
+            engine_reads: MAX_ENGINE_READS,
             queued_prepares: MAX_QUEUED_PREPARES,
             commits_per_account: MAX_COMMITS_PER_ACCOUNT,
             log_bytes: 2 << 30,

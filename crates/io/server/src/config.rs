@@ -10,7 +10,7 @@ use tally_directory::Policy;
 use tally_security::{Identity, Subject, TokenHash};
 use tally_types::{Member, NodeId};
 
-use crate::{Faults, LogFormat};
+use crate::{Faults, LogFormat, inbox::MAX_WAITING_CALLS};
 
 /// A node's settings. In a TOML file they have the flags' names, with `_` for `-`.
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -366,6 +366,12 @@ impl Config {
         ((self.memory_mib << 20) / BYTES_PER_WEIGHT).clamp(1 << 14, 1 << 17)
     }
 
+    /// The weight of the calls that may wait for the node's next turn. Further calls wait in their
+    /// sessions.
+    pub(crate) fn inbox_weight(&self) -> usize {
+        ((self.memory_mib << 20) / (32 << 10)).min(MAX_WAITING_CALLS)
+    }
+
     /// What HTTP/2 may buffer for one connection, of requests that the node is not reading.
     pub(crate) fn window_bytes(&self) -> u32 {
         ((self.memory_mib << 20) / 512).clamp(512 << 10, WINDOW_BYTES as usize) as u32
@@ -396,6 +402,10 @@ impl Config {
         node.limits.cached_rows = self.cache_bytes() / 5 * 2 / BYTES_PER_CACHED_ROW;
         node.limits.commit_wait_bytes = self.stage_bytes();
         node.limits.queued_writes = self.weight_under_way();
+        // A read takes about 128 bytes in the admission queue, and 350 at the engine.
+        let memory = self.memory_mib << 20;
+        node.limits.queued_reads = node.limits.queued_reads.min(memory / (8 << 10));
+        node.limits.engine_reads = node.limits.engine_reads.min(memory / (16 << 10));
         node.limits.open_commits = self.weight_under_way() / 2;
         node
     }
@@ -545,6 +555,16 @@ mod tests {
             config.weight_under_way() >> 10
         });
         assert_eq!(weights, [16, 16, 32, 128, 128]);
+    }
+
+    #[test]
+    fn the_reads_that_wait_follow_the_memory() {
+        let counts = [64, 256, 1024, 4096].map(|memory_mib| {
+            let config = Config { memory_mib, ..Config::default() };
+            let limits = config.node().limits;
+            [config.inbox_weight(), limits.queued_reads, limits.engine_reads].map(|it| it >> 10)
+        });
+        assert_eq!(counts, [[2, 8, 4], [8, 32, 16], [32, 128, 64], [64, 128, 64]]);
     }
 
     fn assert_reads_fit_beside_caches(memory_mib: usize) {

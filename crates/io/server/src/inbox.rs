@@ -27,13 +27,15 @@ const MAX_WAITING_FRAMES: usize = 1024;
 const BYTES_PER_PERMIT: usize = 16 << 10;
 /// The node counts as busy once a frame has waited this long for it.
 pub const BUSY_AFTER: Duration = Duration::from_millis(50);
-const MAX_WAITING_CALLS: usize = 1 << 16;
+/// The permits for calls, unless the node has little memory.
+pub const MAX_WAITING_CALLS: usize = 1 << 16;
 
 pub struct Inbox {
     waiting: Mutex<Waiting>,
     arrived: Condvar,
     frames: Semaphore,
     calls: Arc<Semaphore>,
+    max_calls: usize,
     /// The sessions that have begun or ended, of which the node has yet to hear.
     session_changes: Mutex<BTreeMap<ClientId, Input>>,
 }
@@ -59,12 +61,19 @@ struct Waiting {
 }
 
 impl Inbox {
+    #[cfg(test)]
     pub fn new() -> Self {
+        Self::with_room_for(MAX_WAITING_CALLS)
+    }
+
+    /// `max_calls` is the number of permits for calls.
+    pub fn with_room_for(max_calls: usize) -> Self {
         Self {
             waiting: Mutex::default(),
             arrived: Condvar::new(),
             frames: Semaphore::new(MAX_WAITING_FRAMES),
-            calls: Arc::new(Semaphore::new(MAX_WAITING_CALLS)),
+            calls: Arc::new(Semaphore::new(max_calls)),
+            max_calls,
             session_changes: Mutex::default(),
         }
     }
@@ -107,7 +116,7 @@ impl Inbox {
 
     /// Queues calls, once there are permits for them.
     pub async fn post_calls(&self, client: ClientId, calls: Vec<Call>) {
-        let permits = weight_of(&calls).clamp(1, MAX_WAITING_CALLS);
+        let permits = weight_of(&calls).clamp(1, self.max_calls);
         let arrival = Arrival { client, calls, at: tally_clock::uptime() };
         let permits = self.calls.clone().acquire_many_owned(permits as u32).await;
         let permits = permits.expect("never closed");
@@ -193,6 +202,13 @@ mod tests {
             assert_eq!(std::iter::from_fn(post).count(), 15);
             inbox.take(&mut Batch::default(), Duration::ZERO);
         }
+    }
+
+    #[test]
+    fn a_small_inbox_holds_up_calls_sooner_and_still_takes_the_largest_batch() {
+        let inbox = Inbox::with_room_for(100);
+        assert!(post(&inbox, 1000).is_some());
+        assert!(post(&inbox, 1).is_none());
     }
 
     #[test]

@@ -121,7 +121,7 @@ impl Server {
     }
 
     async fn serve(mut self, config: Config, dir: Arc<DataDir>) -> anyhow::Result<()> {
-        let inbox = Arc::new(Inbox::new());
+        let inbox = Arc::new(Inbox::with_room_for(config.inbox_weight()));
         let sessions = Sessions::new(inbox.clone(), config.stage_bytes());
         let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
         let peers = Peers::new(

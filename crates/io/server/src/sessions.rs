@@ -201,6 +201,10 @@ impl ReplyQueue {
                 }
                 bytes = wire::size(&batch);
             }
+            // Only its replies are charged, so a batch that has to wait keeps no room for more.
+            if self.backlog.load(SeqCst) > 0 {
+                batch.shrink_to_fit();
+            }
             let held = bytes + batch.len() * size_of::<Reply>();
             if self.backlog.fetch_add(held, SeqCst) > MAX_BACKLOG_BYTES {
                 return self.close();
@@ -354,6 +358,18 @@ mod tests {
         let first = replies.next().now_or_never().flatten().unwrap();
         assert!(wire::size(&first.message) <= MAX_BATCH_BYTES);
         assert_eq!(submit.now_or_never(), Some(true));
+    }
+
+    #[test]
+    fn a_batch_that_waits_keeps_no_more_than_it_is_charged_for() {
+        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
+        let (calls, mut replies) = sessions.open();
+        answer(&sessions, &calls, 1);
+        let mut roomy = Vec::with_capacity(256);
+        roomy.push(Reply { id: CallId(0), result: Ok(Response::Done) });
+        sessions.deliver(vec![(calls.id, roomy)]);
+        let [_, second] = [(); 2].map(|()| replies.next().now_or_never().flatten().unwrap());
+        assert_eq!(second.message.capacity(), 1);
     }
 
     #[test]

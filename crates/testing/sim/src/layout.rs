@@ -74,6 +74,8 @@ impl Layout {
             cached_rows,
             open_commits: rng.pick(&[6, usual.open_commits, usual.open_commits]),
             queued_writes: usual.queued_writes,
+            queued_reads: usual.queued_reads,
+            engine_reads: usual.engine_reads,
             queued_prepares: usual.queued_prepares,
             commits_per_account: if cached_rows == 3 { 8 } else { usual.commits_per_account },
             log_bytes: rng.pick(&[10_000, 100_000, usual.log_bytes]),

@@ -56,6 +56,7 @@ pub(super) struct Lane {
     fresh: VecDeque<Applicant>,
     weight: usize,
     max_weight: usize,
+    max_calls: usize,
     standing_until: Uptime,
     /// What its refusals say.
     reason: Overload,
@@ -64,7 +65,13 @@ pub(super) struct Lane {
 impl Lane {
     pub fn new(reason: Overload, max_weight: usize) -> Self {
         let (repeated, fresh) = Default::default();
-        Self { repeated, fresh, weight: 0, max_weight, standing_until: Uptime::ZERO, reason }
+        let (max_calls, standing_until) = (usize::MAX, Uptime::ZERO);
+        Self { repeated, fresh, weight: 0, max_weight, max_calls, standing_until, reason }
+    }
+
+    /// The same lane, with a limit on the number of its calls too.
+    pub fn with_max_calls(self, max_calls: usize) -> Self {
+        Self { max_calls, ..self }
     }
 
     pub fn weight(&self) -> usize {
@@ -86,7 +93,9 @@ impl Lane {
             self.standing_until = now + STANDING_QUEUE_MEMORY;
             return refusals.push((applicant.caller(), self.reason));
         }
-        if self.weight >= self.max_weight {
+        if self.weight >= self.max_weight
+            || self.repeated.len() + self.fresh.len() >= self.max_calls
+        {
             return refusals.push((applicant.caller(), self.reason));
         }
         self.weight += applicant.weight;

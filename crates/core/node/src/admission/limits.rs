@@ -12,7 +12,7 @@ pub const MAX_WEIGHT_PER_TURN: usize = 1024;
 /// A call that has waited this long is refused.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The weight that may wait in one lane, and behind all bulkheads together. A node with little
-/// memory lowers this for writes, and [`MAX_OPEN_COMMITS`], through `Limits`.
+/// memory lowers this, [`MAX_OPEN_COMMITS`] and [`MAX_ENGINE_READS`], through `Limits`.
 pub const MAX_QUEUED: usize = 1 << 17;
 /// The weight that may wait in a lane that has a standing queue.
 pub const MAX_QUEUED_WHILE_STANDING: usize = 4 * MAX_WEIGHT_PER_TURN;
@@ -47,6 +47,8 @@ pub const MAX_VALUE_RATE: u32 = 16 << 20;
 
 /// This many queries are a few milliseconds of work for the engine.
 pub const MAX_QUERIES: usize = 2048;
+/// Clients' reads that wait for the engine.
+pub const MAX_ENGINE_READS: usize = 1 << 16;
 /// A node whose engine has been behind for longer than this is not just working through a burst.
 pub const SATURATED_AFTER: Duration = Duration::from_millis(300);
 // As bytes pile up for the engine, the node stops taking leases, then calls, then commits, and at

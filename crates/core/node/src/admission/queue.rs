@@ -15,6 +15,7 @@ use super::{
     lane::{Lane, Refusals},
     limits::{MAX_QUEUED, MAX_WEIGHT_PER_TURN},
 };
+use crate::Limits;
 
 /// Calls that wait for the same things.
 #[derive(Clone, Copy, Debug)]
@@ -76,12 +77,14 @@ pub(crate) struct AdmissionQueue {
 }
 
 impl AdmissionQueue {
-    pub fn new(commits_per_account: usize, queued_writes: usize) -> Self {
+    pub fn new(limits: &Limits) -> Self {
+        let Limits { commits_per_account, queued_writes, queued_reads, .. } = *limits;
         Self {
             bulkheads: Bulkheads::new(commits_per_account, queued_writes),
             lanes: CLASSES.map(|class| match class {
-                // A read is small while it waits, whatever the weight of its answer.
-                Class::Control | Class::Read => Lane::new(Overload::NodeQueue, MAX_QUEUED),
+                Class::Control | Class::Read => {
+                    Lane::new(Overload::NodeQueue, MAX_QUEUED).with_max_calls(queued_reads)
+                }
                 Class::SparseWrite | Class::Write => Lane::new(Overload::NodeQueue, queued_writes),
             }),
             taken: [0; CLASSES.len()],

@@ -44,7 +44,7 @@ pub(super) struct Admission {
 impl Admission {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            queue: AdmissionQueue::new(limits.commits_per_account, limits.queued_writes),
+            queue: AdmissionQueue::new(limits),
             scans: [ScanQueue::new(), ScanQueue::new()],
             sessions: Sessions::default(),
             open_commits: 0,

@@ -13,9 +13,6 @@ use crate::{
     store::{historical_reads::PlannedRead, queries::Job},
 };
 
-/// The most reads that wait for the engine.
-const MAX_READS: usize = 1 << 16;
-
 /// A client's scan that waits for its turn at the engine.
 #[derive(Debug)]
 pub(super) struct WaitingScan {
@@ -60,7 +57,7 @@ impl Node {
         historical: HistoricalRead,
         needs: u64,
     ) {
-        if self.queries.reads() >= MAX_READS {
+        if self.queries.reads() >= self.config.limits.engine_reads {
             return self.reject(caller, Rejection::Overloaded(Overload::EngineReads));
         }
         let hosted = self.replicas.get(range).expect("it was just found");

@@ -24,6 +24,8 @@ use crate::quorum::{self, Electorate, VoteTrust};
 
 /// While reads wait, another round begins this often, in case checks were lost.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(20);
+/// Room is kept for this many reads.
+const KEPT_ROOM: usize = 2048;
 
 #[derive(Debug)]
 pub(crate) struct HeldRead {
@@ -89,6 +91,13 @@ impl ReadIndex {
     /// Takes the oldest read, if it has waited for longer than `timeout`.
     pub fn pop_expired(&mut self, timeout: Duration, now: Uptime) -> Option<HeldRead> {
         self.held.pop_front_if(|read| now - read.since > timeout)
+    }
+
+    /// Gives back the room that a flood has left empty.
+    pub fn trim(&mut self) {
+        if self.held.is_empty() {
+            self.held.shrink_to(KEPT_ROOM);
+        }
     }
 
     /// Takes every read, to be dispatched afresh.

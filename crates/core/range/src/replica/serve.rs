@@ -16,6 +16,9 @@ use crate::{
 
 /// How many calls may wait at one replica for a leaseholder, and how many reads for a quorum.
 pub(super) const MAX_QUEUED: usize = 50_000;
+/// An empty queue keeps room for this many calls. Otherwise a flood would leave megabytes with each
+/// replica that it had met.
+const KEPT_ROOM: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct Queued {
@@ -198,6 +201,9 @@ impl Replica {
                     queued.caller,
                     Err(Rejection::Unavailable),
                 );
+            }
+            if queue.is_empty() {
+                queue.shrink_to(KEPT_ROOM);
             }
         }
     }

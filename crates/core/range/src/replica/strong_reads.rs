@@ -56,6 +56,7 @@ impl Replica {
             reached("strong read timed out");
             host.out.reply(range, read.caller, Err(Rejection::Unavailable));
         }
+        leader.read_index.trim();
     }
 
     fn check_leadership(&mut self, host: &mut Host) {

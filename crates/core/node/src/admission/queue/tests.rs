@@ -40,7 +40,7 @@ fn applicant(number: u64, copy: u64, request: Request, now: Uptime) -> Applicant
 
 impl Rig {
     fn new(backpressure: Backpressure) -> Self {
-        let mut queue = AdmissionQueue::new(MAX_COMMITS_PER_ACCOUNT, MAX_QUEUED);
+        let mut queue = AdmissionQueue::new(&Limits::default());
         queue.end_turn(backpressure);
         Self { queue, now: Uptime::ZERO, taken: Vec::new(), refused: Vec::new() }
     }
@@ -138,6 +138,19 @@ fn memory_is_bounded_however_many_accounts_are_crowded() {
     rig.offer(0..flood, |number| payment(number % 8, 100));
     rig.offer(flood..2 * flood, |number| payment(number, number + flood));
     assert!((2 * MAX_QUEUED..=3 * MAX_QUEUED).contains(&rig.queue.waiting()));
+}
+
+#[test]
+fn a_small_node_queues_few_reads_and_goes_by_their_number() {
+    let history = |_| {
+        Request::from(DataRequest::History { key: Key::default(), when: When::Now, limit: 1000 })
+    };
+    let mut rig = Rig::new(ENGINE);
+    rig.queue = AdmissionQueue::new(&Limits { queued_reads: 100, ..Limits::default() });
+    rig.queue.end_turn(ENGINE);
+    rig.offer(0..150, history);
+    assert!(rig.turns(100, Duration::ZERO).into_iter().eq(0..100));
+    assert!(rig.refused.into_iter().eq(100..150));
 }
 
 #[test]
