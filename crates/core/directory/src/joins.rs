@@ -90,12 +90,13 @@ impl JoinTracker {
     }
 
     /// Whether a move leaves an established node in every quorum, or at least does no harm.
-    pub fn allows(&self, range: &Descriptor, (from, to): (Option<NodeId>, Option<NodeId>)) -> bool {
+    pub fn allows(&self, range: &Descriptor, from: Option<NodeId>, to: &[NodeId]) -> bool {
         let Joins { established, retired, .. } = &self.stored;
         let is_new = |id: &NodeId| !established.contains(id) && !retired.contains(id);
         let stay = range.voters.iter().copied().filter(|voter| Some(*voter) != from);
-        let voters = BTreeSet::from_iter(stay.chain(to));
-        let is_harmless = from.as_ref().is_some_and(is_new) || to.is_some_and(|to| !is_new(&to));
+        let voters = BTreeSet::from_iter(stay.chain(to.iter().copied()));
+        let is_harmless =
+            from.as_ref().is_some_and(is_new) || (!to.is_empty() && !to.iter().any(is_new));
         is_harmless || voters.iter().filter(|id| is_new(id)).count() <= voters.len() / 2
     }
 

@@ -238,6 +238,14 @@ pub enum Reshape {
         /// The new leaseholder.
         to: NodeId,
     },
+    /// Go from three voters to five in a single step. With four, one of three zones would have half
+    /// of the votes.
+    Grow {
+        /// The range.
+        range: RangeId,
+        /// The nodes that gain a replica.
+        to: [NodeId; 2],
+    },
 }
 
 /// The directory's leave for a *revived* range to serve: one that elected a leader only because an

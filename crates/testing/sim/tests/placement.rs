@@ -1,7 +1,7 @@
 //! Placement and routing on whole simulated clusters.
 
 use tally_ledger::{AccountId, keys};
-use tally_sim::{Layout, Scale, Scene, Second, ms};
+use tally_sim::{Layout, Scale, Scene, Second, World, ms};
 use tally_types::{NodeId, RangeId};
 
 #[test]
@@ -86,6 +86,39 @@ fn a_repair_does_not_wait_for_a_disk_that_hangs() {
         }
         scene.free_disk(hung);
         scene.start(NodeId(1));
+        scene.verify();
+    }
+}
+
+/// Nodes 4 and 5 join zones 1 and 2. Zone 1 is lost once the ranges have changed `changes` times.
+#[test]
+fn three_zones_survive_the_loss_of_one_while_they_grow_to_five_nodes() {
+    for changes in 1..=16 {
+        let mut layout = Layout { spares: 2, ..Layout::plain(3) };
+        layout.policy.automatic = true;
+        let joiners = [4, 5].map(NodeId);
+        let mut scene = Scene::without(&layout, &[(10, 1), (20, 2)], &joiners);
+        let ranges =
+            [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(10), scene.range_of(20)];
+        let generations = |world: &World| {
+            let replicas = ranges.iter().filter_map(|range| world.replica(NodeId(3), *range));
+            replicas.map(|replica| replica.descriptor().generation).sum::<u64>()
+        };
+        let goal = generations(&scene) + changes;
+        joiners.into_iter().for_each(|node| scene.start(node));
+        scene.run_until(ms(1), ms(60_000), |world| generations(world) >= goal);
+        assert!(generations(&scene) >= goal, "the ranges did not grow");
+
+        let zone = [1, 4].map(NodeId);
+        zone.into_iter().for_each(|node| scene.kill(node));
+        scene.run_for(ms(5000));
+        assert!(scene.pay(10, 20, 5).result.is_ok(), "after {changes}: {}", scene.unsettled());
+        scene.ask(async |client| client.raw.ranges().await);
+        zone.into_iter().for_each(|node| scene.start(node));
+        scene.run_for(ms(60_000));
+        for range in ranges {
+            assert_eq!(scene.replica(NodeId(3), range).unwrap().descriptor().voters.len(), 5);
+        }
         scene.verify();
     }
 }

@@ -8,7 +8,7 @@ use tally_types::{
 };
 
 use super::DirectoryLeader;
-use crate::{node_table::REPORT_TTL, placement::ChangeKind, range_table::RangeEntry, revivals};
+use crate::{node_table::REPORT_TTL, range_table::RangeEntry, revivals};
 
 /// How long a query waits for a report that would complete its answer.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -266,8 +266,6 @@ impl<C: Copy> DirectoryLeader<C> {
     }
 
     fn is_moving_to(&self, node: NodeId) -> bool {
-        self.jobs
-            .values()
-            .any(|job| matches!(job.kind, ChangeKind::Move { to, .. } if to == Some(node)))
+        self.jobs.values().any(|job| job.kind.targets().contains(&node))
     }
 }

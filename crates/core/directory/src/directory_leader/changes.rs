@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Duty, Failure, Order, RangeId, Request, Reshape, Response, Uptime};
+use tally_types::{Duty, Failure, NodeId, Order, RangeId, Request, Reshape, Response, Uptime};
 
 use super::{DirectoryLeader, Job, Purpose};
 use crate::{
@@ -84,8 +84,13 @@ impl<C: Copy> DirectoryLeader<C> {
             return;
         }
         let Some(entry) = self.range_table.get(range) else { return };
+        if let ChangeKind::Grow(to) = kind
+            && !self.joins.allows(entry.descriptor(), None, &to)
+        {
+            return self.hold_back(now, range, order);
+        }
         if let ChangeKind::Move { from, to } = kind {
-            if !self.joins.allows(entry.descriptor(), (from, to)) {
+            if !self.joins.allows(entry.descriptor(), from, to.as_slice()) {
                 return self.hold_back(now, range, order);
             }
             let is_begun = to.is_some_and(|to| entry.descriptor().learners.contains(&to));
@@ -107,6 +112,7 @@ impl<C: Copy> DirectoryLeader<C> {
             }
             ChangeKind::Merge => (start, Reshape::Merge { range, ordered: order.is_some() }),
             ChangeKind::Move { from, to } => (start, Reshape::Move { range, from, to }),
+            ChangeKind::Grow(to) => (start, Reshape::Grow { range, to }),
             ChangeKind::Lease(to) => (start, Reshape::Lease { range, to }),
         };
         tracing::debug!(%range, step = ?kind, ordered = order.is_some(), "reshaping");
@@ -165,13 +171,15 @@ impl<C: Copy> DirectoryLeader<C> {
         }
     }
 
-    /// Whether `kind` is a move whose learner has been added, and is alive.
+    /// Whether `kind` is a move whose learners have been added, and are alive.
     fn is_sending_snapshot(&self, now: Uptime, range: RangeId, kind: &ChangeKind) -> bool {
-        let ChangeKind::Move { to: Some(to), .. } = kind else { return false };
-        self.range_table.get(range).is_some_and(|entry| entry.descriptor().learners.contains(to))
-            && self.node_table.get(*to).is_some_and(|node| {
-                node.health_if_working(now).is_some() && node.duty == Duty::Serve
-            })
+        let is_learning = |to: &NodeId| {
+            self.range_table.get(range).is_some_and(|it| it.descriptor().learners.contains(to))
+                && self.node_table.get(*to).is_some_and(|node| {
+                    node.health_if_working(now).is_some() && node.duty == Duty::Serve
+                })
+        };
+        !kind.targets().is_empty() && kind.targets().iter().all(is_learning)
     }
 
     fn view(&self, now: Uptime) -> View<'_> {

@@ -161,10 +161,10 @@ impl<'a> Projection<'a> {
         !self.ranges[range].voters.iter().any(|&voter| is_down(&self.nodes[voter]))
     }
 
-    /// A learner of the range that could become a voter.
-    pub fn useful_learner(&self, range: RangeIndex) -> Option<NodeIndex> {
+    /// The learners of the range that could become voters.
+    pub fn useful_learners(&self, range: RangeIndex) -> impl Iterator<Item = NodeIndex> {
         let learners = self.ranges[range].descriptor().learners.iter();
-        learners.filter_map(|&id| self.index(id)).find(|&node| self.nodes[node].is_serving())
+        learners.filter_map(|&id| self.index(id)).filter(|&node| self.nodes[node].is_serving())
     }
 
     /// Whether a range's leaseholder has room to send one more replica.
@@ -239,6 +239,19 @@ impl<'a> Projection<'a> {
         from.into_iter().chain(to).for_each(|node| self.sort(self.nodes[node].zone));
     }
 
+    /// Whether a fourth voter on `to` would share a zone with one of three that are all apart. That zone
+    /// would have half of the votes until the fifth came.
+    pub fn needs_fifth_at_once(&self, range: RangeIndex, to: NodeIndex) -> bool {
+        let voters = &self.ranges[range].voters;
+        let zones = BTreeSet::from_iter(voters.iter().map(|&it| self.nodes[it].zone_number));
+        voters.len() == 3 && zones.len() == 3 && zones.contains(&self.nodes[to].zone_number)
+    }
+
+    pub fn propose_growth(&mut self, range: RangeIndex, to: [NodeIndex; 2]) {
+        self.propose(range, ChangeKind::Grow(to.map(|node| self.nodes[node].id)));
+        to.into_iter().for_each(|node| self.sort(self.nodes[node].zone));
+    }
+
     fn add(&mut self, view: &'a RangeView<'a>, idle: f64) {
         let route = &view.status.route;
         let voters = route.descriptor.voters.iter().filter_map(|&id| self.index(id));
@@ -287,6 +300,11 @@ impl<'a> Projection<'a> {
                 if !range.voters.contains(&to) {
                     range.voters.push(to);
                     self.nodes[to].bytes += range.bytes;
+                }
+            }
+            ChangeKind::Grow(to) => {
+                for to in to {
+                    self.apply(index, &ChangeKind::Move { from: None, to: Some(to) });
                 }
             }
             ChangeKind::Lease(to) => {

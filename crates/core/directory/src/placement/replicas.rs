@@ -14,7 +14,7 @@ pub fn finish_moves(cluster: &mut Projection, cells: &Cells) {
     let wanted = cluster.voters_wanted();
     for index in 0..cluster.ranges.len() {
         let range = &cluster.ranges[index];
-        let Some(to) = cluster.useful_learner(index) else { continue };
+        let Some(to) = cluster.useful_learners(index).next() else { continue };
         if range.taken || range.view.freedom <= Freedom::Manual {
             continue;
         }
@@ -29,7 +29,7 @@ pub fn finish_moves(cluster: &mut Projection, cells: &Cells) {
                 || voters_by_zone[cluster.nodes[to].zone] <= voters_by_zone[from.zone]
         });
         if keeps_spread && cluster.has_room(index, from, to) {
-            cluster.propose_move(index, from, Some(to));
+            give_replica(cluster, cells, index, from, to);
         }
     }
 }
@@ -48,7 +48,7 @@ pub fn repair(cluster: &mut Projection, cells: &mut Cells) {
         });
         // A learner that cannot be used does not hold up a repair.
         let is_free = range.allows_beside_learners(Freedom::Manual)
-            && cluster.useful_learner(index).is_none();
+            && cluster.useful_learners(index).next().is_none();
         if is_free && (!going.is_empty() || range.voters.len() != wanted) {
             let staying: usize = cluster.voters_by_zone(index, None).iter().sum();
             needs.push((cluster.is_healthy(index), staying, index, going));
@@ -67,10 +67,34 @@ pub fn repair(cluster: &mut Projection, cells: &mut Cells) {
             && let Some((from, to)) =
                 sources.find_map(|from| Some((from, cells.host(cluster, index, from)?)))
         {
-            cluster.propose_move(index, from, Some(to));
-            cells.add_host(index, to);
+            for host in give_replica(cluster, cells, index, from, to).into_iter().flatten() {
+                cells.add_host(index, host);
+            }
         }
     }
+}
+
+/// Gives `to` the replica of `from`, or a new one. A fourth voter that needs a fifth waits for one.
+/// Returns the nodes that gain a replica.
+fn give_replica(
+    cluster: &mut Projection,
+    cells: &Cells,
+    range: RangeIndex,
+    from: Option<NodeIndex>,
+    to: NodeIndex,
+) -> [Option<NodeIndex>; 2] {
+    if from.is_some() || !cluster.needs_fifth_at_once(range, to) {
+        cluster.propose_move(range, from, Some(to));
+        return [Some(to), None];
+    }
+    cluster.ranges[range].voters.push(to);
+    let fits = |node: &NodeIndex| *node != to && cluster.has_room(range, None, *node);
+    let fifth = cluster.useful_learners(range).find(fits);
+    let fifth = fifth.or_else(|| cells.host(cluster, range, None));
+    cluster.ranges[range].voters.pop();
+    let Some(fifth) = fifth else { return [None; 2] };
+    cluster.propose_growth(range, [to, fifth]);
+    [Some(to), Some(fifth)]
 }
 
 /// Brings the replicas of every range to the cell of its anchor.

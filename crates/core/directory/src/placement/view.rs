@@ -95,6 +95,19 @@ pub enum ChangeKind {
     Merge,
     /// Add a voter, remove one, or swap one for another.
     Move { from: Option<NodeId>, to: Option<NodeId> },
+    /// Add two voters at once, to a range that has three.
+    Grow([NodeId; 2]),
     /// Transfer the lease to this node.
     Lease(NodeId),
+}
+
+impl ChangeKind {
+    /// The nodes that gain a replica.
+    pub fn targets(&self) -> &[NodeId] {
+        match self {
+            Self::Move { to, .. } => to.as_slice(),
+            Self::Grow(to) => to,
+            Self::Split { .. } | Self::Merge | Self::Lease(_) => &[],
+        }
+    }
 }

@@ -27,7 +27,12 @@ pub(super) const FAR_BEHIND: u64 = 2 * MAX_IN_FLIGHT as u64;
 pub(crate) enum MemberChange {
     AddLearner(NodeId),
     RemoveLearner(NodeId),
-    EnterJoint { promote: Option<NodeId>, remove: Option<NodeId> },
+    EnterJoint {
+        promote: Option<NodeId>,
+        remove: Option<NodeId>,
+    },
+    /// Enter joint consensus with two more voters.
+    PromoteBoth([NodeId; 2]),
     LeaveJoint,
 }
 
@@ -126,6 +131,9 @@ impl Group {
             }
             MemberChange::EnterJoint { promote, remove } => {
                 (ConfChangeTransition::Explicit, vec![(AddNode, promote), (RemoveNode, remove)])
+            }
+            MemberChange::PromoteBoth(nodes) => {
+                (ConfChangeTransition::Explicit, nodes.map(|node| (AddNode, Some(node))).into())
             }
             MemberChange::LeaveJoint => (ConfChangeTransition::Auto, vec![]),
         };

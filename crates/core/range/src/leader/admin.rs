@@ -45,7 +45,8 @@ impl Leader {
         let (range, now) = (ctx.state.descriptor.id, ctx.host.uptime);
         let reply = |caller, result| RangeEffect::Reply(range, caller, result);
         for request in std::mem::take(&mut self.admin_requests) {
-            if matches!(request.goal, AdminGoal::Shape(Reshape::Move { .. })) {
+            if matches!(request.goal, AdminGoal::Shape(Reshape::Move { .. } | Reshape::Grow { .. }))
+            {
                 self.learners_wanted = now;
             }
             let steady = self.is_steady(ctx) && !ctx.state.descriptor.is_joint();

@@ -128,12 +128,15 @@ impl Planner<'_> {
                 self.merge_outcome(right).unwrap_or(log(Command::Refuse(right.generation)))
             }
             Reshape::Confirm => NextStep::Done,
-            Reshape::Move { range, .. } | Reshape::Lease { range, .. }
+            Reshape::Move { range, .. }
+            | Reshape::Grow { range, .. }
+            | Reshape::Lease { range, .. }
                 if range != descriptor.id =>
             {
                 invalid("the range has merged into its neighbour")
             }
             Reshape::Move { from, to, .. } => self.move_replica(from, to),
+            Reshape::Grow { to, .. } => self.grow(to),
             Reshape::Lease { to, .. } if to == self.host.id => NextStep::Done,
             Reshape::Lease { to, .. } if !descriptor.voters.contains(&to) => {
                 invalid("only a voter can hold the lease")
@@ -234,14 +237,7 @@ impl Planner<'_> {
             (_, Some(node)) if !descriptor.learners.contains(&node) => {
                 members(MemberChange::AddLearner(node))
             }
-            (_, Some(node)) if !self.is_caught_up(node) || !self.is_current(node) => NextStep::Wait,
-            // The old voters commit the whole log before the promotion, and the next commit may
-            // need the new voter. So the entries that are not yet committed count too.
-            (_, Some(node))
-                if self.group.matched(node) + MAX_CAUGHT_UP_LAG < self.group.last_index() =>
-            {
-                NextStep::Wait
-            }
+            (_, Some(node)) if !self.could_vote(node) => NextStep::Wait,
             // A lone voter first needs another voter to transfer its lease to.
             _ if descriptor.voters.len() == 1 => {
                 members(MemberChange::EnterJoint { promote, remove: None })
@@ -252,6 +248,31 @@ impl Planner<'_> {
             _ if !self.survives_without(remove, promote) => NextStep::Wait,
             _ => members(MemberChange::EnterJoint { promote, remove }),
         }
+    }
+
+    fn grow(&self, to: [NodeId; 2]) -> NextStep {
+        let Descriptor { voters, learners, .. } = &*self.state.descriptor;
+        if to.iter().all(|node| voters.contains(node)) {
+            NextStep::Done
+        } else if voters.len() != 3 || to[0] == to[1] || to.iter().any(|it| voters.contains(it)) {
+            invalid("only a range of three voters grows, and by two other nodes")
+        } else if let Some(node) = to.into_iter().find(|node| !learners.contains(node)) {
+            members(MemberChange::AddLearner(node))
+        } else if to.into_iter().all(|node| self.could_vote(node)) {
+            // With the leader, they are a live majority.
+            members(MemberChange::PromoteBoth(to))
+        } else {
+            NextStep::Wait
+        }
+    }
+
+    /// Whether a learner is ready to be promoted.
+    fn could_vote(&self, node: NodeId) -> bool {
+        // The old voters commit the whole log before the promotion, and the next commit may
+        // need the new voter. So the entries that are not yet committed count too.
+        self.is_caught_up(node)
+            && self.is_current(node)
+            && self.group.matched(node) + MAX_CAUGHT_UP_LAG >= self.group.last_index()
     }
 
     /// Whether the voters after a change would have a live majority.

@@ -150,6 +150,7 @@ impl Ranges {
             _ if !nodes[&range.leader()].up => return Err(Failure::Unavailable),
             Reshape::Merge { range: id, .. }
             | Reshape::Move { range: id, .. }
+            | Reshape::Grow { range: id, .. }
             | Reshape::Lease { range: id, .. }
                 if id != old.id =>
             {
@@ -194,6 +195,22 @@ impl Ranges {
                 new.voters.sort();
                 assert!(new.voters.len() >= old.voters.len().min(5), "{change:?} on {old:?}");
                 range.find_leader(now, nodes);
+            }
+            Reshape::Grow { to, .. } if to.iter().all(|it| old.voters.contains(it)) => {}
+            Reshape::Grow { to, .. } if !to.iter().all(|it| old.learners.contains(it)) => {
+                (range.edit().learners, range.learning_since) = (to.into(), now);
+                self.put(range);
+                return Ok(None);
+            }
+            Reshape::Grow { to, .. } if !to.iter().all(|it| nodes[it].up) => {
+                return Err(Failure::OutcomeUnknown);
+            }
+            Reshape::Grow { to, .. } => {
+                let new = range.edit();
+                new.learners.clear();
+                new.voters.extend(to);
+                new.voters.sort();
+                assert_eq!(new.voters.len(), 5, "{change:?} on {old:?}");
             }
             Reshape::Lease { to, .. } if nodes[&to].up && nodes[&to].fit => {
                 assert!(old.voters.contains(&to));
