@@ -9,13 +9,25 @@ and the others were `unavailable`. No answer was wrong.
 
 ## Cause
 
-By reading: a restarted replica has no safe time, so only the other survivor can answer. The router sends about six copies of such a read, to voters that it picks by rotation
-(`Pending::follower`). It then waits for a leader, which never comes. The copies can all miss that one replica.
+A restarted replica has no safe time, so only the other survivor can answer. The router sent about six copies of such a read, to voters that it picked by rotation,
+skipping those that it knew to be down. It then waited for a leader, which never came. The copies could all miss that one replica.
 
-## Still open
+And a router with no route to the range got none, if the directory had no majority either: a replica with no leader answered its probes only with `unavailable`.
 
-No fix has been tried. The router could ask each voter that it can reach before it waits for a leader.
+## Fix
+
+The router notes which voters have had a copy, and asks each other one that it can reach before it waits for a leader (`Pending::next_follower`).
+A replica that has had no leader for 2.4 s answers a probe that has waited in vain with its route.
 
 ## Test
 
-`known_issue_170_a_past_read_finds_the_one_replica_that_can_answer_it` is expected to fail.
+`a_past_read_finds_the_one_replica_that_can_answer_it`, which was an expected failure.
+
+## Cost
+
+A read that goes to a follower allocates a short list. No format changes.
+
+## Tried and failed
+
+The change to the router alone left the test failing. And when no voter got a second copy at all, the slowest request of `a_chain` took 51 ms, where 50 are allowed.
+So the first copies go as they did.

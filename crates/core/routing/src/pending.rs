@@ -88,6 +88,8 @@ pub(crate) struct Pending<T> {
     pub state: RequestState,
     /// How many copies have been sent.
     pub copies: u32,
+    /// The voters that have had their turn at a read of the past.
+    pub followers_asked: Vec<NodeId>,
     /// When the last copy was sent that had no earlier one in doubt.
     pub held_since: Uptime,
     /// The newest went through a relay.
@@ -147,8 +149,8 @@ impl<T> Pending<T> {
 
     /// A replica to try before the leader, or for want of one. Once each has had its turn the
     /// request goes the leader's way, where a route that has gone stale gets refreshed.
-    pub fn follower(
-        &self,
+    pub fn next_follower(
+        &mut self,
         serial: Serial,
         route: &Route,
         leader: Option<NodeId>,
@@ -157,16 +159,26 @@ impl<T> Pending<T> {
     ) -> Option<NodeId> {
         let Request::Data(request) = &self.request else { return None };
         let (voters, when) = (&route.descriptor.voters, request.when());
-        if when == When::Now || self.copies as usize > voters.len() {
+        if when == When::Now {
             return None;
         }
         let stale = matches!(when, When::Within(_));
         let home = home.filter(|home| stale && self.copies == 0 && voters.contains(home));
-        if let Some(home) = home.filter(|home| peers.usable(*home)) {
-            return Some(home);
-        }
         // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.
         let spread = (request.awaits_safe_time() && !request.prefers_leader()) || leader.is_none();
-        spread.then(|| peers.pick(voters, serial.rotation() + u64::from(self.copies)))?
+        let follower = match home.filter(|home| peers.usable(*home)) {
+            Some(home) => home,
+            None if spread && self.copies as usize <= voters.len() => {
+                peers.pick(voters, serial.rotation() + u64::from(self.copies))?
+            }
+            // The rotation can miss a voter, which may be the only one that can answer.
+            None if leader.is_none() => {
+                let mut all = voters.iter().copied();
+                all.find(|voter| !self.followers_asked.contains(voter) && peers.usable(*voter))?
+            }
+            None => return None,
+        };
+        self.followers_asked.push(follower);
+        Some(follower)
     }
 }

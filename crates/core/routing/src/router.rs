@@ -338,6 +338,7 @@ impl<T> Router<T> {
             only,
             state: RequestState::Sleeping,
             copies: 0,
+            followers_asked: Vec::new(),
             held_since: Uptime::ZERO,
             relayed: false,
             via: None,

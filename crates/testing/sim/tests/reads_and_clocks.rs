@@ -187,8 +187,7 @@ fn a_replica_that_has_just_opened_picks_no_moment_before_the_books_began() {
 
 /// Only node 5 has a safe time, since node 4 has restarted.
 #[test]
-#[should_panic(expected = "a read missed the replica that could answer")]
-fn known_issue_170_a_past_read_finds_the_one_replica_that_can_answer_it() {
+fn a_past_read_finds_the_one_replica_that_can_answer_it() {
     let mut scene = idle_books();
     let paid = When::At(scene.pay(ALICE, BOB, 5).result.unwrap().timestamp);
     scene.run_for(ms(500));

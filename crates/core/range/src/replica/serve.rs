@@ -191,16 +191,20 @@ impl Replica {
     }
 
     pub(super) fn expire_queue(&mut self, host: &mut Host) {
-        for (queue, timeout) in
-            [(&mut self.queue, LEASE_WAIT_TIMEOUT), (&mut self.probes, PROBE_WAIT_TIMEOUT)]
-        {
-            while let Some(queued) = queue.pop_front_if(|next| host.uptime - next.since > timeout) {
-                reached("no leaseholder appeared");
-                host.out.reply(
-                    self.state.descriptor.id,
-                    queued.caller,
-                    Err(Rejection::Unavailable),
-                );
+        let (range, now) = (self.state.descriptor.id, host.uptime);
+        while let Some(call) = self.queue.pop_front_if(|it| now - it.since > LEASE_WAIT_TIMEOUT) {
+            reached("no leaseholder appeared");
+            host.out.reply(range, call.caller, Err(Rejection::Unavailable));
+        }
+        // While an election may be under way, `Unavailable` keeps the router asking here. After that
+        // it gets the route, which it may lack, and which is all that a read of the past needs.
+        let has_no_majority = self.leaderless_for(host) > 2 * PROBE_WAIT_TIMEOUT;
+        while let Some(probe) = self.probes.pop_front_if(|it| now - it.since > PROBE_WAIT_TIMEOUT) {
+            reached("no leaseholder appeared");
+            if has_no_majority {
+                host.out.refer(range, probe.caller, Referral::Redirect);
+            } else {
+                host.out.reply(range, probe.caller, Err(Rejection::Unavailable));
             }
             if queue.is_empty() {
                 queue.shrink_to(KEPT_ROOM);

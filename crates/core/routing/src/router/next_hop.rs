@@ -27,7 +27,8 @@ pub(super) enum NextHop {
 
 impl<T> Router<T> {
     pub(super) fn next_hop(&mut self, now: Uptime, serial: Serial) -> NextHop {
-        let (pending, peers) = (self.pending.get(&serial).expect("it is pending"), &mut self.peers);
+        let (pending, peers) =
+            (self.pending.get_mut(&serial).expect("it is pending"), &mut self.peers);
         if let Some(node) = pending.only {
             return if peers.usable(node) { NextHop::Direct(node, None) } else { NextHop::Sleep };
         }
@@ -58,7 +59,8 @@ impl<T> Router<T> {
         // The leader itself is asked as a relay too, in case it leads no longer.
         let mut others = leader.iter().chain(&route.descriptor.voters).copied();
         let guess = leader.and_then(|_| others.find(|node| Some(*node) != relay));
-        match (pending.follower(serial, route, leader.or(relay), self.home, peers), relay, leader) {
+        let follower = pending.next_follower(serial, route, leader.or(relay), self.home, peers);
+        match (follower, relay, leader) {
             (None, Some(relay), _) => NextHop::Relayed { relay, guess, version: Some(version) },
             (Some(node), ..) | (None, None, Some(node)) => NextHop::Direct(node, Some(version)),
             (None, None, None) => NextHop::Wait(SearchTarget::Leader(version.range), Some(version)),
