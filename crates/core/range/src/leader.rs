@@ -213,11 +213,12 @@ impl Leader {
                 let Some(mut guard) = Self::lease_guard(self.range, &self.lease, ctx.host) else {
                     return;
                 };
-                let RangeState { descriptor, locks, horizon, high, .. } = ctx.state;
+                let RangeState { descriptor, locks, high, .. } = ctx.state;
                 let floor = floor.max(*high);
                 let floor = if planted(Bug::ForgottenFloor) { Timestamp::ZERO } else { floor };
                 let (span, next) = (descriptor.span.clone(), ctx.group.last_index() + 1);
-                let tenure = Tenure::new(&mut guard, span, floor, locks, *horizon, next);
+                let horizon = ctx.state.oldest_valid_read();
+                let tenure = Tenure::new(&mut guard, span, floor, locks, horizon, next);
                 self.phase =
                     Phase::Serving(TenureId { range: descriptor.id, opened }, Box::new(tenure));
                 self.traffic = Traffic::new(ctx.host.uptime);

@@ -134,6 +134,9 @@ pub struct RangeState {
     pub offered: bool,
     /// The garbage collection threshold: collected rows can be read at this timestamp and above.
     pub horizon: Timestamp,
+    /// When the first tenure opened after the last restore or revival, or the last timestamp until it
+    /// has. A read below this may be of another history.
+    pub(crate) continuous_since: Timestamp,
     /// Which of its history is in the archive.
     pub archive: ArchiveState,
     /// Whether the range is blank, written to, or at some stage of a restore.
@@ -196,6 +199,7 @@ impl RangeState {
             subsumed: false,
             offered: false,
             horizon: Timestamp::ZERO,
+            continuous_since: Timestamp::ZERO,
             archive: ArchiveState::default(),
             contents: Contents::Blank,
             founded: None,
@@ -227,6 +231,14 @@ impl RangeState {
         self.opened = Some(self.applied.index);
         // Nothing may be stamped below the beginning, even if it was read from a fast clock.
         self.high = self.high.max(*self.founded.get_or_insert(proposed));
+        if self.continuous_since == Timestamp::MAX {
+            self.continuous_since = proposed;
+        }
+    }
+
+    /// A transaction that read below this conflicts, since the rows cannot show what has changed since.
+    pub fn oldest_valid_read(&self) -> Timestamp {
+        self.horizon.max(self.continuous_since)
     }
 
     pub(crate) fn close(&mut self, high: Timestamp) {
@@ -252,6 +264,7 @@ impl RangeState {
         if let Contents::Restored { backup, .. } = contents {
             // A backup has no old versions of the rows that lose them.
             self.horizon = self.horizon.max(backup);
+            self.continuous_since = Timestamp::MAX;
         }
     }
 
@@ -284,7 +297,7 @@ impl RangeState {
 
     /// Returns the span that the range has given up, if any.
     pub(crate) fn resume(&mut self, resumption: &Resumption) -> Option<Span> {
-        self.revived = false;
+        (self.revived, self.continuous_since) = (false, Timestamp::MAX);
         let descriptor = Arc::make_mut(&mut self.descriptor);
         descriptor.ancestry.revived_from = descriptor.generation;
         let reached = self.high.max(self.ceiling - CEILING_AHEAD);
@@ -338,6 +351,7 @@ impl RangeState {
         self.locks.absorb(right.locks);
         self.archive.absorb(right.archive, &right.descriptor.span);
         self.horizon = self.horizon.max(right.horizon);
+        self.continuous_since = self.continuous_since.max(right.continuous_since);
         self.contents = self.contents.max(right.contents);
         (self.end_since, self.refused) = (right.end_since, right.refused);
     }

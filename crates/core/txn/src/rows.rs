@@ -72,7 +72,8 @@ pub(crate) struct Rows {
     pub highest_read: Timestamp,
     /// No attempt that began at or below this gets a new intent. See [`Self::query_intent`].
     barred: Timestamp,
-    /// Below this, collected rows may have lost versions, and even their heads.
+    /// Below this, collected rows may have lost versions, and even their heads. Any row may
+    /// have had another history.
     pub horizon: Timestamp,
     /// How many requests wait in timelines.
     waiters: usize,

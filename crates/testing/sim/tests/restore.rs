@@ -1,7 +1,7 @@
 //! The races of a restore, which is the one thing that changes a range's past.
 
-use tally_client::{AccountId, Cluster, Error, NewAccount, Via};
-use tally_ledger::{Account, keys};
+use tally_client::{AccountId, Cluster, Commit, Ending, Error, KeyRange, NewAccount, Via};
+use tally_ledger::{Account, keys, user_keys};
 use tally_sim::{Layout, RecordingClient, Rng, World, ms};
 use tally_types::{BLANK_FOR, Contents, Head, Item, NodeId, Row, Timestamp, Value, Version, When};
 
@@ -185,5 +185,37 @@ fn a_range_takes_no_layer_of_another_chain_of_backups() {
     for (layer, chain) in [(1, 0), (1, 2), (2, 0), (2, 2)] {
         let rival = Contents::Loading { layer, backup: BACKUP, chain };
         assert_eq!(target.advance(rival), Some(loading(1)));
+    }
+}
+
+#[test]
+fn a_transaction_that_read_before_a_restore_conflicts() {
+    let mut target = Target::new();
+    let read = |target: &mut Target, scans: bool| {
+        let built = target.ask(async move |client| {
+            let txn = client.raw.begin();
+            match scans {
+                true => _ = txn.scan(KeyRange::prefix("v"), 10).await?,
+                false => _ = txn.get("voucher").await?,
+            }
+            txn.put("redeemed", "")?;
+            Ok(txn.finish(&client.runtime().time().0.to_be_bytes())?.unwrap())
+        });
+        built.unwrap()
+    };
+    let commit = |target: &mut Target, commit: Commit| {
+        target.ask(async move |client| client.raw.commit(&commit).await).unwrap()
+    };
+    let early = [false, true].map(|scans| read(&mut target, scans));
+    assert_eq!([target.advance(loading(0)), target.advance(loading(1))], [None; 2]);
+    let voucher = user_keys::keys::row(b"voucher").unwrap();
+    target.load(1, vec![Item::Version(voucher, version(10))]).unwrap();
+    target.world.run_for(BLANK_FOR);
+    assert_eq!(target.advance(RESTORED), None);
+
+    assert_eq!(early.map(|it| commit(&mut target, it)), [Ending::Conflict; 2]);
+    for scans in [false, true] {
+        let late = read(&mut target, scans);
+        assert_ne!(commit(&mut target, late), Ending::Conflict);
     }
 }

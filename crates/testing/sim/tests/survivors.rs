@@ -3,6 +3,8 @@
 
 #[path = "survivors/ancestry.rs"]
 mod ancestry;
+#[path = "survivors/lost_reads.rs"]
+mod lost_reads;
 #[path = "survivors/rehearsals.rs"]
 mod rehearsals;
 #[path = "survivors/torn.rs"]

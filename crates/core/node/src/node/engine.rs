@@ -127,7 +127,7 @@ impl Node {
         if matches!(answer, Answer::Damaged) {
             return self.refer(caller, Referral::Redirect, read.shape.range);
         }
-        match read.respond(answer, replica.state().horizon, &self.host) {
+        match read.respond(answer, replica.state(), &self.host) {
             Ok((response, _)) if planted(Bug::ReadSkipsCommitWait) => {
                 self.reply(caller, Ok(response), Reveals::NOTHING)
             }

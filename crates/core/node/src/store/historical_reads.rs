@@ -12,7 +12,7 @@
 //! waits until the engine has the log entries that it needs. The answer counts only if the replica
 //! still has the same bounds.
 
-use tally_range::Host;
+use tally_range::{Host, RangeState};
 use tally_storage::{Answer, Query, summary::filling_page};
 use tally_txn::{Caller, HistoricalRead, HistoricalRow, HistoricalScan};
 use tally_types::{
@@ -106,14 +106,15 @@ impl PlannedRead {
     /// The check comes after the query, since they may have been removed while the query ran.
     fn check_horizon(
         from: Timestamp,
-        mut horizon: Timestamp,
+        state: &RangeState,
         answer: &mut Answer,
         host: &Host,
     ) -> Result<(), Rejection> {
+        let mut horizon = state.horizon;
         match (answer, host.clock) {
             // A row that was deleted before then may have left no trace.
             (Answer::Scanned { result: Scanned::LastChange(last), .. }, _) => {
-                *last = horizon.max(*last)
+                *last = state.oldest_valid_read().max(*last)
             }
             (Answer::Scanned { result: Scanned::Checksum(_) | Scanned::Periods(_), .. }, _)
             | (_, None) => {}
@@ -132,11 +133,11 @@ impl PlannedRead {
     pub fn respond(
         self,
         mut answer: Answer,
-        horizon: Timestamp,
+        state: &RangeState,
         host: &Host,
     ) -> Result<(Response, Timestamp), Rejection> {
         if let Some(from) = self.collected_from {
-            Self::check_horizon(from, horizon, &mut answer, host)?;
+            Self::check_horizon(from, state, &mut answer, host)?;
         }
         let Self { at, limit, beyond, .. } = self;
         Ok(match (answer, limit) {
