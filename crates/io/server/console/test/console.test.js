@@ -117,7 +117,7 @@ visit("a statement and an audit show any currency in minor units", async ({ page
   await signIn(tokens.auditor);
   for (const [currency, mint, wallet] of [["HUF", "9007199254741001", "9007199254741002"], ["USDC", "9007199254741003", "9007199254741004"]]) {
     await post("v1/accounts/batch", { accounts: [{ id: mint, currency, allow_negative: true }, { id: wallet, currency }] });
-    await post("v1/transfers", { id: "issue", legs: [{ account: mint, amount: "-12345" }, { account: wallet, amount: "12345" }] });
+    await post("v1/transfers", { id: "issue", legs: [{ account: mint, amount: "-12345", currency }, { account: wallet, amount: "12345", currency }] });
     await page.goto(`${home}#statement/${mint}`);
     await see("#view-statement dl", new RegExp(`${currency}\\s*Balance, in minor units\\s*−12,345`));
   }
