@@ -5,6 +5,7 @@
 
 use std::{
     fs, io,
+    io::Write,
     net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
@@ -171,8 +172,12 @@ fn announce(dir: &Path, config: &Config) -> anyhow::Result<()> {
         "id": 1, "zone": 1, "pid": std::process::id(), "data_dir": config.data_dir,
         "http": http, "grpc": grpc, "pg": pg,
     });
-    let description = json!({"dir": dir, "nodes": [node]});
-    fs::write(dir.join(ClusterDescription::FILE), format!("{description:#}\n"))?;
+    let description = json!({"dir": dir, "nodes": [node], "locked_while_running": true});
+    let mut file = fs::File::create(dir.join(ClusterDescription::FILE))?;
+    file.lock()?;
+    file.write_all(format!("{description:#}\n").as_bytes())?;
+    // The lock lasts as long as the process.
+    std::mem::forget(file);
     println!("ready http={http} grpc={grpc} pg={pg}");
     Ok(())
 }

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
-use tally_client::{Client, Credentials, Invalid, Token};
+use tally_client::{Client, Credentials, Error, Invalid, Token};
 use tally_security::Role;
 
 use crate::Config;
@@ -91,6 +91,9 @@ pub struct ClusterDescription {
     ca: Option<PathBuf>,
     #[serde(default)]
     tokens: BTreeMap<Role, Token>,
+    /// The process that wrote the file holds a lock on it. Once that is gone, another may have its ports.
+    #[serde(default)]
+    locked_while_running: bool,
     /// The URL of the cluster's archive, if it has one outside its own folder.
     pub archive: Option<String>,
 }
@@ -109,6 +112,9 @@ impl ClusterDescription {
         let bytes = fs::read(&path).with_context(|| format!("no lab in {}", dir.display()))?;
         let mut description: Self = serde_json::from_slice(&bytes)
             .with_context(|| format!("{} is damaged", path.display()))?;
+        if description.locked_while_running && fs::File::open(&path)?.try_lock_shared().is_ok() {
+            return Err(Error::Unavailable).context(format!("nothing runs in {}", dir.display()));
+        }
         // The folder may have been moved or copied since, and the certificate with it.
         if let Some(ca) = &mut description.ca
             && let Ok(within) = ca.strip_prefix(&description.dir)

@@ -76,6 +76,16 @@ fn it_resumes_from_its_dir_where_other_commands_find_it() {
 }
 
 #[test]
+fn a_dir_leads_to_no_other_process_that_has_its_address() {
+    let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let dev = Dev::start(original.path(), &["--dir", original.path().to_str().unwrap()]);
+    dev.pay();
+    fs::copy(original.path().join("lab.json"), copy.path().join("lab.json")).unwrap();
+    let output = Command::new(TALLYDB).args(["balance", "2", "--dir"]).arg(copy.path()).output();
+    assert_eq!(output.unwrap().status.code(), Some(4));
+}
+
+#[test]
 fn a_first_start_that_is_cut_short_leaves_a_dir_that_serves() {
     let dir = tempfile::tempdir().unwrap();
     let flags = ["--dir", dir.path().to_str().unwrap()];
