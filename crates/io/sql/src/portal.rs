@@ -194,7 +194,12 @@ impl Connection {
         }
         let batches = match &portal.work {
             Work::Query(plan, Delivery::Rows) => {
-                self.slot.server.engine.run(plan, self.session.snapshot()).await?.fuse().boxed()
+                let snapshot = self.session.snapshot();
+                if self.session.is_in_block() {
+                    // The first query fixes the block's moment, even if it reads no table.
+                    snapshot.timestamp().await?;
+                }
+                self.slot.server.engine.run(plan, snapshot).await?.fuse().boxed()
             }
             Work::Show(name) => {
                 let value = Arc::new(StringArray::from(vec![self.session.show(name).await?]));

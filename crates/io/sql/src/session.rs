@@ -225,6 +225,10 @@ impl Session {
         }
     }
 
+    pub fn is_in_block(&self) -> bool {
+        self.block.is_some()
+    }
+
     pub fn begin(&mut self) {
         let on_commit = self.settings.clone();
         self.block.get_or_insert(Block {

@@ -182,3 +182,10 @@ db.execute("RESET statement_timeout")
 fails(errors.ReadOnlySqlTransaction, "UPDATE accounts SET balance = 0")
 fails(errors.UndefinedTable, "SELECT * FROM nowhere")
 assert balance() == 9
+
+# A block's first query fixes its timestamp, even if it reads no table.
+with db.transaction():
+    one("SELECT now()")
+    pay("last", 1)
+    assert balance() == 9
+assert balance() == 10
