@@ -206,6 +206,8 @@ impl Replica {
             } else {
                 host.out.reply(range, probe.caller, Err(Rejection::Unavailable));
             }
+        }
+        for queue in [&mut self.queue, &mut self.probes] {
             if queue.is_empty() {
                 queue.shrink_to(KEPT_ROOM);
             }
