@@ -52,7 +52,7 @@ A stray was left out if its era was not listed, or if it had got further in that
 
 The expected failure then passed, as did a new case in which the rehearsal merged the range. Both failed without the comparison. The simulator's other tests passed, as did 1,000 plain seeds
 and 999 of 1,000 with `--stores`. None of those kept a stray. In the other, 9501974, the healed cluster gave no answer while a range was changing its voters. The run was the same with the comparison turned off,
-so the longer messages probably only exposed that stall. Its cause was not found, and the seed passed on an earlier build without the list.
+so the longer messages only exposed that stall. It was [bug 178](bug-178-promotion-stalls-a-range.md).
 
 It is no full fix. When the rehearsal began 20 more eras, the real replicas were dropped again. Any bounded list has that hole, unless a stray that is too old to judge is kept. But then an ordinary
 node that was down for long would have to be emptied by hand. The list also adds up to 33 numbers to each descriptor, and so to each route, and twice that to a range's state. Clients read routes too.

@@ -104,6 +104,8 @@ pub(crate) struct Leader {
     admin_requests: Vec<AdminRequest>,
     /// When an admin request last needed a learner.
     learners_wanted: Uptime,
+    /// For each learner that is otherwise ready, the index that it must reach to be promoted.
+    promotion_marks: BTreeMap<NodeId, u64>,
     /// The index of the last `Admit` that this leader logged.
     last_admission: u64,
 }
@@ -129,6 +131,7 @@ impl Leader {
             ceiling: Ceiling::default(),
             admin_requests: Vec::new(),
             learners_wanted: now,
+            promotion_marks: BTreeMap::new(),
             last_admission: 0,
         }
     }

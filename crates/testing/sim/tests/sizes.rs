@@ -209,3 +209,71 @@ fn a_distant_follower_catches_up_at_more_than_two_appends_a_round_trip() {
     assert!(scene.run_until(ms(100), ms(20_000), |world| applied(world, follower) >= goal));
     scene.verify();
 }
+
+/// Alice's range has one voter, which commits `payments` while a learner is cut off. Once the
+/// learner has been promoted, the next commit needs it.
+fn assert_promotion_stops_no_payment(layout: Layout, payments: usize, bandwidth: Option<u32>) {
+    let mut scene = Scene::new(&Layout { spares: 1, latency: ms(10), ..layout }, &[(ALICE, 1)]);
+    open(&mut scene, NEAR..NEAR + 1);
+    let (range, voter, learner) = (scene.range_of(ALICE), NodeId(1), NodeId(2));
+    let start_move = |scene: &Scene| {
+        let client = scene.client.raw.clone();
+        let order = async move { client.move_replica(range, voter, learner).await };
+        scene.client.runtime().detach(order);
+    };
+    start_move(&scene);
+    assert!(scene.run_until(ms(1), ms(5000), |world| {
+        world.replica(learner, range).is_some_and(|it| it.is_confirmed())
+    }));
+    scene.network.cut(&[voter], &[learner]);
+    pay_fat(&mut scene, payments);
+    scene.network.heal();
+    if let Some(bandwidth) = bandwidth {
+        scene.network.splits_off_heartbeats = true;
+        scene.network.limit_bandwidth(voter, learner, bandwidth);
+    }
+    start_move(&scene);
+    assert!(scene.run_until(ms(1), ms(20_000), |world| {
+        world.replica(voter, range).unwrap().descriptor().is_joint()
+    }));
+    let paid = scene.pay(ALICE, NEAR, 1);
+    paid.result.unwrap();
+    assert!(paid.took < ms(1000), "the payment took {:?}", paid.took);
+    scene.verify();
+}
+
+fn pay_fat(scene: &mut Scene, payments: usize) {
+    for number in 0..payments {
+        let payment = begin(scene, fat(number, NEAR, 1));
+        scene.finish(payment).unwrap();
+    }
+}
+
+#[test]
+fn a_promotion_stops_no_payment_though_appends_overtake_each_other() {
+    let limits = Limits { sizes: Layout::TINY, ..Limits::default() };
+    let layout = Layout { limits, jitter: ms(3), ..Layout::plain(1) };
+    assert_promotion_stops_no_payment(layout, 20, None);
+}
+
+#[test]
+fn a_promotion_stops_no_payment_though_the_last_entries_are_large_and_the_link_is_slow() {
+    assert_promotion_stops_no_payment(Layout::plain(1), 300, Some(1_000_000));
+}
+
+#[test]
+fn a_follower_catches_up_to_the_end_though_appends_overtake_each_other() {
+    let limits = Limits { sizes: Layout::TINY, ..Limits::default() };
+    let layout = Layout { limits, latency: ms(10), jitter: ms(3), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(ALICE, 2)]);
+    open(&mut scene, NEAR..NEAR + 1);
+    let (range, follower) = (scene.range_of(ALICE), NodeId(3));
+    let applied = |world: &World, node| world.replica(node, range).unwrap().state().applied.index;
+    scene.kill(follower);
+    pay_fat(&mut scene, 8);
+    let goal = applied(&scene, ALICES_NODE);
+    scene.start(follower);
+    assert!(scene.run_until(ms(10), ms(20_000), |world| applied(world, follower) + 200 >= goal));
+    assert!(scene.run_until(ms(10), ms(1000), |world| applied(world, follower) >= goal));
+    scene.verify();
+}

@@ -15,12 +15,12 @@ use crate::Host;
 /// How many appends may be in flight to one follower.
 pub(super) const MAX_IN_FLIGHT: usize = 128;
 /// The same limit for a follower that is far behind.
-pub(super) const MAX_IN_FLIGHT_CATCHING_UP: usize = 32;
+const MAX_IN_FLIGHT_CATCHING_UP: usize = 32;
 /// A follower that is far behind has large appends, which come from disk. It gets about one in each
 /// such interval, however far away it is.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(2);
 /// A follower is far behind once it lacks this many entries.
-pub(super) const FAR_BEHIND: u64 = 2 * MAX_IN_FLIGHT as u64;
+const FAR_BEHIND: u64 = 2 * MAX_IN_FLIGHT as u64;
 
 /// One step in changing a range's members. Voters change only through joint consensus.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

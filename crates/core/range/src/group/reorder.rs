@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use raft::eraftpb::Message;
 use tally_types::Uptime;
 
-use super::progress::{FAR_BEHIND, MAX_IN_FLIGHT_CATCHING_UP};
+use super::progress::MAX_IN_FLIGHT;
 use crate::timing::TICK;
 
 /// Appends and when they came, by the index that they follow.
@@ -17,11 +17,11 @@ use crate::timing::TICK;
 pub(super) struct ReorderBuffer(BTreeMap<u64, (Message, Uptime)>);
 
 impl ReorderBuffer {
-    /// Returns `append` if Raft should see it now, and otherwise holds it. An append near the end of
-    /// the leader's log is never held, since a commit may be waiting for it.
+    /// Returns `append` if Raft should see it now, and otherwise holds it. An append with no committed
+    /// entry is never held, so that an ordinary commit does not wait longer for one that was lost.
     pub fn pass(&mut self, append: Message, last_index: u64, now: Uptime) -> Option<Message> {
-        let is_early = last_index < append.index && append.index + FAR_BEHIND < append.commit;
-        if !is_early || self.0.len() >= MAX_IN_FLIGHT_CATCHING_UP {
+        let is_early = last_index < append.index && append.index < append.commit;
+        if !is_early || self.0.len() >= MAX_IN_FLIGHT {
             return Some(append);
         }
         self.0.entry(append.index).or_insert((append, now));

@@ -51,6 +51,7 @@ impl Leader {
             }
             let steady = self.is_steady(ctx) && !ctx.state.descriptor.is_joint();
             let step = if steady { self.planner(ctx).next_step(&request) } else { NextStep::Wait };
+            let step = if self.awaits_learner(&step, ctx.group) { NextStep::Wait } else { step };
             let (out, caller) = (&mut ctx.host.out, request.caller);
             match step {
                 NextStep::Done => {
@@ -69,6 +70,15 @@ impl Leader {
                 }
             }
         }
+    }
+
+    /// Whether `step` would promote a learner that has yet to finish one last round of catching up
+    /// (Ongaro's thesis, section 4.2.1). The few entries that it may lack can be large, and the next
+    /// commit may need it. The round's end is fixed, so no load can put the promotion off for ever.
+    fn awaits_learner(&mut self, step: &NextStep, group: &Group) -> bool {
+        let NextStep::Make(RangeChange::Members(change)) = step else { return false };
+        let MemberChange::EnterJoint { promote: Some(learner), .. } = *change else { return false };
+        group.matched(learner) < *self.promotion_marks.entry(learner).or_insert(group.committed())
     }
 
     /// Sends an admin request's answer once a new entry has committed. The lease is not enough: the
@@ -159,6 +169,7 @@ impl Leader {
                 ctx.group.propose(&command);
             }
             RangeChange::Members(change) => {
+                self.promotion_marks.clear();
                 let promised = self.lease.asked;
                 self.log_within_tenure(ctx, |group| group.change_members(change, promised));
             }
