@@ -98,7 +98,23 @@ That trades a tie after three rare faults for an outage after two common ones.
 expected failure passed. So did its neighbours, but for the one that watches a block being synced. With two ranges given the same bits, as any 1,024 ranges would force, the tie was back, and four
 neighbours tied too, two of them after a plain restart. So a real fix needs the directory to hand the bits out and take them back after merges, a new field in each range's state, and a refusal to split
 beyond 1,023 ranges, which is 512 GiB at the default size. That trades a tie after three rare faults for a cluster that cannot grow, so it was taken out again.
-A mixture was not tried: one more bit, so that 1,023 ranges have timestamps of their own, and the rest use their node's. It would close the case for small clusters only, and halve the timestamps that a node can give out.
+
+**A mixture** was built in the simulator: 1,023 ranges can have timestamps of their own, and the rest use their node's. It narrows the bug, but does not close it, and it was not kept.
+
+- A timestamp's suffix had 11 bits, of which one said whether it names a node or a range. Range ids could not serve as suffixes, since they begin at the time in microseconds.
+- So a range's state held an interval of suffixes. The first data range had all, a split passed on half, and a merge took them back. A revived range gave its own up, since it may have forgotten a split.
+- A staging record logged its timestamp, as an intent does, so that the next tenure stamped above it. Blocks and roll calls stayed, for the ranges with no suffix.
+
+The expected failure then passed. So did 1,500 plain seeds and 1,000 with `--stores`. Of the simulator's other tests, the one that watches a block being synced needed a range with no suffix. And `a_chain`
+took 50.1 ms against its limit of 50, which looks like chance: one of eight world seeds failed so without the mixture too. It was not run on real processes.
+
+But halving reaches 1,023 ranges only if the splits are even. When accounts were split off in ascending order, the tenth new range had no suffix, nor had any after it. With ten such splits first, the expected failure
+tied as before. A revived range is in the same position. To have the directory hand suffixes out would mend the first of these, up to 1,023 ranges. That was not built: a directory that has gone back
+could hand one out twice, and two ranges with one suffix tie on honest clocks.
+
+The cost is a new format for disks, which no running cluster could be upgraded to but by a backup and a restore. An older node cannot run beside it either, since every other one of its timestamps
+looks like a range's. And one source can give out 488,000 timestamps a second, not 976,000.
+Other fixes have since needed new formats anyway. The mixture was not tested together with those.
 
 With `--trust-disk`, a new store used to give up on the roll call after 5 s, and go by its own replicas. That was a guess, and
 `a_trusted_copy_that_starts_cut_off_repeats_no_timestamp` showed it wrong.
