@@ -267,7 +267,7 @@ impl<C: Cluster> Client<C> {
         Ok(())
     }
 
-    async fn describe(&self, position: Position, via: Via) -> Result<RangeInfo, Error> {
+    pub(crate) async fn describe(&self, position: Position, via: Via) -> Result<RangeInfo, Error> {
         let Response::Ranges(ranges) =
             self.cluster.call(RangeRequest::Describe(position.clone()).into(), via).await?
         else {

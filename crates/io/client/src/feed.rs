@@ -26,7 +26,7 @@ use tally_ledger::{
 use tally_types::{Position, Scanned, Span, Timestamp};
 use tokio::sync::Semaphore;
 
-use crate::{Client, Runtime, Session, Via};
+use crate::{Client, Runtime, Session, Via, history::HistoryId, moments::refuse_before};
 
 /// The whole feed.
 pub const ALL_ACCOUNTS: RangeInclusive<AccountId> = AccountId(0)..=AccountId(u64::MAX);
@@ -40,6 +40,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The ranges' bounds are looked up again after this many windows.
 const WINDOWS_PER_LOOKUP: u32 = 200;
+/// How long a feed relies on a check of its history. Replacing a cluster, or going on from the
+/// survivors of a range, stops the service for longer than this.
+const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What one feed may use.
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +73,8 @@ pub struct Feed<C = Session> {
     unproven: Option<Timestamp>,
     /// `None` until the start has been checked against the beginning of the books.
     cursor: Option<Cursor>,
+    /// The history that it reads, and the uptime at which the last check of that began.
+    history: Option<(HistoryId, Duration)>,
     pieces: Vec<Span>,
     windows: u32,
     was_idle: bool,
@@ -104,6 +109,7 @@ impl<C: Runtime> Client<C> {
             accounts,
             unproven: after,
             cursor: None,
+            history: None,
             pieces: Vec::new(),
             windows: 0,
             was_idle: false,
@@ -129,8 +135,15 @@ impl<C: Runtime> Feed<C> {
             cursor.has_page(limit, max_bytes) || (!wait.is_zero() && cursor.has_changes())
         };
         let (mut called, mut paused) = (None, Duration::ZERO);
-        while !is_enough(self.cursor()) {
-            let (clock, resolved) = (self.client.clock().await?, self.cursor().resolved());
+        loop {
+            self.check_history().await?;
+            if is_enough(self.cursor()) {
+                break;
+            }
+            let clock = self.client.clock().await?;
+            // That call may have waited through a recovery.
+            self.check_history().await?;
+            let resolved = self.cursor().resolved();
             let called = *called.get_or_insert(clock.latest);
             // The pauses are counted too, since the cluster's clock may have stopped.
             let is_late = paused.max(clock.latest - called) >= wait;
@@ -181,6 +194,27 @@ impl<C: Runtime> Feed<C> {
             };
             self.cursor = Some(Cursor::new(after?));
         }
+        Ok(())
+    }
+
+    /// Forgets what was read ahead if the cluster has another history by now, and refuses to go on in
+    /// books that began after the cursor. Those are empty there, until a restore fills them.
+    async fn check_history(&mut self) -> Result<(), Error> {
+        let Some(now) = self.client.cluster.uptime() else { return Ok(()) };
+        if self.history.as_ref().is_some_and(|(_, at)| now < *at + HISTORY_CHECK_INTERVAL) {
+            return Ok(());
+        }
+        if self.pieces.is_empty() {
+            let span = keys::span_of(*self.accounts.start(), *self.accounts.end());
+            self.pieces = self.client.pieces(span).await;
+        }
+        let history = self.client.history_id(self.pieces.clone()).await?;
+        let after = self.cursor().after();
+        if self.history.as_ref().is_some_and(|(known, _)| *known != history) {
+            (self.cursor, self.unfinished) = (Some(Cursor::new(after)), None);
+        }
+        refuse_before(history.began, "after", after.next())?;
+        self.history = Some((history, now));
         Ok(())
     }
 

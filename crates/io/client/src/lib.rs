@@ -50,6 +50,7 @@ mod cross_check;
 mod driver;
 pub mod feed;
 pub mod grpc;
+mod history;
 mod holds;
 mod keys;
 mod moments;

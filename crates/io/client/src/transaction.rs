@@ -3,7 +3,12 @@
 //! A transaction is a closure. It reads from one MVCC snapshot and buffers its writes. The commit
 //! validates that nothing that was read has changed, and after a conflict the closure is run again.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Arc, LazyLock},
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
@@ -26,6 +31,11 @@ pub trait Runtime: Cluster + Clone {
 
     /// A number that nobody else will draw.
     fn random(&self) -> u128;
+
+    /// A monotonic clock. Without one, a feed never checks that its history is still the cluster's.
+    fn uptime(&self) -> Option<Duration> {
+        None
+    }
 }
 
 impl Runtime for Session {
@@ -36,6 +46,11 @@ impl Runtime for Session {
 
     fn random(&self) -> u128 {
         rand::random()
+    }
+
+    fn uptime(&self) -> Option<Duration> {
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        Some(START.elapsed())
     }
 }
 

@@ -5,6 +5,8 @@
 mod ancestry;
 #[path = "survivors/lost_reads.rs"]
 mod lost_reads;
+#[path = "survivors/readers.rs"]
+mod readers;
 #[path = "survivors/rehearsals.rs"]
 mod rehearsals;
 #[path = "survivors/torn.rs"]
