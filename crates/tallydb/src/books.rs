@@ -7,7 +7,7 @@ use tally_server::proto;
 
 use crate::{
     accounts::missing,
-    exit::No,
+    exit::{No, in_one_history},
     output::{Output, table, time},
     remote::{Verb, parse_time},
 };
@@ -92,7 +92,11 @@ pub struct Audit {
 
 impl Verb for Audit {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let audit = proto::Audit::from(client.audit(self.at).await?);
+        let audit = proto::Audit::from(match self.at {
+            None => in_one_history(client, client.audit(None)).await?,
+            // Any replica can answer for the past, but only leaseholders for their history.
+            at => client.audit(at).await?,
+        });
         let mut rows = table(["currency", "total"]);
         rows.add_rows(audit.totals.iter().map(|(currency, total)| [currency, total]));
         let (accounts, at) = (audit.accounts, time(Timestamp(audit.timestamp)));

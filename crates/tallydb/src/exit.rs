@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use tally_client::{Error, Invalid, grpc::ConnectError};
+use tally_client::{Client, Error, Invalid, grpc::ConnectError};
 
 pub const HELP: &str = "\
 Exit codes:
@@ -25,6 +25,21 @@ pub struct No(pub String);
 #[derive(Debug, thiserror::Error)]
 #[error("only part is done, so run the same command again: {0}")]
 pub struct Unfinished(pub Error);
+
+/// What was read is of no one history of the books, so the command has to be run again.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster was replaced, restored or recovered from survivors meanwhile")]
+pub struct HistoryChanged;
+
+/// Does some long `reads`, and fails unless they were all of one history of the books.
+pub async fn in_one_history<T>(
+    client: &Client,
+    reads: impl Future<Output = Result<T, Error>>,
+) -> anyhow::Result<T> {
+    let before = client.lineage().await?;
+    let read = reads.await?;
+    if client.lineage().await?.continues(&before) { Ok(read) } else { Err(HistoryChanged.into()) }
+}
 
 /// The outcomes of several writes, or else the error whose exit code is true of them all.
 pub fn all_of<T>(results: Vec<Result<T, Error>>) -> anyhow::Result<Vec<T>> {
@@ -51,6 +66,7 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,
         None if error.is::<No>() => 3,
+        None if error.is::<HistoryChanged>() => 4,
         None if error.is::<Unfinished>() => 5,
         None => match error.downcast_ref().map(ConnectError::denial) {
             Some(Some(_)) => 6,

@@ -4,7 +4,10 @@ use serde_json::{Value, json};
 use tally_client::{Client, Findings, RangeInfo, Torn};
 use tally_ledger::keys;
 
-use crate::output::{table, time};
+use crate::{
+    exit::in_one_history,
+    output::{table, time},
+};
 
 const MEMORY_BYTES: usize = 256 << 20;
 
@@ -27,7 +30,9 @@ pub async fn check(
     if !wanted && !described.iter().chain(listed).any(RangeInfo::was_revived) {
         return Ok(None);
     }
-    Ok(Some(report(&client.cross_check_among(&described, MEMORY_BYTES).await?)))
+    let findings =
+        in_one_history(client, client.cross_check_among(&described, MEMORY_BYTES)).await?;
+    Ok(Some(report(&findings)))
 }
 
 fn report(findings: &Findings) -> Report {

@@ -3,7 +3,7 @@
 use std::{cell::Cell, mem, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::{Client, Error::Invalid, with_retries};
+use tally_client::{Client, Error::Invalid, Lineage, with_retries};
 use tally_types::{
     COLLECTED_PREFIX, Contents, Item, Scan, ScanKind, Scanned, Span, Timestamp, Version,
 };
@@ -32,11 +32,13 @@ pub async fn backup(
     incremental: bool,
     progress: &dyn Progress,
 ) -> Result<Summary> {
+    let lineage = with_retries(|| client.lineage()).await?;
     for contents in with_retries(|| client.begin_backup()).await? {
         if let Contents::Loading { backup, .. } = contents {
             return Err(Error::Restoring(backup));
         }
     }
+    refuse_other_books(repository, lineage.began).await?;
     let below = if incremental { newest_chain(repository).await? } else { Vec::new() };
     let base = below.last();
     let (_, archived_below, _) = Part::totals(below.iter().flat_map(|layer| &layer.history));
@@ -44,14 +46,13 @@ pub async fn backup(
         return Err(Error::BaseNeedsArchive(base.timestamp));
     }
     glance_at_all(repository, below.iter().flat_map(|layer| &layer.history)).await?;
-    let began = with_retries(|| client.beginning()).await?;
-    let (uncovered, mut reach) = (base.map_or(began, |it| it.timestamp), Duration::MAX);
+    let (uncovered, mut reach) = (base.map_or(lineage.began, |it| it.timestamp), Duration::MAX);
     let (manifest, claim) = loop {
         let (at, claim) = claim_a_moment(client, repository, base).await?;
         let rows_since = uncovered.max(at - reach).min(at);
         let (parts, checksum) = Default::default();
         let job = Job { client, repository, progress, at, parts, checksum };
-        let error = match job.run(base, began, rows_since).await {
+        let error = match job.run(base, &lineage, rows_since).await {
             Ok(manifest) => break (manifest, claim),
             Err(error) => error,
         };
@@ -84,6 +85,20 @@ pub async fn backup(
         bytes,
         archived_items,
     })
+}
+
+/// A restore takes the newest backup, so one of other books would hide those that are there. Backups
+/// that are empty or cannot be restored have nothing to hide.
+async fn refuse_other_books(repository: &Repository, began: Timestamp) -> Result<()> {
+    for timestamp in repository.list().await? {
+        match repository.manifest(timestamp).await {
+            Ok(Some(it)) if it.began == began && !it.is_empty() => break,
+            Ok(Some(it)) if !it.is_empty() => return Err(Error::OtherBooks(timestamp)),
+            Ok(_) | Err(Error::Damaged { .. } | Error::Format(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 /// A moment after all that has been acknowledged, whose folder no other job has.
@@ -167,7 +182,7 @@ impl Job<'_> {
     async fn run(
         &self,
         base: Option<&Manifest>,
-        began: Timestamp,
+        lineage: &Lineage,
         rows_since: Timestamp,
     ) -> Result<Manifest> {
         // These come first, while their old versions are still there. One row shows whether they are.
@@ -186,13 +201,15 @@ impl Job<'_> {
 
         let (after, below) = base.map_or((Timestamp::ZERO, 0), |it| (it.timestamp, it.checksum));
         self.checksum.set(below);
-        let name = with_retries(|| self.client.cluster_name()).await?;
-        let (mut history, after) = self.name_archived(&name, after).await?;
+        let (mut history, after) = self.name_archived(&lineage.cluster, after).await?;
         let scans = [(self.at, ScanKind::Versions(after)), (self.at, ScanKind::Records(after))];
         let pieces = cluster::lasting(self.client).await;
         history.extend(self.copy_all("copying history", pieces, &scans).await?);
 
         let checksum = cluster::checksum(self.client, self.at, self.progress).await?;
+        if !with_retries(|| self.client.lineage()).await?.continues(lineage) {
+            return Err(Error::HistoryChanged);
+        }
         if checksum != self.checksum.get() {
             return Err(match (&self.repository.archive, base) {
                 (Some(url), _) => Error::OtherArchive(url.clone()),
@@ -202,8 +219,8 @@ impl Job<'_> {
         }
         Ok(Manifest {
             timestamp: self.at,
-            cluster: Some(name),
-            began,
+            cluster: Some(lineage.cluster.clone()),
+            began: lineage.began,
             base: base.map(|it| it.timestamp),
             checksum,
             history,

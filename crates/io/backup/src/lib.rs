@@ -116,6 +116,13 @@ pub enum Error {
     Unclaimed,
     #[error("the earlier backups there are of another history; take a full one")]
     OtherHistory,
+    #[error(
+        "backup {0} there is of other books, with another history, and a restore would take this \
+         one in its stead; restore it into this cluster first, or back up to another place"
+    )]
+    OtherBooks(Timestamp),
+    #[error("the cluster was replaced, restored or recovered from survivors during the backup")]
+    HistoryChanged,
     #[error("the archive at {0}, or the earlier backups, lack some of this cluster's history")]
     OtherArchive(String),
     #[error("the cluster's checksum differs from the backup's, so one of them must not be used")]

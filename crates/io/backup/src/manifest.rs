@@ -64,6 +64,11 @@ pub fn damaged(file: impl ToString, problem: &'static str) -> Error {
 }
 
 impl Manifest {
+    /// Whether a restore of it would load nothing.
+    pub fn is_empty(&self) -> bool {
+        self.checksum == 0 && self.history.is_empty() && self.rows.is_empty()
+    }
+
     pub fn name(timestamp: Timestamp) -> String {
         format!("{timestamp}/manifest.json")
     }

@@ -1,5 +1,7 @@
 //! `tallydb backup` and `tallydb restore`, between real clusters.
 
+mod histories;
+
 use std::{
     cell::Cell,
     fs,
