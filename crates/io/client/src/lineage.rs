@@ -43,11 +43,11 @@ impl<C: Cluster> Client<C> {
     pub async fn lineage(&self) -> Result<Lineage, Error> {
         let (cluster, began) = (self.cluster_name().await?, self.beginning().await?);
         let pieces = stream::iter(self.pieces(Span::of_schemas()).await);
-        let revivals = pieces.map(|piece| self.revivals(piece)).buffered(PARALLEL_RANGES);
+        let revivals = pieces.map(|piece| self.revivals_in(piece)).buffered(PARALLEL_RANGES);
         Ok(Lineage { cluster, began, revivals: revivals.try_concat().await? })
     }
 
-    async fn revivals(&self, mut rest: Span) -> Result<Vec<(Span, u64)>, Error> {
+    async fn revivals_in(&self, mut rest: Span) -> Result<Vec<(Span, u64)>, Error> {
         let mut all = Vec::new();
         while rest.start < rest.end {
             let range = self.describe(rest.start.clone(), Via::RouteWithRetries).await?;
