@@ -77,8 +77,15 @@ impl Leader {
     /// commit may need it. The round's end is fixed, so no load can put the promotion off for ever.
     fn awaits_learner(&mut self, step: &NextStep, group: &Group) -> bool {
         let NextStep::Make(RangeChange::Members(change)) = step else { return false };
-        let MemberChange::EnterJoint { promote: Some(learner), .. } = *change else { return false };
-        group.matched(learner) < *self.promotion_marks.entry(learner).or_insert(group.committed())
+        let learners = match change {
+            MemberChange::EnterJoint { promote, .. } => promote.as_slice(),
+            MemberChange::PromoteBoth(both) => both,
+            _ => &[],
+        };
+        learners.iter().any(|&learner| {
+            let mark = self.promotion_marks.entry(learner).or_insert(group.committed());
+            group.matched(learner) < *mark
+        })
     }
 
     /// Sends an admin request's answer once a new entry has committed. The lease is not enough: the
