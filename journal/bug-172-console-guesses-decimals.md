@@ -26,3 +26,8 @@ Dollars show as cents.
 ## Considered and rejected
 
 A table of ISO 4217's exponents. It would still guess for other codes, and for an application that counts in smaller units.
+
+## Attempts to break it
+
+In Chromium, the statements of seven currencies, `HUF` and `USDC` among them, each show 12,345 as minor units, and the audit lists all seven.
+The new test failed on both programs, since its legs named no currency; with that mended it passes with the fix and fails without it. The changed older test is as strict: it expects the same digits, now anchored, and the currency, and it fails on the old program.

@@ -21,3 +21,8 @@ The page is asked for again with a new timestamp, within the same ten tries as a
 ## Cost
 
 None.
+
+## Attempts to break it
+
+`range verify --transactions` ran in a loop with a retention of 1 s and round trips of 40 ms, while two nodes of three were paused about 20 times.
+Before the fix 14 of 380 runs failed with "older than the history that is kept", and after it none of 333.

@@ -21,3 +21,8 @@ A statement keeps the types that it was described with, and a `Bind` that gives 
 ## Cost
 
 PostgreSQL answers these queries. Here they need a cast in the first branch, if the driver describes statements.
+
+## Attempts to break it
+
+The three first queries are refused, and the cast that the journal suggests gives the right answer.
+Of 962 prepared statements, with several values and nulls, and counting each of two time zones, the 12 that were sent with another type are refused, no other is, and no type depends on a value. A Describe of the statement after its Bind still gives the wrong type, and a `DECLARE` of such a query is now refused needlessly. Both are now fixed, and tested in `sessions.py`.

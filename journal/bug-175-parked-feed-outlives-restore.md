@@ -22,3 +22,8 @@ A feed is parked with the moment at which the books began, which a restore chang
 ## Cost
 
 Each page of the feed takes one more round trip, to the first range of the ledger.
+
+## Attempts to break it
+
+The first case gives 20 of 20 changes.
+Polls of about 100 spans were then abandoned on three nodes, before and all through a restore. Later consumers of 41 of 104 spans missed changes before the fix, and none of 220 after it, with the target split or not.

@@ -23,3 +23,8 @@ A revocation removes only the token that it first saw (`server/src/access/token_
 ## Cost
 
 Making a token can end in `outcome_unknown` with no fault, if another is both made and revoked during the call. Its secret is then never given out.
+
+## Attempts to break it
+
+The first case brought back none of 94 tokens in 22 one-way cuts.
+A token that was made again while its revocation was unanswered was revoked too in 5 of 9 cases before the fix, and in none of 8 after it. With no fault, three callers who made and revoked tokens without pause got `outcome_unknown` for 1 of 65 at round trips of 60 ms, and for none of 317 at 2 ms.

@@ -23,3 +23,8 @@ Business dates are rounded down, and the nanoseconds are kept. The times of Go a
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Python, TypeScript and SQL now show 2026-12-31 for the last millisecond, microsecond and nanosecond of that day.
+A balance at a receipt's `pandas.Timestamp` includes the transfer, and the feed after it does not repeat it. By reading, no other path in either library converts a business date.

@@ -21,3 +21,7 @@ Two lines of `crates/io/sql/tests/corpus.sql`.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Both first forms get 0A000. With a newline or two spaces in `FORCE QUOTE *` it is still 42601, and with those in `TO STDOUT` it is 25006. All are refusals. The check now goes by tokens.

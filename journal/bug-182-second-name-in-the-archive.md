@@ -23,3 +23,8 @@ Nothing temporary is made under `history/`. A file is linked straight to its nam
 ## Cost
 
 None. Names with a `#` that an earlier build left under `history/` are not removed, and are safe to delete.
+
+## Attempts to break it
+
+The first case left no second name in 5 kills and 7 pauses, and the folder had exactly the acknowledged transfers.
+Five published files were deleted or overwritten, and each came back with the same bytes. A watcher saw no other name under `history/` meanwhile, and `staging/` ended empty; no crash was staged during a second upload.

@@ -21,3 +21,8 @@ The SQL process keeps a checksum for each 32 KiB that it spills, and checks a bl
 ## Cost
 
 One more copy and a CRC of what is spilled, which were not timed, and 128 KiB of memory for each GiB.
+
+## Attempts to break it
+
+A flipped bit and a file cut short each fail the query, and the control gives all 600,000 rows.
+Six sorts, groupings, windows and unions that spilled 4 to 8 files each agree with PostgreSQL. The limit on spilled bytes still gives 53400, and no file is left.

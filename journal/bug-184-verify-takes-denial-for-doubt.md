@@ -21,3 +21,7 @@ A line among the command line's exit codes, in `crates/tallydb/tests/ports/secur
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The app's, the auditor's and the treasurer's tokens now exit with 6, and the admin's with 0. With the lowest-numbered voter down, an auditor still gets 3, since only the first error is looked at. Now all are.

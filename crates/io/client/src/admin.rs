@@ -201,7 +201,7 @@ impl<C: Cluster> Client<C> {
             let comparison = self.compare(&range, at).await;
             // That says nothing about the replicas.
             let mut errors = comparison.checksums.iter().filter_map(|(_, sum)| sum.as_ref().err());
-            if let Some(denied @ Error::Denied(Denial::Forbidden)) = errors.next() {
+            if let Some(denied) = errors.find(|it| **it == Error::Denied(Denial::Forbidden)) {
                 return Err(denied.clone());
             }
             if !comparison.agree()

@@ -60,7 +60,7 @@ impl Connection {
         let fields = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
             let prepared = self.statement(describe.name)?;
             let types = prepared.parameters.iter().map(|kind| kind.oid()).collect();
-            let work = self.plan(move |engine| Ok(prepared.unbound(engine))).await?;
+            let work = self.plan(move |engine| prepared.unbound(engine)).await?;
             let fields = Portal::new(work, &Format::UnifiedText, &self.portals)?.fields;
             self.send(Answer::ParameterDescription(ParameterDescription::new(types))).await?;
             fields

@@ -20,6 +20,7 @@ use datafusion::{
         parser::Parser,
     },
 };
+use parking_lot::Mutex;
 use pgwire::{
     api::{Type, portal, stmt::StoredStatement},
     messages::extendedquery::Bind,
@@ -31,7 +32,7 @@ use crate::{
     engine::{Engine, Plan},
     error::{Error, Result},
     portal::Work,
-    statement::{self, Statement},
+    statement::{self, Delivery, Statement},
 };
 
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -71,11 +72,25 @@ pub struct Prepared {
     unplanned: Option<Box<ast::Statement>>,
     /// The types of the result's columns, once the client has been told them.
     described: OnceLock<Vec<Type>>,
+    /// Those of its last portal.
+    last_bound: Mutex<Option<Vec<Type>>>,
 }
 
-fn column_types(plan: &Plan) -> Vec<Type> {
-    let fields = dialect::describe(&plan.columns(), &portal::Format::UnifiedText);
-    fields.unwrap_or_default().iter().map(|it| it.datatype().clone()).collect()
+/// `None` unless it is a query whose rows are sent by these types.
+fn column_types(work: &Work) -> Option<Vec<Type>> {
+    let Work::Query(plan, Delivery::Rows) = work else { return None };
+    let fields = dialect::describe(&plan.columns(), &portal::Format::UnifiedText).ok()?;
+    Some(fields.iter().map(|it| it.datatype().clone()).collect())
+}
+
+/// A client decodes a portal's values by the types that its statement was described with.
+fn agree(earlier: Option<&Vec<Type>>, types: &[Type]) -> Result<()> {
+    match earlier {
+        Some(earlier) if earlier != types => Err(Error::Unsupported(
+            "a prepared statement whose result types are known only once it is bound".into(),
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// A parameter as the client sent it.
@@ -104,19 +119,22 @@ impl Prepared {
             }
         };
         let parameters = types.into_iter().map(|it| it.unwrap_or(Type::TEXT)).collect();
-        Ok(Self { work, parameters, unplanned, described: OnceLock::new() })
+        Ok(Self { work, parameters, unplanned, ..Self::default() })
     }
 
     /// Its work, with the result's columns as far as they can be known without the parameters.
-    pub fn unbound(&self, engine: &Engine) -> Work {
+    pub fn unbound(&self, engine: &Engine) -> Result<Work> {
         let mut work = self.work.clone();
-        if let Work::Query(plan, _) = &mut work {
-            if let Ok(optimized) = engine.optimize(plan, None) {
-                **plan = optimized;
-            }
-            self.described.get_or_init(|| column_types(plan));
+        if let Work::Query(plan, _) = &mut work
+            && let Ok(optimized) = engine.optimize(plan, None)
+        {
+            **plan = optimized;
         }
-        work
+        if let Some(types) = column_types(&work) {
+            agree(self.last_bound.lock().as_ref(), &types)?;
+            self.described.get_or_init(|| types);
+        }
+        Ok(work)
     }
 
     pub async fn bind(
@@ -142,11 +160,9 @@ impl Prepared {
         }
         plan.logical = catalog::name_user(plan.logical.clone(), user)?;
         **plan = engine.optimize(plan, zone)?;
-        // The client would decode the values by the types that it was told.
-        if self.described.get().is_some_and(|told| *told != column_types(plan)) {
-            return Err(Error::Unsupported(
-                "a prepared statement whose result types are known only once it is bound".into(),
-            ));
+        if let Some(types) = column_types(&work) {
+            agree(self.described.get(), &types)?;
+            *self.last_bound.lock() = Some(types);
         }
         Ok(work)
     }

@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::{
         Set, SetExpr, Value, Visit, Visitor,
     },
     dialect::PostgreSqlDialect,
+    keywords::Keyword,
     parser::{Parser, ParserError},
     tokenizer::{Token, Tokenizer},
 };
@@ -85,6 +86,10 @@ impl Command {
     }
 }
 
+fn has_keyword(tokens: &[Token], keyword: Keyword) -> bool {
+    tokens.iter().any(|token| matches!(token, Token::Word(word) if word.keyword == keyword))
+}
+
 pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
     if text.len() > MAX_BYTES {
         return Err(Error::Limit("the statement is longer than 1 MiB"));
@@ -93,6 +98,9 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
     // What has no tokens has no tree either, and the parser says why.
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
     dialect::check_tokens(&tokens)?;
+    let is_copy_out = has_keyword(&tokens, Keyword::STDOUT);
+    let forces_quotes =
+        [Keyword::FORCE, Keyword::FORCE_QUOTE].into_iter().any(|it| has_keyword(&tokens, it));
     size::check_tokens(tokens)?;
     // The lenient parser changes what queries mean: it turns a correlated subquery into NULL.
     // That will do for a description of the tables, but for nothing else.
@@ -103,17 +111,11 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
                 return Err(error.into());
             }
             (_, Ok(statements)) => statements,
-            (strict, Err(_)) => strict.map_err(|error| {
-                let upper = text.to_uppercase();
-                let is_copy_out = upper.contains("TO STDOUT");
-                match first_word(text) {
-                    _ if is_copy_out && upper.replace(' ', "_").contains("FORCE_QUOTE") => {
-                        Error::Unsupported("FORCE_QUOTE".into())
-                    }
-                    _ if is_copy_out => error.into(),
-                    word if WRITES.contains(&word.as_str()) => Error::ReadOnly(word),
-                    _ => error.into(),
-                }
+            (strict, Err(_)) => strict.map_err(|error| match first_word(text) {
+                _ if is_copy_out && forces_quotes => Error::Unsupported("FORCE_QUOTE".into()),
+                _ if is_copy_out => error.into(),
+                word if WRITES.contains(&word.as_str()) => Error::ReadOnly(word),
+                _ => error.into(),
             })?,
         },
     };

@@ -124,6 +124,11 @@ fn psql_lists_the_tables_and_reads_them_exactly() {
             "1000",
         ),
         ("SELECT end_account FROM ranges WHERE start_account = 0 AND id > 1", "11"),
+        (
+            "SELECT (SELECT count(*) FROM generate_series(1, 9) g) - \
+             (SELECT count(*) FROM generate_series(1, 4) g) FROM pg_namespace LIMIT 1",
+            "5",
+        ),
         ("SELECT (SELECT count(*) FROM range(9)) - (SELECT count(*) FROM range(4))", "5"),
         ("SELECT id, zone FROM nodes", "1|1"),
     ] {

@@ -291,7 +291,32 @@ fn null_columns(items: &[SelectItem]) -> Option<Vec<SelectItem>> {
     Some(names.into_iter().map(column).collect())
 }
 
+fn names_a_column(expression: &Expr) -> bool {
+    let found = ast::visit_expressions(expression, |part| match part {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
 fn translate_table(table: &mut TableFactor) -> Result<()> {
+    if let TableFactor::Table { name, alias, args: Some(arguments), .. } = table
+        && matches!(&*last_part(name), "generate_series" | "range")
+        && let arguments = expressions(&mut arguments.args)?
+        && !arguments.iter().any(|it| names_a_column(it))
+    {
+        // DataFusion compares scans by name, so only the inner alias tells two series apart.
+        let bounds = Vec::from_iter(arguments.iter().map(ToString::to_string)).join(", ");
+        let label = Ident::with_quote('"', format!("{name}({bounds})"));
+        let series = format!("(SELECT * FROM {name}({bounds}) AS {label})");
+        let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&series);
+        let mut series = parser.and_then(|mut it| it.parse_table_factor()).map_err(unsupported)?;
+        if let TableFactor::Derived { alias: outer, .. } = &mut series {
+            *outer = alias.take();
+        }
+        *table = series;
+        return Ok(());
+    }
     let TableFactor::Table { name, alias: given, .. } = table else { return Ok(()) };
     let parts = name.0.iter().rev().filter_map(|part| part.as_ident()).map(folded);
     if !parts.take(2).eq(["columns", "information_schema"]) {

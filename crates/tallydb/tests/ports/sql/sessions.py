@@ -204,6 +204,16 @@ def problems(ours, theirs):
         if wanted is None or got != wanted and not (may_refuse and got is None):
             yield f"{query} was described and sent as {got}, PostgreSQL: {wanted}"
 
+    # The same, if the statement is described only after it was bound. A cursor's own statement has no columns.
+    query = "SELECT count(*) FROM generate_series(1, 9) g WHERE g::text = '' || $1::numeric UNION ALL SELECT 2.5::float8"
+    ours.pgconn.prepare(b"", query.encode())
+    sent, described = ours.pgconn.exec_prepared(b"", [b"5"]), ours.pgconn.describe_prepared(b"")
+    if sent.error_message or not described.error_message and described.ftype(0) != sent.ftype(0):
+        yield f"{query} was described with another type than it had been sent with"
+    with ours.transaction():
+        if described_and_sent(ours, f"DECLARE mixed CURSOR FOR {query}", "5") is None:
+            yield f"a cursor for {query} was refused"
+
     # PostgreSQL 15 rejects these, and later versions read the first as 5.
     for query in ["SELECT 0b101", "SELECT 10L", f"SELECT count(DISTINCT *) {ROW}", f"SELECT count(i, n) {ROW}"]:
         if answer(ours, query) is not None:
