@@ -17,7 +17,7 @@ copy with that cluster, and leaves out users' keys. And a full backup never look
 
 ## Fix
 
-A backup takes the cluster's `Lineage` (`client/src/lineage.rs`) before it picks its moment, and again after its last read: the name, the beginning of the books, and
+A backup takes the cluster's `HistoryId` (`client/src/history.rs`) before it picks its moment, and again after its last read: the name, the beginning of the books, and
 each range's revivals, as its leaseholder gives them. If they differ it deletes what it wrote, and exits with 4. `tallydb audit` of the present, and the cross-check of `range verify`, do the same.
 
 A backup is refused if the newest one in its place is of books that began at another moment. A restore keeps that moment, so a restored cluster can go on in the same place.
@@ -32,7 +32,7 @@ No test runs `audit` or `range verify` across such a change.
 ## Cost
 
 - Those commands ask every range's leaseholder twice more, so they need each range to have one at the end too.
-- They fail across a recovery even if the survivors had missed nothing. So they do if a range that was revived earlier merges with another and splits off again meanwhile.
+- They fail across a recovery even if the survivors had missed nothing.
 - Two unrelated clusters can no longer put full backups in one place. No format changes.
 
 ## Left alone

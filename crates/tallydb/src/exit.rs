@@ -36,9 +36,13 @@ pub async fn in_one_history<T>(
     client: &Client,
     reads: impl Future<Output = Result<T, Error>>,
 ) -> anyhow::Result<T> {
-    let before = client.lineage().await?;
+    let before = client.whole_history_id().await?;
     let read = reads.await?;
-    if client.lineage().await?.continues(&before) { Ok(read) } else { Err(HistoryChanged.into()) }
+    if client.whole_history_id().await?.continues(&before) {
+        Ok(read)
+    } else {
+        Err(HistoryChanged.into())
+    }
 }
 
 /// The outcomes of several writes, or else the error whose exit code is true of them all.

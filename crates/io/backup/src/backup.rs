@@ -3,7 +3,7 @@
 use std::{cell::Cell, mem, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::{Client, Error::Invalid, Lineage, with_retries};
+use tally_client::{Client, Error::Invalid, HistoryId, with_retries};
 use tally_types::{
     COLLECTED_PREFIX, Contents, Item, Scan, ScanKind, Scanned, Span, Timestamp, Version,
 };
@@ -32,13 +32,13 @@ pub async fn backup(
     incremental: bool,
     progress: &dyn Progress,
 ) -> Result<Summary> {
-    let lineage = with_retries(|| client.lineage()).await?;
+    let history_id = with_retries(|| client.whole_history_id()).await?;
     for contents in with_retries(|| client.begin_backup()).await? {
         if let Contents::Loading { backup, .. } = contents {
             return Err(Error::Restoring(backup));
         }
     }
-    refuse_other_books(repository, lineage.began).await?;
+    refuse_other_books(repository, history_id.began).await?;
     let below = if incremental { newest_chain(repository).await? } else { Vec::new() };
     let base = below.last();
     let (_, archived_below, _) = Part::totals(below.iter().flat_map(|layer| &layer.history));
@@ -46,13 +46,13 @@ pub async fn backup(
         return Err(Error::BaseNeedsArchive(base.timestamp));
     }
     glance_at_all(repository, below.iter().flat_map(|layer| &layer.history)).await?;
-    let (uncovered, mut reach) = (base.map_or(lineage.began, |it| it.timestamp), Duration::MAX);
+    let (uncovered, mut reach) = (base.map_or(history_id.began, |it| it.timestamp), Duration::MAX);
     let (manifest, claim) = loop {
         let (at, claim) = claim_a_moment(client, repository, base).await?;
         let rows_since = uncovered.max(at - reach).min(at);
         let (parts, checksum) = Default::default();
         let job = Job { client, repository, progress, at, parts, checksum };
-        let error = match job.run(base, &lineage, rows_since).await {
+        let error = match job.run(base, &history_id, rows_since).await {
             Ok(manifest) => break (manifest, claim),
             Err(error) => error,
         };
@@ -182,7 +182,7 @@ impl Job<'_> {
     async fn run(
         &self,
         base: Option<&Manifest>,
-        lineage: &Lineage,
+        history_id: &HistoryId,
         rows_since: Timestamp,
     ) -> Result<Manifest> {
         // These come first, while their old versions are still there. One row shows whether they are.
@@ -201,13 +201,13 @@ impl Job<'_> {
 
         let (after, below) = base.map_or((Timestamp::ZERO, 0), |it| (it.timestamp, it.checksum));
         self.checksum.set(below);
-        let (mut history, after) = self.name_archived(&lineage.cluster, after).await?;
+        let (mut history, after) = self.name_archived(&history_id.cluster, after).await?;
         let scans = [(self.at, ScanKind::Versions(after)), (self.at, ScanKind::Records(after))];
         let pieces = cluster::lasting(self.client).await;
         history.extend(self.copy_all("copying history", pieces, &scans).await?);
 
         let checksum = cluster::checksum(self.client, self.at, self.progress).await?;
-        if !with_retries(|| self.client.lineage()).await?.continues(lineage) {
+        if !with_retries(|| self.client.whole_history_id()).await?.continues(history_id) {
             return Err(Error::HistoryChanged);
         }
         if checksum != self.checksum.get() {
@@ -219,8 +219,8 @@ impl Job<'_> {
         }
         Ok(Manifest {
             timestamp: self.at,
-            cluster: Some(lineage.cluster.clone()),
-            began: lineage.began,
+            cluster: Some(history_id.cluster.clone()),
+            began: history_id.began,
             base: base.map(|it| it.timestamp),
             checksum,
             history,

@@ -12,14 +12,37 @@ use crate::{Client, Cluster, Via, cluster::WINDOW};
 
 /// Differs after each of those events. It may also differ after a merge with a revived range.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct HistoryId {
-    cluster: String,
+pub struct HistoryId {
+    /// The cluster's name.
+    pub cluster: String,
+    /// When the books began.
     pub began: Timestamp,
     /// The ranges' revivals, at each position where their number changes.
     revivals: Vec<(Position, u64)>,
 }
 
+impl HistoryId {
+    /// Whether none of those events has happened since `earlier`, which is of the same keys. Unlike
+    /// equality this allows for a merge, after which a range has the revivals of either half.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        let is_inherited = |(index, (start, revivals)): (usize, &(Position, u64))| {
+            let end = self.revivals.get(index + 1).map_or(Position::last(), |next| next.0.clone());
+            let first = earlier.revivals.partition_point(|old| old.0 <= *start).saturating_sub(1);
+            let mut overlapping = earlier.revivals[first..].iter().take_while(|old| old.0 < end);
+            overlapping.any(|old| old.1 == *revivals)
+        };
+        (&self.cluster, self.began) == (&earlier.cluster, earlier.began)
+            && self.revivals.iter().enumerate().all(is_inherited)
+    }
+}
+
 impl<C: Cluster> Client<C> {
+    /// The history that all ranges but the directory have now. A long job takes it before it picks
+    /// its timestamp, and again after its last read.
+    pub async fn whole_history_id(&self) -> Result<HistoryId, Error> {
+        self.history_id(self.pieces(Span::of_schemas()).await).await
+    }
+
     /// The history that `pieces` have now. It asks the leaseholders, as the directory may be behind.
     pub(crate) async fn history_id(&self, pieces: Vec<Span>) -> Result<HistoryId, Error> {
         let revivals = stream::iter(pieces).map(|piece| self.revivals(piece)).buffered(WINDOW);
@@ -38,5 +61,20 @@ impl<C: Cluster> Client<C> {
             position = descriptor.span.end.clone();
         }
         Ok(found)
+    }
+}
+
+#[test]
+fn a_history_continues_through_a_merge_but_not_through_a_revival() {
+    let history = |ranges: &[(u8, u64)]| {
+        let revivals = ranges.iter().map(|&(start, count)| (Span::of_prefix(start).start, count));
+        HistoryId { cluster: "a".into(), began: Timestamp(1), revivals: revivals.collect() }
+    };
+    let earlier = history(&[(1, 0), (3, 7), (5, 0)]);
+    for same in [&[(1, 0), (3, 7), (5, 0)][..], &[(1, 0), (2, 7), (5, 0)], &[(1, 7)]] {
+        assert!(history(same).continues(&earlier), "{same:?}");
+    }
+    for revived in [&[(1, 8), (3, 7), (5, 0)][..], &[(1, 0), (3, 7), (5, 8)], &[(1, 8)]] {
+        assert!(!history(revived).continues(&earlier), "{revived:?}");
     }
 }
