@@ -1,15 +1,15 @@
 //! Scans over all accounts.
 
-use std::ops::RangeInclusive;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
-    DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request, Response, Scan,
-    ScanKind, Scanned, Span, Sum, Timestamp,
+    ArchiveFault, DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request,
+    Response, Scan, ScanKind, Scanned, Span, Sum, Timestamp,
 };
 
-use crate::{Client, Cluster, Via};
+use crate::{Client, Cluster, Via, cluster::ARCHIVE_SCANS};
 
 /// How many ranges one audit has at work at once.
 const PARALLEL_SCANS: usize = 64;
@@ -31,11 +31,23 @@ impl<C: Cluster> Client<C> {
             None => self.clock().await?.latest,
         };
         let mut audit = Audit::new(at);
-        let pieces = stream::iter(self.pieces(keys::span()).await);
-        let mut sums = pieces.map(|piece| self.sum(piece, at)).buffer_unordered(PARALLEL_SCANS);
-        while let Some(sums) =
-            sums.try_next().await.map_err(|error| error.at_timestamp(chosen.is_some()))?
-        {
+        let mut unasked = VecDeque::from(self.pieces(keys::span()).await);
+        let (mut at_once, mut scans) = (unasked.len().min(PARALLEL_SCANS), FuturesUnordered::new());
+        loop {
+            let is_crowded = at_once > ARCHIVE_SCANS;
+            while scans.len() < at_once
+                && let Some(piece) = unasked.pop_front()
+            {
+                scans.push(async move { (piece.clone(), is_crowded, self.sum(piece, at).await) });
+            }
+            let Some((piece, was_crowded, sums)) = scans.next().await else { break };
+            // It may only have waited too long behind this audit's other scans.
+            if was_crowded && matches!(sums, Err(Error::Archive(ArchiveFault::Unreachable))) {
+                at_once = ARCHIVE_SCANS;
+                unasked.push_back(piece);
+                continue;
+            }
+            let sums = sums.map_err(|error| error.at_timestamp(chosen.is_some()))?;
             sums.iter().try_for_each(|sum| audit.add(sum))?;
         }
         if chosen.is_some() && audit.accounts == 0 {

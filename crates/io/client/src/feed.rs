@@ -23,10 +23,13 @@ use tally_ledger::{
     feed::{Cursor, Window},
     keys,
 };
-use tally_types::{Position, Scanned, Span, Timestamp};
+use tally_types::{ArchiveFault, Position, Scanned, Span, Timestamp};
 use tokio::sync::Semaphore;
 
-use crate::{Client, Runtime, Session, Via, history::HistoryId, moments::refuse_before};
+use crate::{
+    Client, Runtime, Session, Via, cluster::ARCHIVE_SCANS, history::HistoryId,
+    moments::refuse_before,
+};
 
 /// The whole feed.
 pub const ALL_ACCOUNTS: RangeInclusive<AccountId> = AccountId(0)..=AccountId(u64::MAX);
@@ -78,7 +81,7 @@ pub struct Feed<C = Session> {
     pieces: Vec<Span>,
     windows: u32,
     was_idle: bool,
-    /// The window whose scans were under way when a call was dropped.
+    /// The window whose scans were under way when a call failed or was dropped.
     unfinished: Option<Box<Scanning>>,
 }
 
@@ -89,6 +92,8 @@ struct Scanning {
     /// What is left to scan, by where it begins.
     unscanned: BTreeMap<Position, Span>,
     has_commits: bool,
+    /// The most scans at once, if the budget allows as many.
+    max_scans: usize,
 }
 
 impl<C: Runtime> Client<C> {
@@ -123,8 +128,8 @@ impl<C: Runtime> Feed<C> {
     /// after about `wait`. If `wait` is zero, a page that is not full has everything that was
     /// acknowledged before the call. So has any page that is empty.
     ///
-    /// After an error, or if the future is dropped, the next call goes on from the last page. A
-    /// dropped call keeps its finished scans, so that a slow window is read in the end.
+    /// After an error, or if the future is dropped, the next call goes on from the last page. The
+    /// finished scans are kept, so that a slow window is read in the end.
     pub async fn next(&mut self, limit: u32, wait: Duration) -> Result<Page, Error> {
         if !(1..=MAX_CHANGES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_CHANGES}")).into());
@@ -172,7 +177,7 @@ impl<C: Runtime> Feed<C> {
         is_alike && self.cursor.as_mut().is_some_and(|cursor| cursor.seek(after))
     }
 
-    /// Whether a call was dropped in the middle of a window, which the next call goes on with.
+    /// Whether a call ended in the middle of a window, which the next call goes on with.
     pub fn is_unfinished(&self) -> bool {
         self.unfinished.is_some()
     }
@@ -233,11 +238,19 @@ impl<C: Runtime> Feed<C> {
             let bytes = self.budget.bytes;
             let window = self.cursor().window(until, bytes);
             let unscanned = self.pieces.iter().map(|it| (it.start.clone(), it.clone())).collect();
-            self.unfinished = Some(Box::new(Scanning { window, unscanned, has_commits: false }));
+            let (has_commits, max_scans) = (false, usize::MAX);
+            self.unfinished =
+                Some(Box::new(Scanning { window, unscanned, has_commits, max_scans }));
         }
         let scanned = self.finish_scans().await;
-        let Scanning { window, has_commits, .. } = *self.unfinished.take().expect("it was begun");
+        let mut scanning = self.unfinished.take().expect("it was begun");
+        if let Err(Error::Overloaded | Error::Unavailable | Error::Archive(_)) = scanned {
+            self.cursor().shorten(&mut scanning.window);
+            self.unfinished = Some(scanning);
+            return scanned;
+        }
         scanned?;
+        let Scanning { window, has_commits, .. } = *scanning;
         self.cursor().resolve(window);
         (self.unproven, self.was_idle) = (None, !has_commits);
         self.windows = self.windows.wrapping_add(1);
@@ -245,14 +258,16 @@ impl<C: Runtime> Feed<C> {
     }
 
     async fn finish_scans(&mut self) -> Result<(), Error> {
-        let Scanning { window, unscanned, has_commits } =
+        let Scanning { window, unscanned, has_commits, max_scans } =
             self.unfinished.as_deref_mut().expect("it was begun");
         let (client, is_chosen) = (&self.client, self.unproven == Some(window.scan().0));
         let (own_scan, shared_scans) = (&Semaphore::new(1), self.shared_scans.as_deref());
         let (mut unasked, mut scans) =
             (Vec::from_iter(unscanned.values().cloned()), FuturesUnordered::new());
         loop {
-            while scans.len() < self.budget.scans.max(1)
+            let at_once = self.budget.scans.clamp(1, *max_scans);
+            let is_crowded = at_once.min(unscanned.len()) > ARCHIVE_SCANS;
+            while scans.len() < at_once
                 && let Some(span) = unasked.pop()
             {
                 let (start, (at, kind)) = (span.start.clone(), window.scan());
@@ -264,10 +279,16 @@ impl<C: Runtime> Feed<C> {
                             select(own, shared).await.factor_first().0.ok()
                         }
                     };
-                    (start, client.scan(span, at, kind, Via::RouteWithRetries).await)
+                    (start, is_crowded, client.scan(span, at, kind, Via::RouteWithRetries).await)
                 });
             }
-            let Some((start, scanned)) = scans.next().await else { return Ok(()) };
+            let Some((start, was_crowded, scanned)) = scans.next().await else { return Ok(()) };
+            // It may only have waited too long behind this feed's other scans.
+            if was_crowded && matches!(scanned, Err(Error::Archive(ArchiveFault::Unreachable))) {
+                *max_scans = ARCHIVE_SCANS;
+                unasked.extend(unscanned.get(&start).cloned());
+                continue;
+            }
             let blame = |error: Error| error.at_timestamp(is_chosen).blaming("after");
             let (commits, rest) = match scanned.map_err(blame)? {
                 (Scanned::Commits(commits), rest) => (commits, rest),

@@ -91,10 +91,17 @@ impl Cursor {
     /// too long, this one is shorter.
     pub fn window(&mut self, until: Timestamp, max_bytes: usize) -> Window {
         if mem::replace(&mut self.is_scanning, true) {
-            self.stride = self.stride.min(FIRST_STRIDE.max(self.stride / 4));
+            self.shorten_stride();
         }
         let (after, through) = (self.resolved, until.min(self.resolved + self.stride));
         Window { after, through: through.max(after), commits: Vec::new(), bytes: 0, max_bytes }
+    }
+
+    /// Cuts a window whose scans have failed to the length that a new one would have. Unlike a new
+    /// one, it keeps what has been scanned.
+    pub fn shorten(&mut self, window: &mut Window) {
+        self.shorten_stride();
+        window.end_by(window.after + self.stride);
     }
 
     /// Takes a window for which every range has been scanned.
@@ -146,6 +153,10 @@ impl Cursor {
         }
         self.after = through;
         Ok(Page { events, through })
+    }
+
+    fn shorten_stride(&mut self) {
+        self.stride = self.stride.min(FIRST_STRIDE.max(self.stride / 4));
     }
 
     fn oldest(&self) -> Option<Timestamp> {
