@@ -54,13 +54,21 @@ impl World {
 
     /// Waits until every running node is ready, and nothing is left half done.
     pub fn settle(&mut self) {
+        self.wait_until_settled();
+        self.assert_settled();
+    }
+
+    fn assert_settled(&self) {
+        assert!(self.is_settled(), "the cluster never settled: {}", self.unsettled());
+    }
+
+    fn wait_until_settled(&mut self) {
         let (mut spent, before) = (Duration::ZERO, self.snapshots_installed());
         self.run_until(POLL, SETTLE_TIMEOUT, |world| {
             spent += if world.is_sending_a_snapshot() { Duration::ZERO } else { POLL };
             let snapshots = world.snapshots_installed().saturating_sub(before) as u32;
             spent > RECOVERY_TIMEOUT + TIME_PER_SNAPSHOT * snapshots || world.unfinished().is_ok()
         });
-        assert!(self.is_settled(), "the cluster never settled: {}", self.unsettled());
     }
 
     /// Whether every running node is ready, and nothing is left half done.
@@ -90,7 +98,13 @@ impl World {
     /// Lets the cluster settle, learns every outcome, reads all there is, compares the replicas,
     /// and checks the whole history. No fault may be in force.
     pub fn verify(&mut self) -> Counts {
-        self.settle();
+        self.wait_until_settled();
+        if !self.is_settled() {
+            // A wrong answer is the worse finding, and a replica that has diverged never settles.
+            let report = tally_checker::check(self.history.borrow().to_check());
+            assert!(report.violations.is_empty(), "the history is wrong: {report}");
+        }
+        self.assert_settled();
         let client = self.client(None);
         self.finish(close_books(client.clone())).expect("a healed cluster answers");
         let all = self.finish(Extract::closing(client.clone())).expect("a healed cluster answers");
