@@ -18,11 +18,11 @@ branch, or one that it has voted in. It joins a later one by voting for the lead
 
 ## Test
 
-`a_replica_that_has_lost_commits_is_replaced_and_does_not_mix_them_into_the_new_log`, and `crates/testing/sim/tests/recoveries.rs`.
+`a_replica_that_has_lost_commits_is_kept_and_does_not_mix_them_into_the_new_log`, and `crates/testing/sim/tests/recoveries.rs`.
 
 ## Cost
 
-A replica that misses that election needs a snapshot, and loses any commits that only it had. A revived range's terms take up to five bytes more.
+A replica that misses that election needs a snapshot. If it has applied commits that the branch lacks, it [is kept](bug-144-earlier-try-takes-over.md#a-version-vector-of-writes) until its node is emptied. A revived range's terms take up to five bytes more.
 
 ## Tried and failed
 

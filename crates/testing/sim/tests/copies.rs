@@ -66,11 +66,17 @@ fn is_ready(world: &mut World) -> bool {
 }
 
 #[test]
-fn a_disk_from_a_copy_of_the_cluster_takes_the_real_history() {
+fn a_disk_from_a_copy_of_the_cluster_is_left_out_until_it_is_emptied() {
     for (copy, is_known_copy) in COPIES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut scene, mut leftover) = serve_twice(copy, true);
         leftover.is_known_copy = is_known_copy;
         scene.swap_disk(N5, leftover);
+        scene.start(N5);
+        assert!(!scene.run_until(ms(100), ms(10_000), is_ready), "the copy {copy:?} is trusted");
+        assert!(scene.status(N5).unwrap().has_diverged, "beside the copy {copy:?}");
+        assert_real_balance(&mut scene, copy);
+
+        scene.swap_disk(N5, Disk::default());
         scene.start(N5);
         assert!(scene.run_until(ms(100), ms(20_000), is_ready), "beside the copy {copy:?}");
         scene.hand_lease(BOB, N5);
@@ -101,12 +107,27 @@ fn a_disk_from_a_copy_of_the_cluster_wins_no_election() {
 /// The copy is made of running nodes, and Bob's real range logs nothing afterwards. So the copy's log only
 /// seems to go on from the real one. The nodes that are `down` meanwhile start on its disks, as do the `others`.
 fn assert_idle_range_is_kept(down: &[NodeId], others: &[NodeId]) {
+    let mut scene = join_idle_range(down, others, &[1, 2, 3, 4, 5].map(NodeId));
+    // With two such disks, the real voters that are up are too few to serve.
+    if down.len() + others.len() == 1 || scene.leaseholder(BOB).is_some() {
+        assert_eq!(scene.balance(BOB), Scene::FUNDS, "the copy has taken the range over");
+    }
+}
+
+/// The copy runs on the nodes `in_copy`. Node 1 of the real cluster is down in the end.
+fn join_idle_range(down: &[NodeId], others: &[NodeId], in_copy: &[NodeId]) -> Scene {
     // The two worlds are alike, until one restarts.
     let [mut scene, mut copy] =
         [(); 2].map(|_| Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 1)]));
     copy.nodes().into_iter().for_each(|node| copy.kill(node));
-    copy.nodes().into_iter().for_each(|node| copy.start(node));
-    serve(&mut copy, REAL, 1000);
+    if in_copy.len() == copy.nodes().len() {
+        in_copy.iter().for_each(|node| copy.start(*node));
+        serve(&mut copy, REAL, 1000);
+    } else {
+        in_copy.iter().for_each(|node| copy.machine(*node).config.trust_disk = true);
+        in_copy.iter().for_each(|node| copy.start(*node));
+        serve(&mut copy, (0, REAL.1), 1000);
+    }
     down.iter().for_each(|node| scene.kill(*node));
     scene.run_for(ms(20_000));
     scene.ignore_invariants();
@@ -118,10 +139,7 @@ fn assert_idle_range_is_kept(down: &[NodeId], others: &[NodeId]) {
     scene.run_for(ms(3000));
     scene.kill(N1);
     scene.run_for(ms(10_000));
-    // With two such disks, the real voters that are up are too few to serve.
-    if down.len() + others.len() == 1 || scene.leaseholder(BOB).is_some() {
-        assert_eq!(scene.balance(BOB), Scene::FUNDS, "the copy has taken the range over");
-    }
+    scene
 }
 
 #[test]
@@ -132,11 +150,34 @@ fn a_disk_from_a_copy_of_the_cluster_takes_over_no_idle_range() {
     }
 }
 
-/// To the two real voters that are up, the others have only restarted, and have commits that they missed.
+/// Only their marks of the two real voters show that the others have not merely restarted.
+#[test]
+fn two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range() {
+    assert_idle_range_is_kept(&[NodeId(4), N5], &[]);
+}
+
+/// The leftovers have replaced their marks by then, and nobody is trusted.
+#[test]
+fn disks_from_a_copy_of_the_cluster_take_over_no_idle_range_after_a_blackout() {
+    for (down, others) in [(&[NodeId(4), N5][..], &[][..]), (&[N5], &[]), (&[], &[N5])] {
+        let mut scene = join_idle_range(down, others, &[1, 2, 3, 4, 5].map(NodeId));
+        (2..=5).for_each(|node| scene.kill(NodeId(node)));
+        (2..=5).for_each(|node| scene.start(NodeId(node)));
+        scene.run_for(ms(10_000));
+        if scene.leaseholder(BOB).is_some() {
+            assert_eq!(scene.balance(BOB), Scene::FUNDS, "the copy has taken the range over");
+        }
+    }
+}
+
+/// Nodes 2 and 3 took no part in the copy, so to them it is the same as if they had been cut off.
 #[test]
 #[should_panic(expected = "the copy has taken the range over")]
-fn known_issue_144_two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range() {
-    assert_idle_range_is_kept(&[NodeId(4), N5], &[]);
+fn known_issue_144_a_copy_of_three_nodes_takes_over_no_idle_range() {
+    let mut scene = join_idle_range(&[NodeId(4), N5], &[], &[N1, NodeId(4), N5]);
+    if scene.leaseholder(BOB).is_some() {
+        assert_eq!(scene.balance(BOB), Scene::FUNDS, "the copy has taken the range over");
+    }
 }
 
 /// As with two disks from a copy, two trusted voters lack what the others have applied. But here it is real.

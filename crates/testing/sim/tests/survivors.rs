@@ -245,7 +245,7 @@ fn ranges_that_went_back_for_nothing_give_way_to_their_true_history() {
 }
 
 #[test]
-fn a_replica_that_has_lost_commits_is_replaced_and_does_not_mix_them_into_the_new_log() {
+fn a_replica_that_has_lost_commits_is_kept_and_does_not_mix_them_into_the_new_log() {
     let mut scene = cluster();
     fall_behind(&mut scene);
     (0..20).for_each(|_| _ = scene.pay(BANK.0, ALICE, 1).result.unwrap());
@@ -259,6 +259,13 @@ fn a_replica_that_has_lost_commits_is_replaced_and_does_not_mix_them_into_the_ne
     scene.run_for(ms(10_000));
     (0..2).for_each(|_| trust(&mut scene, NodeId(3)));
     scene.swap_disk(NodeId(1), disk);
+    scene.start(NodeId(1));
+    scene.run_for(ms(20_000));
+    assert_eq!(scene.replica(NodeId(1), scene.range_of(ALICE)).unwrap().branch(), 0);
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS);
+    assert!(reasons(&mut scene).contains("Node 1 keeps a replica"));
+
+    scene.swap_disk(NodeId(1), Disk::default());
     scene.start(NodeId(1));
     scene.settle();
     let comparisons = scene.ask(async |client| client.raw.compare_replicas().await);

@@ -94,6 +94,25 @@ fn a_disk_from_a_rehearsed_recovery_raises_no_directory_on_its_former_members() 
     assert_eq!(scene.balance(CAROL), 5);
 }
 
+/// The leftover has only a half that the rehearsal split off. No real leader compares that, and it looks newer.
+#[test]
+fn a_leftover_that_keeps_a_snapshot_out_says_what_to_do() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, 1..=5);
+    let leftover = rehearse(&mut scene, 6, |scene| {
+        let right = split(scene, BOB);
+        let left = scene.range_of(ALICE);
+        assert_ne!(left, right);
+        scene.ask(async move |client| client.raw.move_replica(left, NodeId(6), NodeId(1)).await);
+    });
+    scene.ignore_invariants();
+    start_on(&mut scene, leftover);
+    let status = scene.status(NodeId(6)).unwrap();
+    assert!(status.has_diverged && !status.ready, "{status:?}");
+    assert!(reasons(&mut scene).contains("If node 6's disk is left from a rehearsal"));
+}
+
 /// Passes the lease of Bob's range between nodes 7 and 8, which takes one term each time.
 fn reach_term(scene: &mut Scene, term: u64) {
     while scene.serving(BOB).unwrap().1.state().applied.term < term {
@@ -118,6 +137,12 @@ fn a_replica_that_served_beside_a_rehearsal_gives_no_wrong_balance() {
     (0..40).for_each(|_| _ = scene.pay(BANK.0, ALICE, 1).result.unwrap());
     scene.ignore_invariants();
     start_on(&mut scene, leftover);
+    let client = scene.client.raw.clone();
+    let moved = scene.finish(async move { client.move_lease(range, NodeId(6)).await });
+    assert!(moved.is_err(), "the leftover has the lease");
+    assert_eq!([BOB, CAROL].map(|it| scene.balance(it)), [0, 5]);
+
+    start_on(&mut scene, (NodeId(6), Disk::default()));
     scene.hand_lease(BOB, NodeId(6));
     assert_eq!(
         [BOB, CAROL].map(|it| scene.balance(it)),
