@@ -27,18 +27,15 @@ from a replica that has none (`node/install.rs`). A leader needs a majority of t
 
 ## Still open
 
-Each case has an expected failure, in `crates/testing/sim/tests/survivors/rehearsals.rs` unless another file is named. The first three give wrong balances and lose acknowledged transfers.
+Each case has an expected failure, in `crates/testing/sim/tests/survivors/rehearsals.rs` unless another file is named. The first gives wrong balances, and the second loses acknowledged transfers.
+Leftovers that have a quorum of their own always serve the copy's balances, since no real node need be up.
 
-- A range that has logged nothing since the copy was made can still elect a leftover, if fewer than a majority of its voters are real and trusted. It then serves the copy's transfers:
-  `known_issue_144_two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [The fix below](#a-replica-mixed-two-histories) does not reach this, and [a stricter rule failed](#why-an-idle-range-can-follow-a-copy).
-- Enough leftovers elect the rehearsal's directory. If the rehearsal moved or merged a range that it had not revived, or merged a revived one with such a range, after the real range's last write, the real replicas fit its ancestry,
-  and those with no leader are dropped: `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica`, in `crates/testing/sim/tests/survivors/ancestry.rs`. That file also has the merge,
-  `known_issue_144_a_range_that_merged_in_a_later_rehearsal_drops_no_real_replica`, and a move onto a real replica, `known_issue_144_a_range_that_moved_beside_a_later_rehearsal_moves_onto_no_real_replica`.
-  [Comparing eras](#comparing-eras-before-a-stray-is-dropped) narrowed this in a trial, which is not in the program.
-- Enough leftovers elect a leader of a range that the rehearsal revived. It replaces the real replica of a node that it counts as a voter, if the rehearsal came after the last real write,
-  or if the leftovers have since written and then changed the descriptor: `known_issue_144_a_leader_from_a_later_rehearsal_replaces_no_real_voter` and
-  `known_issue_144_leftovers_that_have_served_and_split_replace_no_real_voter`, in `crates/testing/sim/tests/survivors/ancestry.rs`. [The rule for voters](#a-real-voter-was-replaced)
-  does not reach a range that was never revived, either.
+- A range that has logged nothing since the copy was made can still elect a leftover, if the real voters that are up took no part in the copy, or take themselves for rolled back:
+  `known_issue_144_a_copy_of_three_nodes_takes_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [No fix is possible](#why-an-idle-range-can-follow-a-copy).
+- A copy's range that has been written to after more than 16 cold starts, counting those of the ranges that it absorbed, can have real replicas dropped or replaced, if their last write is older than those:
+  `known_issue_144_a_rehearsal_of_many_cold_starts_drops_no_real_replica`, in `crates/testing/sim/tests/survivors/ancestry.rs`. [Any bounded summary has such a hole](#a-version-vector-of-writes).
+- A real replica that was kept [may not serve again](#a-kept-replica-may-not-be-enough), if the rehearsal was the later of the two:
+  `known_issue_144_a_cluster_goes_on_from_one_replica_kept_beside_a_later_rehearsal`, in `crates/testing/sim/tests/survivors/ancestry.rs`.
 - A leftover disk remembers the other nodes as newer than they are. They take themselves for replaced, and its ranges stop until the operator follows the runbook:
   `known_issue_144_a_disk_from_a_rehearsed_recovery_stops_no_range`. No fix is possible: see below.
 - An empty disk takes the first snapshot that it is offered. A leftover still offers its directory while no directory answers, and any range that the rehearsal did not revive. The range can then stay down
@@ -57,7 +54,8 @@ so the longer messages only exposed that stall. It was [bug 178](bug-178-promoti
 It is no full fix. When the rehearsal began 20 more eras, the real replicas were dropped again. Any bounded list has that hole, unless a stray that is too old to judge is kept. But then an ordinary
 node that was down for long would have to be emptied by hand. The list also adds up to 33 numbers to each descriptor, and so to each route, and twice that to a range's state. Clients read routes too.
 
-Not tried: asking a member of the newer range, which would leave routes as they are. It has 32 eras of its own log, but none of a range that it absorbed.
+[A version vector](#a-version-vector-of-writes) has since done this job. Asking a member of the newer range for its eras was not built, since it can do less. A member has 32 eras of its own log, and none of a range
+that it absorbed. So it could not judge in `a_rehearsal_of_many_eras_drops_no_real_replica` or `a_range_that_merged_in_a_later_rehearsal_drops_no_real_replica`, which both pass now.
 
 ### Why an idle range can follow a copy
 
@@ -68,8 +66,10 @@ That change was undone.
 No rule can cover every copy. Take that same run, but copy nodes 1, 4 and 5, with their memory, at the moment of the cut, and stop the originals. Let the copies commit the transfer, and start 4 and 5
 on the copies' disks. Each of the four nodes now has the same disk, and gets the same messages, as in the ordinary run. There the transfer must be served, so here it is served too.
 
-This proof does not cover the expected failure's own run, in which only disks are copied. Restarted nodes need four of five for a quorum, so a copy of node 2 or 3 took part, and the real one might find that out.
-A log that named the processes that elected each era's leader could show it. That was not tried.
+The same goes for a copy of only the disks of nodes 1, 4 and 5, started with `--trust-disk`. To nodes 2 and 3, those three were cut off, and restarted with that flag as the runbook says.
+And a real voter that meets a leftover before a leader has confirmed it takes itself for rolled back, [as it must](#why-one-leftover-must-stop-its-ranges).
+
+Any other copy needs four of five for a quorum, so a copy of node 2 or 3 took part. [The real one now finds that out](#two-leftovers-took-over-an-idle-range).
 
 ### Why one leftover must stop its ranges
 
@@ -177,7 +177,8 @@ may be kept. The range then has one replica fewer until that node is emptied. Sl
 Fast clocks during a rehearsal hide the real writes of that much time. These costs are by reading.
 
 **Tried and failed.** The revival's time alone also protects a voter from leftovers that have served and split. But it keeps out a sound voter after a real recovery:
-`a_voter_that_has_nothing_that_a_revival_lost_follows_it`. Not tried: giving a revival the time at which it resumes.
+`a_voter_that_has_nothing_that_a_revival_lost_follows_it`. Giving a revival the time at which it resumes was not built, since it would not help against a later rehearsal.
+[A version vector](#a-version-vector-of-writes) has replaced this rule for all ranges but the directory, and needs no time of revival.
 
 ## A replica mixed two histories
 
@@ -188,7 +189,7 @@ the cluster that has served leaves such disks, with or without `--trust-disk`.
 **Cause.** Raft takes two entries with one index and term for the same, and both copies counted on from the same term.
 
 **Fix.** Each range's state names the last eras of its log, which differ between two copies. Replicas that have diverged exchange no votes or entries, and one on a store that the range has not admitted
-is replaced. [Lost disks](../docs/contributors/lost-disks.md#disks-from-a-copy-of-the-cluster) has the rules. A disk that was merely put back has not diverged, and keeps its log and its vote.
+was replaced, [until that proved a guess](#a-version-vector-of-writes). [Lost disks](../docs/contributors/lost-disks.md#disks-from-a-copy-of-the-cluster) has the rules. A disk that was merely put back has not diverged, and keeps its log and its vote.
 
 **Test.** `a_replica_that_served_beside_a_rehearsal_gives_no_wrong_balance`, and `crates/testing/sim/tests/copies.rs`. The model of lost disks has no second copy. It checks the converse: that
 no replica of one cluster is taken for a copy's.
@@ -198,8 +199,8 @@ no replica of one cluster is taken for a copy's.
 - A range's state is up to about 500 bytes longer, and there is one more kind of log entry. Heartbeats, their responses and votes have more fields. These are part of formats 9 and 8, so builds from before
   this cannot share a cluster or a disk with later ones.
 - A restarted replica serves no follower read until a leader has vouched for it. One that has missed 32 eras needs a snapshot, even if the log would do.
-- A replica that has diverged is no voter at all, not even the extra one. If its node has been down since the copy was made, it must be emptied by hand.
-- If the leftovers have a quorum, it is a real replica that has diverged. It keeps its data, unless its own store has yet to be admitted.
+- A replica that has diverged is no voter at all, not even the extra one. Its node must be emptied by hand.
+- If the leftovers have a quorum, it is a real replica that has diverged. It keeps its data.
 
 **Tried and failed.**
 
@@ -211,7 +212,54 @@ no replica of one cluster is taken for a copy's.
 By reading, three more cases are like the idle range. The real voters have yet to apply what they have logged since the copy, or the copy has begun 32 eras since, or it is of the machines' memory too, and so began none.
 In the first two, the same rule for candidates holds.
 
+## Two leftovers took over an idle range
+
+**Cause.** The copy's log went on from the real one. Two trusted voters of five that lack an entry prove nothing, since they may have been cut off.
+
+**Fix.** The leftovers hold marks of the copy's processes, so the log need not name those. The real voters saw such marks, and passed over them as from a rollback that had been made good. A node now records that peer
+as a *stranger* in its log, until leaders have confirmed all of the peer's replicas. It does not vote for a stranger that has applied an era which it has not (`range/src/replica/divergence.rs`).
+
+**Test.** `two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range`, and `disks_from_a_copy_of_the_cluster_take_over_no_idle_range_after_a_blackout`.
+
+**Cost.** By reading, a volume can be rolled back unnoticed while the one peer that could show it is down. Its node then withholds its vote from that peer, if the peer is ahead by an era and is not yet confirmed.
+So that range may need one more voter up.
+
+## A version vector of writes
+
+**How it showed.** Leftovers of a later rehearsal had real replicas dropped after a move or a merge, and their leader replaced real voters. So did a leader from a copy that was no recovery.
+
+**Cause.** The ancestry compared timestamps, and a later history has the higher ones whatever it lacks. And a replica that had diverged gave way if its store was not admitted, though leftovers make a real store look so.
+
+**Fix.** A replica of a data range is destroyed only for a history that shows that it has all of the replica's writes. A range's state and its ancestry have a version vector (`types/src/version_vector.rs`), with
+an entry for each cold start, since every copy of the disks begins with one. Eras would not do, since each restart of a leader begins one.
+
+- The vector is compared before a stray is dropped, a snapshot is accepted or installed, or a merge overwrites a neighbour.
+- A replica that has diverged never gives way, and that mechanism is gone. One leftover among four real voters has the same disks and messages as one real voter among four leftovers. So no rule can replace the first and keep the second.
+- `/readyz` and `status` say what to do with such a replica, and with a stray that looks newer than a leader's snapshot and has kept it out for five seconds.
+
+**Test.** Five expected failures in `crates/testing/sim/tests/survivors/ancestry.rs` now pass, such as `a_leader_from_a_later_rehearsal_replaces_no_real_voter`. That file also has `a_leader_from_a_copy_replaces_no_real_voter`,
+`a_rehearsal_that_never_resumed_replaces_no_real_voter` and `a_merge_in_a_copy_overwrites_no_real_replica`. `a_leftover_that_keeps_a_snapshot_out_says_what_to_do` shows the advice.
+No replica was kept or left out in 2,000 plain seeds and 1,500 with `--stores`, which all passed. Each of 150 random recoveries ended as it did with the vector's comparisons and the rule for strangers turned off.
+
+`trusting_an_old_disk_is_caught` then failed. Its planted bug makes replicas diverge, so most runs never settle, and the simulator checked no history of such a run. It had passed by one lucky seed.
+The simulator now looks for violations in that history too.
+
+**Cost.**
+
+- Disks are now of format 9, and messages of format 10. The way from format 8 is a backup and a restore.
+- Each entry adds about 14 bytes to a descriptor, and so to a route, and twice that to a range's state. A new cluster has one entry, and there are at most 16.
+- A leftover no longer takes the real history by itself. Nor does a voter that has commits which a real recovery gave up. Each must be emptied by hand, and until then its range has one replica fewer.
+  Three tests asserted the old behaviour. They now assert that the replica is kept and gives no wrong balance, empty its node, and go on as before.
+
+**What is left.** A full vector forgets its lowest entry, and is then taken to include every older write. A summary of bounded size cannot tell all histories apart, so it must sometimes guess or refuse.
+To refuse would keep the replicas of an ordinary node that was down through 16 cold starts or merges. The directory's own range is still judged by timestamps, since it holds no money. A copy of the machines' memory too has no cold start.
+
 ## A kept replica may not be enough
 
-On real nodes, a real voter had kept its replica beside four leftovers. Those four were emptied, and `--trust-disk` was used. Nothing served, in three runs of three, and the cause was not found.
-The runbook asks for a restore there.
+On real nodes, a real voter had kept its replica beside four leftovers. Those four were emptied, and all five were started with `--trust-disk`. Nothing served, in three runs of three.
+
+That flag means nothing on an empty store, so one trusted voter stood beside four blank ones. Two of those must be restarted with it once they have copied the directory, and again once they have copied the other ranges.
+The runbook now says so: `a_cluster_goes_on_from_one_kept_replica`. On real nodes, that brought the real balances back in the one run that was made.
+
+It does not work if the rehearsal was the later of the two. The real node has then taken the rehearsal's directory, whose route is newer than the kept replica, and such a replica rescues nobody.
+After a real recovery that same rule keeps it from raising a second group, so it was left as it is.

@@ -152,6 +152,8 @@ pub struct Status {
     pub leaderless: usize,
     /// It keeps a replica that a newer range has left out.
     pub keeps_strays: bool,
+    /// It has a replica with another history than its leader's.
+    pub has_diverged: bool,
     /// Replicas that have a leader, and entries that have long waited with none committing.
     pub stalled: usize,
     /// Replicas that have a leader, and have long been subsumed for a merge.

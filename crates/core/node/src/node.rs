@@ -446,7 +446,7 @@ impl Node {
             for route in frame.greeting {
                 self.router.learn_from_leader(self.host.uptime, route);
             }
-            let sender = credentials.sender(from);
+            let sender = self.identity.sender(from, &credentials);
             self.take_raft(sender, frame.raft);
             frame
                 .heartbeats
@@ -589,9 +589,12 @@ impl Node {
         for range in self.replicas.take_touched() {
             let Some((replica, layout)) = self.replicas.untouch(range) else { continue };
             let stopped = &self.stopped;
-            let more = replica.advance(&mut self.host, |right| {
+            let more = replica.advance(&mut self.host, |state| {
+                let right = &state.descriptor;
                 let mut here = layout.overlapping(right).chain(stopped.installing_in(&right.span));
-                here.all(|here| here.generation <= right.generation)
+                here.all(|here| {
+                    here.generation <= right.generation && !layout.is_ahead(here.id, &state.writes)
+                })
             });
             if replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo()) {
                 self.proposals.add(range);

@@ -30,15 +30,43 @@ pub(crate) struct Reporter {
     pub wants_replicas: bool,
     /// What the last response showed that only an operator can settle.
     pub dispute: Option<Dispute>,
+    pub obstruction: Obstruction,
 }
 
-/// A replica with no leader and the directory may be of different histories.
+/// A stray that keeps a leader's snapshots out, because it looks newer. In one history that soon ends.
+#[derive(Debug, Default)]
+pub(crate) struct Obstruction {
+    range: Option<RangeId>,
+    first: Uptime,
+    last: Uptime,
+}
+
+impl Obstruction {
+    const LASTING_AFTER: Duration = Duration::from_secs(5);
+    const OVER_AFTER: Duration = Duration::from_secs(2);
+
+    pub fn note(&mut self, range: RangeId, now: Uptime) {
+        if self.range.is_none() || now - self.last > Self::OVER_AFTER {
+            self.first = now;
+        }
+        (self.range, self.last) = (Some(range), now);
+    }
+
+    pub fn lasting(&self, now: Uptime) -> Option<RangeId> {
+        let has_lasted = self.last - self.first > Self::LASTING_AFTER;
+        self.range.filter(|_| has_lasted && now - self.last <= Self::OVER_AFTER)
+    }
+}
+
+/// A replica and the rest of the cluster may be of different histories.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Dispute {
     /// A newer route may lack what the node's replica of this range has.
     LeftOut(RangeId),
     /// That replica has been through a recovery that the directory does not know.
     UnknownRevival(RangeId),
+    /// The leader of that replica's keys has another history.
+    Diverged(RangeId),
 }
 
 impl Dispute {
@@ -53,6 +81,11 @@ impl Dispute {
                 "Node {node} has a replica of range {range} from a recovery that the directory does \
                  not know. If that was a rehearsal, empty node {node}. Otherwise, if the range gets \
                  no leader, restart that node with `--trust-disk`"
+            ),
+            Self::Diverged(range) => format!(
+                "Node {node} has a replica of range {range} with another history than its leader's. If \
+                 node {node}'s disk is left from a rehearsal or a copy of the cluster, empty it. \
+                 Otherwise copy that disk first, since it may have commits that the range has lost"
             ),
         };
         format!("{advice}: see \"A lost majority\" in the runbook.")

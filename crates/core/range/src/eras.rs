@@ -28,6 +28,17 @@ pub(crate) struct Era {
     written: u64,
 }
 
+impl Era {
+    /// Enough of its name to tell it from a few others.
+    pub fn short_name(self) -> u32 {
+        (self.name ^ (self.name >> 32)) as u32
+    }
+
+    pub fn begins_after(self, index: u64) -> bool {
+        self.start > index
+    }
+}
+
 /// What another replica's state is to this one's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Relation {

@@ -64,6 +64,8 @@ pub(crate) struct Group {
     pub era: Era,
     /// The replica has had a tenure since it opened, and so has begun an era.
     pub has_served: bool,
+    /// The replica has seen some leader's tenure since it opened, so its own is no cold start.
+    pub has_seen_tenure: bool,
     election: Election,
     /// The later branches of the log in which the replica knows that it has voted. See `branch.rs`.
     voted_in: BTreeSet<u64>,
@@ -105,6 +107,7 @@ impl Group {
             disk: state.stores.disk(host),
             era: state.eras.current(),
             has_served: false,
+            has_seen_tenure: false,
             election,
             voted_in: BTreeSet::new(),
             early_appends: ReorderBuffer::default(),
@@ -167,13 +170,6 @@ impl Group {
         point.index < self.log().base()
             || (log.match_term(point.index, point.term)
                 && (point.term < self.term() || point.index <= log.committed))
-    }
-
-    /// Begins again with no entries, as a doubted replica. The term and the vote stay.
-    pub fn drop_log(&mut self, state: &RangeState, host: &mut Host) {
-        let empty = StoredLog { hard_state: self.node.raft.hard_state(), ..StoredLog::default() };
-        *self = Self::open(state, empty, ReplicaTrust::Doubted, false, host);
-        host.out.log.sync = true;
     }
 
     pub fn log(&self) -> &RangeLog {

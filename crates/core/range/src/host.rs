@@ -309,8 +309,6 @@ pub enum Event {
     /// The replica cannot apply a merge, because this node has newer data for the merged keys. A
     /// snapshot must replace the replica.
     Overtaken,
-    /// The replica has another history than its leader, and should be destroyed with its log.
-    Diverged,
     /// This member cannot be caught up from the log, or is damaged.
     NeedsSnapshot(NodeId),
     /// The range has admitted another store in place of this one, which may be this node's own.

@@ -207,7 +207,11 @@ impl Leader {
             }
             Phase::Closed if applied == ctx.group.last_index() && !is_held => {
                 if let (Some(floor), Some(clock)) = (self.initial_floor(ctx), ctx.host.clock) {
-                    let open = if ctx.group.has_served { Command::Open } else { Command::OpenEra };
+                    let open = match (ctx.group.has_served, ctx.group.has_seen_tenure) {
+                        (true, _) => Command::Open,
+                        (false, true) => Command::OpenEra,
+                        (false, false) => Command::OpenCold,
+                    };
                     self.phase = Phase::Opening(ctx.group.propose(&open(clock.earliest)), floor);
                     ctx.host.out.engine.hurry(ctx.state.descriptor.id);
                 }

@@ -67,10 +67,8 @@ pub struct Replica {
     is_damaged: bool,
     /// When the replica last began to hold its proposals back for a repair.
     paused_at: Option<Uptime>,
-    /// A leader has said that the replica is on another history.
-    has_diverged: bool,
-    /// The log batch that drops the entries of that history.
-    log_dropped_in: Option<u64>,
+    /// See [`Self::diverged_in`].
+    diverged_in: Option<u64>,
 }
 
 impl Replica {
@@ -89,6 +87,7 @@ impl Replica {
             if child.confirmed { ReplicaTrust::Confirmed } else { ReplicaTrust::on_opening(host) };
         let group = Group::open(&child.state, log, trust, child.leader == Some(host.id), host);
         let mut replica = Self::new(child.state, group, child.safe_time, host);
+        replica.group.has_seen_tenure = child.has_seen_tenure;
         // The range was closed to split, so its log has every timestamp that was read.
         replica.promises.forgotten = child.confirmed.then_some(Timestamp::ZERO);
         replica.tick(host);
@@ -117,8 +116,7 @@ impl Replica {
             subsumed_at: host.uptime,
             is_damaged: false,
             paused_at: None,
-            has_diverged: false,
-            log_dropped_in: None,
+            diverged_in: None,
         }
     }
 
@@ -248,7 +246,7 @@ impl Replica {
 
     /// Whether the replica waits for this log batch to be synced.
     pub fn awaits(&self, batch: u64) -> bool {
-        self.group.awaits(batch) || self.log_dropped_in == Some(batch)
+        self.group.awaits(batch)
     }
 
     /// The log index up to which queries of the engine see the range's changes.
@@ -265,7 +263,7 @@ impl Replica {
 
     /// Takes a message from another member, whose store is judged by this replica's store table.
     pub fn receive(&mut self, from: Sender, mut message: RaftMessage, host: &mut Host) {
-        if self.is_from_other_history(&message) {
+        if self.is_from_other_history(from, &message) {
             return reached("vote across two histories dropped");
         }
         if let Some(disk) = self.state.stores.objection_to(from) {
@@ -287,7 +285,6 @@ impl Replica {
     /// Notes that the log has synced up to this batch.
     pub fn synced(&mut self, batch: u64, host: &mut Host) {
         self.group.synced(batch, host);
-        self.finish_giving_way(batch);
     }
 
     /// Takes the result of a read of the replica's log.
@@ -346,7 +343,7 @@ impl Replica {
 
     /// Does what is due, and returns whether there is more. `may_absorb` says whether a merged
     /// neighbour's keys are free on this node.
-    pub fn advance(&mut self, host: &mut Host, may_absorb: impl Fn(&Descriptor) -> bool) -> bool {
+    pub fn advance(&mut self, host: &mut Host, may_absorb: impl Fn(&RangeState) -> bool) -> bool {
         self.resume_inputs(host);
         self.lead(host, Leader::drain_effects);
         if self.group.has_work() {
@@ -421,6 +418,7 @@ impl Replica {
             tracing::debug!(node = %host.id, range = %self.state.descriptor.id, term, "elected");
             self.leader = Some(Box::new(Leader::new(self.state.descriptor.id, term, host.uptime)));
             self.events.push(Event::Elected);
+            self.diverged_in = None;
             self.revive_if_overridden(host);
         }
     }

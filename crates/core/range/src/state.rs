@@ -9,7 +9,7 @@ use tally_storage::LogPoint;
 use tally_txn::{Locks, Redo};
 use tally_types::{
     Ancestry, Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Resumption, Span,
-    Timestamp, wire,
+    Timestamp, VersionVector, wire,
 };
 
 use crate::{
@@ -74,9 +74,17 @@ pub enum Command {
     Ceiling(Timestamp),
     /// As `Open`, from a replica that has not served since it opened. See `eras.rs`.
     OpenEra(Timestamp),
+    /// As `OpenEra`, from a replica that has seen no tenure since it opened. See [`VersionVector`].
+    OpenCold(Timestamp),
 }
 
 impl Command {
+    /// Whether it shows that its leader has opened a tenure.
+    pub(crate) fn is_of_tenure(&self) -> bool {
+        use Command::*;
+        matches!(self, Open(_) | OpenEra(_) | OpenCold(_) | Redo { .. } | Close(_))
+    }
+
     /// The data of its log entry.
     pub fn encode(&self) -> Vec<u8> {
         let body = if let Self::Redo { redo, .. } = self { &redo.body[..] } else { &[] };
@@ -114,6 +122,7 @@ pub struct Child {
     pub state: RangeState,
     pub(crate) safe_time: Timestamp,
     pub(crate) confirmed: bool,
+    pub(crate) has_seen_tenure: bool,
     pub(crate) leader: Option<NodeId>,
 }
 
@@ -163,6 +172,10 @@ pub struct RangeState {
     pub(crate) ceiling: Timestamp,
     /// What tells this log from that of a copy of the cluster.
     pub(crate) eras: Eras,
+    /// The name of the last cold start, under which `writes` counts.
+    pub(crate) cold_start: u32,
+    /// Which writes the range and its ancestors have applied.
+    pub writes: VersionVector,
 }
 
 impl RangeState {
@@ -211,6 +224,8 @@ impl RangeState {
             revived: false,
             ceiling: Timestamp::ZERO,
             eras: Eras::founding(),
+            cold_start: 0,
+            writes: VersionVector::EMPTY,
         }
     }
 
@@ -279,8 +294,19 @@ impl RangeState {
         let locks = self.locks.split_off(&descriptor.span);
         let stores = self.stores.clone();
         let archive = self.archive.split(&self.descriptor.span, &descriptor.span);
-        let (applied, eras) = (FIRST, self.eras.split());
-        Self { descriptor, stores, applied, locks, archive, end_since, refused, eras, ..*self }
+        let (applied, eras, writes) = (FIRST, self.eras.split(), self.writes.clone());
+        Self {
+            descriptor,
+            stores,
+            applied,
+            locks,
+            archive,
+            end_since,
+            refused,
+            eras,
+            writes,
+            ..*self
+        }
     }
 
     /// The range may have forgotten tenures, so the next waits out their leases as if the last had
@@ -306,6 +332,7 @@ impl RangeState {
         descriptor.generation = resumption.generation;
         (descriptor.ancestry.high, descriptor.ancestry.revivals) =
             (self.high, descriptor.revivals());
+        descriptor.ancestry.writes = self.writes.clone();
         let neighbour = resumption.neighbour.as_ref()?;
         let start = neighbour.span.start.clone();
         assert!(descriptor.span.start < start && start < descriptor.span.end);
@@ -344,6 +371,7 @@ impl RangeState {
         assert!(self.opened.is_none() && !self.subsumed && right.subsumed);
         assert!(self.borders(&right.descriptor) && !self.refuses(&right.descriptor));
         self.high = self.high.max(right.high);
+        self.writes.merge(&right.writes);
         let merged = self.next_descriptor();
         merged.generation = merged.generation.max(right.descriptor.generation + 1);
         merged.span.end = right.descriptor.span.end.clone();
@@ -384,6 +412,7 @@ impl RangeState {
         let descriptor = Arc::make_mut(&mut self.descriptor);
         descriptor.generation += 1;
         descriptor.ancestry.high = self.high;
+        descriptor.ancestry.writes = self.writes.clone();
         descriptor
     }
 }

@@ -66,6 +66,9 @@ pub struct Sender {
     pub store: StoreId,
     /// An operator has ordered that this store count in full, whatever the ranges have admitted.
     pub is_trusted_by_operator: bool,
+    /// It has held a mark of the receiver that the receiver never made, and leaders have yet to confirm
+    /// it since. Either the receiver was once rolled back, or the sender has run with a copy of it.
+    pub knows_another_past: bool,
 }
 
 /// A change to the store table. It is a compare-and-swap, so that a late request from a store that is

@@ -64,6 +64,7 @@ pub mod testhooks;
 mod time;
 mod timings;
 mod transaction;
+mod version_vector;
 pub mod wire;
 
 pub use bytes::{SmallBytes, rank};
@@ -85,6 +86,7 @@ pub use slab_map::*;
 pub use time::*;
 pub use timings::*;
 pub use transaction::*;
+pub use version_vector::VersionVector;
 
 /// A hash map whose iteration order is the same in every run, so that simulations replay.
 pub type Map<K, V> = std::collections::HashMap<K, V, FixedState>;

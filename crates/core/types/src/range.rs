@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, NodeId, Position, Span, Timestamp, Value};
+use crate::{Key, NodeId, Position, Span, Timestamp, Value, VersionVector};
 
 /// Names a range. A range keeps its id and its start for life, and ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub struct Descriptor {
 
 /// A summary of all the earlier descriptors that held a range's keys, and of their logs. A replica that
 /// does not fit it is of another history, however low its generation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ancestry {
     /// The highest timestamp that any had logged.
     pub high: Timestamp,
@@ -62,6 +62,8 @@ pub struct Ancestry {
     /// If any of the keys were ever revived, the earliest moment at which the survivors' log ended.
     /// Writes from about then on may be lost.
     pub intact_through: Option<Timestamp>,
+    /// The writes that they had applied.
+    pub writes: VersionVector,
 }
 
 impl Ancestry {
@@ -72,6 +74,7 @@ impl Ancestry {
         revivals: 0,
         revived_from: 0,
         intact_through: None,
+        writes: VersionVector::EMPTY,
     };
 
     /// Whether the survivors had gone past `older`, a descriptor of some of the keys, before their revival.
@@ -81,7 +84,7 @@ impl Ancestry {
 
     /// Takes in the ancestry of the range `right`, which this one's absorbs.
     pub fn absorb(&mut self, right: &Descriptor) {
-        let theirs = right.ancestry;
+        let theirs = &right.ancestry;
         self.retired = self.retired.max(theirs.retired).max(right.id);
         self.revivals = self.revivals.min(theirs.revivals);
         self.intact_through = self.intact_through.into_iter().chain(theirs.intact_through).min();

@@ -23,6 +23,11 @@ pub(crate) const UNADMITTED: &str = "the node's store is new, restored or incomp
 pub(crate) const KEEPS_STRAYS: &str = "the node keeps a replica that may have commits which the \
     newer range lacks. Its other replicas may be needed, so run `tallydb status` before you empty it";
 
+/// For a node with a replica that has another history than its leader's.
+pub(crate) const DIVERGED: &str = "the node has a replica with another history than its leader's. If \
+    its disk is left from a rehearsal or a copy of the cluster, empty it. Otherwise copy that disk \
+    first, and see \"A lost majority\" in the runbook";
+
 /// For a node that another cluster of the same name calls on.
 pub(crate) const SECOND_CLUSTER: &str = "another cluster of this name is serving, and counts on \
     a node at this address, so this node's cluster was probably founded by a second `init`. Keep \

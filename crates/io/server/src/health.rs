@@ -109,6 +109,7 @@ impl Health {
                 &advice::on_awaited_seeds(seeds)
             }
             Some(Status { keeps_strays: true, .. }) => advice::KEEPS_STRAYS,
+            Some(Status { has_diverged: true, .. }) => advice::DIVERGED,
             Some(Status { unadmitted: 1.., .. }) => advice::UNADMITTED,
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
             Some(_) => "the node is not in touch with every range",

@@ -123,7 +123,8 @@ impl Invariants {
                 descriptor.clone()
             });
         // Copies of the disks can make the same change on the same branch, at other timestamps.
-        let ancestry = if self.allows_branches { first.ancestry } else { descriptor.ancestry };
+        let ancestry =
+            if self.allows_branches { &first.ancestry } else { &descriptor.ancestry }.clone();
         let descriptor = Descriptor { ancestry, ..(**descriptor).clone() };
         assert_eq!(**first, descriptor, "a range has two descriptors of one generation");
     }

@@ -7,7 +7,7 @@
 //! If a newer route may not descend from a stray, the directory may be that of a rehearsed recovery, and
 //! the stray may hold the real history. The node then keeps all its strays, and tells the operator.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tally_range::{Replica, branch_of};
 use tally_routing::Relays;
@@ -50,7 +50,11 @@ impl Node {
                 broken_links: self.broken_links(),
                 activity: self.activity(),
                 damaged: self.damaged_ranges().min(),
-                hazard: self.reporter.dispute.map(|it| it.advice(self.host.id)),
+                hazard: self
+                    .reporter
+                    .dispute
+                    .or(self.divergence())
+                    .map(|it| it.advice(self.host.id)),
                 keeps_strays: self.keeps_strays(),
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
@@ -162,8 +166,9 @@ impl Node {
     /// Only those that still vote by the range's newest route get the offer. Otherwise a replica
     /// that was left behind could raise a second Raft group.
     fn rescue(&mut self, range: RangeId, listed: &[Route]) {
-        let stray = self.replicas.get(range).filter(|hosted| self.is_stray(&hosted.replica));
-        let Some(own) = stray.map(|hosted| hosted.replica.descriptor()) else { return };
+        let stray =
+            self.replica(range).filter(|it| self.is_stray(it) && it.diverged_in().is_none());
+        let Some(own) = stray.map(Replica::descriptor) else { return };
         let cached = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
         // A revival that the directory has not `listed` may have been a rehearsal, on copies of the disks.
         let mut listed = listed.iter().map(|route| &route.descriptor);
@@ -215,6 +220,27 @@ impl Node {
     /// Whether the directory's last response showed that it has another history than some stray.
     pub(super) fn keeps_strays(&self) -> bool {
         matches!(self.reporter.dispute, Some(Dispute::LeftOut(_)))
+    }
+
+    /// Takes a leader's offer of a snapshot, and notes whether a stray in its way is no older.
+    pub(super) fn note_newer_strays(&mut self, new: &Descriptor) {
+        let is_newer = |here: &&Arc<Descriptor>| {
+            here.generation > new.generation
+                || (here.generation == new.generation && here.id != new.id)
+        };
+        let here = self.replicas.layout().overlapping(new).filter(is_newer);
+        if let Some(stray) = here.filter_map(|it| self.replica(it.id)).find(|it| self.is_stray(it))
+        {
+            let range = stray.descriptor().id;
+            self.reporter.obstruction.note(range, self.host.uptime);
+        }
+    }
+
+    /// A replica that a leader has shown to be of another history. It takes no part until it is emptied.
+    pub(super) fn divergence(&self) -> Option<Dispute> {
+        let diverged = self.replicas.iter().filter(|it| it.diverged_in().is_some());
+        let range = diverged.map(|it| it.descriptor().id).min();
+        range.or(self.reporter.obstruction.lasting(self.host.uptime)).map(Dispute::Diverged)
     }
 
     fn left_out_of(&self, Route { descriptor: newer, .. }: &Route) -> Option<Dispute> {

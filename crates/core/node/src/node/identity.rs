@@ -67,6 +67,7 @@ impl Node {
                 return None;
             }
             has_changed |= self.identity.hear(frame.from, &sender);
+            has_changed |= self.identity.review_stranger(frame.from, &sender);
         }
         if frame.concerns_ranges() {
             self.host.meetings.meet(Process::new(frame.from, frame.incarnation));

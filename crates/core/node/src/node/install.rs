@@ -36,6 +36,7 @@ impl Node {
         if let SnapshotStep::Offer(new, applied) | SnapshotStep::DamagedOffer(new, applied) = &step
         {
             self.give_way(new, *applied);
+            self.note_newer_strays(new);
         }
         let own = match &step {
             SnapshotStep::DamagedOffer(new, _) => self.replica(new.id),
@@ -118,6 +119,10 @@ impl Node {
         // The node may have changed while the chunks came.
         let old = self.replica(state.descriptor.id);
         let is_admission_lost = old.is_some_and(|old| old.would_lose_admission(&state, &self.host));
+        if old.is_some_and(|old| old.would_lose_writes(&state)) {
+            let (range, term) = (state.descriptor.id, state.applied.term);
+            self.with(range, |replica, host| replica.note_divergence(term, host));
+        }
         if self.can_install(&state.descriptor, state.applied, origin) && !is_admission_lost {
             self.install(state, area);
         } else {
@@ -130,6 +135,7 @@ impl Node {
         let needed = match self.replica(new.id) {
             // The snapshot is of a range that went back in time, and this replica shows it.
             Some(replica) if replica.descriptor().generation > new.generation => false,
+            Some(replica) if replica.diverged_in() == Some(applied.term) => false,
             Some(replica) => !replica.holds(applied) || replica.is_repaired_by(new, applied),
             None => self.stopped.is_covered_by(new.id, applied, self.log.last_done),
         };
@@ -153,7 +159,7 @@ impl Node {
 
     /// A range that moves here may be of another history than the replicas that it finds. It can
     /// do without a learner, but may need each of its voters. So those refuse only if they
-    /// have served since it was revived.
+    /// have writes that it lacks.
     fn may_follow(&self, new: &Descriptor) -> bool {
         let mut here = self.replicas.layout().overlapping(new).filter_map(|it| self.replica(it.id));
         if new.learners.contains(&self.host.id) {

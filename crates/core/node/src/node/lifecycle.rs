@@ -46,10 +46,6 @@ impl Node {
                     // The node is still a member, and others may count on the entries in its log.
                     self.stopped.cancel_log_reset(range);
                 }
-                Event::Diverged => {
-                    self.destroy(range);
-                    self.stopped.forget_log(range, &mut self.host);
-                }
                 Event::Obsolete => {
                     self.announce(range);
                     self.destroy(range);

@@ -37,6 +37,7 @@ impl Node {
             unadmitted: self.replicas.iter().filter(is_unadmitted).count(),
             leaderless,
             keeps_strays: self.keeps_strays(),
+            has_diverged: self.divergence().is_some(),
             stalled: self.stalled_ranges().count(),
             stuck_merges: self.stuck_merges().count(),
             damaged: self.damaged_ranges().count(),
@@ -122,6 +123,7 @@ impl Node {
             && unconfirmed == 0
             // With the next disks that are rolled back, a stray could make an old majority.
             && !self.keeps_strays()
+            && self.replicas.iter().all(|it| it.diverged_in().is_none())
             // A rescue means that a range counts on a replica which the node lacks.
             && !self.snapshots.receiver.is_being_rescued()
             && !self.stopped.is_installing_voter(self.host.id)

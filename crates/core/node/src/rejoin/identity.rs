@@ -111,6 +111,8 @@ pub(super) struct LogRecord {
     pub enrolled: Option<u64>,
     /// Peers' new stores, which leaders may have vouched for.
     pub successors: Vec<Successor>,
+    /// The peers that [know another past](tally_range::Sender::knows_another_past) of this store.
+    pub strangers: Vec<NodeId>,
     /// The timestamps that the node may have given out. See `node/timestamps.rs`.
     blocks: TimestampBlocks,
     /// Whether `blocks` covers the node's earlier stores too.
@@ -242,7 +244,7 @@ impl Identity {
         };
 
         let mark = Mark { store, generation: 0, run, count: 0 };
-        let (runs, peers, enrolled, successors, blocks) = Default::default();
+        let (runs, peers, enrolled, successors, strangers, blocks) = Default::default();
         let (flushed, confirmed, was_vouched) = (0, 0, false);
         let first = LogRecord {
             mark,
@@ -254,6 +256,7 @@ impl Identity {
             was_vouched,
             enrolled,
             successors,
+            strangers,
             blocks,
             knows_its_blocks: true,
         };

@@ -47,13 +47,29 @@ pub(crate) struct Successor {
     generation: u32,
 }
 
-impl Credentials {
-    pub fn sender(&self, node: NodeId) -> Sender {
-        Sender { node, store: self.mark.store, is_trusted_by_operator: self.is_trusted_by_operator }
-    }
-}
-
 impl Identity {
+    pub fn sender(&self, node: NodeId, credentials: &Credentials) -> Sender {
+        Sender {
+            node,
+            store: credentials.mark.store,
+            is_trusted_by_operator: credentials.is_trusted_by_operator,
+            knows_another_past: self.record.strangers.contains(&node),
+        }
+    }
+
+    /// Keeps [`Sender::knows_another_past`] up to date, since the peer replaces its mark as soon as it is
+    /// answered. Returns whether the log's record has changed.
+    pub fn review_stranger(&mut self, peer: NodeId, sender: &Credentials) -> bool {
+        let was_stranger = self.record.strangers.contains(&peer);
+        let is_doubted = sender.met.is_some();
+        let is_stranger = is_doubted && (was_stranger || self.was_rolled_back(sender));
+        if is_stranger != was_stranger {
+            self.record.strangers.retain(|it| *it != peer);
+            self.record.strangers.extend(is_stranger.then_some(peer));
+        }
+        is_stranger != was_stranger
+    }
+
     pub fn mark_of(&self, peer: NodeId) -> Option<Mark> {
         self.record.peers.iter().find(|(node, _)| *node == peer).map(|(_, mark)| *mark)
     }

@@ -129,7 +129,7 @@ impl StoppedReplicas {
 
     /// Empties a log that is of another history, and leaves no tombstone, since that could refuse this
     /// history's snapshots.
-    pub fn forget_log(&mut self, range: RangeId, host: &mut Host) {
+    fn forget_log(&mut self, range: RangeId, host: &mut Host) {
         if let Some(log) = self.logs.get_mut(&range) {
             let hard_state = HardState { commit: 0, ..log.hard_state.clone() };
             host.out.log.writes.push((range, LogWrite::HardState(hard_state.clone())));

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tally_range::Replica;
-use tally_types::{Descriptor, Map, RangeId, Route, Timestamp, Uptime, count_through, rank};
+use tally_types::{
+    Descriptor, Map, RangeId, Route, Timestamp, Uptime, VersionVector, count_through, rank,
+};
 
 /// A replica, and the node's notes on it.
 pub(crate) struct Hosted {
@@ -39,6 +41,8 @@ pub(crate) struct Layout {
     ends: Vec<u128>,
     /// The rank of each span's start key, and its range. Most searches need no descriptor.
     starts: Vec<(u128, RangeId)>,
+    /// The writes of each replica that lately had no leader, or none that had confirmed it.
+    unled: Vec<(RangeId, VersionVector)>,
 }
 
 impl Layout {
@@ -52,6 +56,12 @@ impl Layout {
         let (start, range) = *self.starts.get(index)?;
         let is_inside = start < rank(key) || self.ranges[index].span.start.cmp_to(key, at).is_le();
         is_inside.then_some(range)
+    }
+
+    /// Whether a replica with no leader has applied more than `writes`. A neighbour that follows a copy
+    /// of the cluster must not absorb the copy's range in its place.
+    pub fn is_ahead(&self, range: RangeId, writes: &VersionVector) -> bool {
+        self.unled.iter().any(|(id, own)| *id == range && !writes.includes(own))
     }
 
     pub fn overlapping<'a>(
@@ -79,6 +89,13 @@ impl ReplicaTable {
 
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// Brings [`Layout::is_ahead`] up to date. Call it at each heartbeat.
+    pub fn note_unled(&mut self) {
+        let unled = self.iter().filter(|it| it.leader().is_none() || !it.is_confirmed());
+        self.layout.unled =
+            unled.map(|it| (it.descriptor().id, it.state().writes.clone())).collect();
     }
 
     pub fn ids(&self) -> Vec<RangeId> {
@@ -166,7 +183,8 @@ impl ReplicaTable {
         }
         let ends = ranges.iter().map(|range| range.span.end.key.rank()).collect();
         let starts = ranges.iter().map(|range| (range.span.start.key.rank(), range.id)).collect();
-        self.layout = Layout { ranges, ends, starts };
+        let unled = std::mem::take(&mut self.layout.unled);
+        self.layout = Layout { ranges, ends, starts, unled };
     }
 
     /// The routes of a replica and those next to it here, which are what a split or merge made.

@@ -4,11 +4,12 @@
 //! as in a rehearsed recovery, have a history of their own, whose generations may be higher. So a
 //! replica's data is not given up for a higher generation alone. A descriptor also has the range's
 //! [`Ancestry`], which the replica must fit. In one history with no revival, it always does.
+//! Its [`VersionVector`] shows whether the range has every write of the replica's.
 
-use tally_types::{Ancestry, Descriptor, RangeId};
+use tally_types::{Ancestry, Descriptor, RangeId, VersionVector};
 
 use super::Replica;
-use crate::{Disk, Host};
+use crate::{Disk, Host, RangeState};
 
 impl Replica {
     /// Whether the range knows this store's lineage, or an operator vouches for it. Any other store
@@ -17,17 +18,33 @@ impl Replica {
         matches!(self.disk(), Disk::Own | Disk::Restored) || host.incarnation.trust_disk
     }
 
-    /// Whether the replica has served since `newer` was revived, as the real one has after a rehearsal.
-    /// The time of a revival may be too early, so the replica must also have what `newer` did not inherit.
+    /// Whether the replica has writes that `newer` did not inherit, as the real one has beside a rehearsal.
     pub fn has_outlived(&self, newer: &Descriptor) -> bool {
-        self.descriptor().revivals() < newer.ancestry.revivals
+        let own = self.descriptor();
+        if own.id != RangeId::DIRECTORY {
+            return newer.generation > own.generation && self.is_ahead_of(&newer.ancestry.writes);
+        }
+        // A recovery gives up a minority of a newer directory, so that must also have served since.
+        own.revivals() < newer.ancestry.revivals
             && Descriptor::generation_of_revival_at(self.state.high) > newer.generation
             && self.state.high > newer.ancestry.high
     }
 
+    /// Whether `snapshot` lacks some of the replica's writes, and the log would not bring them back. Its
+    /// descriptor shows that only once it has changed.
+    pub fn would_lose_writes(&self, snapshot: &RangeState) -> bool {
+        self.descriptor().id != RangeId::DIRECTORY
+            && !self.holds(snapshot.applied)
+            && self.is_ahead_of(&snapshot.writes)
+    }
+
+    fn is_ahead_of(&self, writes: &VersionVector) -> bool {
+        !writes.includes(&self.state.writes)
+    }
+
     /// Whether `newer`, which holds the replica's first key, may lack what the replica has applied.
     pub fn is_left_out_of(&self, newer: &Descriptor) -> bool {
-        let (own, Ancestry { high, retired, revivals, .. }) = (self.descriptor(), newer.ancestry);
+        let (own, &Ancestry { high, retired, revivals, .. }) = (self.descriptor(), &newer.ancestry);
         if newer.generation <= own.generation {
             return false;
         }
@@ -36,7 +53,10 @@ impl Replica {
             let was_given_up =
                 own.revivals() < revivals && !newer.ancestry.had_survivors_passed(own);
             let was_never_absorbed = own.id != newer.id && own.id > retired;
-            return was_given_up || was_never_absorbed || self.state.high > high;
+            return was_given_up
+                || was_never_absorbed
+                || self.state.high > high
+                || self.has_outlived(newer);
         }
         // A recovery gives up a minority of a newer directory, and a directory that was revived for
         // nothing (`tally_directory`'s `revivals.rs`). Neither holds any money.

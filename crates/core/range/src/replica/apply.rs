@@ -5,10 +5,10 @@ use std::{mem, ops::ControlFlow};
 use bytes::Bytes;
 use raft::eraftpb::EntryType;
 use tally_storage::{Entry, LogPoint, Write};
-use tally_types::{Contents, Descriptor, Timestamp, testhooks::reached, wire};
+use tally_types::{Contents, Timestamp, testhooks::reached, wire};
 
 use super::Replica;
-use crate::{Child, Command, Disk, Event, Host, MergeData, safe_time::SafeTime};
+use crate::{Child, Command, Disk, Event, Host, MergeData, RangeState, safe_time::SafeTime};
 
 impl Replica {
     /// Applies `entries` in order. Breaks, with the reason, if the replica cannot go on.
@@ -16,7 +16,7 @@ impl Replica {
         &mut self,
         entries: Vec<Entry>,
         host: &mut Host,
-        may_absorb: impl Fn(&Descriptor) -> bool,
+        may_absorb: impl Fn(&RangeState) -> bool,
     ) -> ControlFlow<Event> {
         if entries.is_empty() {
             return ControlFlow::Continue(());
@@ -41,6 +41,9 @@ impl Replica {
                 }
             } else if !data.is_empty() {
                 let command = Command::decode(&data).expect("a leader encoded it");
+                // An entry of any earlier term may be from before the disks were copied.
+                let is_live = entry.term == self.group.term() && self.group.leader().is_some();
+                self.group.has_seen_tenure |= is_live && command.is_of_tenure();
                 self.apply_command(command, host, &may_absorb)?;
             }
             // An effect may wait for any of a command's entries. If the fragments were dropped, the
@@ -70,7 +73,7 @@ impl Replica {
         &mut self,
         command: Command,
         host: &mut Host,
-        may_absorb: impl Fn(&Descriptor) -> bool,
+        may_absorb: impl Fn(&RangeState) -> bool,
     ) -> ControlFlow<Event> {
         let state = &mut self.state;
         let is_for_subsumed =
@@ -83,8 +86,11 @@ impl Replica {
                 assert_eq!(state.opened, Some(opened), "work of a tenure that is not open");
                 state.high = state.high.max(redo.high);
                 state.eras.write(state.applied.index);
-                if state.contents == Contents::Blank && !redo.body.is_empty() {
-                    state.contents = Contents::Written;
+                if !redo.body.is_empty() {
+                    state.writes.write(state.cold_start, state.high);
+                    if state.contents == Contents::Blank {
+                        state.contents = Contents::Written;
+                    }
                 }
                 state.horizon = state.horizon.max(redo.horizon);
                 let changes = redo.apply_to(&mut state.locks);
@@ -92,9 +98,12 @@ impl Replica {
                     host.out.engine.change(state.descriptor.id, changes);
                 }
             }
-            Command::Open(proposed) | Command::OpenEra(proposed) => {
-                if matches!(command, Command::OpenEra(_)) {
+            Command::Open(proposed) | Command::OpenEra(proposed) | Command::OpenCold(proposed) => {
+                if !matches!(command, Command::Open(_)) {
                     state.eras.begin(state.applied.index, proposed);
+                }
+                if matches!(command, Command::OpenCold(_)) {
+                    state.cold_start = state.eras.current().short_name();
                 }
                 state.open(proposed);
                 self.safe.opened(state.applied.index, state.high);
@@ -147,6 +156,7 @@ impl Replica {
                     state: state.split(at, id, pinned),
                     safe_time: self.safe.reached().time,
                     confirmed: self.is_confirmed(),
+                    has_seen_tenure: self.group.has_seen_tenure,
                     leader: self.group.leader(),
                 };
                 // The halves share what was applied so far, so they must reach the engine together.
@@ -156,7 +166,7 @@ impl Replica {
                 self.forget_size();
                 self.events.push(Event::Split(Box::new(child)));
             }
-            Command::Absorb(merge_data) if may_absorb(&merge_data.state.descriptor) => {
+            Command::Absorb(merge_data) if may_absorb(&merge_data.state) => {
                 self.absorb(*merge_data, host)
             }
             Command::Absorb(_) => {

@@ -5,16 +5,18 @@
 //! states, and a replica takes no entries and no safe time before that. The leader counts on no member that
 //! has diverged, and tells it so.
 //!
-//! Neither side knows which is the copy. So a replica gives way only to a leader that has a quorum without
-//! it, and only if the range has not admitted its store. Any other keeps its data, for an operator to judge.
+//! A range that has been idle since the copy was made has not diverged from it. But a disk from the copy has
+//! marks of the copy's processes. A voter that never made those elects no such disk into an era that it lacks.
+//!
+//! Neither side knows which is the copy, since a quorum may be on the copy's disks too. So a replica that has
+//! diverged keeps its data, for an operator to judge.
 
 use tally_types::{NodeId, testhooks::reached};
 
 use super::Replica;
 use crate::{
-    Disk, Event, Heartbeat, Host, RaftMessage, ReplicaTrust,
+    Event, Heartbeat, Host, RaftMessage, ReplicaTrust, Sender,
     eras::{Era, Relation},
-    fragment::Fragments,
     message::FollowerStatus,
     safe_time::SafeTime,
 };
@@ -30,8 +32,15 @@ pub(crate) enum Comparison {
 impl Replica {
     /// Whether a request for a vote, or its answer, is from a replica that may have another history.
     /// A voter may lag by any number of eras, but a candidate that does could never win.
-    pub(super) fn is_from_other_history(&self, message: &RaftMessage) -> bool {
-        let judge = |era| self.state.eras.judge(self.state.applied.index, era);
+    pub(super) fn is_from_other_history(&self, from: Sender, message: &RaftMessage) -> bool {
+        let applied = self.state.applied.index;
+        // If the range has been idle, a copy's log only seems to go on from this one.
+        let is_ahead = message.era.is_some_and(|era| era.begins_after(applied));
+        if from.knows_another_past && is_ahead && message.is_request_for_vote() {
+            reached("candidate knows another past");
+            return true;
+        }
+        let judge = |era| self.state.eras.judge(applied, era);
         match message.era.map(judge) {
             None | Some(Relation::Shared) => false,
             Some(Relation::Unknown) => message.is_request_for_vote(),
@@ -66,33 +75,28 @@ impl Replica {
         relation != Relation::Diverged
     }
 
-    /// Acts on a heartbeat that says that this replica has diverged.
-    pub(super) fn hear_of_divergence(&mut self, heartbeat: &Heartbeat, host: &mut Host) {
-        if heartbeat.diverged != Some(self.state.eras.current()) {
-            return;
-        }
-        let (node, range, is_kept) = (host.id, heartbeat.range, self.disk() == Disk::Own);
-        if !std::mem::replace(&mut self.has_diverged, true) {
-            reached("replica diverged");
-            let outcome = if is_kept { "it is kept, but left out" } else { "it will be replaced" };
-            tracing::error!(%node, %range, "a replica has another history than its leader; {outcome}");
-        }
-        self.group.trust = ReplicaTrust::Doubted;
-        self.safe = SafeTime::new(self.state.applied.index, Default::default());
-        if !is_kept && self.log_dropped_in.is_none() {
-            // The log goes first. Left by a crash without its state, it could be joined to a snapshot.
-            self.group.drop_log(&self.state, host);
-            self.fragments = Fragments::default();
-            self.log_dropped_in = Some(host.out.log.number);
+    /// Acts on what a leader's heartbeat says of their comparison.
+    pub(super) fn hear_of_divergence(&mut self, heartbeat: &Heartbeat, host: &Host) {
+        if heartbeat.diverged == Some(self.state.eras.current()) {
+            self.note_divergence(heartbeat.term, host);
+            self.group.trust = ReplicaTrust::Doubted;
+            self.safe = SafeTime::new(self.state.applied.index, Default::default());
+        } else if heartbeat.vouches {
+            self.diverged_in = None;
         }
     }
 
-    /// Gives the replica up, if this log batch has dropped its entries.
-    pub(super) fn finish_giving_way(&mut self, synced: u64) {
-        if self.log_dropped_in.take_if(|batch| *batch <= synced).is_some()
-            && !self.group.trust.is_vouched()
-        {
-            self.events.push(Event::Diverged);
+    /// Notes that the leader of `term` has another history.
+    pub fn note_divergence(&mut self, term: u64, host: &Host) {
+        if self.diverged_in.replace(term).is_none() {
+            reached("replica diverged");
+            let (node, range) = (host.id, self.descriptor().id);
+            tracing::error!(%node, %range, "a replica has another history than its leader; it is kept, but left out");
         }
+    }
+
+    /// The term of the last leader that had another history, unless one has vouched for the replica since.
+    pub fn diverged_in(&self) -> Option<u64> {
+        self.diverged_in
     }
 }

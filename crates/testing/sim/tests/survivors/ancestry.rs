@@ -133,8 +133,7 @@ fn a_range_that_moved_beside_a_rehearsal_drops_no_replica_that_has_served_since(
 }
 
 #[test]
-#[should_panic(expected = "the real history is gone")]
-fn known_issue_144_a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica() {
+fn a_range_that_moved_beside_a_later_rehearsal_drops_no_real_replica() {
     move_away_in_a_rehearsal(true);
 }
 
@@ -159,8 +158,7 @@ fn a_leader_that_leftovers_elected_replaces_no_real_voter() {
 }
 
 #[test]
-#[should_panic(expected = "the real history is gone")]
-fn known_issue_144_a_leader_from_a_later_rehearsal_replaces_no_real_voter() {
+fn a_leader_from_a_later_rehearsal_replaces_no_real_voter() {
     let mut scene = cluster();
     let range = scene.range_of(BOB);
     let real = fork(&mut scene, pay_carol, recover);
@@ -171,8 +169,7 @@ fn known_issue_144_a_leader_from_a_later_rehearsal_replaces_no_real_voter() {
 }
 
 #[test]
-#[should_panic(expected = "the real history is gone")]
-fn known_issue_144_leftovers_that_have_served_and_split_replace_no_real_voter() {
+fn leftovers_that_have_served_and_split_replace_no_real_voter() {
     let mut scene = cluster();
     let range = scene.range_of(BOB);
     let leftovers = fork(&mut scene, recover, pay_carol);
@@ -183,6 +180,112 @@ fn known_issue_144_leftovers_that_have_served_and_split_replace_no_real_voter() 
     split(&mut scene, BOB);
     start(&mut scene, 5..=10);
     assert_kept(&scene, range, 5..=5);
+}
+
+#[test]
+fn a_later_rehearsal_that_has_served_and_split_replaces_no_real_voter() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    let real = fork(&mut scene, pay_carol, |scene| {
+        recover(scene);
+        scene.pay(BANK.0, ALICE, 1).result.unwrap();
+        split(scene, BOB);
+    });
+    put_in(&mut scene, real, 5..=10);
+    start(&mut scene, 1..=4);
+    start(&mut scene, 5..=10);
+    assert_kept(&scene, range, 5..=5);
+}
+
+/// The rehearsal's range still waits for the second cell, so its descriptor is the one that was copied.
+#[test]
+fn a_rehearsal_that_never_resumed_replaces_no_real_voter() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    let real = fork(&mut scene, pay_carol, |scene| go_on_without(scene, [1, 2, 3]));
+    put_in(&mut scene, real, 5..=10);
+    nodes(1..=4).for_each(|node| scene.machine(node).config.trust_disk = true);
+    start(&mut scene, 1..=4);
+    assert!(scene.replica(NodeId(4), range).unwrap().is_revived());
+    start(&mut scene, 5..=5);
+    assert_kept(&scene, range, 5..=5);
+}
+
+/// Moves the range away in a rehearsal that goes through some `upheaval` and a write, again and again.
+fn move_away_after_many(upheaval: fn(&mut Scene, NodeId)) {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    move_over(&mut scene, range, 1..=5);
+    let real = fork(&mut scene, pay_carol, |scene| {
+        recover(scene);
+        for node in [NodeId(6), NodeId(7)].repeat(20) {
+            upheaval(scene, node);
+            scene.pay(BANK.0, ALICE, 1).result.unwrap();
+        }
+        move_back(scene, range);
+    });
+    put_in(&mut scene, real, 6..=10);
+    start(&mut scene, 1..=7);
+    assert_kept(&scene, range, 6..=7);
+}
+
+#[test]
+fn a_rehearsal_of_many_eras_drops_no_real_replica() {
+    move_away_after_many(|scene, node| {
+        scene.kill(node);
+        scene.start(node);
+        scene.run_for(ms(3000));
+        scene.hand_lease(BOB, node);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the real history is gone")]
+fn known_issue_144_a_rehearsal_of_many_cold_starts_drops_no_real_replica() {
+    move_away_after_many(|scene, _| {
+        nodes(6..=10).for_each(|node| scene.kill(node));
+        nodes(6..=10).for_each(|node| scene.start(node));
+        scene.run_for(ms(3000));
+    });
+}
+
+/// The copy is no recovery, so its ranges stay on their branch.
+#[test]
+fn a_leader_from_a_copy_replaces_no_real_voter() {
+    let mut scene = cluster();
+    let range = scene.range_of(BOB);
+    let copy = |scene: &mut Scene| {
+        start(scene, 1..=10);
+        scene.pay(BANK.0, ALICE, 1).result.unwrap();
+    };
+    let real = fork(&mut scene, pay_carol, copy);
+    put_in(&mut scene, real, 5..=5);
+    start(&mut scene, 1..=4);
+    start(&mut scene, 5..=10);
+    let writes = |node| &scene.replica(NodeId(node), range).unwrap().state().writes;
+    assert!(!writes(1).includes(writes(5)), "the real history is gone");
+    assert!(!scene.status(NodeId(5)).unwrap().ready);
+    assert!(super::reasons(&mut scene).contains("with another history than its leader's"));
+}
+
+/// The real left half has been idle, so it follows the copy's log, which absorbs the right half.
+#[test]
+fn a_merge_in_a_copy_overwrites_no_real_replica() {
+    let mut scene = cluster();
+    let right = split(&mut scene, BOB);
+    [ALICE, BOB].into_iter().for_each(|account| scene.hand_lease(account, NodeId(1)));
+    scene.run_for(ms(3000));
+    let copies = Vec::from_iter(nodes(1..=4).map(|node| (node, scene.copy_disk(node))));
+    scene.pay(BOB, CAROL, 5).result.unwrap();
+    stop(&mut scene);
+    put_in(&mut scene, copies, 1..=4);
+    nodes(1..=4).for_each(|node| scene.machine(node).config.trust_disk = true);
+    scene.start(NodeId(10));
+    start(&mut scene, 1..=4);
+    move_over(&mut scene, right, [5]);
+    scene.ask(async move |client| client.raw.merge(right).await);
+    start(&mut scene, 5..=5);
+    assert_kept(&scene, right, 5..=5);
 }
 
 /// Node 1 misses a real recovery. The revival has the time at which the directory's leader began,
@@ -209,8 +312,7 @@ fn a_voter_that_has_nothing_that_a_revival_lost_follows_it() {
 }
 
 #[test]
-#[should_panic(expected = "the real history is gone")]
-fn known_issue_144_a_range_that_merged_in_a_later_rehearsal_drops_no_real_replica() {
+fn a_range_that_merged_in_a_later_rehearsal_drops_no_real_replica() {
     let mut scene = cluster();
     let right = split(&mut scene, BOB);
     move_over(&mut scene, right, 1..=5);
@@ -230,8 +332,7 @@ fn known_issue_144_a_range_that_merged_in_a_later_rehearsal_drops_no_real_replic
 
 /// The move comes before the real replica is taken for a stray.
 #[test]
-#[should_panic(expected = "the real history is gone")]
-fn known_issue_144_a_range_that_moved_beside_a_later_rehearsal_moves_onto_no_real_replica() {
+fn a_range_that_moved_beside_a_later_rehearsal_moves_onto_no_real_replica() {
     let mut scene = cluster();
     let range = scene.range_of(BOB);
     move_over(&mut scene, range, 1..=5);
@@ -370,4 +471,41 @@ fn a_replica_that_was_removed_before_a_recovery_is_dropped() {
     assert_eq!(scene.balance(BOB), 5);
     assert!(scene.replica(NodeId(6), range).is_none(), "the removed replica is kept");
     scene.verify();
+}
+
+/// The runbook's way on from the one real voter, once the four leftovers are emptied.
+fn go_on_from_a_kept_replica(is_rehearsal_later: bool) {
+    let mut scene = cluster();
+    if is_rehearsal_later {
+        let real = fork(&mut scene, pay_carol, recover);
+        put_in(&mut scene, real, 5..=10);
+    } else {
+        let leftovers = fork(&mut scene, recover, pay_carol);
+        put_in(&mut scene, leftovers, 1..=4);
+    }
+    start(&mut scene, 1..=4);
+    start(&mut scene, 5..=10);
+    nodes(1..=10).for_each(|node| scene.kill(node));
+    nodes(1..=4).for_each(|node| scene.swap_disk(node, Disk::default()));
+    nodes(1..=5).for_each(|node| scene.machine(node).config.trust_disk = true);
+    start(&mut scene, 1..=10);
+    assert_eq!(scene.leaseholder(CAROL), None, "the flag means nothing on an empty store");
+    // The first round brings the directory back, and only then are the other ranges copied.
+    for node in [NodeId(1), NodeId(2)].repeat(2) {
+        super::trust(&mut scene, node);
+    }
+    assert!(scene.leaseholder(CAROL).is_some(), "the kept replica does not serve");
+    assert_eq!(scene.balance(CAROL), 5);
+}
+
+#[test]
+fn a_cluster_goes_on_from_one_kept_replica() {
+    go_on_from_a_kept_replica(false);
+}
+
+/// Node 5 has taken the rehearsal's directory, whose route says that the kept replica is obsolete.
+#[test]
+#[should_panic(expected = "the kept replica does not serve")]
+fn known_issue_144_a_cluster_goes_on_from_one_replica_kept_beside_a_later_rehearsal() {
+    go_on_from_a_kept_replica(true);
 }
