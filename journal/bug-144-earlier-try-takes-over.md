@@ -245,7 +245,7 @@ No replica was kept or left out in 2,000 plain seeds and 1,500 with `--stores`, 
 The simulator now looks for violations in that history too.
 
 `a_chain`, in `crates/testing/sim/tests/broken_links.rs`, got another run too, whose slowest read took 50.1 ms where 50 are allowed. The two runs first differ by 8 µs in the time of one frame.
-Those reads cross three hops several times, and wait for intents. The limit was passed on 2 of 10 world seeds with this fix, and on 3 of 10 in a build without it.
+Those reads cross three hops several times, and wait for intents. The limit was passed on 2 of 10 world seeds with this fix, and on 3 of 10 in a build without it. That was [bug 192](bug-192-balances-wait-twice.md).
 
 **Cost.**
 

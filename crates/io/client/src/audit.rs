@@ -17,7 +17,12 @@ const PARALLEL_SCANS: usize = 64;
 impl<C: Cluster> Client<C> {
     /// Reads the clock of a node that holds a lease.
     pub async fn clock(&self) -> Result<Interval, Error> {
-        match self.call(RangeRequest::Clock(keys::span().start)).await? {
+        self.clock_at(keys::span().start).await
+    }
+
+    /// The same, from the leaseholder of the range that holds `position`.
+    pub(crate) async fn clock_at(&self, position: Position) -> Result<Interval, Error> {
+        match self.call(RangeRequest::Clock(position)).await? {
             Response::Clock(interval) => Ok(interval),
             _ => Err(Error::Unintelligible),
         }

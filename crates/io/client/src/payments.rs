@@ -3,9 +3,9 @@
 use futures::{StreamExt, stream};
 use tally_ledger::{
     Account, AccountId, AsOf, AtomicBatch, Error, Invalid, NewAccount, Opened, Receipt, Reference,
-    Status, Transfer, TransferId, TransferKey,
+    Status, Transfer, TransferId, TransferKey, keys,
 };
-use tally_types::{Response, Timestamp, When};
+use tally_types::{Position, Response, Timestamp, When};
 
 use crate::{Client, Cluster, cluster::WINDOW};
 
@@ -133,6 +133,10 @@ impl<C: Cluster> Client<C> {
         let (timestamp, mut value) = match when {
             When::At(at) => (at, Vec::new()),
             When::Within(_) if ids.len() > 1 => (self.oldest_pick(ids, when).await?, Vec::new()),
+            // Reading the first row for its timestamp would wait for its intents before the others'.
+            When::Now if ids.len() > 1 => {
+                (self.clock_at(Position::of(keys::account(first))).await?.latest, Vec::new())
+            }
             _ => self.balance(first, when).await.map(|read| (read.timestamp, vec![read.value]))?,
         };
         let blame =
