@@ -82,7 +82,8 @@ impl Cluster for Shifting {
             Request::Range(RangeRequest::Describe(_)) => Response::Ranges(vec![status(holder)]),
             Request::Range(RangeRequest::Beginning(_)) => Response::Beginning(Timestamp::ZERO),
             Request::Range(RangeRequest::Clock(_)) => {
-                Response::Clock(Interval { earliest: PRESENT, latest: PRESENT })
+                let now = self.pick(When::Now);
+                Response::Clock(Interval { earliest: now, latest: now })
             }
             Request::Data(DataRequest::Read { key, when }) => {
                 let at = self.pick(when);
