@@ -46,8 +46,8 @@ fn report(findings: &Findings) -> Report {
     if let Some(after) = doubt {
         text += &format!(
             "\nA revived range may have lost writes from {} on. Transactions with users' keys \
-             cannot be checked that far back: `--retention` has passed, or their records are of \
-             an older format.",
+             cannot be checked that far back: `--retention` has passed, their records are of an \
+             older format, or they read keys that they did not write.",
             time(*after)
         );
     }

@@ -162,7 +162,10 @@ impl CrossCheck {
             (parts.id, parts.has_commit) = (Some(key.clone()), true);
             parts.traces.is_general |= written.is_some();
             match written {
-                Some(KeysWritten::Counted(count)) => parts.traces.missing_keys += i64::from(count),
+                Some(KeysWritten::Counted { count, read_others }) => {
+                    parts.traces.missing_keys += i64::from(count);
+                    parts.traces.read_other_keys |= read_others;
+                }
                 Some(KeysWritten::Unknown) => parts.traces.lacks_count = true,
                 None => {}
             }

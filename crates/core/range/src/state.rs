@@ -68,8 +68,9 @@ pub enum Command {
     Archive(ArchiveStep),
     /// This leader may lack committed entries. See `replica/revival.rs`.
     Revive,
-    /// The directory has found nothing newer in the revived range's way.
-    Resume(Resumption),
+    /// The directory has found nothing newer in the revived range's way. This timestamp had yet to
+    /// pass when the command was proposed.
+    Resume(Resumption, Timestamp),
     /// The tenure may serve reads up to this timestamp. See `leader/ceiling.rs`.
     Ceiling(Timestamp),
     /// As `Open`, from a replica that has not served since it opened. See `eras.rs`.
@@ -322,13 +323,14 @@ impl RangeState {
     }
 
     /// Returns the span that the range has given up, if any.
-    pub(crate) fn resume(&mut self, resumption: &Resumption) -> Option<Span> {
+    pub(crate) fn resume(&mut self, resumption: &Resumption, at: Timestamp) -> Option<Span> {
         (self.revived, self.continuous_since) = (false, Timestamp::MAX);
         let descriptor = Arc::make_mut(&mut self.descriptor);
         descriptor.ancestry.revived_from = descriptor.generation;
         let reached = self.high.max(self.ceiling - CEILING_AHEAD);
         let intact_through = descriptor.ancestry.intact_through.get_or_insert(reached);
         *intact_through = reached.min(*intact_through);
+        descriptor.ancestry.resumed = descriptor.ancestry.resumed.max(at);
         descriptor.generation = resumption.generation;
         (descriptor.ancestry.high, descriptor.ancestry.revivals) =
             (self.high, descriptor.revivals());

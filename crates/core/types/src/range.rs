@@ -62,6 +62,8 @@ pub struct Ancestry {
     /// If any of the keys were ever revived, the earliest moment at which the survivors' log ended.
     /// Writes from about then on may be lost.
     pub intact_through: Option<Timestamp>,
+    /// When the last of those ranges resumed, or zero. Nothing later was lost.
+    pub resumed: Timestamp,
     /// The writes that they had applied.
     pub writes: VersionVector,
 }
@@ -74,6 +76,7 @@ impl Ancestry {
         revivals: 0,
         revived_from: 0,
         intact_through: None,
+        resumed: Timestamp::ZERO,
         writes: VersionVector::EMPTY,
     };
 
@@ -87,6 +90,7 @@ impl Ancestry {
         let theirs = &right.ancestry;
         self.retired = self.retired.max(theirs.retired).max(right.id);
         self.revivals = self.revivals.min(theirs.revivals);
+        self.resumed = self.resumed.max(theirs.resumed);
         self.intact_through = self.intact_through.into_iter().chain(theirs.intact_through).min();
         let are_comparable = self.survivors_revivals() == theirs.survivors_revivals();
         self.revived_from =

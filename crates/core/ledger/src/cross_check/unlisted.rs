@@ -10,6 +10,7 @@
 //! ```
 //!
 //! If it does not reach that far, nothing can show that the transactions are whole, and they are *in doubt*.
+//! So is one that read a key without writing it, while a range with users' keys may have lost writes.
 
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub struct Exposure {
     pub keys_after: Option<Timestamp>,
     /// A change to an account after this moment may have lost its row in the action log.
     actions_after: Option<Timestamp>,
+    /// What was read of users' keys between these moments may have been lost since.
+    lost_reads: Option<(Timestamp, Timestamp)>,
 }
 
 impl Exposure {
@@ -41,7 +44,11 @@ impl Exposure {
         let records = Span::of_prefix(user_keys::keys::RECORD_PREFIX);
         let of_general = [keys::span(), user_keys::keys::span(), records];
         let lowest = of_general.iter().filter_map(intact_through).min();
+        let users = user_keys::keys::span();
+        let holders = ranges.iter().filter(|it| it.span.overlaps(&users));
+        let resumed = holders.map(|it| it.ancestry.resumed).max();
         Self {
+            lost_reads: intact_through(&users).map(|end| began.max(end - DISORDER)).zip(resumed),
             keys_after: lowest.map(|end| began.max(end - DISORDER)),
             actions_after: intact_through(&actions::span_of_accounts()).map(|_| began),
         }
@@ -62,9 +69,13 @@ impl Exposure {
         traces: Traces,
         counted_after: Timestamp,
     ) -> Option<Timestamp> {
+        let may_rest_on_loss = traces.read_other_keys
+            && self.lost_reads.is_some_and(|(after, until)| after < at && at <= until);
         // A deletion that lost its record leaves no trace. Any use of users' keys makes one possible.
         self.keys_after.filter(|after| {
-            (traces.is_general && *after < counted_after) || (traces.lacks_count && *after < at)
+            may_rest_on_loss
+                || (traces.is_general && *after < counted_after)
+                || (traces.lacks_count && *after < at)
         })
     }
 }
@@ -76,6 +87,8 @@ pub(super) struct Traces {
     pub is_general: bool,
     /// How many users' keys the records say were written, less the versions that were found.
     pub missing_keys: i64,
+    /// It read users' keys that it did not write.
+    pub read_other_keys: bool,
     /// A record of an older format, which does not say.
     pub lacks_count: bool,
     pub is_change: bool,
@@ -86,8 +99,11 @@ pub(super) struct Traces {
 mod tests {
     use super::*;
 
-    const AFTER_10: Exposure =
-        Exposure { keys_after: Some(Timestamp(10)), actions_after: Some(Timestamp(10)) };
+    const AFTER_10: Exposure = Exposure {
+        keys_after: Some(Timestamp(10)),
+        actions_after: Some(Timestamp(10)),
+        lost_reads: None,
+    };
 
     #[test]
     fn a_change_needs_its_row_unless_it_may_be_older_than_the_action_log() {

@@ -15,6 +15,8 @@ use crate::{memo, user_keys::keys};
 /// has the same identity. The mark is never part of a transfer's metadata, which comes before it.
 /// From stored format 9 on, another mark and the [number of keys written](keys_written) lie between.
 pub(crate) const DIGEST_SUFFIX_BYTES: usize = 17;
+/// Set in that number if the transaction scanned, or read a key that it did not write.
+const ONLY_READS: u16 = 1 << 15;
 
 /// A finished transaction. It is idempotent: it can be sent any number of times, and takes effect
 /// at most once.
@@ -61,7 +63,9 @@ impl Commit {
             let digest = memo::digest(&wire::encode(&(&ops, &scanned)));
             let mark = [crate::END_OF_METADATA];
             let writes = ops.iter().filter(|op| op.action != Action::Check).count();
-            let count = u16::try_from(writes).expect("the builder bounds it").to_le_bytes();
+            let only_reads = if writes < ops.len() || scanned.is_some() { ONLY_READS } else { 0 };
+            let count = u16::try_from(writes).expect("the builder bounds it") | only_reads;
+            let count = count.to_le_bytes();
             transaction.memo = Value::concat(&[&transaction.memo, &mark, &count, &mark, &digest]);
         }
         // After the legs, so that a refusal's number is that of its leg.
@@ -161,7 +165,8 @@ pub fn may_have_written(key: &[u8], record: &Record) -> bool {
 /// How many users' keys a general transaction put or deleted. Each got a version at its timestamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum KeysWritten {
-    Counted(u16),
+    /// With whether it read others, which leaves no version.
+    Counted { count: u16, read_others: bool },
     /// Its record is older than stored format 9.
     Unknown,
 }
@@ -179,7 +184,10 @@ pub(crate) fn keys_written(key: &[u8], record: &Record) -> Option<KeysWritten> {
         None => return None,
     };
     Some(match *between {
-        [_mark, low, high] => KeysWritten::Counted(u16::from_le_bytes([low, high])),
+        [_mark, low, high] => {
+            let both = u16::from_le_bytes([low, high]);
+            KeysWritten::Counted { count: both & !ONLY_READS, read_others: both & ONLY_READS != 0 }
+        }
         _ => KeysWritten::Unknown,
     })
 }

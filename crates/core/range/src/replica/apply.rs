@@ -120,7 +120,7 @@ impl Replica {
             Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Barrier => {}
             Command::Revive => state.revive(),
-            Command::Resume(resumption) => self.apply_resumption(&resumption, host),
+            Command::Resume(resumption, at) => self.apply_resumption(&resumption, at, host),
             Command::Archive(step) => {
                 let writes = state.archive.apply(step, &state.descriptor.span);
                 writes.into_iter().for_each(|write| host.out.engine.push(write));

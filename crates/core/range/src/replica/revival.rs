@@ -11,7 +11,7 @@
 //! A directory that went back itself cannot ask the nodes that it has forgotten. If those return with
 //! a range whose keys have been taken back, that range is *superseded*, and logs `Revive` too.
 
-use tally_types::{Resumption, Route, testhooks::reached};
+use tally_types::{Resumption, Route, Timestamp, testhooks::reached};
 
 use super::Replica;
 use crate::{Command, Host};
@@ -35,9 +35,9 @@ impl Replica {
 
     /// Logs the directory's leave to serve, if it is for the range as it is now.
     pub fn resume(&mut self, resumption: Resumption, host: &mut Host) {
-        if self.fits(&resumption) {
+        if let Some(clock) = host.clock.filter(|_| self.fits(&resumption)) {
             self.lead(host, |leader, ctx| {
-                _ = leader.close_to_log(&Command::Resume(resumption), ctx)
+                _ = leader.close_to_log(&Command::Resume(resumption, clock.latest), ctx)
             });
         }
     }
@@ -58,11 +58,16 @@ impl Replica {
         }
     }
 
-    pub(super) fn apply_resumption(&mut self, resumption: &Resumption, host: &mut Host) {
+    pub(super) fn apply_resumption(
+        &mut self,
+        resumption: &Resumption,
+        at: Timestamp,
+        host: &mut Host,
+    ) {
         if !self.fits(resumption) {
             return;
         }
-        if let Some(given_up) = self.state.resume(resumption) {
+        if let Some(given_up) = self.state.resume(resumption, at) {
             reached("revived range gave up keys");
             host.give_up(given_up);
             self.forget_size();

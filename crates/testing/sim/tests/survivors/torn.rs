@@ -226,6 +226,40 @@ fn a_transfer_that_lost_its_users_keys_is_found() {
     }
 }
 
+/// Pays Bob on the strength of a key that it does not write.
+fn read_and_pay(scene: &mut Scene, name: &'static str) {
+    scene.ask(async move |client| {
+        let transaction = client.raw.begin();
+        transaction.get("price").await?;
+        transaction.transfer(transfer(name, ALICE, BOB))?;
+        client.raw.commit(&transaction.finish(name.as_bytes())?.unwrap()).await
+    });
+}
+
+#[test]
+fn a_transfer_that_read_a_lost_write_is_in_doubt_and_no_earlier_or_later_one_is() {
+    for is_dependent in [false, true] {
+        let mut scene = two_ranges(Back::Last);
+        read_and_pay(&mut scene, "before");
+        scene.run_for(Duration::from_secs(3));
+        pay_and_write(&mut scene, "kept", "price", Some("10"));
+        fall_behind(&mut scene);
+        let lost = scene.ask(async |client| {
+            let transaction = client.raw.begin();
+            transaction.put("price", "500")?;
+            client.raw.commit(&transaction.finish(b"raise")?.unwrap()).await
+        });
+        if is_dependent {
+            read_and_pay(&mut scene, "meanwhile");
+        }
+        go_on_without(&mut scene, [1, 2, 3]);
+        read_and_pay(&mut scene, "after");
+        let Ending::Committed(lost) = lost else { panic!("{lost:?}") };
+        let way_back = verdict(&mut scene).go_back_to();
+        assert_eq!(way_back.map(|moment| moment < lost), is_dependent.then_some(true));
+    }
+}
+
 #[test]
 fn a_lost_key_is_found_after_later_writes_if_the_directory_went_back_too() {
     let mut scene = cluster();

@@ -1,0 +1,25 @@
+# Bug 193: `range verify` passed a payment that rested on a lost write
+
+Found by: a tester, on real processes, attacking the fix of [bug 157](bug-157-torn-by-survivors.md).
+
+## How it showed
+
+One transaction raised a price, and another read it and paid it. The range with the price went on from survivors that lacked the first. The payment stayed, and `range verify` passed.
+
+## Cause
+
+That fix counts the keys that a transaction wrote, and this one wrote none. The cruder rule that it replaced had refused the case.
+
+## Fix
+
+A memo says whether its transaction scanned, or read a key without writing it. A range's ancestry has the time at which it resumed. Such a transaction is in doubt if it is
+from between the end of the survivors' log and that time, in a range with users' keys. The command fails, and names a moment from before the loss.
+
+## Test
+
+`a_transfer_that_read_a_lost_write_is_in_doubt_and_no_earlier_or_later_one_is`, in `crates/testing/sim/tests/survivors/torn.rs`.
+
+## Cost
+
+A recovery that lost nothing is refused too, if such a transaction committed in the last second before the failure. After two recoveries, so is any from between them.
+The way out is a restore. The flag and the time are part of formats 10 and 9.
