@@ -1,0 +1,30 @@
+//! From when on a recovered cluster may have lost users' keys.
+
+use std::time::Duration;
+
+use tally_ledger::cross_check::Exposure;
+use tally_types::{Ancestry, Descriptor, RangeId, Span, Timestamp};
+
+fn second(seconds: u64) -> Timestamp {
+    Timestamp::ZERO + Duration::from_secs(seconds)
+}
+
+fn range(intact_through: Option<Timestamp>) -> Descriptor {
+    Descriptor {
+        id: RangeId::FIRST_DATA,
+        generation: 1,
+        span: Span::of_schemas(),
+        voters: Vec::new(),
+        outgoing: Vec::new(),
+        learners: Vec::new(),
+        pinned: false,
+        ancestry: Ancestry { intact_through, ..Ancestry::NONE },
+    }
+}
+
+#[test]
+fn the_way_back_leads_a_second_below_the_range_that_kept_least() {
+    let ranges = [Some(second(9)), None, Some(second(5))].map(range);
+    assert_eq!(Exposure::new(&ranges.each_ref(), second(1)).keys_after, Some(second(4)));
+    assert_eq!(Exposure::new(&[&ranges[1]], second(1)).keys_after, None);
+}
