@@ -84,3 +84,7 @@ No false alarm came under faults, with an archive, on 1.8 million transactions, 
 Later, with the refusal, five nodes went through four recoveries in a row that lost nothing. They took 3,931 general transactions and 377 changes to an account, and twice the disks were lost under that load.
 `range verify` passed straight after each recovery, and never called a transaction torn. It said "may be torn" in 2 of 14 checks: after a deletion, and after a load of which a fifth was deletions.
 That was the first fix's false alarm, and the next write to a key ended it both times.
+
+A real backup of format 8 had 95 general transactions of every shape, with up to 4,096 keys, 64 legs and 16 KiB of metadata. After its restore, and again after a recovery, each got its first answer, and each altered copy was a duplicate.
+Four recoveries under load passed, and sending everything again took effect once; in another, exactly the predicted 86 transactions were found torn, two declined batches among them.
+One thing was found: a transaction that only *read* a write which was lost, and had committed in another range, passed. That is [bug 193](bug-193-payment-on-a-lost-write.md), now fixed.

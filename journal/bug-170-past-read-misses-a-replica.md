@@ -31,3 +31,8 @@ A read that goes to a follower allocates a short list. No format changes.
 
 The change to the router alone left the test failing. And when no voter got a second copy at all, the slowest request of `a_chain` took 51 ms, where 50 are allowed.
 So the first copies go as they did.
+
+## Attempts to break it
+
+With four of five nodes killed and one restarted, 10 of 10 past reads through the restarted node were answered, rightly, in up to 1.7 s. Before the fix none of those 10 was.
+Strong reads and writes were still `unavailable`, and the refused writes never took effect. An audit of that moment took 13 s through the other survivor, and had no answer within 15 s through the restarted one.

@@ -29,3 +29,8 @@ A range keeps three voters until both newcomers have caught up.
 ## Considered and rejected
 
 Finishing each range before beginning the next needs no new request. But each would still have four voters for as long as a snapshot takes.
+
+## Attempts to break it
+
+Zone 1 was lost when 6 of 21 ranges had grown. No range had four voters, and all 20 data ranges took a transfer. Under load, growth also finished with right balances when a newcomer died for good, when nodes were killed eight times,
+and when both newcomers were in one zone until a third came. Four replicas showed only in single samples, where node 4 appeared to be taking the place of node 1, in its zone.

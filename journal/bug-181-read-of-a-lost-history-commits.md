@@ -33,3 +33,8 @@ A read at a past timestamp gives the history that survived, so a transaction tha
 ## Considered and rejected
 
 Raising the horizon itself needs no field. But it would refuse reads of keys from before a recovery, which the way out of [bug 157](bug-157-torn-by-survivors.md) needs.
+
+## Attempts to break it
+
+All six first cases now conflict: a read and a scan, each from the old cluster, from the empty one, and from before a revival. Through two recoveries under load, 3,534 read-modify-write transactions
+left every counter equal to its balance, and each got its first answer when it was sent again. One that had committed on such a read *before* the loss is [bug 193](bug-193-payment-on-a-lost-write.md).

@@ -21,3 +21,8 @@ The last lines of `crates/tallydb/tests/ports/sql/auditor.py`.
 ## Cost
 
 Inside a block, even a query of `nodes` or of the catalog needs the ledger's first range. During an outage, run those with autocommit.
+
+## Attempts to break it
+
+The first case holds for all its eleven first queries. On five nodes, twelve more kinds, among them `COPY`, cursors, `EXPLAIN` and a query in a savepoint that was rolled back, each hid a transfer that followed at once, 10 times of 10.
+With no majority, `SELECT 1` fails after 5 s in a block, obeys `statement_timeout` there, and is still answered outside one.

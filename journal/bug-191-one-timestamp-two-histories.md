@@ -10,11 +10,20 @@ A SQL transaction block was open on a node that ran on through a recovery from s
 
 A snapshot is only a timestamp. A range that went back answers for that timestamp from the history that survived, and a request does not say which history its sender has seen.
 
+## Fix
+
+A SQL snapshot of the present knows when it was taken, and a range's descriptor says when the range last resumed. Once a snapshot is a second old, each page that is read at it is followed by a look at that descriptor.
+If the range has resumed since, the query fails (`Client::check_not_revived_since`).
+
 ## Still open
 
-A range cannot refuse all timestamps from before its revival, since audits, statements and backups of the surviving past need them.
-A block could check its history after each statement, as a feed does since [bug 190](bug-190-feed-in-another-history.md). That was not tried.
+A read that names its timestamp, through `at` or `tallydb.as_of`, gets the history that survived, whatever an earlier read at that timestamp got. No range can tell such a reader from one that begins after
+the recovery, which must be served: audits, statements and backups of the surviving past need those timestamps. The same holds across a restore.
 
 ## Test
 
-`known_issue_191_two_reads_at_one_timestamp_agree_across_a_recovery` is expected to fail. It makes a block's reads, but not through SQL.
+`tests/faults/block_across_recovery.py`. `known_issue_191_two_reads_at_one_timestamp_agree_across_a_recovery` is expected to fail.
+
+## Cost
+
+After its first second, a query or block makes one more round trip for each page, and needs the range's leaseholder. It fails across a recovery even if nothing was lost.

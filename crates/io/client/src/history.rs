@@ -5,7 +5,7 @@
 //! was read before any of them may not be true afterwards.
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
-use tally_ledger::Error;
+use tally_ledger::{Error, Invalid};
 use tally_types::{Position, Span, Timestamp};
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
@@ -50,6 +50,21 @@ impl<C: Cluster> Client<C> {
             try_join!(self.cluster_name(), self.beginning(), revivals.try_concat())?;
         revivals.dedup_by_key(|(_, revivals)| *revivals);
         Ok(HistoryId { cluster, began, revivals })
+    }
+
+    /// Fails if a range in `span` has gone on from its survivors since `at` was the present. Call it
+    /// after a read at that timestamp, which may otherwise contradict an earlier one.
+    pub async fn check_not_revived_since(&self, span: &Span, at: Timestamp) -> Result<(), Error> {
+        let mut position = span.start.clone();
+        while position < span.end {
+            let range = self.describe(position, Via::RouteWithRetries).await?;
+            if range.status.route.descriptor.ancestry.resumed > at {
+                let problem = "is from before a recovery from survivors; begin a new transaction";
+                return Err(Invalid::new("at", problem).into());
+            }
+            position = range.span().end.clone();
+        }
+        Ok(())
     }
 
     async fn revivals(&self, piece: Span) -> Result<Vec<(Position, u64)>, Error> {

@@ -1,6 +1,10 @@
 //! A session's settings, its transaction block, and so the timestamp that each query sees.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use datafusion::arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use pgwire::messages::response::TransactionStatus;
@@ -54,6 +58,8 @@ pub struct Snapshot {
     pub client: Client,
     /// The moment that the user chose, if any.
     pub as_of: Option<Timestamp>,
+    /// When its first query began.
+    pub began: Instant,
     at: OnceCell<Timestamp>,
 }
 
@@ -218,7 +224,8 @@ impl Session {
     /// What the next query sees.
     pub fn snapshot(&mut self) -> Arc<Snapshot> {
         let (as_of, at) = (self.settings.as_of, OnceCell::new());
-        let fresh = Arc::new(Snapshot { client: self.client.clone(), as_of, at });
+        let fresh =
+            Arc::new(Snapshot { client: self.client.clone(), as_of, began: Instant::now(), at });
         match &mut self.block {
             Some(block) => block.snapshot.get_or_insert(fresh).clone(),
             None => fresh,

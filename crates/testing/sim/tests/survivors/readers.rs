@@ -100,7 +100,7 @@ fn a_feed_does_not_go_on_in_a_cluster_that_was_founded_after_its_cursor() {
     }
 }
 
-/// A SQL transaction block reads like this.
+/// A SQL session with `tallydb.as_of` reads like this.
 #[test]
 #[should_panic(expected = "one timestamp had two balances")]
 fn known_issue_191_two_reads_at_one_timestamp_agree_across_a_recovery() {
