@@ -242,7 +242,7 @@ an entry for each cold start, since every copy of the disks begins with one. Era
 No replica was kept or left out in 2,000 plain seeds and 1,500 with `--stores`, which all passed. Each of 150 random recoveries ended as it did with the vector's comparisons and the rule for strangers turned off.
 
 `trusting_an_old_disk_is_caught` then failed. Its planted bug makes replicas diverge, so most runs never settle, and the simulator checked no history of such a run. It had passed by one lucky seed.
-The simulator now looks for violations in that history too.
+The simulator now looks in that history for definite answers that contradict each other. Counting every violation there gave false alarms in 38 of 82 sound runs, since outcomes were still unknown.
 
 `a_chain`, in `crates/testing/sim/tests/broken_links.rs`, got another run too, whose slowest read took 50.1 ms where 50 are allowed. The two runs first differ by 8 µs in the time of one frame.
 Those reads cross three hops several times, and wait for intents. The limit was passed on 2 of 10 world seeds with this fix, and on 3 of 10 in a build without it. That was [bug 192](bug-192-balances-wait-twice.md).
@@ -266,3 +266,9 @@ The runbook now says so: `a_cluster_goes_on_from_one_kept_replica`. On real node
 
 It does not work if the rehearsal was the later of the two. The real node has then taken the rehearsal's directory, whose route is newer than the kept replica, and such a replica rescues nobody.
 After a real recovery that same rule keeps it from raising a second group, so it was left as it is.
+
+## Attempts to break the version vector
+
+On real processes with no copy, a node was away for up to 19 blackouts under load, and for splits, merges and moves, and others were emptied or rolled back.
+With ten recoveries from survivors, no replica was kept, every node became ready, and the balances matched about 75,000 acknowledged transfers. In two more recoveries, one or two voters
+that were ahead and cut off were kept, and `status` had them emptied one at a time. A real voter also kept its replica beside four disks of a later copy, and of a later rehearsal that had written and split (one run each).

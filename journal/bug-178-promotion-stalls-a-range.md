@@ -45,3 +45,8 @@ By reading:
 
 A promoted learner can still lack what was logged during its last round, up to 256 entries. On a link that barely keeps up with the range, a commit that needs it waits for those.
 To wait until it lacks nothing would never end under load.
+
+## Attempts to break it
+
+On real processes, 38 moves under load all completed, nine of them with the new node killed and restarted as the move began. The balances matched 150,045 acknowledged transfers, and the replicas agreed.
+That was on plain loopback, so appends that overtake each other and slow links were not tried.

@@ -20,6 +20,8 @@ If the range has resumed since, the query fails (`Client::check_not_revived_sinc
 A read that names its timestamp, through `at` or `tallydb.as_of`, gets the history that survived, whatever an earlier read at that timestamp got. No range can tell such a reader from one that begins after
 the recovery, which must be served: audits, statements and backups of the surviving past need those timestamps. The same holds across a restore.
 
+A block that was opened on an empty cluster also sees what a restore then loads, as a tester showed on real processes. It could compare the beginning of the books too. That was not tried, and has no test of its own.
+
 ## Test
 
 `tests/faults/block_across_recovery.py`. `known_issue_191_two_reads_at_one_timestamp_agree_across_a_recovery` is expected to fail.
