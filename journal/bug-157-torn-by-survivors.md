@@ -43,6 +43,7 @@ On the way out, `restore --at` now refuses a backup in which a key was written b
 ## What is not checked
 
 A cluster that was restored from a torn one, to a later moment than the command named, has no revived range and no old versions. `--transactions` finds its torn transfers, but not its lost keys.
+No fix was tried: a backup would have to carry its ranges' ancestry. `known_issue_157_a_lost_key_is_found_where_no_range_tells_of_the_recovery` is expected to fail. It runs the same check, but restores nothing.
 A backup that is taken too late to have the keys of the moment cannot tell that one was deleted since, if the deletion lost its record and no other general transaction is as late. The runbook asks for an older backup then.
 An account's opening is no transaction, and nor is the row that the action log gets before it. Either can be lost alone, like any commit that only the lost disks held. A transfer that survived its account's opening is found.
 

@@ -31,3 +31,4 @@ in `crates/testing/sim/tests/busy_archive.rs`. The simulator's nodes have no lim
 Over more than 8 ranges, an archive that is really down is reported one round of scans later. A feed whose poll failed is parked for up to an hour, within the same bound on memory. No format changed.
 
 Keeping such scans in the fair queue was not tried: while the archive is down, they would hold up the scans that do not need it. An audit still begins again after an error, so many readers at once can fail it.
+`known_issue_186_an_archive_that_is_only_busy_is_not_blamed` is expected to fail.

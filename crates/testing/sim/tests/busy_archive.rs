@@ -120,3 +120,12 @@ fn a_feed_and_an_audit_still_report_an_archive_that_is_down() {
         assert_eq!(client.audit(Some(paid[0])).await.err(), down);
     });
 }
+
+/// Other readers have half of the threads.
+#[test]
+#[should_panic(expected = "a busy archive was called unreachable")]
+fn known_issue_186_an_archive_that_is_only_busy_is_not_blamed() {
+    let (mut scene, client, paid) = scene(|_, running| (running >= 4).then_some(UNREACHABLE));
+    let audit = scene.finish(async move { client.audit(Some(paid[3])).await });
+    assert!(!matches!(audit, Err(Error::Archive(_))), "a busy archive was called unreachable");
+}

@@ -406,6 +406,18 @@ fn transactions_are_in_doubt_once_what_was_left_of_them_may_have_been_collected(
     }
 }
 
+/// The check has no old versions, and no range that says that it was revived. Nor has it in a cluster
+/// that was restored from this one.
+#[test]
+#[should_panic(expected = "the lost key went unnoticed")]
+fn known_issue_157_a_lost_key_is_found_where_no_range_tells_of_the_recovery() {
+    let mut scene = old_cluster(Back::Last);
+    lose_a_key(&mut scene, Some("paid"));
+    scene.run_for(2 * RETENTION);
+    let findings = scene.ask(async |client| client.raw.cross_check(1 << 20).await);
+    assert!(findings.go_back_to().is_some(), "the lost key went unnoticed");
+}
+
 #[test]
 fn books_without_users_keys_are_never_in_doubt() {
     let layout = Layout { spares: 5, retention: ms(1000), ..Layout::plain(5) };
