@@ -29,3 +29,4 @@ None.
 
 The first case now agrees with PostgreSQL.
 Of 1,890 queries that pair 21 derived tables and series in nine forms, 70 were wrong before and none is now; 180 get no comparable answer, both before and after. In a query of the catalog, two series with one alias still get one answer. That is now fixed too (`dialect/catalog.rs`).
+That part prints the bounds and parses them again, so a bound that is written as `- -1` is now refused in a query of the catalog.

@@ -32,3 +32,7 @@ Over more than 8 ranges, an archive that is really down is reported one round of
 
 Keeping such scans in the fair queue was not tried: while the archive is down, they would hold up the scans that do not need it. An audit still begins again after an error, so many readers at once can fail it.
 `known_issue_186_an_archive_that_is_only_busy_is_not_blamed` is expected to fail.
+
+## Attempts to break it
+
+The first case gave all 24,480 changes in 43 s, and one poll ran out of time. With 24 archived ranges on a node of 512 MiB, and a store that failed half or all of its GETs for 7 s at a time, the feed gave the same 12,240 changes in the same order as before they were archived, through 10 polls that ended with an error.

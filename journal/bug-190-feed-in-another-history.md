@@ -35,3 +35,8 @@ The check relies on a replacement or a recovery taking more than a second. A con
 ## Considered and rejected
 
 A range could refuse a scan from before its books began, but no range sees what was read ahead. Dropping every old feed would keep a consumer of a slow archive from ever getting a page.
+
+## Attempts to break it
+
+The parked feed now gives each resent transfer once, and `tallydb feed` exits with 2 when it meets the empty new cluster.
+In three runs on four real nodes of 64 MiB, amid splits, merges, kills and pauses, a consumer that changed nodes and `tallydb feed` each got all of 21,594 confirmed transfers once, in the same order, and only connections to killed nodes failed. A feed also went on through a recovery and the merges after it, and works with each role's token.

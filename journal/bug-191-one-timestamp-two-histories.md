@@ -29,3 +29,8 @@ A block that was opened on an empty cluster also sees what a restore then loads,
 ## Cost
 
 After its first second, a query or block makes one more round trip for each page, and needs the range's leaseholder. It fails across a recovery even if nothing was lost.
+
+## Attempts to break it
+
+The first case now fails with an error, also after the revived range has been split, or merged with one that was not revived.
+None of 170 blocks of over a second failed or disagreed with itself, in three runs on four real nodes of 64 MiB, amid splits, merges, kills and pauses, or after a recovery. A block that is open across a *restore* still gives two answers at one snapshot, though it names no timestamp, and the error after a recovery blames `tallydb.as_of`, which the user did not set.

@@ -21,5 +21,9 @@ from between the end of the survivors' log and that time, in a range with users'
 
 ## Cost
 
-A recovery that lost nothing is refused too, if such a transaction committed in the last second before the failure. After two recoveries, so is any from between them.
+A recovery that lost nothing is refused too, if such a transaction committed within a second of the last timestamp in the survivors' log. After two recoveries, so is any from between them.
 The way out is a restore. The flag and the time are part of formats 10 and 9.
+
+## Attempts to break it
+
+The first case now exits with 3, and names a moment before the lost write. Its control, a recovery that lost nothing, is refused too, even after 25 s of quiet, since such a transaction was the last that its range had logged.

@@ -196,3 +196,8 @@ The budgets for reads have floors of 123 MiB together, and smaller ones would re
 and one of 64 MiB to 176. An idle node takes 53. `known_issue_54_the_smallest_nodes_budgets_for_reads_fit_beside_their_caches` is expected to fail.
 
 A node could refuse to start with so little. It does not, since tests and labs run many nodes of 64 and 128 MiB on one machine.
+
+## Attempts to break the limits on small nodes
+
+Three nodes of 64 MiB gave back every byte in 5,490 reads of up to 12 large values, through two kills, and their replicas agreed.
+Under 48 clients that each read 1,000 balances at a time, none was refused, and anonymous memory peaked at 53 MiB (49 before). Reading the allocator wrapper found nothing unsound: mimalloc frees by address, and growth in place is bounded by `mi_usable_size`. The floods of the largest values were not measured again.
