@@ -95,15 +95,36 @@ func split(r *run) {
 	}
 }
 
+// orderedRange is the range that an order named, which had the account. Placement may have split the account off since.
+func (r *run) orderedRange(order body, account uint64) api.Range {
+	held := r.rangeOf(account)
+	if held.ID == order["range"] {
+		return held
+	}
+	lab.Await("the range that was ordered", func() error {
+		all, err := r.anyAddress().Ranges("")
+		for _, other := range all {
+			if other.ID == order["range"] {
+				if held = other; held.Leader == 0 {
+					return errors.New("it has no leader")
+				}
+			}
+		}
+		return err
+	})
+	return held
+}
+
 func handOver(r *run) {
 	for i := 0; i < 5; i++ {
-		account, to := r.anyAccount(), 0
+		account, to, order := r.anyAccount(), 0, body{}
 		r.admin("lease", func() body {
 			held := r.rangeOf(account)
 			to = held.Replicas[r.Intn(len(held.Replicas))]
-			return body{"range": held.ID, "to": to}
+			order = body{"range": held.ID, "to": to}
+			return order
 		})
-		if held := r.rangeOf(account); held.Leader != to {
+		if held := r.orderedRange(order, account); held.Leader != to {
 			r.found.Add(check.Interface, "range %d was handed to %d, but %d leads it", held.ID, to, held.Leader)
 		}
 	}
@@ -132,7 +153,7 @@ func move(r *run) {
 			order = r.moveOrder(account)
 			return order
 		})
-		if held := r.rangeOf(account); contains(held.Replicas, order["from"].(int)) || !contains(held.Replicas, order["to"].(int)) {
+		if held := r.orderedRange(order, account); contains(held.Replicas, order["from"].(int)) || !contains(held.Replicas, order["to"].(int)) {
 			r.found.Add(check.Interface, "after the move %v, the replicas are %v", order, held.Replicas)
 		}
 	}
