@@ -21,7 +21,7 @@ A feed is parked with the moment at which the books began, which a restore chang
 
 ## Cost
 
-Each page of the feed takes one more round trip, to the first range of the ledger.
+Each page of the feed takes one more round trip, to the first range of the ledger. That made [bug 71](bug-71-feed-beside-idle-consumers.md#open-again) worse.
 
 ## Attempts to break it
 

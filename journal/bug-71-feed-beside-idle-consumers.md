@@ -30,3 +30,11 @@ The consumers together can have 224 scans under way, where they had 128.
 A window was kept only if the node's own timeout ended the poll, and found again only by `after`. So with 1,500 ranges, a consumer that hung up
 after 0.28 s got no page in 79 polls, with a cursor or without. A feed is now parked however its poll ends, and a poll with no `after` looks for one
 that stands at the beginning, which costs it one more call. The two consumers got their pages at the 28th and the 19th poll: `tests/faults/abandoned_polls.py`.
+
+## Open again
+
+`tests/faults/abandoned_polls.py` gives each poll 280 ms, over 1,500 ranges and round trips of 80 ms. On 7a2ecbab its consumer with a cursor got a page at the 44th poll, and the one without got none.
+Since the fix of [bug 175](bug-175-parked-feed-outlives-restore.md), neither gets one. That was one run of each of four builds. By reading, that fix adds a round trip before the first scan of every poll,
+and the check of [bug 190](bug-190-feed-in-another-history.md) adds more, which a dropped poll does not keep. Both stay, since a feed that skips changes is worse.
+
+No fix was tried. The second check may make the first needless. The case is expected to fail, and is too slow for `make test`.
