@@ -1,15 +1,10 @@
 //! The runbook's "Go on from the survivors", in a cluster of two cells. Nodes 4 and 5 fall behind,
 //! and then nodes 1, 2 and 3 lose their disks.
 
-#[path = "survivors/ancestry.rs"]
 mod ancestry;
-#[path = "survivors/lost_reads.rs"]
 mod lost_reads;
-#[path = "survivors/readers.rs"]
 mod readers;
-#[path = "survivors/rehearsals.rs"]
 mod rehearsals;
-#[path = "survivors/torn.rs"]
 mod torn;
 
 use std::{collections::BTreeSet, ops::RangeInclusive};

@@ -1,0 +1,61 @@
+//! The simulator's scenarios and sweeps. They are one program, so that they are linked once and a
+//! slow test runs beside all the others.
+
+mod archive;
+mod batches;
+mod broken_links;
+mod busy_archive;
+mod captures;
+mod change_feed;
+mod copies;
+mod crowds;
+mod damage;
+mod failover;
+mod floods;
+mod fuzz;
+mod holds;
+mod identities;
+mod late_founders;
+mod late_rescue;
+mod lone_founders;
+mod lying_clocks;
+mod merges;
+mod old_directory;
+mod outlasted;
+mod overload;
+mod packets;
+mod placement;
+mod put_back;
+mod readiness;
+mod reads_and_clocks;
+mod recoveries;
+mod regressions;
+mod rejoin;
+mod restore;
+mod scenarios;
+mod seeds;
+mod sizes;
+mod slow_engine;
+mod slow_feed;
+mod stalls;
+mod statements;
+mod stores;
+mod stuck_locks;
+mod survivors;
+mod tied_holds;
+mod transactions;
+mod unique_timestamps;
+
+use std::{fs, path::Path};
+
+/// Cargo finds no test by itself here, so a file that is not listed above would never run.
+#[test]
+fn every_file_is_a_module() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
+    for entry in fs::read_dir(folder).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        if let Some(module) = name.strip_suffix(".rs").filter(|module| *module != "main") {
+            assert!(include_str!("main.rs").contains(&format!("\nmod {module};")), "{name}");
+        }
+    }
+}
