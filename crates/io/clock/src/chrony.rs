@@ -1,12 +1,21 @@
-//! The production source: the error bound that chrony keeps for this machine.
+//! The production source: chrony's estimate of true time, and a bound on its error.
+//!
+//! Chrony's own bound is its root dispersion plus half its root delay. That holds when chrony has
+//! just heard a source, and only then. It grows by as little as 1 ppm afterwards (`maxclockerror`),
+//! and chrony goes on calling itself synchronised however long its sources are silent. So the bound
+//! is widened here by [`Drift::USUAL`] for the time since chrony's last measurement.
 
 use std::{io, process::Command, time::Duration};
 
 use tally_types::{Interval, Timestamp, Uptime};
 
-use crate::{Clock, Drift, Reference, Sample, uptime};
+use crate::{Clock, Drift, Reference, Sample, tracker::share, uptime};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The reference id of chrony's `local` directive, under which it claims to be synchronised, with
+/// no error at all, though it has no source.
+const LOCAL_REFERENCE: &str = "7F7F0101";
 
 /// A `chronyd` on this machine, asked through `chronyc`.
 #[derive(Clone, Debug, Default)]
@@ -28,13 +37,10 @@ impl Chrony {
         let tracking = Tracking::parse(&self.report()?)?;
         let (after, at) = (Reference::from_wall_clock(), uptime());
         // Chrony speaks of the wall clock, which may have stepped on either side of its answer.
-        let corrected = |wall: Reference| {
-            let time = wall.boot + (sent - Uptime::ZERO);
-            Timestamp(time.0.saturating_add_signed(tracking.correction_ns))
-        };
+        let bound = |wall: Reference| tracking.interval(wall.boot + (sent - Uptime::ZERO));
         let interval = Interval {
-            earliest: corrected(before.min(after)) - tracking.error,
-            latest: corrected(before.max(after)) + tracking.error,
+            earliest: bound(before.min(after)).earliest,
+            latest: bound(before.max(after)).latest,
         };
         Ok(Sample { sent: at, received: at, interval: Drift::USUAL.advance(interval, at - sent) })
     }
@@ -57,30 +63,47 @@ impl Chrony {
     }
 }
 
-/// True time is the wall clock plus `correction_ns`, give or take `error`.
-#[derive(Debug, PartialEq)]
+/// What `chronyc tracking` says: true time is the wall clock plus `correction_ns`, and was known to
+/// within `error` at `measured_at`.
+#[derive(Debug)]
 struct Tracking {
     correction_ns: i64,
     error: Duration,
+    measured_at: Timestamp,
 }
 
 impl Tracking {
     fn parse(line: &str) -> io::Result<Self> {
         let unreadable = || io::Error::other(format!("cannot read chrony's report: {line}"));
         let fields: Vec<_> = line.split(',').collect();
-        let [_, _, _, _, correction, _, _, _, _, _, delay, dispersion, _, leap] = fields[..] else {
+        let [reference, _, _, measured_at, correction, _, _, _, _, _, delay, dispersion, _, leap] =
+            fields[..]
+        else {
             return Err(unreadable());
         };
         // An unsmeared leap second is a step that no drift bound covers.
         if leap != "Normal" {
             return Err(io::Error::other(format!("chrony's status is \"{leap}\"")));
         }
+        if reference == LOCAL_REFERENCE {
+            return Err(io::Error::other(
+                "chrony has no source, and only repeats this machine's clock (`local`)",
+            ));
+        }
         let seconds = |field: &str| field.parse::<f64>().map_err(|_| unreadable());
-        let error = seconds(dispersion)? + seconds(delay)? / 2.0;
+        let span = |field| Duration::try_from_secs_f64(seconds(field)?).map_err(|_| unreadable());
         Ok(Self {
             correction_ns: (seconds(correction)? * 1e9) as i64,
-            error: Duration::try_from_secs_f64(error).map_err(|_| unreadable())?,
+            error: span(dispersion)? + span(delay)? / 2,
+            measured_at: Timestamp::ZERO + span(measured_at)?,
         })
+    }
+
+    /// Where true time lies when the wall clock reads `wall`.
+    fn interval(&self, wall: Timestamp) -> Interval {
+        let time = Timestamp(wall.0.saturating_add_signed(self.correction_ns));
+        let age = Duration::from_nanos(time.0.abs_diff(self.measured_at.0));
+        Interval::around(time, self.error + share(age, Drift::USUAL.max_ppm))
     }
 }
 
@@ -88,20 +111,40 @@ impl Tracking {
 mod tests {
     use super::*;
 
-    fn report(leap: &str) -> String {
-        format!("7F000001,127.0.0.1,2,1799.5,-0.25,0.0,0.0,1.5,0.0,0.1,0.5,0.125,64.0,{leap}")
+    /// The wall clock is 250 ms fast, and chrony last heard its source at second 1,000.
+    fn report(reference: &str, leap: &str) -> String {
+        format!("{reference},127.0.0.1,2,1000.0,-0.25,0.0,0.0,1.5,0.0,0.1,0.5,0.125,64.0,{leap}")
+    }
+
+    fn interval_at(wall_ms: u64) -> Interval {
+        Tracking::parse(&report("7F000001", "Normal")).unwrap().interval(at_ms(wall_ms))
+    }
+
+    fn at_ms(ms: u64) -> Timestamp {
+        Timestamp::ZERO + Duration::from_millis(ms)
     }
 
     #[test]
     fn the_error_is_the_dispersion_and_half_the_delay() {
-        let expected = Tracking { correction_ns: -250_000_000, error: Duration::from_millis(375) };
-        assert_eq!(Tracking::parse(&report("Normal")).unwrap(), expected);
+        let expected = Interval::around(at_ms(1_000_000), Duration::from_millis(375));
+        assert_eq!(interval_at(1_000_250), expected);
+    }
+
+    #[test]
+    fn the_error_grows_by_200_ppm_while_chrony_hears_no_source() {
+        let expected = Interval::around(at_ms(1_100_000), Duration::from_millis(375 + 20));
+        assert_eq!(interval_at(1_100_250), expected);
     }
 
     #[test]
     fn only_a_synchronised_chrony_gives_a_bound() {
-        for line in [&report("Not synchronised"), &report("Insert second"), "506 Cannot talk"] {
-            assert!(Tracking::parse(line).is_err(), "{line}");
+        for line in [
+            report("7F000001", "Not synchronised"),
+            report("7F000001", "Insert second"),
+            report("7F7F0101", "Normal"),
+            "506 Cannot talk".into(),
+        ] {
+            assert!(Tracking::parse(&line).is_err(), "{line}");
         }
     }
 }

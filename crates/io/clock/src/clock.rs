@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     sync::Arc,
     thread,
     time::Duration,
@@ -172,7 +172,26 @@ struct Link {
 
 impl Link {
     fn ask(&mut self) -> io::Result<Sample> {
-        let socket = self.socket.take().map_or_else(|| self.connect(), Ok)?;
+        match self.socket.take() {
+            Some(socket) => self.exchange(socket),
+            None => self.ask_any(self.address.to_socket_addrs()?),
+        }
+    }
+
+    /// Tries each of the server's addresses in turn, since it may listen on only some of them.
+    fn ask_any(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) -> io::Result<Sample> {
+        let mut result = Err(io::ErrorKind::NotFound.into());
+        for address in addresses {
+            result = self.connect(address).and_then(|socket| self.exchange(socket));
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    /// Sends one request, and keeps the socket if it is answered.
+    fn exchange(&mut self, socket: UdpSocket) -> io::Result<Sample> {
         let nonce = rand::random();
         let mut request = Request { nonce, node: self.node }.encode();
         if let Some(key) = &self.key {
@@ -194,14 +213,13 @@ impl Link {
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    fn connect(&mut self) -> io::Result<UdpSocket> {
+    fn connect(&mut self, server: SocketAddr) -> io::Result<UdpSocket> {
         if let Some(identity) = &self.identity {
             // The old key is as good as ever, unless the server has restarted.
-            let key =
-                Key::fetch(&self.address, identity).or_else(|error| self.key.clone().ok_or(error));
+            let key = Key::fetch(&self.address, server, identity)
+                .or_else(|error| self.key.clone().ok_or(error));
             self.key = Some(key?);
         }
-        let server = self.address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
         let any: IpAddr = if server.is_ipv4() {
             Ipv4Addr::UNSPECIFIED.into()
         } else {
@@ -211,5 +229,26 @@ impl Link {
         socket.connect(server)?;
         socket.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
         Ok(socket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Source, TimeServer};
+
+    #[test]
+    fn a_server_is_found_behind_addresses_that_are_silent_or_refuse() {
+        let [silent, closed, served] = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let addresses = [&silent, &closed, &served].map(|socket| socket.local_addr().unwrap());
+        drop(closed);
+        let source = Source::Reference(Reference::from_wall_clock());
+        thread::spawn(move || TimeServer::new(served, source, Duration::ZERO).serve());
+
+        let (node, address) = (NodeId(1), "time.example.com:7403".into());
+        let mut link = Link { node, address, socket: None, identity: None, key: None };
+        // A busy machine can make the server miss its deadline.
+        assert!((0..20).any(|_| link.ask_any(addresses).is_ok()));
+        assert_eq!(link.socket.unwrap().peer_addr().unwrap(), addresses[2]);
     }
 }

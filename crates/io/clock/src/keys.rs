@@ -8,7 +8,13 @@
 //!
 //! The server derives a key from its id, so it remembers nothing, and forgets all when it restarts.
 
-use std::{io, net::TcpListener, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 use ring::hmac::{self, HMAC_SHA256};
 use tally_security::{Identity, Subject};
@@ -44,10 +50,10 @@ impl Key {
         Self { id, mac: hmac::Key::new(HMAC_SHA256, secret) }
     }
 
-    /// Gets one from the time server at `address`. Its certificate must name that host as well, or
-    /// one server could pass for all the others.
-    pub fn fetch(address: &str, me: &Identity) -> io::Result<Self> {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    /// Gets one from the time server `name`, at one of its addresses. Its certificate must name that
+    /// host as well, or one server could pass for all the others.
+    pub fn fetch(name: &str, address: SocketAddr, me: &Identity) -> io::Result<Self> {
+        let host = name.rsplit_once(':').map_or(name, |(host, _)| host);
         let host = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(io::Error::other)?;
         let fetch = async {
             let socket = TcpStream::connect(address).await?;

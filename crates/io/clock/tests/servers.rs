@@ -160,8 +160,7 @@ impl Drop for Chronyd {
 
 #[test]
 fn chrony_gives_its_own_time_and_none_until_it_is_synchronised() {
-    let dir = tempfile::tempdir().unwrap();
-    fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o700)).unwrap();
+    let dir = private_dir();
     let (reserved, _) = socket();
     let port = reserved.local_addr().unwrap().port();
     // The offset makes this chronyd believe that the wall clock is three seconds slow.
@@ -186,4 +185,45 @@ fn chrony_gives_its_own_time_and_none_until_it_is_synchronised() {
         );
         seen
     });
+}
+
+/// A directory for chronyd's socket, which it wants to itself.
+fn private_dir() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o700)).unwrap();
+    dir
+}
+
+#[test]
+fn a_chrony_that_only_repeats_the_machines_clock_gives_no_time() {
+    let dir = private_dir();
+    let (_chronyd, chrony) = Chronyd::start(dir.path(), "local", &["port 0", "local stratum 10"]);
+    let mut chronyc = Command::new("chronyc");
+    chronyc.args(["-c", "-n", "-h", chrony.host.as_ref().unwrap(), "tracking"]);
+    let claims_to_be_synchronised = (0..600).any(|_| {
+        thread::sleep(Duration::from_millis(100));
+        chronyc.output().unwrap().stdout.ends_with(b",Normal\n")
+    });
+    assert!(claims_to_be_synchronised);
+    assert_eq!(chrony.follow().unwrap().wait(Duration::from_millis(1500)).interval, None);
+}
+
+#[test]
+fn the_bound_widens_by_the_full_drift_once_chrony_has_lost_its_source() {
+    const SILENCE: Duration = Duration::from_secs(5);
+    let dir = private_dir();
+    let port = socket().0.local_addr().unwrap().port();
+    let directives = [&format!("port {port}"), "bindaddress 127.0.0.1", "bindaddress ::1"];
+    let directives = [&directives[..], &["allow 127.0.0.1", "local stratum 1"]].concat();
+    let upstream = Chronyd::start(dir.path(), "upstream", &directives);
+    let server = format!("server 127.0.0.1 port {port} minpoll -4 maxpoll -4");
+    let (_client, chrony) = Chronyd::start(dir.path(), "client", &[&server, "port 0"]);
+    assert!(chrony.clone().follow().unwrap().wait(Duration::from_secs(60)).interval.is_some());
+    // Chrony's own bound grows quickly until it has learned the oscillator's frequency.
+    thread::sleep(SILENCE);
+
+    drop(upstream);
+    thread::sleep(SILENCE);
+    let interval = chrony.follow().unwrap().wait(Duration::from_secs(60)).interval.unwrap();
+    assert!(interval.epsilon() >= SILENCE * 200 / 1_000_000, "{:?}", interval.epsilon());
 }
