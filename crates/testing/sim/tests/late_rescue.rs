@@ -5,7 +5,7 @@
 use tally_client::{AccountId, Cluster, NewAccount, Via};
 use tally_ledger::keys;
 use tally_range::Replica;
-use tally_sim::{Disk, Layout, Scene, World, ms};
+use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, RangeId, Request, Reshape, testhooks};
 
 const ALICE: u64 = 10;
@@ -111,6 +111,43 @@ fn a_duplicate_of_a_whole_rescue_raises_no_old_group() {
     let until_duplicates = start + delay + rescued_after - ms(1000) - scene.time();
     scene.run_for(until_duplicates);
     assert_a_rollback_is_harmless(scene, range, old_disk);
+}
+
+/// Node 3 misses a merge and a new split, and a snapshot of the left range takes it past both. The new
+/// range's first election needs node 3, so no leaseholder tells the directory of that range.
+#[test]
+fn a_rescue_replaces_a_replica_that_missed_a_merge() {
+    let mut layout = Layout { spares: 4, ..Layout::plain(3) };
+    (layout.limits.log_bytes, layout.limits.flush_bytes) = (1, 1);
+    let mut scene = Scene::new(&layout, &[(ALICE, 1)]);
+    let old = scene.range_of(ALICE);
+    for (from, to) in [N1, N2, N3].into_iter().zip(OTHERS) {
+        scene.ask(async move |client| client.raw.move_replica(RangeId::DIRECTORY, from, to).await);
+    }
+    scene.network.cut(&[N3], &[&[N1, N2, N4][..], &OTHERS].concat());
+    scene.ask(async move |client| client.raw.merge(old).await);
+    scene.keep_paying(BANK.0, ALICE, 50, ms(60));
+
+    let (position, new) = (keys::start_of(AccountId(ALICE)), RangeId(old.0 + 1_000_000));
+    let change = Box::new(Reshape::Split { id: new, pinned: true });
+    let runtime = scene.client.runtime().clone();
+    let split = runtime.clone().spawn(async move {
+        runtime.call(Request::Reshape { position, change }, Via::Route).await
+    });
+    split.forget();
+    assert!(scene.run_until(ms(1) / 10, ms(1000), |world| world.replica(N1, new).is_some()));
+    scene.kill(N2);
+    assert!(scene.replica(N3, old).is_some());
+
+    // Until the left range reports the split, the directory would tell node 3 of the merge.
+    scene.network.heal();
+    scene.network.cut(&[N3], &OTHERS);
+    scene.run_for(ms(5000));
+    scene.network.heal();
+    scene.run_for(ms(15_000));
+    assert!(scene.replica(N3, new).is_some(), "{}", scene.unsettled());
+    scene.start(N2);
+    scene.verify();
 }
 
 /// Node 3 misses a merge and a new split. So does the directory, and the new range needs node 3's vote.
