@@ -37,6 +37,7 @@ mod seeds;
 mod sizes;
 mod slow_engine;
 mod slow_feed;
+mod sound_engine;
 mod stalls;
 mod statements;
 mod stores;

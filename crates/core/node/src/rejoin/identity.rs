@@ -359,11 +359,14 @@ impl Identity {
         EngineRecord { mark, cluster, was_ready }.save()
     }
 
-    /// Adds the engine's record to a batch, if there has been a mark since the last.
+    /// Adds the engine's record to a batch, if there has been a mark since the last. A record that
+    /// was queued in the batch is replaced, since an earlier batch may have been given a newer mark.
     pub fn stamp(&mut self, batch: &mut crate::EngineBatch) {
+        let is_record = |write: &mut Write| matches!(write, Write::State(STORE_RECORD, _));
+        let was_queued = batch.writes.extract_if(.., is_record).count() > 0;
         let last = self.unflushed.back().map_or(self.record.flushed, |(_, count)| *count);
         let must_be_alone = matches!(batch.writes[..], [Write::Install { .. }]);
-        if last != self.synced.count && !must_be_alone {
+        if was_queued || (last != self.synced.count && !must_be_alone) {
             batch.writes.push(self.save_in_engine());
             self.unflushed.push_back((batch.number, self.synced.count));
         }
