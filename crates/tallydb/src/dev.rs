@@ -47,6 +47,10 @@ pub struct Args {
     // `dev` has no tokens. Turn it on only on a network that you trust. No journal entry covers it.
     #[arg(long)]
     insecure: bool,
+    /// More names that HTTP clients may use, such as a container's. Addresses, `localhost` and the
+    /// machine's name always pass
+    #[arg(long, env = "TALLYDB_ALLOWED_HOSTS", value_delimiter = ',', value_name = "NAME")]
+    allowed_hosts: Vec<String>,
 }
 
 /// Returns only if the node cannot start.
@@ -115,6 +119,7 @@ impl Args {
             seeds: vec![Seed { id: NodeId(1), address: peer.to_string() }],
             time_servers: vec![time_server.to_string()],
             insecure: self.insecure,
+            allowed_hosts: self.allowed_hosts.clone(),
             memory_mib: 512,
             sql_memory_mib: 256,
             sql_spill_mib: 1024,

@@ -32,6 +32,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use remote::Remote;
+use rustix::fs::Mode;
 use tally_server::{ConfigArgs, LogFormat};
 
 #[global_allocator]
@@ -137,12 +138,16 @@ impl Command {
                 let bytes = config.memory_mib << 20;
                 let ready = if config.is_small() { 0 } else { bytes.min(4 << 30) / 8 };
                 memory::keep_ready(ready, memory::limit_for(bytes));
+                tally_server::outlive_hangups()?;
                 tally_server::run(config)
             }
             Self::Init(ConfigArgs(config)) => {
                 tally_server::init(config).inspect(|()| eprintln!("{INIT_NOTICE}"))
             }
-            Self::TimeServer(args) => time_server::run(args),
+            Self::TimeServer(args) => {
+                tally_server::outlive_hangups()?;
+                time_server::run(args)
+            }
             Self::Cert(command) => cert::run(command),
             Self::Token(remote) => remote.run(),
             #[cfg(feature = "sql")]
@@ -180,6 +185,11 @@ fn main() -> ExitCode {
     match &command {
         Command::Start(ConfigArgs(config)) if config.is_small() => memory::keep_nothing_spare(),
         _ => memory::keep_freed(),
+    }
+    // Stores, backups, archives and logs all tell of the books. Certificates are for handing out,
+    // and `cert` gives each of its files a mode of its own.
+    if !matches!(command, Command::Cert(_)) {
+        rustix::process::umask(Mode::RWXG | Mode::RWXO);
     }
     match command.run() {
         Ok(()) => ExitCode::SUCCESS,

@@ -9,9 +9,12 @@
 //! A node that cannot read the row does not know which tokens have been revoked. The node trusts
 //! its cache for `token_grace`, and then answers `unavailable`. The exceptions are the root token,
 //! and requests that only observe, which operators need most just then.
+//!
+//! A node without tokens checks only that a request is not from a foreign web page ([`origins`]).
 
 mod caller;
 pub mod layers;
+pub mod origins;
 pub mod rules;
 mod token_table;
 

@@ -88,6 +88,10 @@ pub struct Config {
     // the figure.
     #[arg(long, env = "TALLYDB_INSECURE")]
     pub insecure: bool,
+    /// Without `certs`: more names that HTTP clients may use for this node, such as a load
+    /// balancer's. Addresses, `localhost`, the machine's name and the advertised names always pass.
+    #[arg(long, env = "TALLYDB_ALLOWED_HOSTS", value_delimiter = ',', value_name = "NAME")]
+    pub allowed_hosts: Vec<String>,
     /// The most connections on each port for clients. More wait to be accepted.
     #[arg(long, env = "TALLYDB_MAX_CONNECTIONS", default_value_t = 16_384)]
     pub max_connections: u32,
@@ -253,6 +257,9 @@ impl Config {
             self.may_listen(port, listen)?;
         }
         self.pg_listen.map_or(Ok(()), |listen| self.may_listen("pg", listen))?;
+        if let Some(host) = self.allowed_hosts.iter().find(|host| host.contains([':', '/', '*'])) {
+            bail!("`allowed_hosts` takes plain names, with no scheme, port or wildcard: {host:?}");
+        }
         ensure!(self.certs.is_none() || !self.insecure, "`certs` does not go with `insecure`");
         ensure!(self.certs.is_some() || self.root_token_hash.is_none(), "tokens need `certs`");
         ensure!(self.token_grace >= Duration::from_secs(3), "`token_grace` must be at least 3s");

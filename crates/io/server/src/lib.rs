@@ -89,4 +89,5 @@ pub use config::{Config, ConfigArgs, Seed};
 pub use faults::{DiskFaults, Faults, NetworkFaults};
 pub use lab::{Act, Acts, RunningAct};
 pub use logging::LogFormat;
+pub use process::outlive_hangups;
 pub use server::{init, run};

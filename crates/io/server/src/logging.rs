@@ -34,6 +34,8 @@ impl LogFormat {
         // stall. See journal/the-tail.md.
         let filter = EnvFilter::try_from_env("TALLYDB_LOG").unwrap_or_else(|_| level.into());
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        // It would report a failed write on standard error too, and panic once the terminal is gone.
+        let logger = logger.log_internal_errors(false);
         match self {
             Self::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
             Self::Json => logger.json().flatten_event(true).init(),

@@ -41,7 +41,7 @@ use tower::{ServiceExt, service_fn};
 
 use crate::{
     Config,
-    access::{Authorizer, layers::bearer, rules},
+    access::{Authorizer, layers::bearer, origins::OwnHosts, rules},
     connections::{Connection, Connections, OpenRequest},
     proto::Problem,
     unsent::CountedBody,
@@ -85,6 +85,7 @@ pub struct Port {
 
 struct ConnectionSettings {
     tls: Option<TlsAcceptor>,
+    hosts: Option<OwnHosts>,
     timeout: Duration,
     protocol: Builder<TokioExecutor>,
 }
@@ -113,11 +114,12 @@ impl Port {
             .max_concurrent_streams(16_384)
             .keep_alive_interval(timeout);
         let tls = identity.map(|identity| identity.for_clients(&[alpn]).into());
+        let hosts = OwnHosts::of(config);
         let permits = Arc::new(Semaphore::new(config.max_connections as usize));
         Self {
             listener,
             permits,
-            settings: Arc::new(ConnectionSettings { tls, timeout, protocol }),
+            settings: Arc::new(ConnectionSettings { tls, hosts, timeout, protocol }),
         }
     }
 
@@ -169,11 +171,11 @@ impl ConnectionSettings {
         let has_asked = Arc::new(AtomicBool::new(false));
         let reader = connection.reader.clone();
         let service = service_fn({
-            let has_asked = has_asked.clone();
+            let (has_asked, settings) = (has_asked.clone(), self.clone());
             move |request: Request<_>| {
                 has_asked.store(true, Relaxed);
                 let request = request.map(Body::new);
-                let room = make_room(&request, &connection, &authorizer);
+                let room = settings.admit(&request, &connection, &authorizer);
                 answer(site.clone(), request, from, connection.clone(), room)
                     .map(Ok::<_, Infallible>)
             }
@@ -200,6 +202,24 @@ impl ConnectionSettings {
             Err(late) => Err(late.into()),
         }
     }
+
+    fn admit(
+        &self,
+        request: &Request,
+        connection: &Arc<Connection>,
+        authorizer: &Authorizer,
+    ) -> Result<OpenRequest, Problem> {
+        if let Some(hosts) = &self.hosts {
+            hosts.check(request, is_grpc(request))?;
+        }
+        make_room(request, connection, authorizer)
+            .ok_or_else(|| Problem::overloaded(Overload::OpenRequests))
+    }
+}
+
+fn is_grpc(request: &Request) -> bool {
+    let kind = request.headers().get(CONTENT_TYPE);
+    kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
 }
 
 /// Charges a request, and its connection if that is new, to the connection's token.
@@ -225,23 +245,23 @@ async fn answer(
     mut request: Request,
     from: SocketAddr,
     connection: Arc<Connection>,
-    room: Option<OpenRequest>,
+    room: Result<OpenRequest, Problem>,
 ) -> Response<CountedBody> {
     let reader = connection.reader.clone();
-    let kind = request.headers().get(CONTENT_TYPE);
-    let is_grpc = kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
-    let refuse = |reason| {
-        let problem = Problem::overloaded(reason);
+    let is_grpc = is_grpc(&request);
+    let refuse = |problem: Problem| {
         let response = if is_grpc { problem.into_grpc_response() } else { problem.into_response() };
         response.map(|body| CountedBody::new(body, reader.clone()))
     };
-    if !reader.has_room() {
-        if !reader.is_known() {
-            reader.evict();
-        }
-        return refuse(Overload::UnreadReplies);
+    let has_room_to_reply = reader.has_room();
+    if !has_room_to_reply && !reader.is_known() {
+        reader.evict();
     }
-    let Some(room) = room else { return refuse(Overload::OpenRequests) };
+    let room = match room {
+        Ok(room) if has_room_to_reply => room,
+        Ok(_) => return refuse(Problem::overloaded(Overload::UnreadReplies)),
+        Err(problem) => return refuse(problem),
+    };
     let may_be_shed = rules::only_reads(&request);
     request.extensions_mut().insert(reader.clone());
     request.extensions_mut().insert(connection);
@@ -250,7 +270,7 @@ async fn answer(
         true => CountedBody::unless_shed(body, reader.clone()),
         false => Some(CountedBody::new(body, reader.clone())),
     };
-    let Some(mut body) = body else { return refuse(Overload::UnreadReplies) };
+    let Some(mut body) = body else { return refuse(Problem::overloaded(Overload::UnreadReplies)) };
     body.request = Some(room);
     Response::from_parts(head, body)
 }

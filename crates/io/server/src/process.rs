@@ -7,6 +7,7 @@
 use std::{env, io, os::unix::process::CommandExt, panic, process::Command, thread};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::{consts::SIGHUP, iterator::Signals};
 use tally_storage_disk::DiskLog;
 use tokio::runtime::{Builder, Runtime};
 
@@ -41,6 +42,18 @@ pub fn prepare() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// Has the process go on after SIGHUP, which tools send to a daemon to have it reload or reopen its
+/// files.
+pub fn outlive_hangups() -> io::Result<()> {
+    let mut hangups = Signals::new([SIGHUP])?;
+    spawn("signals", move || {
+        for _ in hangups.forever() {
+            tracing::info!("ignoring SIGHUP: settings and certificates are read only at a start");
+        }
+    });
+    Ok(())
 }
 
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {

@@ -15,6 +15,7 @@ mod http;
 mod keys;
 mod leg_order;
 mod moments;
+mod neighbours;
 mod outages;
 mod overloads;
 mod payments;

@@ -34,7 +34,8 @@ fn bodies_that_find_no_room_are_counted_once_each_and_logged() {
     let node = cluster.node(1);
     // Two bodies that never end take nearly all the room that a small node has for large ones.
     let size = 16 << 20;
-    let head = format!("POST /v1/audits HTTP/1.1\r\nhost: a\r\ncontent-length: {size}\r\n\r\n");
+    let head =
+        format!("POST /v1/audits HTTP/1.1\r\nhost: localhost\r\ncontent-length: {size}\r\n\r\n");
     let unfinished = [(); 2].map(|()| {
         let mut stream = TcpStream::connect(node.http).unwrap();
         stream.write_all(head.as_bytes()).unwrap();

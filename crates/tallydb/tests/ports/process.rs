@@ -10,6 +10,7 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tally_lab::{DiskFaults, State};
 use tally_types::NodeId;
@@ -71,6 +72,24 @@ fn a_node_told_to_stop_transfers_its_lease_first() {
     cluster.lab.stop(NodeId(3)).unwrap();
     let log = fs::read_to_string(cluster.lab.manifest().unwrap().log(NodeId(3))).unwrap();
     assert!(log.contains("stopped") && !log.contains("will run out"), "{log}");
+    cluster.post("/v1/transfers", transfer("after", 2, 300, 1)).ok();
+}
+
+#[test]
+fn a_node_and_a_time_server_go_on_after_sighup() {
+    let cluster = Cluster::start(1);
+    let manifest = cluster.lab.manifest().unwrap();
+    let time_servers = manifest.time_servers.iter().map(|server| server.process);
+    let processes: Vec<_> = time_servers.chain([cluster.node(1).process]).collect();
+    for process in &processes {
+        let pid = Pid::from_raw(process.pid.unwrap() as i32).unwrap();
+        kill_process(pid, Signal::HUP).unwrap();
+    }
+    let noticed = || cluster.logs().matches("ignoring SIGHUP").count();
+    eventually(|| {
+        assert!(processes.iter().all(|process| process.state() != State::Dead));
+        (noticed() == processes.len()).then_some(())
+    });
     cluster.post("/v1/transfers", transfer("after", 2, 300, 1)).ok();
 }
 
