@@ -30,13 +30,15 @@ test: lint
 	$(MAKE) --keep-going --output-sync --jobs $$((($$(nproc) + 3) / 4)) --assume-old debug-binary $(OUTSIDE)
 	$(MAKE) test-faults
 
-## Checks the format, clippy's lints, rustdoc's links, and the dependencies against deny.toml.
+## Checks the format, clippy's lints, rustdoc's links, the dependencies against deny.toml, and the scripts.
 lint: setup
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --locked --workspace --features tallydb/sql --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' $(CARGO) doc --locked --workspace --features tallydb/sql --no-deps --document-private-items
 	@scripts/setup.sh deny
 	$(CARGO) deny --locked check licenses bans sources
+	@scripts/setup.sh go
+	scripts/lint.sh
 
 ## Looks for known vulnerabilities in the dependencies. It fetches RustSec's database, and its
 ## result changes from day to day, so it is no part of `make test`.
