@@ -101,7 +101,7 @@ func withSale(r *run) {
 	r.openStrangers(false, seller)
 	r.post("/v1/transfers", payment("first", buyer, seller, price, largestMetadata))
 	r.post("/v1/transfers", payment("second", buyer, seller, price, largestMetadata))
-	r.post(fmt.Sprintf("/v1/accounts/%d/metadata", buyer), body{"metadata": largestMetadata})
+	r.post(fmt.Sprintf("/v1/accounts/%d/metadata", buyer), body{"id": "largest", "metadata": largestMetadata})
 	r.load.CountStrangers()
 }
 

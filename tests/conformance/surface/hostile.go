@@ -72,8 +72,8 @@ func garbage(s *session) {
 	openings := []string{
 		"", "\x00\x00\x00\x00", "\x10\x00\x00\x00", "\x00\x00\x00\x10", "\xff\xff\xff\x7f", strings.Repeat("\xff", 16), "\x16\x03\x01",
 		"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
-		"POST /v1/transfers HTTP/1.1\r\nHost: x\r\nContent-Length: 99999999999999\r\n\r\n",
-		"POST /v1/transfers HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n",
+		"POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99999999999999\r\n\r\n",
+		"POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n",
 	}
 	for _, node := range s.lab.Nodes() {
 		for _, address := range []string{string(node.HTTP), node.GRPC, node.Peer, node.PG} {
