@@ -55,6 +55,7 @@ packages=()
 lacks_postgres=
 has c++ || packages+=(g++)
 has curl || packages+=(curl)
+has xz || packages+=(xz-utils)
 [ "${1:-}" != go ] || has go || packages+=(ca-certificates golang-go)
 if [ "${1:-}" = postgres ]; then
     compgen -G '/usr/lib/postgresql/*/bin/pgbench' >/dev/null || packages+=(postgresql)

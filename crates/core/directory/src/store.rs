@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DIRECTORY_PREFIX, DataRequest, Descriptor, Duty, Expect, Failure, Key, Member, NodeId,
     Op, Position, RangeId, RangeRequest, Refusal, Request, Response, ScanKind, Scanned, Span,
-    TOKENS_KEY, Timestamp, Value, wire,
+    TOKENS_KEY, Timestamp, Value, format9, versioned,
 };
 
 use crate::joins::Joins;
@@ -72,13 +72,35 @@ struct Stored {
     fact: Fact,
 }
 
-impl Stored {
-    fn encode(&self) -> Value {
-        Value::new(&wire::encode(self))
+impl From<format9::Stored> for Stored {
+    fn from(old: format9::Stored) -> Self {
+        let fact = match old.fact {
+            format9::Fact::Duty(node, duty) => Fact::Duty(node, duty),
+            format9::Fact::ManualPlacement(range) => Fact::ManualPlacement(range),
+            format9::Fact::Member(member) => Fact::Member(member),
+            format9::Fact::Route(descriptor) => Fact::Route(descriptor.into()),
+            format9::Fact::Joins(joins) => Fact::Joins(format9::unchanged(joins)),
+        };
+        Self { revision: old.revision, fact }
+    }
+}
+
+/// A row, with the very bytes that a compare-and-set must name. They may be of an earlier format.
+#[derive(Clone, Debug, PartialEq)]
+struct Row {
+    stored: Stored,
+    value: Value,
+}
+
+impl Row {
+    fn encode(stored: Stored) -> Self {
+        Self { value: Value::new(&versioned::encode(&stored)), stored }
     }
 
     fn decode(value: &Value) -> Self {
-        wire::decode(value).expect("only directory leaders write the directory's rows")
+        let stored = versioned::decode::<Stored, format9::Stored>(value);
+        let stored = stored.expect("only directory leaders write the directory's rows");
+        Self { stored, value: value.clone() }
     }
 }
 
@@ -159,19 +181,20 @@ impl Loader {
 /// The rows as last seen, and the changes that they still lack.
 #[derive(Debug, Default)]
 pub struct Store {
-    stored: BTreeMap<Slot, Stored>,
+    stored: BTreeMap<Slot, Row>,
     /// What each row that is not yet known to be right should hold.
     wanted: BTreeMap<Slot, Option<Fact>>,
     /// The wanted rows for which no write is under way.
     queued: BTreeSet<Slot>,
-    sent: BTreeMap<Slot, Option<Stored>>,
+    sent: BTreeMap<Slot, Option<Row>>,
 }
 
 impl Store {
     /// Has `fact` stored, unless it seems to be already.
     pub fn put(&mut self, fact: Fact) {
         let slot = fact.slot();
-        if !self.is_saved(slot) || self.stored.get(&slot).is_none_or(|old| old.fact != fact) {
+        if !self.is_saved(slot) || self.stored.get(&slot).is_none_or(|old| old.stored.fact != fact)
+        {
             self.want(slot, Some(fact));
         }
     }
@@ -206,10 +229,10 @@ impl Store {
         }
         let slot = self.queued.pop_first()?;
         let old = self.stored.get(&slot);
-        let revision = old.map_or(1, |old| old.revision + 1);
-        let new = self.wanted[&slot].clone().map(|fact| Stored { revision, fact });
-        let request =
-            compare_and_set(slot, old.map(Stored::encode), new.as_ref().map(Stored::encode));
+        let revision = old.map_or(1, |old| old.stored.revision + 1);
+        let new = self.wanted[&slot].clone().map(|fact| Row::encode(Stored { revision, fact }));
+        let value = |row: &Row| row.value.clone();
+        let request = compare_and_set(slot, old.map(value), new.as_ref().map(value));
         self.sent.insert(slot, new);
         Some((slot, request))
     }
@@ -223,10 +246,10 @@ impl Store {
         };
         let held = match refusal {
             None => sent.clone(),
-            Some(Refusal::Mismatch { value, .. }) => Some(Stored::decode(&value)),
+            Some(Refusal::Mismatch { value, .. }) => Some(Row::decode(&value)),
             Some(_) => None,
         };
-        if held == sent && self.wanted[&slot] == sent.map(|sent| sent.fact) {
+        if held == sent && self.wanted[&slot] == sent.map(|sent| sent.stored.fact) {
             self.wanted.remove(&slot);
         } else {
             self.queued.insert(slot);
@@ -238,9 +261,9 @@ impl Store {
     }
 
     fn found(&mut self, value: &Value) -> Fact {
-        let stored = Stored::decode(value);
-        let fact = stored.fact.clone();
-        self.stored.insert(fact.slot(), stored);
+        let row = Row::decode(value);
+        let fact = row.stored.fact.clone();
+        self.stored.insert(fact.slot(), row);
         fact
     }
 

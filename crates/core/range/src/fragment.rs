@@ -21,7 +21,8 @@ use std::mem;
 
 use bytes::Bytes;
 
-// A whole command begins with the number of its variant, which is far lower.
+// A whole command begins with its format tag, or in format 9 with the number of its variant.
+// Both are lower.
 const FIRST: u8 = 0xfd;
 const MIDDLE: u8 = 0xfe;
 const LAST: u8 = 0xff;

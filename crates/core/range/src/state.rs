@@ -1,5 +1,7 @@
 //! The replicated state of a range, and the commands that change it.
 
+mod conversion;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,7 +11,7 @@ use tally_storage::LogPoint;
 use tally_txn::{Locks, Redo};
 use tally_types::{
     Ancestry, Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Resumption, Span,
-    Timestamp, VersionVector, wire,
+    Timestamp, VersionVector, format9, versioned, wire,
 };
 
 use crate::{
@@ -90,7 +92,7 @@ impl Command {
     pub fn encode(&self) -> Vec<u8> {
         let body = if let Self::Redo { redo, .. } = self { &redo.body[..] } else { &[] };
         let mut data = Vec::with_capacity(body.len() + 48);
-        wire::append(self, &mut data);
+        versioned::append(self, &mut data);
         data.extend_from_slice(body);
         data
     }
@@ -98,7 +100,7 @@ impl Command {
     /// Reads a log entry's data.
     pub fn decode(data: &Bytes) -> Result<Self, wire::Malformed> {
         let mut rest = &data[..];
-        let mut command = wire::take(&mut rest)?;
+        let mut command = versioned::take::<Self, format9::Command>(&mut rest)?;
         match &mut command {
             Self::Redo { redo, .. } => redo.body = data.slice_ref(rest),
             _ => wire::decode(rest)?,
@@ -232,7 +234,12 @@ impl RangeState {
 
     /// The form in which the state is saved and sent.
     pub fn encode(&self) -> Bytes {
-        wire::encode(self).into()
+        versioned::encode(self).into()
+    }
+
+    /// Reads a state that was saved or sent.
+    pub fn decode(bytes: &[u8]) -> Result<Self, wire::Malformed> {
+        versioned::decode::<Self, format9::RangeState>(bytes)
     }
 
     /// When the books began. Splits and merges keep it, so all data ranges agree.

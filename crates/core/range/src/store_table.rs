@@ -20,7 +20,7 @@
 
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
-use tally_types::{Descriptor, NodeId};
+use tally_types::{Descriptor, NodeId, format9};
 
 use crate::{Disk, Host};
 
@@ -142,6 +142,24 @@ impl StoreTable {
     /// Drops the nodes that have left the range.
     pub fn keep_members(&mut self, descriptor: &Descriptor) {
         self.0.retain(|(node, _)| descriptor.members().any(|member| member == *node));
+    }
+}
+
+impl From<format9::StoreId> for StoreId {
+    fn from(format9::StoreId { lineage, copy, was_put_back }: format9::StoreId) -> Self {
+        Self { lineage, copy, was_put_back }
+    }
+}
+
+impl From<format9::Admission> for Admission {
+    fn from(format9::Admission { node, old, new }: format9::Admission) -> Self {
+        Self { node, old: old.map(StoreId::from), new: new.into() }
+    }
+}
+
+impl From<Vec<(NodeId, format9::StoreId)>> for StoreTable {
+    fn from(old: Vec<(NodeId, format9::StoreId)>) -> Self {
+        Self(old.into_iter().map(|(node, store)| (node, store.into())).collect())
     }
 }
 

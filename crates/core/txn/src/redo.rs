@@ -7,7 +7,7 @@ use std::mem;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_storage::{Change, Changes, Garbage};
-use tally_types::{Key, Record, Timestamp};
+use tally_types::{Key, Record, Timestamp, format9};
 
 use crate::locks::{LockLog, LockTable, Locks};
 
@@ -47,6 +47,12 @@ impl Redo {
     /// How many bytes the redo gives the engine.
     pub fn stored_bytes(&self) -> usize {
         self.body.len() - self.lock_bytes
+    }
+}
+
+impl From<format9::Redo> for Redo {
+    fn from(format9::Redo { high, horizon, lock_bytes, kept_segments }: format9::Redo) -> Self {
+        Self { high, horizon, lock_bytes, kept_segments, body: Bytes::new() }
     }
 }
 

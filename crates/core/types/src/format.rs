@@ -6,6 +6,9 @@
 //! writes it. Each release can then run beside the release before, and can be rolled back to it. So
 //! a cluster is upgraded one node at a time, with nothing to agree on. A release must go on reading
 //! whatever an earlier release may have stored, since history is never rewritten.
+//!
+//! The step from stored format 9 to 10 is the exception: it takes one release, and all nodes stop
+//! for it.
 
 use std::fmt;
 
@@ -20,11 +23,11 @@ pub struct Formats {
     pub newest: u8,
 }
 
-/// This release's formats for messages. Formats 1 to 8 were never released.
-pub const FORMATS: Formats = Formats { writes: 10, oldest: 10, newest: 10 };
+/// This release's formats for messages.
+pub const FORMATS: Formats = Formats { writes: 11, oldest: 11, newest: 11 };
 
-/// This release's formats for disks and backups.
-pub const STORED_FORMATS: Formats = Formats { writes: 9, oldest: 6, newest: 9 };
+/// This release's formats for disks and backups. Formats 1 to 8 were never released.
+pub const STORED_FORMATS: Formats = Formats { writes: 10, oldest: 9, newest: 10 };
 
 const _: () = assert!(FORMATS.reads(FORMATS.writes) && STORED_FORMATS.reads(STORED_FORMATS.writes));
 

@@ -49,6 +49,7 @@ mod call_id;
 mod cluster;
 mod committed;
 mod format;
+pub mod format9;
 mod key;
 pub mod limits;
 mod overload;
@@ -65,6 +66,7 @@ mod time;
 mod timings;
 mod transaction;
 mod version_vector;
+pub mod versioned;
 pub mod wire;
 
 pub use bytes::{SmallBytes, rank};

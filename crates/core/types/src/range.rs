@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, NodeId, Position, Span, Timestamp, Value, VersionVector};
+use crate::{Key, NodeId, Position, Span, Timestamp, Value, VersionVector, format9};
 
 /// Names a range. A range keeps its id and its start for life, and ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -278,4 +278,22 @@ pub struct LogPoint {
     pub index: u64,
     /// The term in which it was proposed.
     pub term: u64,
+}
+
+impl From<format9::Descriptor> for Descriptor {
+    fn from(old: format9::Descriptor) -> Self {
+        let format9::Descriptor {
+            id, generation, span, voters, outgoing, learners, pinned, ..
+        } = old;
+        let ancestry = format9::unchanged(old.ancestry);
+        Self { id, generation, span, voters, outgoing, learners, pinned, ancestry }
+    }
+}
+
+impl From<format9::Resumption> for Resumption {
+    fn from(old: format9::Resumption) -> Self {
+        let convert = |old: format9::Descriptor| Arc::new(old.into());
+        let (range, neighbour) = (convert(old.range), old.neighbour.map(convert));
+        Self { range, generation: old.generation, neighbour }
+    }
 }

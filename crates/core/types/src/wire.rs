@@ -13,8 +13,14 @@ use serde::{
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
-#[error("malformed message: {0}")]
-pub struct Malformed(#[from] postcard::Error);
+pub enum Malformed {
+    /// They do not decode.
+    #[error("malformed message: {0}")]
+    Encoding(#[from] postcard::Error),
+    /// They are [tagged](crate::versioned) with a format that this release does not read.
+    #[error("a value is of format {0}")]
+    Format(u8),
+}
 
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

@@ -278,8 +278,10 @@ impl FormatMark {
     /// impossible.
     fn admit(&self, formats: Formats) -> anyhow::Result<()> {
         formats.check(self.holds)?;
+        // No release lies between these two, and all nodes stop for the step.
+        let is_step_to_10 = (self.holds, formats.writes) == (9, 10);
         ensure!(
-            formats.writes <= self.ready_for,
+            formats.writes <= self.ready_for || is_step_to_10,
             "the last release here cannot read format {}, which this one writes; run the one \
              between, or restore a backup into a new cluster",
             formats.writes
@@ -429,18 +431,12 @@ mod tests {
         assert!(dir.store().join("books").exists());
     }
 
-    /// Its ranges' states have no eras and no ancestry, and would be taken for damage.
     #[test]
-    fn a_disk_of_format_7_is_refused() {
-        let mark = FormatMark { holds: 7, ready_for: 7 };
-        assert!(mark.admit(STORED_FORMATS).is_err());
-    }
-
-    /// Its ranges' descriptors have a shorter ancestry.
-    #[test]
-    fn a_disk_of_format_8_is_refused() {
-        let mark = FormatMark { holds: 8, ready_for: 8 };
-        assert!(mark.admit(STORED_FORMATS).is_err());
+    fn a_disk_of_format_9_is_admitted_and_none_before() {
+        for format in 6..=9 {
+            let mark = FormatMark { holds: format, ready_for: format };
+            assert_eq!(mark.admit(STORED_FORMATS).is_ok(), format == 9);
+        }
     }
 
     #[test]

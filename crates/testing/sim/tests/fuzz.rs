@@ -16,7 +16,7 @@ use tally_storage::{Change, chunk};
 use tally_txn::Locks;
 use tally_types::{
     Call, DataRequest, DirectoryRequest, Duty, Key, NodeId, Order, Position, RangeId, RangeRequest,
-    Reply, Request, ScanKind, Span, Timestamp, When, wire,
+    Reply, Request, ScanKind, Span, Timestamp, When, versioned, wire,
 };
 
 /// Messages, log entries and range states from a run with commits, splits and snapshots.
@@ -41,9 +41,16 @@ fn decodes<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
     true
 }
 
+/// The same, for what follows a format tag.
+fn decodes_untagged<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
+    bytes.strip_prefix(&*versioned::encode(&())).is_some_and(decodes::<T>)
+}
+
 /// Says which of the decoders took the bytes.
 fn decode_as_everything(bytes: &[u8]) -> [bool; 5] {
-    if let Ok(Command::Redo { redo, .. }) = Command::decode(&bytes.to_vec().into()) {
+    let command = Command::decode(&bytes.to_vec().into());
+    let is_command = command.is_ok() && decodes_untagged::<Command>(bytes);
+    if let Ok(Command::Redo { redo, .. }) = command {
         drop(Change::decode_all(redo.apply_to(&mut Locks::default())));
     }
     drop(Change::decode_all(bytes.to_vec().into()));
@@ -52,8 +59,8 @@ fn decode_as_everything(bytes: &[u8]) -> [bool; 5] {
         decodes::<Frame>(bytes),
         decodes::<Vec<Call>>(bytes),
         decodes::<Vec<Reply>>(bytes),
-        decodes::<Command>(bytes),
-        decodes::<RangeState>(bytes),
+        is_command,
+        RangeState::decode(bytes).is_ok() && decodes_untagged::<RangeState>(bytes),
     ]
 }
 

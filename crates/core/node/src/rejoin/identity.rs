@@ -19,6 +19,8 @@
 //!
 //! A store that has forgotten gets a new [`StoreId`], which each range must admit.
 
+mod conversion;
+
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -27,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use tally_range::{RangeState, StoreId};
 use tally_storage::{Engine, Entry, Error, Log, LogPoint, LogWrite, Result, StoredLog, Write};
 use tally_txn::TimestampBlocks;
-use tally_types::{Map, NodeId, RangeId, Timestamp, testhooks::reached, wire};
+use tally_types::{Map, NodeId, RangeId, Timestamp, format9, testhooks::reached, versioned};
 
 use super::witness::Successor;
 use crate::Config;
@@ -77,8 +79,12 @@ impl EngineRecord {
         Self { mark, cluster, was_ready: true }
     }
 
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(versioned::decode::<Self, format9::EngineRecord>(bytes)?)
+    }
+
     pub fn save(self) -> Write {
-        Write::State(STORE_RECORD, Some(wire::encode(&self).into()))
+        Write::State(STORE_RECORD, Some(versioned::encode(&self).into()))
     }
 }
 
@@ -126,11 +132,11 @@ impl LogRecord {
             return Ok(None);
         }
         let entries = log.read(STORE_RECORD, last, last + 1, usize::MAX)?;
-        Ok(Some(wire::decode(&entries[0].data)?))
+        Ok(Some(versioned::decode::<Self, format9::LogRecord>(&entries[0].data)?))
     }
 
     fn save(&self) -> [(RangeId, LogWrite); 2] {
-        let (index, data) = (self.mark.count, wire::encode(self).into());
+        let (index, data) = (self.mark.count, versioned::encode(self).into());
         let append = LogWrite::Append(vec![Entry { index, term: 1, data, ..Entry::default() }]);
         let truncate = LogWrite::Truncate(LogPoint { index: index - 1, term: 1 });
         [append, truncate].map(|write| (STORE_RECORD, write))
@@ -215,10 +221,10 @@ impl Identity {
         rng: &mut impl Rng,
     ) -> Result<(Self, Contents)> {
         let (in_engine, states) = take_record::<Bytes>(engine.recover()?);
-        let in_engine: Option<EngineRecord> = in_engine.map(|it| wire::decode(&it)).transpose()?;
+        let in_engine = in_engine.map(|it| EngineRecord::decode(&it)).transpose()?;
         let (in_log, logs) = take_record(log.recover()?);
         let in_log = LogRecord::read(log, &in_log.unwrap_or_default())?;
-        let states = states.iter().map(|(_, state)| Ok(wire::decode(state)?));
+        let states = states.iter().map(|(_, state)| Ok(RangeState::decode(state)?));
         let mut contents = Contents { states: states.collect::<Result<_>>()?, logs };
         let cluster = cluster_of(in_log.as_ref(), in_engine, &contents)?;
 

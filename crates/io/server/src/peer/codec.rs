@@ -185,7 +185,7 @@ mod tests {
 
     #[tokio::test]
     async fn an_unknown_version_is_named() {
-        let error = Hello::read(&mut &b"tallydb\x0b"[..]).await.unwrap_err();
-        assert!(error.to_string().starts_with("format 11 is too new for this release"), "{error}");
+        let error = Hello::read(&mut &b"tallydb\x63"[..]).await.unwrap_err();
+        assert!(error.to_string().starts_with("format 99 is too new for this release"), "{error}");
     }
 }

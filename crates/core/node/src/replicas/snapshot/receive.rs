@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tally_range::RangeState;
 use tally_storage::{Answer, Handle, LogPoint, Query, Supplement};
-use tally_types::{NodeId, RangeId, Span, Uptime, testhooks::reached, wire};
+use tally_types::{NodeId, RangeId, Span, Uptime, testhooks::reached};
 
 use super::{KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
 use crate::{net::frame::SnapshotStep, store::queries::Job};
@@ -140,7 +140,7 @@ impl Receiver {
         let is_awaited =
             |next: &&mut IncomingSnapshot| next.number == number && next.asked.is_some();
         let Some(incoming) = self.0.get_mut(&key).filter(is_awaited) else { return };
-        let both = incoming.own.zip(wire::decode::<RangeState>(&state).ok());
+        let both = incoming.own.zip(RangeState::decode(&state).ok());
         let Some((own, theirs)) = both.filter(|(own, theirs)| own.applied == theirs.applied) else {
             return self.0.remove(&key).expect("it was just seen").abandon(key, context);
         };
@@ -226,7 +226,7 @@ impl Receiver {
         incoming.release_own(context);
         context.tell(from, id, SnapshotStep::End);
         let state = match incoming.state {
-            Some(state) if staged => wire::decode(&state).ok(),
+            Some(state) if staged => RangeState::decode(&state).ok(),
             _ => None,
         };
         if state.is_none() {

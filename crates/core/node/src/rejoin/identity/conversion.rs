@@ -1,0 +1,36 @@
+//! Converts the store's records of [format 9](format9).
+
+use tally_types::format9::{self, unchanged};
+
+use super::{ClusterId, EngineRecord, LogRecord, Mark};
+
+impl From<format9::Mark> for Mark {
+    fn from(format9::Mark { store, generation, run, count }: format9::Mark) -> Self {
+        Self { store: store.into(), generation, run, count }
+    }
+}
+
+impl From<format9::EngineRecord> for EngineRecord {
+    fn from(format9::EngineRecord { mark, cluster, was_ready }: format9::EngineRecord) -> Self {
+        Self { mark: mark.into(), cluster: cluster.map(ClusterId), was_ready }
+    }
+}
+
+impl From<format9::LogRecord> for LogRecord {
+    fn from(old: format9::LogRecord) -> Self {
+        Self {
+            mark: old.mark.into(),
+            cluster: old.cluster.map(ClusterId),
+            runs: unchanged(old.runs),
+            flushed: old.flushed,
+            confirmed: old.confirmed,
+            peers: old.peers.into_iter().map(|(node, mark)| (node, mark.into())).collect(),
+            was_vouched: old.was_vouched,
+            enrolled: old.enrolled,
+            successors: unchanged(old.successors),
+            strangers: old.strangers,
+            blocks: unchanged(old.blocks),
+            knows_its_blocks: old.knows_its_blocks,
+        }
+    }
+}

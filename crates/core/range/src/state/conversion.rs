@@ -1,0 +1,64 @@
+//! Converts the states and commands of [format 9](format9).
+
+use std::sync::Arc;
+
+use tally_types::format9::{self, unchanged};
+
+use super::{Command, MergeData, RangeState};
+
+impl From<format9::RangeState> for RangeState {
+    fn from(old: format9::RangeState) -> Self {
+        Self {
+            descriptor: Arc::new(old.descriptor.into()),
+            stores: old.stores.into(),
+            applied: old.applied,
+            locks: unchanged(old.locks),
+            subsumed: old.subsumed,
+            offered: old.offered,
+            horizon: old.horizon,
+            continuous_since: old.continuous_since,
+            archive: unchanged(old.archive),
+            contents: old.contents,
+            founded: old.founded,
+            opened: old.opened,
+            high: old.high,
+            promised: old.promised,
+            end_since: old.end_since,
+            refused: old.refused,
+            revived: old.revived,
+            ceiling: old.ceiling,
+            eras: unchanged(old.eras),
+            cold_start: old.cold_start,
+            writes: unchanged(old.writes),
+        }
+    }
+}
+
+impl From<format9::Command> for Command {
+    fn from(old: format9::Command) -> Self {
+        use format9::Command as Old;
+        match old {
+            Old::Redo { opened, redo } => Self::Redo { opened, redo: redo.into() },
+            Old::Open(proposed) => Self::Open(proposed),
+            Old::Close(high) => Self::Close(high),
+            Old::Split { at, id, pinned } => Self::Split { at, id, pinned },
+            Old::Pin => Self::Pin,
+            Old::Subsume => Self::Subsume,
+            Old::Offer => Self::Offer,
+            Old::AbortMerge => Self::AbortMerge,
+            Old::Refuse(generation) => Self::Refuse(generation),
+            Old::Absorb(data) => {
+                Self::Absorb(Box::new(MergeData { state: data.state.into(), chunks: data.chunks }))
+            }
+            Old::Advance(contents) => Self::Advance(contents),
+            Old::Barrier => Self::Barrier,
+            Old::Admit(admission) => Self::Admit(admission.into()),
+            Old::Archive(step) => Self::Archive(unchanged(step)),
+            Old::Revive => Self::Revive,
+            Old::Resume(resumption, at) => Self::Resume((*resumption).into(), at),
+            Old::Ceiling(time) => Self::Ceiling(time),
+            Old::OpenEra(proposed) => Self::OpenEra(proposed),
+            Old::OpenCold(proposed) => Self::OpenCold(proposed),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+#!/usr/bin/env python3
+"""Makes the fixtures of one stored format, with the release that writes it. See README.md.
+
+tests/formats/make_fixtures.py TALLYDB OUT [NAME...]
+"""
+
+import itertools
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from books import LOAD_ACCOUNTS, Books, transfer
+from lab import Lab, wait_until
+
+Stage = Callable[[Lab], Books]
+
+
+def filled(lab: Lab, *flags: str) -> Books:
+    lab.found(*flags)
+    books = Books(lab)
+    books.fill()
+    return books
+
+
+def alone(lab: Lab) -> Books:
+    """One node, stopped gracefully."""
+    return filled(lab, "--nodes", "1")
+
+
+def secure(lab: Lab) -> Books:
+    """Three nodes with tokens, one of which is withdrawn, stopped gracefully."""
+    books = filled(lab, "--nodes", "3", "--secure")
+    books.make_tokens()
+    return books
+
+
+def killed(lab: Lab) -> Books:
+    """Five nodes, killed under a load of transfers across ranges. Zones are far apart, so many are undecided."""
+    books = filled(lab, "--zone-rtt", "40ms")
+    numbers, is_over = itertools.count(), threading.Event()
+
+    def keep_paying() -> None:
+        while not is_over.is_set():
+            number = next(numbers)
+            payer, payee = (LOAD_ACCOUNTS[(number + step) % len(LOAD_ACCOUNTS)] for step in (0, 1))
+            books.try_transfer(transfer(f"load-{number}", {payer: -number - 1, payee: number + 1}))
+
+    clients = [threading.Thread(target=keep_paying) for _ in range(24)]
+    for client in clients:
+        client.start()
+        time.sleep(0.007)
+    time.sleep(0.8)
+    is_over.set()
+    lab.kill()
+    for client in clients:
+        client.join()
+    return books
+
+
+def merging(lab: Lab) -> Books:
+    """Five nodes, killed while several merges are under way, each at another step."""
+    books = filled(lab)
+    starts = [5, 25, 45, 65, 85, 105, 205, 305, 405, 505, 605, 705]
+    for start in starts:
+        for account in (start, start + 10):
+            lab.ask("POST", "/v1/admin/split", {"account": account})
+    lab.run("lab", "up", "--zone-rtt", "120ms")
+    ranges = [lab.ask("GET", f"/v1/ranges?account={start}")[1]["ranges"][0]["id"] for start in starts]
+    merges = []
+    for range_id in ranges:
+        merges.append(lab.spawn("range", "merge", str(range_id)))
+        time.sleep(0.12)
+    lab.kill()
+    for merge in merges:
+        merge.kill()
+        merge.wait()
+    lab.edit(zone_rtt="2ms")
+    return books
+
+
+def revived(lab: Lab) -> Books:
+    """Five nodes that lost three disks and went on from the other two, killed soon afterwards."""
+    books = filled(lab)
+    # A late write to every range lets the survivors show that they have all of the users' keys.
+    time.sleep(4)
+    books.write("/v1/transfers", transfer("everywhere", dict(zip(LOAD_ACCOUNTS, (-3, 1, 1, 1), strict=True))))
+    time.sleep(1)
+    lab.kill(1, 2, 3)
+    for node in (1, 2, 3):
+        shutil.rmtree(lab.dir / f"data/node{node}")
+        lab.run("lab", "start", str(node))
+    time.sleep(10)
+    lab.kill(1)
+    lab.edit(flags=["--trust-disk"])
+    lab.run("lab", "start", "1")
+    lab.edit(flags=[])
+    wait_until(lambda: lab.succeeds("range", "verify"))
+    books.write("/v1/transfers", transfer("after the revival", {1: -3, 300: 3}))
+    lab.kill()
+    return books
+
+
+def archived(lab: Lab) -> Books:
+    """Three nodes whose history is in an archive, and has left their disks. They are killed while they archive more."""
+    books = filled(lab, "--nodes", "3", "--archive-after", "2s")
+    wait_until(books.is_evicted)
+    books.write("/v1/transfers", transfer("not yet archived", {1: -3, 300: 3}))
+    time.sleep(2)
+    lab.kill()
+    return books
+
+
+def backups(lab: Lab) -> Books:
+    """A full backup, and a layer on it."""
+    lab.found("--nodes", "1")
+    books, place = Books(lab), str(lab.dir / "backups")
+    books.fill(midway=lambda: lab.run("backup", "--to", place))
+    lab.run("backup", "--to", place, "--incremental")
+    return books
+
+
+def archived_backup(lab: Lab) -> Books:
+    """A backup that names the files of an archive."""
+    books = filled(lab, "--nodes", "1", "--archive-after", "2s")
+    wait_until(books.is_evicted)
+    books.write("/v1/transfers", transfer("not yet archived", {1: -3, 300: 3}))
+    summary = lab.run("backup", "--json", "--to", str(lab.dir / "backups"), "--archive", str(lab.dir / "archive"))
+    assert int(json.loads(summary)["archived_items"]) > 0, summary
+    return books
+
+
+STAGES: list[Stage] = [alone, secure, killed, merging, revived, archived, backups, archived_backup]
+
+
+def make(stage: Stage, tallydb: Path, out: Path) -> None:
+    """Stages a lab and copies its files. Then it starts the lab again, to store the release's own answers."""
+    with tempfile.TemporaryDirectory() as work:
+        lab, fixture = Lab(tallydb, Path(work) / "lab"), Path(work) / "fixture"
+        try:
+            books = stage(lab)
+            stopped_at = lab.now()
+            lab.run("lab", "down")
+            is_backup = (lab.dir / "backups").exists()
+            parts = ["backups", "archive"] if is_backup else ["lab.json", "data", "archive"]
+            fixture.mkdir()
+            subprocess.run(
+                ["cp", "-a", *(it for it in parts if (lab.dir / it).exists()), fixture], cwd=lab.dir, check=True
+            )
+            lab.run("lab", "up")
+            answers = {"stopped_at": stopped_at, "exchanges": books.answers(stopped_at, is_backup)}
+        finally:
+            lab.run("lab", "down")
+        (fixture / "answers.json").write_text(json.dumps(answers, indent=1))
+        archive = out / f"{stage.__name__.replace('_', '-')}.tar.xz"
+        pack = ["tar", "--sparse", "--owner=0", "--group=0", "--numeric-owner", "--use-compress-program=xz -9"]
+        subprocess.run([*pack, "--create", "--file", archive, "--directory", fixture, "."], check=True)
+        print(f"{archive}: {archive.stat().st_size} bytes")
+
+
+def main(tallydb: str, out: str, *names: str) -> None:
+    for stage in STAGES:
+        if not names or stage.__name__ in names:
+            make(stage, Path(tallydb).resolve(), Path(out).resolve())
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
