@@ -55,30 +55,39 @@ fn accounts(page: Scanned, at: Timestamp) -> Result<Vec<Account>, Error> {
     rows.map(|(id, row)| Account::from_row(id, row, at)).collect()
 }
 
-/// Each comes with its account as the entry left it.
-const ENTRIES: Table<(Account, Entry)> = Table {
+struct EntryRow {
+    entry: Entry,
+    /// As the entry's commit left it.
+    account: Account,
+    /// How many of the account's entries with the same timestamp came before it.
+    position: u64,
+}
+
+const ENTRIES: Table<EntryRow> = Table {
     columns: &[
-        ("account", Id(|(account, _)| account.id.0)),
-        ("payer", Id(|(_, entry)| entry.payer.0)),
-        ("id", Text(|(_, entry)| entry.id.as_str())),
-        ("currency", Text(|(account, _)| account.currency.as_str())),
-        ("amount", Amount(|(_, entry)| entry.amount)),
-        ("balance", Amount(|(_, entry)| entry.balance)),
-        ("timestamp", Number(|(_, entry)| entry.timestamp.0)),
-        ("time", Time(|(_, entry)| entry.timestamp)),
+        ("account", Id(|it| it.account.id.0)),
+        ("payer", Id(|it| it.entry.payer.0)),
+        ("id", Text(|it| it.entry.id.as_str())),
+        ("currency", Text(|it| it.account.currency.as_str())),
+        ("amount", Amount(|it| it.entry.amount)),
+        ("balance", Amount(|it| it.entry.balance)),
+        ("timestamp", Number(|it| it.entry.timestamp.0)),
+        ("time", Time(|it| it.entry.timestamp)),
+        ("position", Number(|it| it.position)),
     ],
     source: Source::Scan { key: "account", kind: ScanKind::Versions, read: entries },
 };
 
-fn entries(page: Scanned, _: Timestamp) -> Result<Vec<(Account, Entry)>, Error> {
+fn entries(page: Scanned, _: Timestamp) -> Result<Vec<EntryRow>, Error> {
     let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
     let mut entries = Vec::with_capacity(versions.len());
     for (key, version) in versions {
         let Some((id, row)) = keys::parse_account(&key).zip(version.head.row.as_ref()) else {
             continue;
         };
-        for entry in Entry::from_version(&version)? {
-            entries.push((Account::from_row(id, row, entry.timestamp)?, entry));
+        for (position, entry) in (0..).zip(Entry::from_version(&version)?.into_iter().rev()) {
+            let account = Account::from_row(id, row, entry.timestamp)?;
+            entries.push(EntryRow { entry, account, position });
         }
     }
     Ok(entries)
@@ -102,6 +111,7 @@ const TRANSFERS: Table<(Transfer, Receipt)> = Table {
         ("reverses_id", MaybeText(|(it, _)| Some(it.reverses()?.id.as_str()))),
         ("effective_at", MaybeTime(|(it, _)| it.effective_at())),
         ("hold", MaybeText(|(it, _)| Some(it.hold()?.as_str()))),
+        ("position", Number(|(it, _)| it.place_in_batch().unwrap_or(0).into())),
     ],
     source: Source::Scan {
         key: "payer",

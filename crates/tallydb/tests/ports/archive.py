@@ -32,3 +32,5 @@ with psycopg.connect(f"postgresql://auditor@{address}/tallydb") as tallydb:
     ]:
         ours, theirs = (sorted(it.execute(query).fetchall()) for it in (files, tallydb))
         assert ours and ours == theirs, (query, set(ours) ^ set(theirs))
+    in_order = "SELECT account, id, balance FROM entries ORDER BY account, timestamp, position"
+    assert files.execute(in_order).fetchall() == tallydb.execute(in_order).fetchall()

@@ -76,6 +76,31 @@ fn an_order_shows_with_its_captures_and_its_refund() {
     assert_eq!(cluster.sql(holds), "order-9|captured|600|401|f");
 }
 
+/// The line of the SQL guide that has this in it.
+fn guides_line(part: &str) -> &'static str {
+    const GUIDE: &str = include_str!("../../../../docs/developers/sql.md");
+    GUIDE.lines().find(|line| line.contains(part)).expect("the guide has it")
+}
+
+#[test]
+fn the_guides_statement_and_export_follow_an_atomic_batch_in_order() {
+    let cluster = Cluster::start(1);
+    let steps = [("sale", 1, 2, 1000), ("fee", 2, 300, 30), ("payout", 2, 1, 1900)];
+    let steps = steps.map(|(id, from, to, amount)| transfer(id, from, to, amount));
+    cluster.post("/v1/transfers/batch", json!({"mode": "atomic", "transfers": steps})).ok();
+    let columns = |rows: &str, wanted: [usize; 2]| -> Vec<String> {
+        rows.lines().map(|row| wanted.map(|it| row.split('|').nth(it).unwrap()).join(" ")).collect()
+    };
+    let in_order = ["funding 1000", "sale 2000", "fee 1970", "payout 70"];
+    let statement = cluster.sql(guides_line("FROM entries WHERE account = 2"));
+    assert_eq!(columns(&statement, [2, 4]), in_order);
+    let export = cluster.sql(guides_line(r"\copy").split(['(', ')']).nth(1).unwrap());
+    let of_account: Vec<_> = export.lines().filter(|row| row.starts_with("2|")).collect();
+    assert_eq!(columns(&of_account.join("\n"), [2, 5]), in_order);
+    let transfers = cluster.sql("SELECT id, position FROM transfers ORDER BY timestamp, position");
+    assert_eq!(transfers, "funding|0\nsale|0\nfee|1\npayout|2");
+}
+
 #[test]
 fn a_capture_that_takes_nothing_from_its_payer_is_still_the_payers() {
     let cluster = Cluster::start(1);
