@@ -18,7 +18,7 @@ use pgwire::api::Type;
 use crate::{
     dialect::{self, catalog::EMPTY_TABLES},
     engine::{DATABASE, VERSION},
-    session,
+    settings,
 };
 
 const SCHEMA: &str = "pg_catalog";
@@ -106,7 +106,7 @@ fn attribute_corrections() -> Result<Vec<(&'static str, Expr)>> {
 
 /// A function cannot see the session, so it can tell only the settings that no session can change.
 fn fixed_setting(name: &str) -> Result<String> {
-    match session::fixed(name) {
+    match settings::fixed(name) {
         Some(value) => Ok(value.into()),
         None => {
             not_impl_err!("{name} in current_setting or set_config is not supported (use SHOW)")

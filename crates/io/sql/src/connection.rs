@@ -14,16 +14,16 @@ use pgwire::{
         response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
         startup::ParameterStatus,
     },
-    tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls},
+    tokio::server::negotiate_tls,
 };
 use tokio::{
     io::Interest,
     net::TcpStream,
     time::{sleep, timeout},
 };
-use tokio_util::codec::Framed;
 
 use crate::{
+    codec::{Socket, Strict},
     error::{Error, Result},
     login::{SessionSlot, login},
     planning::block_on,
@@ -37,16 +37,14 @@ use crate::{
 /// How often a running query checks that its client is still there.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
-pub type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
-
 pub struct Connection {
     pub socket: Socket,
     pub slot: SessionSlot,
     pub session: Session,
     pub statements: HashMap<String, Arc<Prepared>>,
     pub portals: Portals,
-    /// The time zone that the client was last told.
-    reported_zone: String,
+    /// The settings as the client was last told them.
+    reported: [(&'static str, String); 3],
 }
 
 impl Connection {
@@ -63,15 +61,15 @@ impl Connection {
         };
         socket.set_state(PgWireConnectionState::ReadyForQuery);
         let (statements, portals) = Default::default();
-        let reported_zone = session.zone_name().into();
-        Self { socket, slot, session, statements, portals, reported_zone }.converse(&watched).await
+        let (socket, reported) = (socket.map_codec(Strict), session.reported());
+        Self { socket, slot, session, statements, portals, reported }.converse(&watched).await
     }
 
     async fn converse(mut self, watched: &TcpStream) -> io::Result<()> {
         self.ready().await?;
         // After an error in the extended protocol, all is ignored up to the next `Sync`.
         let mut skipping = false;
-        while let Some(Ok(message)) = self.socket.next().await {
+        while let Some(Ok((message, checked))) = self.socket.next().await {
             let simple = matches!(message, Message::Query(_));
             match message {
                 Message::Terminate(_) => break,
@@ -81,7 +79,11 @@ impl Connection {
                 }
                 _ if skipping => {}
                 message => {
-                    if let Err(error) = self.answer_unless_stopped(message, watched).await {
+                    let answered = match checked {
+                        Ok(()) => self.answer_unless_stopped(message, watched).await,
+                        refused => refused,
+                    };
+                    if let Err(error) = answered {
                         self.session.fail();
                         self.portals.clear();
                         self.socket.send(error.message("ERROR")).await?;
@@ -102,10 +104,12 @@ impl Connection {
             self.session.end(true);
             self.portals.clear();
         }
-        if self.reported_zone != self.session.zone_name() {
-            self.reported_zone = self.session.zone_name().into();
-            let report = ParameterStatus::new("TimeZone".into(), self.reported_zone.clone());
-            self.socket.feed(Answer::ParameterStatus(report)).await?;
+        for (told, setting) in self.reported.iter_mut().zip(self.session.reported()) {
+            if *told != setting {
+                let report = ParameterStatus::new(setting.0.into(), setting.1.clone());
+                self.socket.feed(Answer::ParameterStatus(report)).await?;
+                *told = setting;
+            }
         }
         self.socket.send(Answer::ReadyForQuery(ReadyForQuery::new(status))).await
     }

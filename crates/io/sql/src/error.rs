@@ -19,6 +19,8 @@ pub enum Error {
     Unsupported(String),
     #[error("invalid value for {name}: {problem}")]
     Setting { name: String, problem: &'static str },
+    #[error("invalid byte sequence for encoding \"UTF8\": {0:#04x}")]
+    Encoding(u8),
     #[error("unrecognized configuration parameter \"{0}\"")]
     NoSetting(String),
     #[error("tallydb.as_of must be set before the transaction's first query; end it first")]
@@ -70,6 +72,7 @@ impl Error {
             Self::ReadOnly(_) => "25006",
             Self::Unsupported(_) => "0A000",
             Self::Setting { .. } => "22023",
+            Self::Encoding(_) => "22021",
             Self::NoSetting(_) => "42704",
             Self::SnapshotTaken => "25001",
             Self::Aborted => "25P02",

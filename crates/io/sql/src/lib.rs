@@ -21,6 +21,7 @@
 
 mod bounds;
 mod catalog;
+mod codec;
 mod connection;
 mod copy;
 mod dialect;
@@ -35,6 +36,7 @@ mod process;
 mod query;
 mod server;
 mod session;
+mod settings;
 mod size;
 mod spill;
 mod statement;

@@ -22,11 +22,12 @@ use tokio::{
 };
 
 use crate::{
-    connection::Socket,
+    codec::Opening,
     engine::DATABASE,
     error::{Error, Result},
     server::Server,
-    session::{FIXED, Session},
+    session::Session,
+    settings::FIXED,
 };
 
 const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,7 +50,7 @@ impl Drop for SessionSlot {
 /// `None` if the connection came only to cancel a query, or has left.
 pub async fn login(
     server: Arc<Server>,
-    socket: &mut Socket,
+    socket: &mut Opening,
 ) -> Result<Option<(Session, SessionSlot)>> {
     let startup = match socket.next().await.transpose()? {
         Some(Message::Startup(startup)) => startup,
@@ -79,8 +80,9 @@ pub async fn login(
     slot.server.cancels.lock().insert(slot.key.clone(), slot.cancel.clone());
 
     socket.feed(Answer::Authentication(Authentication::Ok)).await?;
-    for (name, value) in FIXED.into_iter().chain([("TimeZone", session.zone_name())]) {
-        let status = ParameterStatus::new(name.into(), value.into());
+    let fixed = FIXED.map(|(name, value)| (name, value.to_owned()));
+    for (name, value) in fixed.into_iter().chain(session.reported()) {
+        let status = ParameterStatus::new(name.into(), value);
         socket.feed(Answer::ParameterStatus(status)).await?;
     }
     socket.feed(Answer::BackendKeyData(BackendKeyData::new(number, secret))).await?;
@@ -88,7 +90,7 @@ pub async fn login(
 }
 
 /// Asks for a password, and lets the cluster judge it as a token, now and with every later call.
-async fn authenticate(node: &str, certs: &Path, socket: &mut Socket) -> Result<Client> {
+async fn authenticate(node: &str, certs: &Path, socket: &mut Opening) -> Result<Client> {
     if !socket.is_secure() {
         return Err(Error::Plaintext);
     }
@@ -132,13 +134,10 @@ pub async fn check_token(client: &Client) -> Result<()> {
     }
 }
 
-/// The settings in a startup message, with those in its `options`, such as `-c name=value`.
+/// The settings in a startup message. Those in its `options`, such as `-c name=value`, come first, so that as
+/// in PostgreSQL the others override them.
 fn settings(parameters: &BTreeMap<String, String>) -> Result<Vec<(String, String)>> {
-    let mut settings: Vec<_> =
-        parameters.iter().map(|(name, value)| (name.to_lowercase(), value.clone())).collect();
-    // Drivers send their machine's zone and encoding unasked. They are told UTC and UTF-8.
-    settings.retain(|(name, _)| name != "timezone" && name != "client_encoding");
-
+    let mut settings = Vec::new();
     let mut words = split_options(parameters.get("options").map_or("", String::as_str)).into_iter();
     while let Some(word) = words.next() {
         let setting = match word.as_str() {
@@ -153,6 +152,7 @@ fn settings(parameters: &BTreeMap<String, String>) -> Result<Vec<(String, String
         let (name, value) = setting.as_ref().and_then(|it| it.split_once('=')).ok_or_else(stray)?;
         settings.push((name.to_lowercase().replace('-', "_"), value.into()));
     }
+    settings.extend(parameters.iter().map(|(name, value)| (name.to_lowercase(), value.clone())));
     Ok(settings)
 }
 

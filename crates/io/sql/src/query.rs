@@ -28,6 +28,7 @@ use pgwire::{
 
 use crate::{
     catalog,
+    codec::check_text,
     dialect::{self, Zone, array, parameter},
     engine::{Engine, Plan},
     error::{Error, Result},
@@ -101,6 +102,17 @@ struct Parameter {
     bytes: Option<Bytes>,
 }
 
+impl Parameter {
+    /// Refuses one that is text, in either format, unless it is UTF-8.
+    fn check_text(&self) -> Result<()> {
+        let texts = [Type::TEXT, Type::VARCHAR, Type::NAME, Type::BPCHAR, Type::JSON, Type::JSONB];
+        match &self.bytes {
+            Some(bytes) if !self.is_binary || texts.contains(&self.kind) => check_text(bytes),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Prepared {
     /// `declared` has the types of the parameters, with zeros for those that are to be inferred.
     pub async fn new(engine: &Engine, statement: Statement, declared: &[u32]) -> Result<Self> {
@@ -145,10 +157,12 @@ impl Prepared {
         user: &str,
     ) -> Result<Work> {
         let mut parameters = self.given(bind)?;
+        parameters.iter().try_for_each(Parameter::check_text)?;
         let mut work = self.work.clone();
         let Work::Query(plan, _) = &mut work else { return Ok(work) };
         if let Some(mut query) = self.unplanned.clone() {
             spread_arrays(&mut query, &mut parameters)?;
+            parameters.iter().try_for_each(Parameter::check_text)?;
             let types: Vec<_> = parameters.iter().map(|it| Some(it.kind.clone())).collect();
             cast_parameters(&mut query, &types);
             **plan = engine.plan(*query).await?;
@@ -390,7 +404,7 @@ fn spread_arrays(query: &mut ast::Statement, parameters: &mut Vec<Parameter>) ->
             Some(bytes) if is_binary => binary_elements(bytes, &kind)
                 .ok_or(Error::Protocol("an array must be well formed, and have one dimension"))?,
             Some(bytes) => {
-                let text = str::from_utf8(&bytes).or(Err(Error::Protocol("text must be UTF-8")))?;
+                let text = str::from_utf8(&bytes).expect("it has been checked");
                 array::parse(text)?.into_iter().map(|it| it.map(Bytes::from)).collect()
             }
         };

@@ -292,7 +292,7 @@ COPY (SELECT 1 WHERE false) TO STDOUT (FORMAT binary)
 !to_char => COPY (SELECT to_char(amount, '999') FROM entries) TO STDOUT
 
 -- The session's time zone
-!time zone => SET timezone = 'CET'
+!time zone => SET timezone = '+02'
 SET timezone = 'America/New_York'
 SELECT t, t::date, t::timestamp, t::text, t || '', concat(t), t::date::timestamptz, t::timestamp::timestamptz, (t AT TIME ZONE 'UTC')::timestamptz FROM samples ORDER BY k
 SELECT t + interval '1 day', t - interval '1 day', interval '1 month -1 day 2 hours' + t, t - interval '1 month 1 day 00:30', t + interval '24 hours', t - '2027-01-01', t - date '2027-06-01' FROM samples ORDER BY k

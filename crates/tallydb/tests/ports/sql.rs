@@ -321,6 +321,13 @@ fn every_expression_agrees_with_postgres_or_is_an_error() {
 }
 
 #[test]
+fn encodings_and_the_settings_of_a_login_agree_with_postgres_or_are_errors() {
+    let cluster = Cluster::empty(1, Options::default());
+    let arguments = [format!("{HERE}/logins.py"), dsn(&cluster.node(1))];
+    run(Command::new("/usr/bin/python3").args(arguments)).unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
 fn parameters_and_settings_agree_with_postgres_or_are_errors() {
     let cluster = Cluster::empty(1, Options::default());
     let arguments = [format!("{HERE}/sessions.py"), dsn(&cluster.node(1))];

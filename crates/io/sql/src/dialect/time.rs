@@ -250,13 +250,18 @@ fn interval_field(field: &str, interval: &Interval) -> Option<i128> {
     })
 }
 
+/// As in POSIX, a zone's name that begins with this is of the time zone database, whatever else it could mean.
+pub const ZONE_FILE: char = ':';
+
 /// The zone's offset from UTC at a moment, in microseconds. Only full names are taken: to
 /// PostgreSQL `CET` has no summer time, and `+02` is two hours west.
 fn offset(zone: &str, utc: &NaiveDateTime) -> Result<i64> {
-    if zone.eq_ignore_ascii_case("utc") || zone.eq_ignore_ascii_case("gmt") {
+    let file = zone.strip_prefix(ZONE_FILE);
+    if ["utc", "gmt"].iter().any(|it| file.unwrap_or(zone).eq_ignore_ascii_case(it)) {
         return Ok(0);
     }
-    let Some(rules) = zone.parse::<Tz>().ok().filter(|_| zone.contains('/')) else {
+    let full_name = file.or(zone.contains('/').then_some(zone));
+    let Some(rules) = full_name.and_then(|it| it.parse::<Tz>().ok()) else {
         return Err(unsupported(format!("the time zone '{zone}' (write 'Europe/Paris' or 'UTC')")));
     };
     if !YEARS_WITH_ZONES.contains(&utc.year()) {

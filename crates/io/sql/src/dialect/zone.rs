@@ -19,23 +19,40 @@ use super::{
 
 const UTC: [&str; 2] = ["utc", "etc/utc"];
 
-/// A zone other than UTC, by its full name.
+/// The zone of the time zone database that has this name, in whatever case.
+fn find(name: &str) -> Option<&'static str> {
+    chrono_tz::TZ_VARIANTS.iter().map(|it| it.name()).find(|it| it.eq_ignore_ascii_case(name))
+}
+
+/// A zone other than UTC, as [`time::to_local`] takes it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Zone(Arc<str>);
 
 impl Zone {
-    /// `None` for UTC.
-    pub fn named(name: &str) -> Result<Option<Self>> {
+    /// The zone of a session whose `timezone` has this value, or `None` for UTC. It need not be supported.
+    pub fn named(name: &str) -> Option<Self> {
         if UTC.contains(&&*name.to_lowercase()) {
-            return Ok(None);
+            return None;
         }
-        // Any moment will do, to see that the zone is known.
-        time::to_local(name, &NaiveDateTime::default())?;
-        Ok(Some(Self(name.into())))
+        // Java names a zone with no rules like `GMT-01:00`, and JDBC gives that POSIX's sign.
+        let whole_hours = || {
+            let offset = name.strip_prefix("GMT").or(name.strip_prefix("UTC"))?;
+            let hours: i8 = offset.strip_suffix(":00").unwrap_or(offset).parse().ok()?;
+            find(&format!("Etc/GMT{hours:+}"))
+        };
+        // Here, unlike in `AT TIME ZONE`, `CET` is a zone of the database and no abbreviation.
+        let known = find(name).or_else(whole_hours);
+        Some(Self(known.map_or(name.into(), |it| format!("{}{it}", time::ZONE_FILE).into())))
     }
 
-    pub fn name(&self) -> &str {
-        &self.0
+    /// How PostgreSQL shows a `timezone` with this value.
+    pub fn spell(name: &str) -> &str {
+        find(name).unwrap_or(name)
+    }
+
+    /// Refuses a zone that is not supported. Any moment will do to see that.
+    pub fn check(&self) -> Result<()> {
+        time::to_local(&self.0, &NaiveDateTime::default()).map(drop)
     }
 
     fn local(&self, utc: &Value) -> Result<Value> {
