@@ -69,8 +69,12 @@ pub enum Error {
     /// Stored bytes are not what was written.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
-    /// The data was written in a format that this version does not know.
-    #[error("unknown storage format: {0}")]
+    /// Stored bytes are as they were written, but not in a format that this release knows. That is
+    /// no damage, and nothing may be repaired or given up because of it.
+    #[error(
+        "stored data is of another format, and not damaged ({0}). It has been left as it is: \
+         start the release that wrote it"
+    )]
     UnknownFormat(String),
     /// The disk refused, for instance because it is full.
     #[error("disk error: {0}")]
@@ -96,8 +100,9 @@ impl Error {
 /// The result of touching the disk.
 pub type Result<T> = std::result::Result<T, Error>;
 
+/// Nothing is decoded until it has passed its checksum.
 impl From<tally_types::wire::Malformed> for Error {
     fn from(error: tally_types::wire::Malformed) -> Self {
-        Self::Corrupt(error.to_string())
+        Self::UnknownFormat(error.to_string())
     }
 }

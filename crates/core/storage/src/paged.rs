@@ -177,6 +177,11 @@ impl PagedEngine {
         })
     }
 
+    /// The ranges' states in a [saved manifest](BlockStore::save_manifest).
+    pub fn states_in(manifest: &[u8]) -> Result<Vec<(RangeId, Vec<u8>)>> {
+        Ok(wire::decode::<Manifest>(manifest)?.states)
+    }
+
     /// Whether the write buffer is full, or retained runs can go. The owner should then flush,
     /// before a write has to.
     pub fn wants_flush(&self) -> bool {
@@ -289,8 +294,8 @@ impl PagedEngine {
             Write::State(range, None) => drop(writer.states.remove(range)),
             Write::Clear(span) => writer.clear(span, |_| Vec::new())?,
             Write::Import(chunk) => {
-                let damaged = || Error::Corrupt("a chunk's checksum or format is wrong".into());
-                writer.import(&Chunk::open(chunk).ok_or_else(damaged)?, &self.tables)?;
+                let damaged = || Error::Corrupt("a chunk's checksum is wrong".into());
+                writer.import(&Chunk::open(chunk)?.ok_or_else(damaged)?, &self.tables)?;
             }
             Write::Install { range, state, clear, staged } => {
                 let area = self.areas.lock().remove(staged).unwrap_or_default();
@@ -375,7 +380,7 @@ impl PagedEngine {
             }
             Query::SetAside(files) => view.move_misplaced(files),
             Query::Stage { area, chunk } => {
-                let Some(chunk) = Chunk::open(chunk) else { return Ok(Answer::Failed) };
+                let Some(chunk) = Chunk::open(chunk)? else { return Ok(Answer::Failed) };
                 let area = Arc::clone(self.areas.lock().entry(*area).or_default());
                 let is_staged = area.lock().add(chunk, &self.tables)?;
                 Ok(if is_staged { Answer::Staged } else { Answer::Failed })

@@ -70,6 +70,7 @@ mod tests {
 
     #[test]
     fn a_tagged_value_is_not_converted() {
+        assert_eq!(encode(&7u8), [0x8a, 0, 7]);
         assert_eq!(decode::<u64, u32>(&encode(&u64::MAX)).unwrap(), u64::MAX);
     }
 

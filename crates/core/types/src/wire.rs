@@ -15,7 +15,7 @@ use serde::{
 #[derive(Debug, thiserror::Error)]
 pub enum Malformed {
     /// They do not decode.
-    #[error("malformed message: {0}")]
+    #[error("malformed encoding: {0}")]
     Encoding(#[from] postcard::Error),
     /// They are [tagged](crate::versioned) with a format that this release does not read.
     #[error("a value is of format {0}")]

@@ -82,6 +82,13 @@ impl DiskEngine {
         Ok(Self { engine, store, flusher, compactor, _shredder })
     }
 
+    /// The ranges' states in the engine in `dir`. Unlike [`Self::open`], this changes no file, and so
+    /// repairs nothing.
+    pub fn peek(dir: &Path) -> Result<Vec<(RangeId, Vec<u8>)>> {
+        format::refuse_another(dir, FORMAT)?;
+        rocks::peek_at_manifest(dir)?.map_or(Ok(Vec::new()), |it| PagedEngine::states_in(&it))
+    }
+
     fn check_background(&self) -> Result<()> {
         self.flusher.check().and_then(|()| self.compactor.check())
     }

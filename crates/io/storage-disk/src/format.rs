@@ -29,14 +29,31 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
         _ if is_right(&marker) || (is_right(&copy) && !marker.as_deref().is_ok_and(is_format)) => {
             return mark(dir, format).map_err(io_error);
         }
-        Ok(marker) => format!("is marked \"{}\"", marker.trim_ascii_end().escape_ascii()),
+        Ok(marker) => describe(&marker),
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(io_error(error)),
         Err(_) if holds(dir, |name| name != DRAFT && !LEFTOVERS.contains(&name))? => {
             "holds files but no marker".into()
         }
         Err(_) => return clear(dir).and_then(|()| mark(dir, format)).map_err(io_error),
     };
-    Err(Error::UnknownFormat(format!("{} {found}; expected \"{format}\"", dir.display())))
+    Err(mismatch(dir, &found, format))
+}
+
+/// Fails if `dir` is marked with another format. It changes nothing.
+pub fn refuse_another(dir: &Path, format: &str) -> Result<()> {
+    let marker = fs::read(dir.join(MARKER)).unwrap_or_default();
+    if is_format(&marker) && marker.trim_ascii_end() != format.as_bytes() {
+        return Err(mismatch(dir, &describe(&marker), format));
+    }
+    Ok(())
+}
+
+fn describe(marker: &[u8]) -> String {
+    format!("is marked \"{}\"", marker.trim_ascii_end().escape_ascii())
+}
+
+fn mismatch(dir: &Path, found: &str, format: &str) -> Error {
+    Error::UnknownFormat(format!("{} {found}; expected \"{format}\"", dir.display()))
 }
 
 /// Whether some release could have written this marker. A flipped bit in its number passes too.

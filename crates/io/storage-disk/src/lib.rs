@@ -11,7 +11,9 @@
 //!
 //! Everything that is read is checked against a checksum, and damage is reported as
 //! [`Corrupt`](tally_storage::Error::Corrupt). `sync_marker` tells a torn write, which is harmless,
-//! from the loss of synced data.
+//! from the loss of synced data. What passes its checksum and does not decode is an
+//! [`UnknownFormat`](tally_storage::Error::UnknownFormat). Opening a folder writes to it, so
+//! [`DiskLog::peek`] and [`DiskEngine::peek`] let its owner find that out first.
 //!
 //! What a start must read is kept twice, and a start repairs it: the whole log, the manifests, and
 //! the end of each table file. Where that is not enough, [`DiskLog::salvage`] copies what is left of a

@@ -170,6 +170,17 @@ impl DiskLog {
         salvage::copy(damaged, &Self::open(new)?, record)
     }
 
+    /// Shows `visit` each entry that passes its checksum in the `newest` files of the log in `dir`,
+    /// even those that have since been dropped. Unlike [`Self::open`], this changes no file.
+    pub fn peek(
+        dir: &Path,
+        newest: usize,
+        visit: impl FnMut(RangeId, &Entry) -> Result<()>,
+    ) -> Result<()> {
+        format::refuse_another(dir, FORMAT)?;
+        salvage::peek(dir, newest, visit)
+    }
+
     /// Whether opening a log will report this panic as damage. A panic hook must let it unwind.
     pub fn catches(panic: &PanicHookInfo) -> bool {
         RECOVERING.load(SeqCst) > 0

@@ -42,7 +42,7 @@ impl Filter {
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let (blocks @ [_, ..], []) = bytes.as_chunks::<32>() else {
-            return Err(Error::Corrupt("a filter has the wrong length".into()));
+            return Err(Error::UnknownFormat("a filter has the wrong length".into()));
         };
         let block = |bytes: &[u8; 32]| {
             Block(std::array::from_fn(|word| u32::from_le_bytes(bytes.as_chunks().0[word])))

@@ -110,7 +110,7 @@ pub fn decode_ids(mut page: &[u8], moments: &[Timestamp]) -> Result<Vec<Id>> {
     while !page.is_empty() {
         let (difference, number): (u128, usize) = wire::take(&mut page)?;
         fingerprint = fingerprint.wrapping_add(difference);
-        let unknown = || Error::Corrupt("an index of ids names an unknown moment".into());
+        let unknown = || Error::UnknownFormat("an index of ids names an unknown moment".into());
         ids.push((fingerprint, *moments.get(number).ok_or_else(unknown)?));
     }
     Ok(ids)

@@ -157,7 +157,7 @@ impl Layout {
 pub struct Manifest {
     /// The filters were made with this [`hash_seed`](super::Options::hash_seed).
     pub hash_seed: u64,
-    states: Vec<(RangeId, Vec<u8>)>,
+    pub states: Vec<(RangeId, Vec<u8>)>,
     /// The size of each table's pages, by the table's id.
     pub tables: BTreeMap<u64, u64>,
     partitions: Vec<SavedPartition>,
@@ -244,7 +244,7 @@ fn open_each<T>(
 ) -> Result<Vec<Arc<T>>> {
     let shared = |id @ &(table, root): &(u64, u32)| {
         if !opened.contains_key(id) {
-            let unknown = || Error::Corrupt("the manifest names an unknown table".into());
+            let unknown = || Error::UnknownFormat("the manifest names an unknown table".into());
             opened.insert(*id, open(Arc::clone(tables.get(&table).ok_or_else(unknown)?), root)?);
         }
         Ok(Arc::clone(&opened[id]))

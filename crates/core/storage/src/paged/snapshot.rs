@@ -55,11 +55,14 @@ pub struct Chunk {
 }
 
 impl Chunk {
-    pub fn open(chunk: &Bytes) -> Option<Self> {
-        let mut contents = chunk::verify_checksum(chunk)?;
-        let header = wire::take::<Header>(&mut contents).ok()?;
-        let (page, bytes) = (chunk.slice_ref(contents), chunk.len());
-        (header.format == CHUNK_FORMAT).then_some(Self { header, page, bytes })
+    /// `None` if its checksum is wrong.
+    pub fn open(chunk: &Bytes) -> Result<Option<Self>> {
+        let Some(mut contents) = chunk::verify_checksum(chunk) else { return Ok(None) };
+        let header = wire::take::<Header>(&mut contents)?;
+        if header.format != CHUNK_FORMAT {
+            return Err(Error::UnknownFormat(format!("a chunk is of format {}", header.format)));
+        }
+        Ok(Some(Self { header, page: chunk.slice_ref(contents), bytes: chunk.len() }))
     }
 
     pub fn catalog(&self) -> Option<&CatalogPart> {
@@ -68,7 +71,9 @@ impl Chunk {
 
     pub fn for_each(&self, mut take: impl FnMut(&[u8], Entry) -> Result<()>) -> Result<()> {
         PageReader::default().read_all(self.page.clone(), |key, entry| match entry {
-            Entry::Forgotten { .. } => Err(Error::Corrupt("a chunk holds a tombstone".into())),
+            Entry::Forgotten { .. } => {
+                Err(Error::UnknownFormat("a chunk holds a tombstone".into()))
+            }
             entry => take(key, entry),
         })
     }

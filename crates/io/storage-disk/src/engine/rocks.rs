@@ -194,6 +194,14 @@ impl BlockStore for RocksStore {
     }
 }
 
+/// The engine's newest manifest, read without writing to any file.
+pub fn peek_at_manifest(dir: &Path) -> Result<Option<Vec<u8>>> {
+    let family = ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, family_options());
+    let db = DB::open_cf_descriptors_read_only(&database_options()?, dir, [family], false);
+    let db = db.map_err(engine_error)?;
+    db.get(count_manifests(&db, 0)?.to_be_bytes()).map_err(engine_error)
+}
+
 fn key(table: u64, block: u32) -> [u8; 12] {
     let both = (u128::from(table) << 32 | u128::from(block)).to_be_bytes();
     *both.last_chunk().expect("it has sixteen bytes")

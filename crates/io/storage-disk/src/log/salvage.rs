@@ -13,7 +13,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    io::ErrorKind,
+    io::{self, ErrorKind},
+    iter,
     path::{Path, PathBuf},
 };
 
@@ -167,6 +168,31 @@ fn beyond_recovery(bytes: &[u8], number: u64, secret: Secret) -> Vec<Batch<'_>> 
     all.split_off(joined - usize::from(is_torn))
 }
 
+/// See [`DiskLog::peek`].
+pub fn peek(
+    dir: &Path,
+    newest: usize,
+    mut visit: impl FnMut(RangeId, &Entry) -> Result<()>,
+) -> Result<()> {
+    let files = [files::numbered(dir, REWRITTEN), files::numbered(dir, APPENDED)];
+    for mut queue in files.into_iter().collect::<io::Result<Vec<_>>>().map_err(io_error)? {
+        queue.sort_unstable();
+        for (number, path) in queue.iter().rev().take(newest) {
+            let bytes = fs::read(path).map_err(io_error)?;
+            let Some((start, signature)) = file_header(&bytes, *number) else { continue };
+            // It stops at a gap, beyond which users' data could pass for a batch.
+            let at = |start| Batch::at(&bytes, start, signature);
+            for batch in iter::successors(at(start), |batch| at(batch.end)) {
+                Outline::default().add(&batch)?;
+                for (group, entry) in batch.entries().unwrap_or_default() {
+                    visit(RangeId(group), &entry)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
 /// See [`DiskLog::salvage`].
 pub fn copy(dir: &Path, new: &DiskLog, record: RangeId) -> Result<bool> {
     let (rewritten, appended) = (queue(dir, REWRITTEN)?, queue(dir, APPENDED)?);
@@ -214,15 +240,7 @@ impl Outline {
         for file in files {
             let copies = Copies::read(file)?;
             let batches = copies.batches(secret);
-            for (group, key, value) in
-                batches.iter().flat_map(Batch::items).flat_map(|it| it.values)
-            {
-                match group {
-                    _ if key != KEY => {}
-                    TRAILER_GROUP => outline.trailer = wire::decode(value)?,
-                    _ => _ = outline.ranges.insert(group, wire::decode(value)?),
-                }
-            }
+            batches.iter().try_for_each(|batch| outline.add(batch))?;
             if !batches.is_empty() {
                 let synced = batches.iter().rfind(|it| it.has_entries()).and_then(trailer_of);
                 let number = synced.map_or(outline.trailer.number, |trailer| trailer.number);
@@ -230,6 +248,17 @@ impl Outline {
             }
         }
         Ok(outline)
+    }
+
+    fn add(&mut self, batch: &Batch) -> Result<()> {
+        for (group, key, value) in batch.items().unwrap_or_default().values {
+            match group {
+                _ if key != KEY => {}
+                TRAILER_GROUP => self.trailer = wire::decode(value)?,
+                _ => _ = self.ranges.insert(group, wire::decode(value)?),
+            }
+        }
+        Ok(())
     }
 
     /// A file that is kept for reuse can be older than what a purge has copied.

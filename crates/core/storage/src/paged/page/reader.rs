@@ -71,7 +71,7 @@ impl PageReader {
         if rest.is_empty() {
             return Ok(false);
         }
-        let malformed = || Error::Corrupt("a page holds a malformed entry".into());
+        let malformed = || Error::UnknownFormat("a page holds a malformed entry".into());
         self.current.read(&mut rest).ok_or_else(malformed)?;
         self.entry = self.entry.end..self.page.len() - rest.len();
         Ok(true)
