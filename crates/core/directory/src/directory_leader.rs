@@ -144,8 +144,8 @@ impl<C: Copy> DirectoryLeader<C> {
         }
     }
 
-    /// Takes a node's report, and replies at once. The caller supplies `led_since` and `outside_at`
-    /// in `report_response`, because the directory leader cannot see the Raft group of its own
+    /// Takes a node's report, and replies at once. The caller supplies `led_since`, `outside_at` and
+    /// `lane` in `report_response`, because the directory leader cannot see the Raft group of its own
     /// range.
     pub fn take_report(
         &mut self,

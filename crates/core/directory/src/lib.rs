@@ -60,6 +60,9 @@
 //! number in later reports. The recovering node is told its ranges once every range has answered.
 //! No clock is involved. A node that the directory has never heard of needs no roll call.
 //!
+//! The answers also bound the timestamps that have committed, which lets a lane of timestamps be granted
+//! again. The grants themselves are in the state of the directory's range (`tally_range::LaneTable`).
+//!
 //! # Revivals
 //!
 //! A range that an operator has made go on without its majority may have gone back in time. It

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_directory::Policy;
 use tally_types::{
-    MERGE_LIMIT, Member, NodeId,
+    MERGE_LIMIT, Member, NodeId, TimestampLane,
     limits::{MAX_LOCK_BYTES, Sizes},
 };
 
@@ -129,6 +129,8 @@ pub struct Limits {
     pub lock_bytes: usize,
     /// The bytes of rows and pages that replies may keep in commit wait. Large ones beyond it are shed.
     pub commit_wait_bytes: usize,
+    /// How many lanes of timestamps a new cluster has for its stores.
+    pub timestamp_lanes: u16,
 }
 
 impl Default for Limits {
@@ -151,6 +153,7 @@ impl Default for Limits {
             absorb_timeout: Duration::from_secs(5),
             lock_bytes: MAX_LOCK_BYTES,
             commit_wait_bytes: 256 << 20,
+            timestamp_lanes: TimestampLane::COUNT - 1,
         }
     }
 }

@@ -138,6 +138,10 @@ pub struct Status {
     pub awaited_seeds: Vec<NodeId>,
     /// Whether it would take a lease.
     pub fit: bool,
+    /// It takes no writes until the directory has granted its store a lane of timestamps.
+    pub lacks_lane: bool,
+    /// How many lanes have no holder, as the directory last said.
+    pub free_lanes: Option<u16>,
     /// Its clock stepped or its peers contradicted it, and they have not yet vouched for it again.
     pub clock_quarantined: bool,
     /// Its engine has left a read or a write unfinished for seconds.

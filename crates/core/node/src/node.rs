@@ -12,6 +12,7 @@ mod engine;
 mod heartbeat;
 mod identity;
 mod install;
+pub(crate) mod lanes;
 mod lifecycle;
 mod prefetch;
 mod relay;
@@ -38,6 +39,7 @@ use self::{
     archiver::Archiver,
     calls::{Calls, RequestPurpose},
     heartbeat::HeartbeatCodec,
+    lanes::LaneKeeper,
     relay::Relay,
     route_lookup::RoutePrefetch,
     timestamps::BlockKeeper,
@@ -124,6 +126,7 @@ pub struct Node {
     identity: Identity,
     seeds: Seeds,
     blocks: BlockKeeper,
+    lanes: LaneKeeper,
     /// When [`Self::review_mark`] last made a mark.
     marked_at: Uptime,
     halt: Option<Halt>,
@@ -197,8 +200,9 @@ impl Node {
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
             has_uncertain_start: clock.epsilon() > config.epsilon_limit,
-            recovery: Recovery::new(identity.was_ready && identity.knows_its_blocks(), now.uptime),
-            blocks: BlockKeeper::new(identity.blocks().clone()),
+            recovery: Recovery::new(identity.was_ready, now.uptime),
+            blocks: BlockKeeper::default(),
+            lanes: LaneKeeper::default(),
             identity,
             seeds: Seeds::default(),
             marked_at: now.uptime,
@@ -234,7 +238,7 @@ impl Node {
             host: Host::new(id, incarnation, config.epsilon_limit, log, rng),
             config,
         };
-        node.host.timestamps.inherit(node.identity.blocks());
+        node.inherit_timestamps();
         node.set_time(now);
         for state in states {
             let range = state.descriptor.id;
@@ -379,8 +383,12 @@ impl Node {
         }
         self.host.clock = self.monitor.usable(now.interval);
         self.host.stamp_refusal = self.stamp_refusal();
+        // A node gets its lane after its first replica, and placement gives replicas only to the fit.
+        let cannot_stamp = self.host.stamp_refusal.is_some() && self.replicas.len() > 0;
         self.host.fitness = match self.monitor.fitness(now) {
-            Fitness::Fit | Fitness::Slow if self.host.stamp_refusal.is_some() => Fitness::Unfit,
+            Fitness::Fit | Fitness::Slow if cannot_stamp || self.recovery.lacks_ranges() => {
+                Fitness::Unfit
+            }
             fitness => fitness,
         };
     }

@@ -17,6 +17,7 @@
 
 pub(crate) mod directory_membership;
 pub(crate) mod identity;
+pub(crate) mod lacking;
 pub(crate) mod recovery;
 pub(crate) mod rounds;
 pub(crate) mod seeds;

@@ -10,12 +10,16 @@ use tally_types::{Member, NodeId, RangeId, RangeStatus, Timestamp, Uptime};
 pub(crate) const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The least time between reports, when ranges are changing.
 const PROMPT_REPORT_EVERY: Duration = Duration::from_millis(30);
+/// How many prompt reports one incarnation may spend on asking again. The wait can be as long as
+/// some range is down, and after a blackout every node has it.
+const MAX_PROMPT_REPEATS: u32 = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Reporter {
     reported: Uptime,
     is_reporting: bool,
     has_news: bool,
+    prompt_repeats: u32,
     /// The leases that were last listed in full, their edition, and whether that was answered.
     listed: Vec<RangeStatus>,
     edition: u64,
@@ -110,6 +114,14 @@ impl Reporter {
 
     pub fn report_soon(&mut self) {
         self.has_news = true;
+    }
+
+    /// Notes that a response lacked something that the node needs before it can serve.
+    pub fn ask_again_soon(&mut self) {
+        if self.prompt_repeats < MAX_PROMPT_REPEATS {
+            self.prompt_repeats += 1;
+            self.report_soon();
+        }
     }
 
     /// Whether a report is due. If so, it counts as under way until it has [`Self::ended`].

@@ -6,8 +6,8 @@ use rand::{RngExt, rngs::SmallRng};
 use tally_storage::{Log, LogWrite, Write};
 use tally_txn::{Caller, Effect, Referral, TimestampAllocator};
 use tally_types::{
-    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Timestamp, Uptime,
-    limits::Sizes,
+    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Timestamp,
+    TimestampLane, Uptime, limits::Sizes,
 };
 
 use crate::{Child, Fetch, Meetings, RaftMessage, StoreId, Writes, timing};
@@ -40,10 +40,10 @@ pub struct Host {
     pub promised: Timestamp,
     /// The node's source of timestamps.
     pub timestamps: TimestampAllocator,
-    /// Why the node takes no writes, if its past leaves it no timestamps to give out at present.
+    /// Why the node takes no writes, if it has no lane, or no timestamps in it to give out at present.
     pub stamp_refusal: Option<Rejection>,
-    /// The directory's own source, which must work before a node can learn its past. Its timestamps
-    /// name node 0, so no other range has them. Each tenure stamps above all that the range has logged.
+    /// The directory's own source, which must work before any node has a lane. Its
+    /// lane is its own. Each tenure stamps above all that the range has logged.
     pub directory_timestamps: TimestampAllocator,
     /// For jitter.
     pub rng: SmallRng,
@@ -86,9 +86,13 @@ impl Host {
             // Promises are not written to disk, so assume the furthest that an earlier incarnation
             // could have made.
             promised: incarnation.started + timing::max_lease_ahead(epsilon_limit),
-            timestamps: TimestampAllocator::new(id, run, stamped),
+            timestamps: TimestampAllocator::new(None, run, stamped),
             stamp_refusal: None,
-            directory_timestamps: TimestampAllocator::new(NodeId(0), run, stamped),
+            directory_timestamps: TimestampAllocator::new(
+                Some(TimestampLane::DIRECTORY),
+                run,
+                stamped,
+            ),
             rng,
             revived: BTreeMap::new(),
             meetings: Meetings::default(),
@@ -319,8 +323,10 @@ pub enum Event {
 mod tests {
     use rand::SeedableRng;
     use tally_storage::MemoryLog;
+    use tally_types::LaneRequest;
 
     use super::*;
+    use crate::{LaneChange, LaneTable};
 
     /// The action log lists the directory's commits among those of the other ranges.
     #[test]
@@ -340,6 +346,11 @@ mod tests {
         };
         let (log, rng) = (Arc::new(MemoryLog::default()), SmallRng::seed_from_u64(0));
         let mut host = Host::new(NodeId(1), incarnation, Duration::ZERO, log, rng);
+        let (mut lanes, above) = (LaneTable::default(), Timestamp::ZERO);
+        let request = LaneRequest { ticket: 0, generation: 0, earlier_stores_reached: None };
+        lanes.apply(LaneChange::Open { lanes: 1, above });
+        lanes.apply(LaneChange::Request(host.id, request));
+        host.timestamps.enter(lanes.respond(host.id, Some(&request)).grant.unwrap());
         let now = Timestamp::ZERO + Duration::from_secs(60);
         assert_ne!(host.timestamps.stamp(now, now), host.directory_timestamps.stamp(now, now));
     }

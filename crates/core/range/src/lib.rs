@@ -113,6 +113,7 @@ mod eras;
 mod fragment;
 mod group;
 mod host;
+mod lane_table;
 mod leader;
 mod meetings;
 mod message;
@@ -133,6 +134,7 @@ pub use host::{
     Actions, Event, Fitness, Host, Incarnation, LogBatch, LogPressure, RangeEffect, Stores,
     TenureId,
 };
+pub use lane_table::{LaneChange, LaneTable};
 pub use leader::{Batch, MergeFailure};
 pub use meetings::{Meetings, Process};
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};

@@ -15,8 +15,8 @@ use tally_types::{
 };
 
 use crate::{
-    Admission, ArchiveState, ArchiveStep, eras::Eras, message::node_id, store_table::StoreTable,
-    timing::CEILING_AHEAD,
+    Admission, ArchiveState, ArchiveStep, LaneChange, LaneTable, eras::Eras, message::node_id,
+    store_table::StoreTable, timing::CEILING_AHEAD,
 };
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
@@ -79,6 +79,8 @@ pub enum Command {
     OpenEra(Timestamp),
     /// As `OpenEra`, from a replica that has seen no tenure since it opened. See [`VersionVector`].
     OpenCold(Timestamp),
+    /// The directory grants or frees lanes of timestamps.
+    Lanes(LaneChange),
 }
 
 impl Command {
@@ -179,6 +181,8 @@ pub struct RangeState {
     pub(crate) cold_start: u32,
     /// Which writes the range and its ancestors have applied.
     pub writes: VersionVector,
+    /// Who holds each lane of timestamps. Only the directory's range grants any.
+    pub lanes: LaneTable,
 }
 
 impl RangeState {
@@ -229,6 +233,7 @@ impl RangeState {
             eras: Eras::founding(),
             cold_start: 0,
             writes: VersionVector::EMPTY,
+            lanes: LaneTable::default(),
         }
     }
 
@@ -313,14 +318,15 @@ impl RangeState {
             refused,
             eras,
             writes,
+            lanes: LaneTable::default(),
             ..*self
         }
     }
 
     /// The range may have forgotten tenures, so the next waits out their leases as if the last had
-    /// never closed.
+    /// never closed. It may have forgotten grants of lanes too.
     pub(crate) fn revive(&mut self) {
-        self.revived = true;
+        (self.revived, self.lanes) = (true, LaneTable::default());
         self.opened = Some(self.applied.index);
     }
 

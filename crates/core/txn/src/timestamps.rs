@@ -5,16 +5,16 @@ mod blocks;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tally_types::{Attempt, NodeId, Timestamp};
+use tally_types::{Attempt, LaneGrant, Timestamp, TimestampLane};
 
 pub use self::blocks::TimestampBlocks;
 
-const SLOT: u64 = NodeId::LIMIT as u64;
+const SLOT: u64 = TimestampLane::COUNT as u64;
 /// How far a block reaches beyond the timestamp that it is claimed for. With the default limit on ε,
 /// a restarted node waits this long anyway.
 pub const BLOCK_LENGTH: Duration = Duration::from_millis(1100);
 
-/// Hands out one node's timestamps. Their low bits are the node's id, so nodes never collide. The
+/// Hands out one store's timestamps. Their low bits name the store's lane, so stores never collide. The
 /// remaining bits are called a *slot*.
 ///
 /// The timestamps are unique but not increasing. A row whose floor lies in the future gets a
@@ -27,7 +27,7 @@ pub const BLOCK_LENGTH: Duration = Duration::from_millis(1100);
 /// before the timestamp can commit, and give them to the allocator of its next incarnation.
 #[derive(Clone, Debug)]
 pub struct TimestampAllocator {
-    node: u64,
+    lane: Option<TimestampLane>,
     incarnation: u32,
     slots: Arc<Mutex<Slots>>,
 }
@@ -39,9 +39,9 @@ struct Slots {
     /// Intervals of slots given out at or above `lowest`, from the first to one past the last.
     taken: BTreeMap<u64, u64>,
     is_unused: bool,
-    /// The blocks of earlier incarnations.
+    /// The blocks of earlier incarnations, and all that the lane's earlier holders may have given out.
     earlier: TimestampBlocks,
-    /// Those, and this incarnation's.
+    /// The blocks of this incarnation and earlier ones.
     claimed: TimestampBlocks,
     /// Those of `claimed` that would survive a crash.
     synced: TimestampBlocks,
@@ -52,10 +52,9 @@ struct Slots {
 impl TimestampAllocator {
     /// An allocator that stays above `used`. Attempts also carry the random `incarnation`, since one
     /// that never reached a log may have a timestamp whose block was never synced.
-    pub fn new(node: NodeId, incarnation: u32, used: Timestamp) -> Self {
-        assert!(node.0 < NodeId::LIMIT);
+    pub fn new(lane: Option<TimestampLane>, incarnation: u32, used: Timestamp) -> Self {
         let slots = Slots { lowest: used.0 / SLOT + 1, is_unused: true, ..Slots::default() };
-        Self { node: node.0.into(), incarnation, slots: Arc::new(Mutex::new(slots)) }
+        Self { lane, incarnation, slots: Arc::new(Mutex::new(slots)) }
     }
 
     /// Takes the blocks of earlier incarnations, in which it will stamp nothing.
@@ -73,11 +72,15 @@ impl TimestampAllocator {
         slots.lowest = used.0 / SLOT + 1;
     }
 
-    /// Notes that earlier incarnations may have given out any timestamp up to `highest`.
-    pub fn avoid(&mut self, highest: Timestamp) {
-        let mut slots = self.slots.lock();
-        slots.earlier.add(Timestamp::ZERO, highest);
-        slots.claimed.add(Timestamp::ZERO, highest);
+    /// Stamps in a granted lane from now on. Clones that were made before do not.
+    pub fn enter(&mut self, grant: LaneGrant) {
+        self.lane = Some(grant.lane);
+        self.slots.lock().earlier.add(Timestamp::ZERO, grant.above);
+    }
+
+    /// Whether an earlier incarnation, or an earlier holder of the lane, may have given out `timestamp`.
+    pub fn was_claimed_earlier(&self, timestamp: Timestamp) -> bool {
+        self.slots.lock().earlier.contains(timestamp)
     }
 
     /// Claims a block before it is needed.
@@ -107,10 +110,12 @@ impl TimestampAllocator {
 
     /// The lowest unused timestamp above both the clock's `latest` and `floor`.
     pub fn stamp(&mut self, latest: Timestamp, mut floor: Timestamp) -> Timestamp {
+        let lane = u64::from(self.lane.expect("a node with no lane takes no writes").0);
+        let slot_above = |timestamp: Timestamp| (timestamp.0 + SLOT - lane) / SLOT;
         let mut slots = self.slots.lock();
         let stamp = loop {
-            let slot = slots.take(self.slot_above(latest), self.slot_above(floor));
-            let stamp = Timestamp(slot * SLOT + self.node);
+            let slot = slots.take(slot_above(latest), slot_above(floor));
+            let stamp = Timestamp(slot * SLOT + lane);
             match slots.earlier.end_of(stamp) {
                 Some(end) => floor = end,
                 None => break stamp,
@@ -128,10 +133,6 @@ impl TimestampAllocator {
     /// Whether it has given out no timestamp yet.
     pub fn is_unused(&self) -> bool {
         self.slots.lock().is_unused
-    }
-
-    fn slot_above(&self, timestamp: Timestamp) -> u64 {
-        (timestamp.0 + SLOT - self.node) / SLOT
     }
 }
 
@@ -171,7 +172,7 @@ mod tests {
             asks in prop::collection::vec((0..9000u64, 0..30_000u64), 1..99),
         ) {
             let mut allocators =
-                [1, 1023].map(|node| TimestampAllocator::new(NodeId(node), 0, Timestamp::ZERO));
+                [1, 1023].map(|lane| TimestampAllocator::new(Some(TimestampLane(lane)), 0, Timestamp::ZERO));
             let mut seen = Set::default();
             for (latest, floor) in asks {
                 for timestamps in &mut allocators {
@@ -185,7 +186,7 @@ mod tests {
 
     #[test]
     fn clones_never_give_the_same_stamp() {
-        let mut first = TimestampAllocator::new(NodeId(1), 0, Timestamp::ZERO);
+        let mut first = TimestampAllocator::new(Some(TimestampLane(1)), 0, Timestamp::ZERO);
         let mut second = first.clone();
         for floor in [Timestamp::ZERO, Timestamp(1_000_000)] {
             assert_ne!(first.stamp(Timestamp(5000), floor), second.stamp(Timestamp(5000), floor));
@@ -194,7 +195,7 @@ mod tests {
 
     #[test]
     fn a_high_floor_does_not_push_other_rows() {
-        let mut timestamps = TimestampAllocator::new(NodeId(1), 0, Timestamp::ZERO);
+        let mut timestamps = TimestampAllocator::new(Some(TimestampLane(1)), 0, Timestamp::ZERO);
         timestamps.stamp(Timestamp(5000), Timestamp(1_000_000));
         assert!(timestamps.stamp(Timestamp(5000), Timestamp::ZERO) < Timestamp(7000));
     }

@@ -28,7 +28,7 @@ fn read(number: u64, when: When) -> TenureInput {
 }
 
 fn with_clock_at<T>(latest: u64, act: impl FnOnce(&mut LeaseGuard) -> T) -> T {
-    let timestamps = &mut TimestampAllocator::new(NodeId(1), 0, Timestamp::ZERO);
+    let timestamps = &mut TimestampAllocator::new(Some(TimestampLane(1)), 0, Timestamp::ZERO);
     let clock = Interval { earliest: Timestamp(latest - 1), latest: Timestamp(latest) };
     act(&mut LeaseGuard { uptime: Uptime::ZERO, clock, lease_end: Timestamp::MAX, timestamps })
 }

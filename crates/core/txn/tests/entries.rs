@@ -21,7 +21,7 @@ fn full_row() -> Answer {
 /// Credits `rows` full rows in turn, and commits all that they have prepared at once, over and
 /// over. Returns the size of the largest entry, and the most credits that were prepared together.
 fn credit(rows: u64) -> (usize, usize) {
-    let timestamps = &mut TimestampAllocator::new(NodeId(1), 0, NOW);
+    let timestamps = &mut TimestampAllocator::new(Some(TimestampLane(1)), 0, NOW);
     let clock = Interval { earliest: NOW, latest: NOW };
     let guard =
         &mut LeaseGuard { uptime: Uptime::ZERO, clock, lease_end: Timestamp::MAX, timestamps };

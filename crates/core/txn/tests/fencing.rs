@@ -29,7 +29,7 @@ fn guard(timestamps: &mut TimestampAllocator) -> LeaseGuard<'_> {
 
 impl Leaseholder {
     fn above(floor: Timestamp) -> Self {
-        let mut timestamps = TimestampAllocator::new(NodeId(1), 0, Timestamp::ZERO);
+        let mut timestamps = TimestampAllocator::new(Some(TimestampLane(1)), 0, Timestamp::ZERO);
         let (guard, locks) = (&mut guard(&mut timestamps), &Locks::default());
         let mut tenure =
             Tenure::new(guard, Span::of_prefix(1), floor, locks, Timestamp::ZERO, NEXT_ENTRY);

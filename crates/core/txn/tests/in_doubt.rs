@@ -30,7 +30,7 @@ fn op(key: &[u8], action: Action) -> Op {
 impl Range {
     fn inheriting(locks: Locks) -> Self {
         let (zero, uptime) = (Timestamp::ZERO, Uptime::ZERO);
-        let mut timestamps = TimestampAllocator::new(NodeId(1), 0, zero);
+        let mut timestamps = TimestampAllocator::new(Some(TimestampLane(1)), 0, zero);
         let guard = &mut guard(&mut timestamps, uptime);
         let tenure = Tenure::new(guard, Span::of_prefix(1), zero, &locks, zero, 1);
         Self { tenure, timestamps, uptime, locks, next_entry: 1, attempts: 0 }

@@ -23,7 +23,7 @@ fn guard(timestamps: &mut TimestampAllocator, now: Timestamp) -> LeaseGuard<'_> 
 impl Range {
     fn new(prefix: u8, value_bytes: usize) -> Self {
         let (zero, now, locks) = (Timestamp::ZERO, Timestamp(1000), Locks::default());
-        let mut timestamps = TimestampAllocator::new(NodeId(1), 0, zero);
+        let mut timestamps = TimestampAllocator::new(Some(TimestampLane(1)), 0, zero);
         let guard = &mut guard(&mut timestamps, now);
         let tenure = Tenure::new(guard, Span::of_prefix(prefix), zero, &locks, zero, 1);
         Self { tenure, timestamps, now, stored: Value::new(&vec![7; value_bytes]) }

@@ -47,7 +47,7 @@ fn caller(id: u64) -> Caller {
 impl Participant {
     fn new() -> Self {
         let (mut timestamps, zero) =
-            (TimestampAllocator::new(NodeId(1), 0, Timestamp::ZERO), Timestamp::ZERO);
+            (TimestampAllocator::new(Some(TimestampLane(1)), 0, Timestamp::ZERO), Timestamp::ZERO);
         let guard = &mut guard(&mut timestamps);
         let mut tenure = Tenure::new(guard, Span::of_prefix(1), zero, &Locks::default(), zero, 1);
         tenure.serve_data(guard, caller(0), DataRequest::Read { key: key(), when: When::Now });
@@ -287,7 +287,7 @@ fn reads_that_pile_up_on_a_stuck_row_leave_room_for_other_rows() {
 
 #[test]
 fn only_so_many_reads_wait_for_a_row_that_may_be_large() {
-    let timestamps = &mut TimestampAllocator::new(NodeId(1), 0, Timestamp::ZERO);
+    let timestamps = &mut TimestampAllocator::new(Some(TimestampLane(1)), 0, Timestamp::ZERO);
     let guard = &mut guard(timestamps);
     let (span, zero) = (Span::of_prefix(COLLECTED_PREFIX), Timestamp::ZERO);
     let mut tenure = Tenure::new(guard, span, zero, &Locks::default(), zero, 1);

@@ -5,8 +5,8 @@ use std::{fmt, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Descriptor, LogPoint, Position, RangeId, RangeStatus, Resumption, Route, Span,
-    Timestamp,
+    Activity, Descriptor, LaneRequest, LaneResponse, LogPoint, Position, RangeId, RangeStatus,
+    Resumption, Route, Span, Timestamp, TimestampLane,
 };
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
@@ -14,8 +14,8 @@ use crate::{
 pub struct NodeId(pub u16);
 
 impl NodeId {
-    /// Commit timestamps are unique because their low bits name the node that chose them.
-    pub const LIMIT: u16 = 1024;
+    /// Every node needs a lane of timestamps, so there are no more ids than lanes.
+    pub const LIMIT: u16 = TimestampLane::COUNT;
 }
 
 impl fmt::Display for NodeId {
@@ -80,6 +80,10 @@ pub struct Health {
     pub engine_stuck: bool,
     /// Its clock is too uncertain to serve with, or is in quarantine.
     pub clock_failed: bool,
+    /// It takes no writes until it is granted a lane of timestamps.
+    pub lacks_lane: bool,
+    /// How many lanes the directory last told it were free.
+    pub free_lanes: Option<u16>,
 }
 
 /// What each node tells the directory every second, and at once when a range of its changes.
@@ -106,8 +110,8 @@ pub struct Report {
     /// The last roll call that the node heard, if a quorum of each range in `leases` has answered
     /// the node's heartbeats since.
     pub roll_call: Option<RollCall>,
-    /// Set if the node started on an empty or restored disk, and has yet to get back all that it
-    /// should hold. The number is the node's incarnation.
+    /// Set if the node is on a new store, and has yet to get back all that it should hold, or to
+    /// free the lanes of its earlier stores. The number is the node's incarnation.
     pub recovering: Option<u64>,
     /// The digest from the last [`ReportResponse`], or zero.
     pub members_digest: u64,
@@ -115,8 +119,10 @@ pub struct Report {
     pub revived: Vec<Route>,
     /// All its replicas, if the last [`ReportResponse`] asked for them, or there has been none.
     pub replicas: Option<Vec<Arc<Descriptor>>>,
-    /// The highest timestamp in the logs of its replicas.
+    /// A bound on the timestamps that have committed in its replicas, but for the directory's own.
     pub highest_logged: Timestamp,
+    /// Its store's request for a lane of timestamps, once a leader has vouched for the store.
+    pub lane: Option<LaneRequest>,
     /// How far it has applied the directory's log. `None` if its disk has no replica of that range.
     pub directory: Option<LogPoint>,
 }
@@ -151,6 +157,8 @@ pub struct ReportResponse {
     pub superseding: Vec<Arc<Descriptor>>,
     /// With `expected`, a bound on the timestamps that the node had committed before it started.
     pub stamped: Timestamp,
+    /// The answer to [`Report::lane`].
+    pub lane: LaneResponse,
     /// Revived ranges whose keys are all served by newer ones, each with a term of the branch of its
     /// log that is to be dropped.
     pub abandoned: Vec<(RangeId, u64)>,

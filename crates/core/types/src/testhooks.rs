@@ -57,11 +57,13 @@ pub enum Bug {
     UnverifiedEviction,
     /// A file is logged as published on the leaseholder's word.
     PublishWithoutQuorum,
+    /// A lane of timestamps is granted again with no bound on what its last holder committed.
+    LaneFreedWithNoBound,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -87,6 +89,7 @@ impl Bug {
         Self::EvictionForgetsIds,
         Self::UnverifiedEviction,
         Self::PublishWithoutQuorum,
+        Self::LaneFreedWithNoBound,
     ];
 }
 

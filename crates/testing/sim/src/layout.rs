@@ -88,6 +88,7 @@ impl Layout {
             absorb_timeout: rng.pick(&[Duration::ZERO, ms(20), usual.absorb_timeout]),
             lock_bytes: usual.lock_bytes,
             commit_wait_bytes: usual.commit_wait_bytes,
+            timestamp_lanes: usual.timestamp_lanes,
         };
         let usual = Policy::default();
         let split_bytes = rng.pick(&[8000, 30_000, usual.split_bytes]);

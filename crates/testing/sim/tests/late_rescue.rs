@@ -124,6 +124,7 @@ fn a_rescue_replaces_a_replica_that_missed_a_merge() {
     for (from, to) in [N1, N2, N3].into_iter().zip(OTHERS) {
         scene.ask(async move |client| client.raw.move_replica(RangeId::DIRECTORY, from, to).await);
     }
+    scene.run_for(ms(3000));
     scene.network.cut(&[N3], &[&[N1, N2, N4][..], &OTHERS].concat());
     scene.ask(async move |client| client.raw.merge(old).await);
     scene.keep_paying(BANK.0, ALICE, 50, ms(60));

@@ -36,6 +36,7 @@ impl<C: Copy> DirectoryLeader<C> {
             highest_logged,
             directory,
             nonce: _,
+            lane: _,
         } = report;
         let node = member.id;
         if !(1..NodeId::LIMIT).contains(&member.id.0) {
@@ -161,6 +162,12 @@ impl<C: Copy> DirectoryLeader<C> {
         self.roll_call.number += 1;
         *recovery = Some((incarnation, self.roll_call.number));
         self.roll_call.number
+    }
+
+    /// The highest timestamp in any range's log, once a roll call has told it. The first call begins that.
+    pub fn highest_logged(&mut self) -> Option<Timestamp> {
+        self.roll_call.number = self.roll_call.number.max(1);
+        self.can_vouch(1).then_some(self.highest_logged)
     }
 
     /// Whether a node that lost its disk before this roll call may go by the range table. The table

@@ -56,6 +56,7 @@ fn try_report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Result<Response,
         revived: Vec::new(),
         replicas: None,
         highest_logged: Timestamp::ZERO,
+        lane: None,
         directory: Some(Default::default()),
     };
     edit(&mut report);

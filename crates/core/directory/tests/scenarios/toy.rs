@@ -259,6 +259,7 @@ impl Toy {
                 revived: Vec::new(),
                 replicas: None,
                 highest_logged: Timestamp::ZERO,
+                lane: None,
                 directory: Some(self.applied()),
             };
             self.directory_leader.take_report(self.now, NOBODY, report, ReportResponse::default());

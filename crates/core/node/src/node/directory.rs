@@ -29,9 +29,11 @@ const STRAY_AFTER: Duration = Duration::from_secs(2);
 impl Node {
     pub(super) fn tick_report(&mut self) {
         // A new directory leader answers without the members, and the route prefetch needs those.
-        if !self.reporter.begin(self.host.uptime, self.prefetch.is_none()) {
+        let is_urgent = self.prefetch.is_none() || self.should_ask_for_lane();
+        if !self.reporter.begin(self.host.uptime, is_urgent) {
             return;
         }
+        let lane = self.take_lane_request();
         let (leases, edition, renewed) =
             self.reporter.list(self.replicas.iter().filter_map(Replica::status).collect());
         let strays = self.replicas.iter().filter(|replica| self.is_stray(replica));
@@ -59,6 +61,8 @@ impl Node {
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
+                lacks_lane: self.lacks_lane(),
+                free_lanes: self.lanes.free(),
             },
             leases,
             edition,
@@ -66,11 +70,13 @@ impl Node {
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
             nonce: self.reporter.nonce(),
             roll_call: roll_call.map(|(roll_call, _)| roll_call),
-            recovering: self.recovery.lacks_ranges().then(|| self.outbox.incarnation()),
+            recovering: (self.recovery.lacks_ranges() || self.lanes.wants_roll_call())
+                .then(|| self.outbox.incarnation()),
             members_digest: self.reporter.members_digest,
             revived: self.replicas.iter().filter_map(Replica::revival).collect(),
             replicas: self.reporter.wants_replicas.then(|| replicas.collect()),
             highest_logged: self.highest_logged(),
+            lane,
             directory: match self.replica(RangeId::DIRECTORY) {
                 Some(replica) => Some(replica.state().applied),
                 None => (!self.stopped.is_stable(RangeId::DIRECTORY)).then(LogPoint::default),
@@ -96,6 +102,11 @@ impl Node {
         let response = *response;
         self.reporter.members_digest = response.members_digest;
         self.rounds.hear_roll_call(response.roll_call);
+        self.hear_of_lanes(response.lane);
+        let lacks_list = self.recovery.lacking.is_unlisted() && response.expected.is_none();
+        if lacks_list || (self.lacks_lane() && self.identity.is_vouched()) {
+            self.reporter.ask_again_soon();
+        }
         if let Some(members) = response.members {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
@@ -144,8 +155,8 @@ impl Node {
             return;
         }
         if let Some(ranges) = response.expected {
-            self.recovery.expect(ranges);
-            self.blocks.heard_of = self.blocks.heard_of.max(response.stamped);
+            self.recovery.lacking.expect(ranges.clone());
+            self.lanes.hear_roll_call(ranges, response.stamped);
         }
         let has_replica = self.replica(RangeId::DIRECTORY).is_some();
         self.recovery.directory_membership.hear(

@@ -12,7 +12,7 @@ const DIRECTORY_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Node {
     /// The directory leader, which lives exactly as long as a tenure of the directory's range.
-    fn directory_leader(&mut self) -> Option<&mut DirectoryLeader<Caller>> {
+    pub(super) fn directory_leader(&mut self) -> Option<&mut DirectoryLeader<Caller>> {
         let tenure =
             self.replicas.get(RangeId::DIRECTORY).and_then(|hosted| hosted.replica.tenure());
         let tenure = tenure.map(|(id, _)| id);
@@ -53,12 +53,13 @@ impl Node {
         }
         let round = self.rounds.hear_report(node, report.nonce);
         let is_member = replica.descriptor().members().any(|member| member == node);
-        let response = ReportResponse {
+        let mut response = ReportResponse {
             led_since: replica.has_led_since(round).then_some(report.nonce),
             outside_at: (!is_member).then_some(replica.state().applied),
             ..ReportResponse::default()
         };
         let applied = replica.state().applied;
+        response.lane = self.answer_lane_request(node, report.lane);
         let directory_leader = self.directory_leader().expect("there is a tenure");
         directory_leader.note_applied(applied);
         directory_leader.take_report(now, caller, *report, response);

@@ -63,7 +63,7 @@ impl Node {
             }
             has_changed = self.identity.check(&sender).map_err(|halt| self.stop(halt)).ok()?;
             // Once it is answered, the sender replaces the mark that shows the rollback.
-            if self.identity.was_rolled_back(&sender) && !self.relearn_blocks() {
+            if self.identity.was_rolled_back(&sender) && !self.give_up_lane() {
                 return None;
             }
             has_changed |= self.identity.hear(frame.from, &sender);

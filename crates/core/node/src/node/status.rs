@@ -31,6 +31,8 @@ impl Node {
             seeks_cluster: self.replicas.len() == 0 && self.reporter.members_digest == 0,
             awaited_seeds: self.seeds.silent(),
             fit: self.host.fitness == Fitness::Fit,
+            lacks_lane: self.lacks_lane(),
+            free_lanes: self.lanes.free(),
             clock_quarantined: self.is_clock_quarantined(),
             replicas: self.replicas.len(),
             unconfirmed,
@@ -133,17 +135,15 @@ impl Node {
 
     pub(super) fn review_recovery(&mut self) {
         let is_caught_up = |range| self.replicas.replica(range).is_some_and(Replica::is_caught_up);
-        self.recovery.review(|range| {
-            let replica = self.replicas.replica(range).filter(|it| it.is_caught_up());
-            replica.map(|it| &it.descriptor().span)
-        });
+        self.recovery.lacking.review(|range| self.replicas.caught_up_span(range));
         self.recovery.expire(self.host.uptime);
         let has_directory = is_caught_up(RangeId::DIRECTORY);
-        self.recover_blocks();
+        self.review_earlier_lanes();
         self.recovery.directory_membership.review(has_directory, self.log.last_done);
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
         if self.recovery.has_been_ready
             || !self.readiness(now).caught_up
+            || self.lacks_lane()
             || self.replicas.iter().any(Replica::is_revived)
         {
             return;

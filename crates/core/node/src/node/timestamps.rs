@@ -1,4 +1,4 @@
-//! Keeping the node's timestamps unique across its restarts, whatever its clock says.
+//! Keeping a store's timestamps unique across restarts of its process, whatever its clock says.
 //!
 //! As a timestamp oracle does, the node claims timestamps in blocks, and logs each block before any
 //! timestamp in it can commit. Later incarnations stamp nothing in those blocks.
@@ -6,17 +6,13 @@
 //! Each mark of the store extends the block around the present, so a commit seldom waits. If a
 //! timestamp falls outside the synced blocks, the node sends no log entries until its block is synced.
 //!
-//! A new store knows nothing of its node's blocks. But the log of some range bounds every timestamp
-//! that has committed. So the store takes no writes until a roll call has told it the highest such
-//! bound, and it has caught up in its own ranges. It then treats all below as one block.
-//! That wait has no limit, even with `--trust-disk`: a range that is silent may have the highest.
-//! A store that keeps its id, though a peer shows that it was rolled back, does the same.
+//! A new store knows nothing of its node's blocks, so it stamps in another lane. See `lanes.rs`.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tally_range::RaftMessage;
 use tally_txn::{BLOCK_LENGTH, TimestampBlocks};
-use tally_types::{NodeId, Rejection, Timestamp, testhooks::reached};
+use tally_types::{NodeId, Rejection, testhooks::reached};
 
 use super::Node;
 use crate::STORE_RECORD;
@@ -24,16 +20,8 @@ use crate::STORE_RECORD;
 /// On a slow disk a block reaches further, by a few syncs but at most by this.
 const MAX_SYNC_ALLOWANCE: Duration = Duration::from_secs(3);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct BlockKeeper {
-    /// The blocks of earlier incarnations.
-    earlier: TimestampBlocks,
-    /// This incarnation has had its roll call.
-    has_recovered: bool,
-    /// The log batch that records a rollback which a peer has shown.
-    rollback_batch: u64,
-    /// The highest timestamp in any range's log, as far as roll calls have said.
-    pub heard_of: Timestamp,
     /// The blocks as each unfinished log batch has them.
     unsynced: VecDeque<(u64, TimestampBlocks)>,
     /// The log batch that claims every timestamp that has been given out.
@@ -43,11 +31,6 @@ pub(super) struct BlockKeeper {
 }
 
 impl BlockKeeper {
-    pub fn new(earlier: TimestampBlocks) -> Self {
-        let (rollback_batch, heard_of, unsynced, awaited, held) = Default::default();
-        Self { earlier, has_recovered: false, rollback_batch, heard_of, unsynced, awaited, held }
-    }
-
     /// Returns `message` if it may be sent, now that the log has done the batch `logged`.
     pub fn pass(&mut self, peer: NodeId, message: RaftMessage, logged: u64) -> Option<RaftMessage> {
         if self.awaited <= logged || !message.is_append() {
@@ -65,13 +48,23 @@ impl BlockKeeper {
 }
 
 impl Node {
+    /// Goes on from the store's earlier incarnations.
+    pub(super) fn inherit_timestamps(&mut self) {
+        let record = self.identity.timestamps();
+        self.host.timestamps.inherit(&record.blocks);
+        if let Some(grant) = record.grant {
+            self.host.timestamps.enter(grant);
+        }
+    }
+
     /// Why the node should give out no timestamps at present, if it should not.
     pub(super) fn stamp_refusal(&self) -> Option<Rejection> {
-        if !self.identity.knows_its_blocks() {
+        if self.lane().is_none() {
             return Some(Rejection::Unavailable);
         }
         // The first free timestamp may be far ahead, and would stall every range that it touched.
-        let is_used = self.host.clock.is_some_and(|it| self.blocks.earlier.contains(it.latest));
+        let is_used =
+            self.host.clock.is_some_and(|it| self.host.timestamps.was_claimed_earlier(it.latest));
         is_used.then_some(Rejection::ClockUncertain)
     }
 
@@ -89,9 +82,9 @@ impl Node {
     /// Puts the blocks in the store's record. Returns whether that has changed, and must be saved.
     fn record_blocks(&mut self) -> bool {
         let claimed = self.host.timestamps.claimed();
-        let has_changed = claimed != *self.identity.blocks();
+        let has_changed = claimed != self.identity.timestamps().blocks;
         if has_changed {
-            self.identity.set_blocks(claimed.clone());
+            self.identity.timestamps_mut().blocks = claimed.clone();
             self.blocks.unsynced.push_back((self.host.out.log.number, claimed));
         }
         has_changed
@@ -116,38 +109,5 @@ impl Node {
         while let Some((_, blocks)) = self.blocks.unsynced.pop_front_if(|next| next.0 <= batch) {
             self.host.timestamps.set_synced(blocks);
         }
-    }
-
-    /// The highest timestamp in the logs of the node's replicas.
-    pub(super) fn highest_logged(&self) -> Timestamp {
-        self.replicas.iter().map(|replica| replica.state().high).max().unwrap_or_default()
-    }
-
-    /// Takes no more writes until a roll call has ended, since a rollback has taken blocks with it.
-    /// Returns whether a restart would know that.
-    pub(super) fn relearn_blocks(&mut self) -> bool {
-        if self.identity.knows_its_blocks() && !self.blocks.has_recovered {
-            reached("blocks of timestamps were rolled back");
-            self.identity.set_knows_its_blocks(false);
-            self.identity.save_in_log(&mut self.host.out.log);
-            self.blocks.rollback_batch = self.host.out.log.number;
-            self.recovery.forget_ranges();
-        }
-        self.blocks.rollback_batch <= self.log.last_done
-    }
-
-    /// Lets a new store stamp, once it has caught up in all its ranges. Those have then admitted it,
-    /// so a process that it replaced can commit nothing more.
-    pub(super) fn recover_blocks(&mut self) {
-        if self.identity.knows_its_blocks() || self.recovery.lacks_ranges() {
-            return;
-        }
-        let highest = self.blocks.heard_of.max(self.highest_logged());
-        self.blocks.has_recovered = true;
-        self.blocks.earlier.add(Timestamp::ZERO, highest);
-        self.host.timestamps.avoid(highest);
-        self.record_blocks();
-        self.identity.set_knows_its_blocks(true);
-        self.identity.save_in_log(&mut self.host.out.log);
     }
 }

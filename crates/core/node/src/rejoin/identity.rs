@@ -28,11 +28,10 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tally_range::{RangeState, StoreId};
 use tally_storage::{Engine, Entry, Error, Log, LogPoint, LogWrite, Result, StoredLog, Write};
-use tally_txn::TimestampBlocks;
 use tally_types::{Map, NodeId, RangeId, Timestamp, format9, testhooks::reached, versioned};
 
 use super::witness::Successor;
-use crate::Config;
+use crate::{Config, node::lanes::TimestampRecord};
 
 /// The log and the engine each keep their record under a number that no range has.
 pub const STORE_RECORD: RangeId = RangeId(0);
@@ -119,10 +118,7 @@ pub(super) struct LogRecord {
     pub successors: Vec<Successor>,
     /// The peers that [know another past](tally_range::Sender::knows_another_past) of this store.
     pub strangers: Vec<NodeId>,
-    /// The timestamps that the node may have given out. See `node/timestamps.rs`.
-    blocks: TimestampBlocks,
-    /// Whether `blocks` covers the node's earlier stores too.
-    knows_its_blocks: bool,
+    timestamps: TimestampRecord,
 }
 
 impl LogRecord {
@@ -250,7 +246,7 @@ impl Identity {
         };
 
         let mark = Mark { store, generation: 0, run, count: 0 };
-        let (runs, peers, enrolled, successors, strangers, blocks) = Default::default();
+        let (runs, peers, enrolled, successors, strangers) = Default::default();
         let (flushed, confirmed, was_vouched) = (0, 0, false);
         let first = LogRecord {
             mark,
@@ -263,8 +259,7 @@ impl Identity {
             enrolled,
             successors,
             strangers,
-            blocks,
-            knows_its_blocks: true,
+            timestamps: TimestampRecord::new(rng),
         };
         let mut record = in_log.unwrap_or(first);
         if in_engine.is_none() || loss.is_some() {
@@ -277,7 +272,9 @@ impl Identity {
             }
         }
         let is_new_store = in_engine.is_none_or(|old| old.mark.store != store);
-        record.knows_its_blocks &= !is_new_store;
+        if is_new_store {
+            record.timestamps = TimestampRecord::new(rng);
+        }
         record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
         record.cluster = cluster;
         record.begin_run(in_engine);
@@ -313,20 +310,18 @@ impl Identity {
         self.record.cluster
     }
 
-    pub fn blocks(&self) -> &TimestampBlocks {
-        &self.record.blocks
+    pub fn timestamps(&self) -> &TimestampRecord {
+        &self.record.timestamps
     }
 
-    pub fn set_blocks(&mut self, blocks: TimestampBlocks) {
-        self.record.blocks = blocks;
+    /// A change is logged with the next mark.
+    pub fn timestamps_mut(&mut self) -> &mut TimestampRecord {
+        &mut self.record.timestamps
     }
 
-    pub fn knows_its_blocks(&self) -> bool {
-        self.record.knows_its_blocks
-    }
-
-    pub fn set_knows_its_blocks(&mut self, knows: bool) {
-        self.record.knows_its_blocks = knows;
+    /// Whether a leader has vouched for some replica in this run, and a restart would know that.
+    pub fn is_vouched(&self) -> bool {
+        self.vouched_from.is_some_and(|count| count <= self.synced.count)
     }
 
     /// Makes the next mark, in the log batch being filled.

@@ -85,7 +85,7 @@ impl Identity {
         Credentials {
             cluster: self.cluster(),
             mark: self.mark(),
-            is_vouched: self.vouched_from.is_some_and(|count| count <= self.mark().count),
+            is_vouched: self.is_vouched(),
             is_trusted_by_operator,
             yours,
             is_dismissed,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tally_range::Replica;
 use tally_types::{
-    Descriptor, Map, RangeId, Route, Timestamp, Uptime, VersionVector, count_through, rank,
+    Descriptor, Map, RangeId, Route, Span, Timestamp, Uptime, VersionVector, count_through, rank,
 };
 
 /// A replica, and the node's notes on it.
@@ -117,6 +117,11 @@ impl ReplicaTable {
 
     pub fn replica(&self, range: RangeId) -> Option<&Replica> {
         self.get(range).map(|hosted| &hosted.replica)
+    }
+
+    /// The keys of a range, if the node has a replica of it that has caught up.
+    pub fn caught_up_span(&self, range: RangeId) -> Option<&Span> {
+        self.replica(range).filter(|it| it.is_caught_up()).map(|it| &it.descriptor().span)
     }
 
     pub fn find(&self, key: &[u8], at: Timestamp) -> Option<&Hosted> {

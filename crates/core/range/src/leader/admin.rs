@@ -102,7 +102,7 @@ impl Leader {
     }
 
     /// Has `propose` log one entry between two of the tenure's own, and returns its index.
-    pub(super) fn log_within_tenure(
+    pub fn log_within_tenure(
         &mut self,
         ctx: &mut LeaderContext,
         propose: impl FnOnce(&mut Group),

@@ -119,6 +119,7 @@ impl Replica {
             }
             Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Barrier => {}
+            Command::Lanes(change) => state.lanes.apply(change),
             Command::Revive => state.revive(),
             Command::Resume(resumption, at) => self.apply_resumption(&resumption, at, host),
             Command::Archive(step) => {

@@ -9,7 +9,7 @@ use tally_types::{
 
 use super::Replica;
 use crate::{
-    Batch, Host, RangeState, TenureId,
+    Batch, Command, Host, LaneChange, RangeState, TenureId,
     leader::{AdminGoal, AdminRequest, Leader},
     timing::{LEADER_SUSPICION_TIMEOUT, LEASE_WAIT_TIMEOUT, PROBE_WAIT_TIMEOUT},
 };
@@ -117,6 +117,16 @@ impl Replica {
         match self.leaseholder(host) {
             Some(_) => self.admin_request(caller, position, AdminGoal::Shape(*change), host),
             None => self.serve_later(caller, Request::Reshape { position, change }, host),
+        }
+    }
+
+    /// Logs a change to the lanes of timestamps, if the replica has a tenure.
+    pub fn log_lane_change(&mut self, change: LaneChange, host: &mut Host) {
+        if self.tenure().is_some() {
+            let command = Command::Lanes(change);
+            self.lead(host, |leader, ctx| {
+                leader.log_within_tenure(ctx, |group| _ = group.propose(&command));
+            });
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tally_types::format9::{self, unchanged};
 
 use super::{Command, MergeData, RangeState};
+use crate::LaneTable;
 
 impl From<format9::RangeState> for RangeState {
     fn from(old: format9::RangeState) -> Self {
@@ -30,6 +31,8 @@ impl From<format9::RangeState> for RangeState {
             eras: unchanged(old.eras),
             cold_start: old.cold_start,
             writes: unchanged(old.writes),
+            // Timestamps named their node, so a roll call must bound every lane.
+            lanes: LaneTable::default(),
         }
     }
 }

@@ -260,6 +260,8 @@ impl Round {
             self.phase = Phase::Unstaged;
         } else if self.missing > 0 {
             self.lock = Some(self.stage(id, &mut context.out.redo.locks));
+            // The attempt may commit before any row has logged this, and the log must bound the lane.
+            context.out.redo.log_timestamp(self.attempt.began);
             self.phase = Phase::Remote(context.out.redo.index_so_far());
         }
     }

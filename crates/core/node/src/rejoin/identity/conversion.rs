@@ -2,7 +2,7 @@
 
 use tally_types::format9::{self, unchanged};
 
-use super::{ClusterId, EngineRecord, LogRecord, Mark};
+use super::{ClusterId, EngineRecord, LogRecord, Mark, TimestampRecord};
 
 impl From<format9::Mark> for Mark {
     fn from(format9::Mark { store, generation, run, count }: format9::Mark) -> Self {
@@ -29,8 +29,7 @@ impl From<format9::LogRecord> for LogRecord {
             enrolled: old.enrolled,
             successors: unchanged(old.successors),
             strangers: old.strangers,
-            blocks: unchanged(old.blocks),
-            knows_its_blocks: old.knows_its_blocks,
+            timestamps: TimestampRecord::default(),
         }
     }
 }

@@ -1,0 +1,168 @@
+//! Getting a lane of timestamps for a new store, and freeing the lanes of the node's earlier stores.
+//!
+//! A store that may have forgotten cannot know which timestamps its node gave out. So it takes no
+//! writes until the directory has granted it a lane that no other store holds
+//! ([`LaneTable`](tally_range::LaneTable)). That needs the directory's range, and no other. The request
+//! and the grant ride on reports, so a lost reply is made good by the next.
+//!
+//! The log of some range bounds every timestamp that has committed. So the store asks for a roll call,
+//! which tells it the highest such bound, and catches up in all its ranges. Those have then admitted it,
+//! and a store that it replaced can commit nothing more. Only then does it free the earlier lanes.
+//!
+//! A store asks for neither until a leader has vouched for it. Before that its generation can rise, and
+//! nothing would stop a process that it replaced.
+
+use rand::{Rng, RngExt};
+use serde::{Deserialize, Serialize};
+use tally_range::{LaneChange, Replica};
+use tally_txn::TimestampBlocks;
+use tally_types::{
+    Contents, LaneGrant, LaneRequest, LaneResponse, NodeId, RangeId, Span, Timestamp,
+    testhooks::reached,
+};
+
+use super::Node;
+use crate::rejoin::lacking::LackingRanges;
+
+/// What the log records about the timestamps of one store.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TimestampRecord {
+    /// See [`LaneRequest::ticket`].
+    ticket: u64,
+    pub(super) grant: Option<LaneGrant>,
+    /// The timestamps that the store may have given out. See `timestamps.rs`.
+    pub(super) blocks: TimestampBlocks,
+}
+
+impl TimestampRecord {
+    /// For a new store, which has no lane.
+    pub fn new(rng: &mut impl Rng) -> Self {
+        Self { ticket: rng.random(), grant: None, blocks: TimestampBlocks::default() }
+    }
+}
+
+/// One incarnation's dealings with the directory over lanes.
+#[derive(Debug, Default)]
+pub(super) struct LaneKeeper {
+    /// A report has had a request.
+    has_asked: bool,
+    /// The directory's last word.
+    response: LaneResponse,
+    /// The ranges in which an earlier store might still commit.
+    lacking: LackingRanges,
+    /// The highest timestamp in any range's log, as far as roll calls have said.
+    heard_of: Timestamp,
+    /// See [`LaneRequest::earlier_stores_reached`].
+    earlier_stores_reached: Option<Timestamp>,
+    /// The log batch that records a rollback which a peer has shown.
+    rollback_batch: Option<u64>,
+}
+
+impl LaneKeeper {
+    /// How many lanes have no holder, if the directory has said.
+    pub fn free(&self) -> Option<u16> {
+        self.response.free
+    }
+
+    pub fn wants_roll_call(&self) -> bool {
+        self.response.has_lanes_to_free && self.earlier_stores_reached.is_none()
+    }
+
+    /// Takes the result of a roll call: the node's ranges, and the highest timestamp in any range's log.
+    pub fn hear_roll_call(&mut self, ranges: Vec<(RangeId, Span)>, highest_logged: Timestamp) {
+        self.lacking.expect(ranges);
+        self.heard_of = self.heard_of.max(highest_logged);
+    }
+}
+
+impl Node {
+    /// The store's lane, once it has one.
+    pub fn lane(&self) -> Option<LaneGrant> {
+        self.identity.timestamps().grant
+    }
+
+    /// Whether the node has a replica, and no lane to lead it with.
+    pub(super) fn lacks_lane(&self) -> bool {
+        self.lane().is_none() && self.replicas.len() > 0
+    }
+
+    /// Whether the node's first request for a lane is due.
+    pub(super) fn should_ask_for_lane(&self) -> bool {
+        !self.lanes.has_asked && self.lacks_lane() && self.identity.is_vouched()
+    }
+
+    /// The request for the next report.
+    pub(super) fn take_lane_request(&mut self) -> Option<LaneRequest> {
+        self.lanes.has_asked = self.identity.is_vouched();
+        self.identity.is_vouched().then(|| LaneRequest {
+            ticket: self.identity.timestamps().ticket,
+            generation: self.identity.mark().generation.into(),
+            earlier_stores_reached: self.lanes.earlier_stores_reached,
+        })
+    }
+
+    /// A grant has committed, so even a deposed directory leader's word for it is good.
+    pub(super) fn hear_of_lanes(&mut self, response: LaneResponse) {
+        self.lanes.response = response;
+        let record = self.identity.timestamps_mut();
+        let is_news = |it: &LaneGrant| it.ticket == record.ticket && Some(*it) != record.grant;
+        let Some(grant) = response.grant.filter(is_news) else { return };
+        record.grant = Some(grant);
+        self.host.timestamps.enter(grant);
+        self.identity.save_in_log(&mut self.host.out.log);
+    }
+
+    /// Bounds the timestamps of the node's earlier stores, once this one has caught up in all its ranges.
+    pub(super) fn review_earlier_lanes(&mut self) {
+        self.lanes.lacking.review(|range| self.replicas.caught_up_span(range));
+        if self.lanes.earlier_stores_reached.is_none() && !self.lanes.lacking.any() {
+            self.lanes.earlier_stores_reached =
+                Some(self.lanes.heard_of.max(self.highest_logged()));
+        }
+    }
+
+    /// The highest timestamp in the logs of those of the node's replicas that may have commits in stores' lanes.
+    pub(super) fn highest_logged(&self) -> Timestamp {
+        let states = self.replicas.iter().map(Replica::state);
+        let written = states
+            .filter(|it| it.descriptor.id != RangeId::DIRECTORY && it.contents != Contents::Blank);
+        written.map(|state| state.high).max().unwrap_or_default()
+    }
+
+    /// Asks for another lane, since a rollback has taken blocks with it. Returns whether a restart would
+    /// know that.
+    pub(super) fn give_up_lane(&mut self) -> bool {
+        if self.lanes.rollback_batch.is_none() {
+            reached("blocks of timestamps were rolled back");
+            let record = self.identity.timestamps_mut();
+            (record.ticket, record.grant) = (self.host.rng.random(), None);
+            self.identity.save_in_log(&mut self.host.out.log);
+            self.lanes.rollback_batch = Some(self.host.out.log.number);
+        }
+        self.lanes.rollback_batch <= Some(self.log.last_done)
+    }
+
+    /// As the directory's leaseholder, logs what a node's request changes, and says how things stand.
+    pub(super) fn answer_lane_request(
+        &mut self,
+        node: NodeId,
+        request: Option<LaneRequest>,
+    ) -> LaneResponse {
+        let table = &self.replica(RangeId::DIRECTORY).expect("there is a tenure").state().lanes;
+        let response = table.respond(node, request.as_ref());
+        let change = if table.is_open() {
+            request
+                .filter(|it| table.is_changed_by(node, it))
+                .map(|it| LaneChange::Request(node, it))
+        } else {
+            // No store has a lane, so no timestamp can commit that the roll call misses.
+            let lanes = self.config.limits.timestamp_lanes;
+            let above = self.directory_leader().expect("there is a tenure").highest_logged();
+            above.map(|above| LaneChange::Open { lanes, above })
+        };
+        if let Some(change) = change {
+            self.with(RangeId::DIRECTORY, |replica, host| replica.log_lane_change(change, host));
+        }
+        response
+    }
+}
