@@ -2,6 +2,8 @@
 
 Found by: the audit of 4ba760e.
 
+**Closed** by [boot tokens](boot-tokens.md): see [the end](#closed-by-giving-up-four-of-five). The sections before that tell of the rule that they replaced, and name some tests that went with it.
+
 ## How it showed
 
 By argument, and then in the simulator: two nodes came back on snapshots while a third was down, and elected a leader
@@ -26,8 +28,7 @@ A vote passes only the candidate, which may not be the voter that holds the proo
 
 `two_volumes_that_are_rolled_back_make_no_majority_if_their_peers_have_heard_from_them_since`,
 `a_rolled_back_volume_is_found_out_though_it_has_since_run_and_restarted_alone`,
-`two_volumes_that_are_rolled_back_make_no_majority_if_only_one_is_found_out`, and the model's
-`a_disk_that_was_put_back_and_covers_for_another_loses_a_commit`. Random runs also check that no node
+`two_volumes_that_are_rolled_back_make_no_majority_if_only_one_is_found_out`, and the model of the time. Random runs also check that no node
 halts on the only disk that it ever had.
 
 ## Cost
@@ -47,11 +48,10 @@ proof of a rollback that it has made good: `a_rolled_back_volume_that_has_caught
 Peers also kept the marks of every run. So a node that had been tried on an old copy, in a range that then refused, was
 taken for replaced when its latest disk came back, and the range never recovered. That is [bug 101](bug-101-latest-disk-comes-back.md).
 
-## Still open
+## What marks left open
 
 Two volumes can lose a commit if both are rolled back to a moment since which no reachable node has heard from them. So can one such volume
 and a disk that is emptied. `--restored` makes the first case safe, and so the two volumes wait for all five voters.
-`known_issue_08_two_volumes_that_no_peer_can_contradict_make_no_majority` is expected to fail.
 
 No fix is possible that goes on serving with one node of five down. Take two executions that are the same up to a moment s, at which D and E have just been cut off from A, B and C.
 
@@ -85,14 +85,12 @@ Take two executions that are the same up to a moment s. A's copy was made, and D
 A's copy is from before s, B has its bytes and inodes of s, and D and E have heard nothing since s. So the four do the same in both. The first is the step `loneWitness`
 of the black-box suite, in which they must serve. So they serve in the second. No node that is up remembers hearing from B since its snapshot. As everywhere, peers remember only marks, so a snapshot
 from less than a second before the cut may pass too.
-`known_issue_08_a_copy_of_files_and_a_volume_that_no_peer_can_contradict_make_no_majority` is expected to fail, and the model shows the loss in
-`a_copy_of_files_beside_a_rollback_that_nobody_can_prove_loses_a_commit`.
 
 ### A damaged entry beside a volume
 
 Of three voters, A and B commit an entry, and lose power before B learns that. B's copy is then damaged, and A is rolled back to a moment since which B has no mark of it. B yields its vote, and the range goes on
 without the entry. No copy of it is left, but the range should refuse. It cannot: in a harmless execution the entry reached only the disk of B before the power failed. The three then have the same disks, the entry was never committed,
-and one node's damage must not stop the range. `known_issue_08_a_yielded_vote_drops_no_entry_beside_a_rollback_that_nobody_can_prove` is expected to fail. If B has a later mark of A, the range does refuse:
+and one node's damage must not stop the range. If B has a later mark of A, the range does refuse:
 `a_yielded_vote_drops_no_entry_beside_a_rollback_that_its_caster_can_prove`.
 
 ## Attempts to break it
@@ -107,7 +105,7 @@ Five attempts got a rollback past peers that could prove it, and those holes are
   restarts again before a witness returns, may get a new id needlessly.
   Test: `two_volumes_that_come_back_after_their_snapshots_have_served_make_no_majority`.
 - Only E had heard from A and B since their snapshots, and neither reached E. D had been away for longer, reached them all, and was elected with their votes and E's.
-  Tests: `a_rolled_back_volume_makes_no_majority_with_a_witness_that_it_has_not_met`, and the model's `a_rolled_back_volume_that_counts_before_it_has_met_a_quorum_loses_a_commit`.
+  Tests: `a_rolled_back_volume_makes_no_majority_with_a_witness_that_it_has_not_met`, and the model of the time.
 - The first mend of that counted the voters that A had met, and did not name them. A passed by meeting a copy of files, or a former member that still campaigned, in place of E.
   Frames now name them, and whoever counts the quorum compares. Tests: `a_rolled_back_volume_does_not_meet_a_copy_in_place_of_its_witness` and
   `a_rolled_back_volume_does_not_meet_a_former_member_in_place_of_its_witness`.
@@ -132,3 +130,14 @@ Lists of processes, and quorums that leave a voter out, were tried in ten runs o
 In five, two volumes were put back, and their links to the only witness were broken. In three of those they had first run beside an old copy of the witness's files. Nothing was served until the commit's holder returned.
 In three more the holder was the only witness, and was up, with its links to the two broken. No balance was wrong. In the last two, four nodes served after a blackout with two broken links.
 With no witness, the same script lost the commit, as described above.
+
+## Closed by giving up four of five
+
+The proofs above hold, and each rests on one promise: that four of five serve after they have lost power. That promise is withdrawn, for reboots. A process that only restarts
+has a token that tells the harmless execution from the harmful one, and needs just three.
+
+The first two expected failures are now `two_volumes_that_no_peer_can_contradict_make_no_majority` and `a_copy_of_files_and_a_volume_that_no_peer_can_contradict_make_no_majority`.
+`tests/faults/rolled_back_volumes.py` does the same on real nodes, and its control, with forged tokens, loses the commits.
+
+The third case has two of *three* voters forget, and leaves no copy of the entry. It is outside the fault model, and stays as that sentence's test:
+`a_damaged_entry_beside_a_rollback_that_nobody_can_show_is_outside_the_fault_model`. With no reboot the token shows it, and the range refuses.

@@ -27,13 +27,15 @@ A store that its copy guard gives away, or that learns of its successor, is now 
 
 Bug 8 is open in one more case: such a store beside a volume that nobody can contradict. [Its entry](bug-08-rolled-back-volumes.md#a-copy-of-files-beside-a-volume) shows that no rule can serve here and refuse there.
 
-## Still open
+## The rest, and its fix
 
-The four still refuse if the old node's whole volume was rolled back. Emptying that node, or bringing back the fifth, ends the wait.
-`known_issue_129_four_nodes_serve_though_one_was_put_back_and_another_has_restarted` is expected to fail.
+The four still refused if the old node's whole volume was rolled back. Emptying that node, or bringing back the fifth, ended the wait.
 
-They cannot tell it from two volumes that were rolled back, of which only one shows, and there serving loses a commit. That is worse, so the refusal stays. Serving only if
+They could not tell it from two volumes that were rolled back, of which only one shows, and there serving loses a commit. That is worse, so the refusal stayed. Serving only if
 the lagging nodes can prove the rollback would not be safe either: of two snapshots that are taken in turn, they may have a later mark of the first, and none yet of the second.
+
+[Boot tokens](boot-tokens.md) closed it, and there is no extra voter any more. The node that restarted proves its disk, so it and the two that lag are a majority:
+`four_nodes_serve_though_one_was_put_back_and_another_has_restarted`. If its machine rebooted, the wait for all five is the rule, and no bug.
 
 ## Tried and failed
 

@@ -31,7 +31,7 @@ Each case has an expected failure, in `crates/testing/sim/tests/survivors/rehear
 Leftovers that have a quorum of their own always serve the copy's balances, since no real node need be up.
 
 - A range that has logged nothing since the copy was made can still elect a leftover, if the real voters that are up took no part in the copy, or take themselves for rolled back:
-  `known_issue_144_a_copy_of_three_nodes_takes_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [No fix is possible](#why-an-idle-range-can-follow-a-copy).
+  `a_copy_of_three_nodes_takes_over_no_idle_range`, in `crates/testing/sim/tests/copies.rs`. [No fix is possible](#why-an-idle-range-can-follow-a-copy).
 - A copy's range that has been written to after more than 16 cold starts, counting those of the ranges that it absorbed, can have real replicas dropped or replaced, if their last write is older than those:
   `known_issue_144_a_rehearsal_of_many_cold_starts_drops_no_real_replica`, in `crates/testing/sim/tests/survivors/ancestry.rs`. [Any bounded summary has such a hole](#a-version-vector-of-writes).
 - A real replica that was kept [may not serve again](#a-kept-replica-may-not-be-enough), if the rehearsal was the later of the two:

@@ -31,7 +31,7 @@ That wait has no limit, with `--trust-disk` or without. A store that a peer show
 ## Still open
 
 A node can repeat a timestamp if its whole volume is rolled back, no node that could show that has reached it since ([8](bug-08-rolled-back-volumes.md)), *and* its clock is
-behind timestamps that it gave out. `--restored` makes that safe. `known_issue_27_a_rollback_that_no_peer_can_show_repeats_no_timestamp` is expected to fail.
+behind timestamps that it gave out. A new lane after [every reboot](boot-tokens.md) closes that: `a_rollback_that_no_peer_can_show_repeats_no_timestamp`.
 
 No check can close this while timestamps are divided among nodes, and a range goes on without the others. Let node X vote in ranges R and S, which have no other voter in
 common. Let X have the only clock in either that is certain enough to lead. Take two executions that are the same up to a moment s, at which X is cut off from all but R's voters.

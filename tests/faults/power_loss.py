@@ -34,7 +34,8 @@ if args.archive:
 if args.long_log:
     MOMENTS = {"rotation": ("@(truncate *.raftlog|rename *.raftlog|sync */store/log)", 3), "spare": ("* */SPARE", 100),
                "rewrite": ("@(sync *.rewrite|unlink *.raftlog)", 2), "recovery": MOMENTS["recovery"]}
-TAKEN_FOR_A_COPY = "; peers will bring"  # As any store says that takes a new id.
+TAKEN_FOR_A_COPY = "; peers will bring"  # As any store says that is known to have forgotten.
+REBOOTED = "there is no boot token"
 
 
 def await_moment(rig, victims, moment, tear):
@@ -110,12 +111,15 @@ with Rig(3 if args.long_log else 5, args.fs, 2560 if args.long_log else 1024, ar
         moment = "snapshot" if args.snapshots and random.random() < 0.6 else random.choice(list(MOMENTS))
         emptied = victims[:1] if moment == "snapshot" else []
         doubts = {node: node.log.count(TAKEN_FOR_A_COPY) for node in rig.all}
+        reboots = {node: node.log.count(REBOOTED) for node in victims if node not in emptied}
         what, met = cut_under_load(rig, books, victims, moment, random.random() < 0.5, shared)
         seen[met] += 1
         wrong = wrong_balances(books, what)
         print(f"{what}: {books.acknowledged} acknowledged, {wrong} wrong balances")
         if wrong:
             broken(f"acknowledged transfers were lost: {wrong} of {len(books.balances)} balances are wrong")
+        if any(node.log.count(REBOOTED) == before for node, before in reboots.items()):
+            broken(f"after {what}, a node took the cut for a restart of its process")
         for node in rig.all:
             if node.set_aside or node not in emptied and node.log.count(TAKEN_FOR_A_COPY) > doubts[node]:
                 broken(f"after {what}, node {node.id} distrusts its store: {re.findall('.*(?:aside|a copy).*', node.log)[-2:]}")

@@ -112,9 +112,9 @@ class Node:
         self.volume, self.points = Volume(rig, name, images), Points(rig, name)
         self.file, self.log_file = f"{rig.dir}/{name}.toml", f"{rig.dir}/{name}.log"
         self.peer, self.grpc, self.http = (f"127.0.0.1:{free_port()}" for _ in range(3))
-        self.data = f"{self.volume.path}/node"
-        self.settings = {"id": id, "zone": id, "data_dir": self.data, "peer_listen": self.peer, "grpc_listen": self.grpc,
-                         "http_listen": self.http, **settings}
+        self.data, self.runtime_dir = f"{self.volume.path}/node", f"{rig.runtime_dirs}/{name}"
+        self.settings = {"id": id, "zone": id, "data_dir": self.data, "runtime_dir": self.runtime_dir, "peer_listen": self.peer,
+                         "grpc_listen": self.grpc, "http_listen": self.http, **settings}
         open(self.log_file, "w").close()
 
     def spawn(self, verb, *flags):
@@ -136,6 +136,11 @@ class Node:
         if self.alive:
             self.process.send_signal(number)
         return self.process and self.process.wait()
+
+    def power_off(self):
+        """Kills it, and takes its boot token away, as a reboot does."""
+        self.kill()
+        shutil.rmtree(self.runtime_dir, ignore_errors=True)
 
     def empty(self):
         shutil.rmtree(self.data)
@@ -184,6 +189,7 @@ class Rig:
     def __enter__(self):
         signal.signal(signal.SIGTERM, lambda *_: undecided("out of time"))
         self.dir = os.path.realpath(tempfile.mkdtemp(prefix="rig-"))
+        self.runtime_dirs = tempfile.mkdtemp(prefix="rig-", dir="/dev/shm")
         if self.fs:
             self.images, self.shim = self.memory("images", "8g"), f"{self.dir}/points.so"
             sh("cc", "-O1", "-shared", "-fPIC", "-o", self.shim, f"{HERE}/points.c", "-ldl")
@@ -199,6 +205,7 @@ class Rig:
         for process in self.processes:
             if process.poll() is None:
                 process.kill(), process.wait()
+        shutil.rmtree(self.runtime_dirs, ignore_errors=True)
         if os.environ.get("KEEP"):
             print("kept", self.dir)
         for path in reversed(self.mounts):
@@ -259,7 +266,7 @@ class Rig:
             time.sleep(0.1)
 
     def cut(self, nodes, tear=False, also=()):
-        """The machines stop in the same instant, and come back with what their disks hold. No node is started."""
+        """The machines stop in the same instant, and come back with what their disks hold, and no boot tokens. No node is started."""
         for node in nodes:
             if node.alive:
                 node.process.send_signal(signal.SIGSTOP)
@@ -269,7 +276,7 @@ class Rig:
                 volume.tear()
             volume.cut()
         for node in nodes:
-            node.kill()
+            node.power_off()
             node.points.arm()
         for volume in volumes:
             volume.remount()

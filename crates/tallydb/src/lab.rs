@@ -35,6 +35,8 @@ enum Command {
     Stop(Which),
     /// End a node at once, with SIGKILL
     Kill(Which),
+    /// Kill a node, and drop its boot token, so that its next start is as after a reboot
+    PowerOff(Which),
     /// Freeze a node, with SIGSTOP
     Pause(Which),
     /// Thaw a paused node
@@ -158,6 +160,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Start(Which { node }) => lab.start(NodeId(node)),
         Command::Stop(Which { node }) => lab.stop(NodeId(node)),
         Command::Kill(Which { node }) => lab.kill(NodeId(node)),
+        Command::PowerOff(Which { node }) => lab.power_off(NodeId(node)),
         Command::Pause(Which { node }) => lab.pause(NodeId(node)),
         Command::Resume(Which { node }) => lab.resume(NodeId(node)),
         Command::Add { zone } => lab.add(zone).map(|id| println!("Started node {id}.")),

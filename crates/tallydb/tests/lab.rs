@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::UdpSocket,
     path::Path,
     process::{Command, Output},
     thread,
@@ -254,6 +255,52 @@ fn stays_down_after_three_disks_are_lost(lose: fn(&Path)) {
     lab.run("lab kill 5");
     lab.run("lab start 5");
     assert!(refuses());
+}
+
+#[test]
+fn three_killed_nodes_serve_but_a_blackout_waits_for_all_five_and_names_the_one_that_is_gone() {
+    let lab = Lab::funded("");
+    (1..=5).for_each(|id| lab.run(&format!("lab kill {id}")));
+    (1..=3).for_each(|id| lab.run(&format!("lab start {id}")));
+    lab.ask("transfer send 2=-1 300=1");
+
+    (1..=5).for_each(|id| lab.run(&format!("lab power-off {id}")));
+    assert!(lab.manifest().nodes.iter().all(|node| !node.boot_token.exists()));
+    (2..=5).for_each(|id| lab.run(&format!("lab start {id}")));
+    let remedy = "start an empty node under its id";
+    eventually(|| {
+        let request = ureq::get(lab.node(2).url("/readyz")).config().proxy(None);
+        let response = request.http_status_as_error(false).build().call();
+        let said = response.and_then(|mut it| it.body_mut().read_to_string()).unwrap_or_default();
+        said.contains("wait for node 1.") && said.contains(remedy)
+    });
+    let status = lab.output("status --timeout 8s");
+    let said = String::from_utf8_lossy(&[status.stdout, status.stderr].concat()).into_owned();
+    assert!(said.contains("cannot reach node 1.") && said.contains(remedy), "{said}");
+
+    fs::remove_dir_all(lab.node(1).data_dir).unwrap();
+    lab.run("lab start 1");
+    assert_eq!(lab.balance(300), "1");
+}
+
+#[test]
+fn a_lab_resumes_on_other_ports_after_a_reboot() {
+    let lab = Lab::funded("--nodes 3");
+    (1..=3).for_each(|id| lab.run(&format!("lab power-off {id}")));
+    lab.run("lab down");
+    let before = lab.manifest();
+    // It fails only if another lab has taken the ports already.
+    let _taken = UdpSocket::bind(before.time_servers[0].address);
+    lab.run("lab up");
+    assert_ne!(lab.node(1).peer, before.nodes[0].peer);
+    assert_eq!(lab.balance(2), "1000");
+}
+
+#[test]
+fn a_start_with_restored_is_sent_to_the_runbook() {
+    let start = Command::new(env!("CARGO_BIN_EXE_tallydb")).args(["start", "--restored"]).output();
+    let Output { status, stderr, .. } = start.unwrap();
+    assert!(!status.success() && String::from_utf8_lossy(&stderr).contains("in the runbook"));
 }
 
 #[test]

@@ -8,8 +8,12 @@ use tally_types::{
     limits::{MAX_LOCK_BYTES, Sizes},
 };
 
-use crate::admission::limits::{
-    MAX_COMMITS_PER_ACCOUNT, MAX_ENGINE_READS, MAX_OPEN_COMMITS, MAX_QUEUED, MAX_QUEUED_PREPARES,
+use crate::{
+    BootToken,
+    admission::limits::{
+        MAX_COMMITS_PER_ACCOUNT, MAX_ENGINE_READS, MAX_OPEN_COMMITS, MAX_QUEUED,
+        MAX_QUEUED_PREPARES,
+    },
 };
 
 /// A node's settings.
@@ -24,16 +28,13 @@ pub struct Config {
     /// The node refuses to serve while its clock's uncertainty ε is above this limit, which must be
     /// the same on every node.
     pub epsilon_limit: Duration,
-    /// The store is an old copy, so it gets a new id, which each range must admit.
-    pub restored: bool,
-    /// That copy is one of files, or a disk that had been replaced. Neither can pass unnoticed on any
-    /// node, as a snapshot of a volume can. So it casts no doubt on other nodes' disks.
-    pub is_evident_copy: bool,
-    /// The store may be an old copy, for all that the operator knows. Until a range has admitted it
-    /// again, it helps to make a majority only when every voter is present, and never alone.
-    // Off by default. `restored` in the server's `Config` (crates/io/server/src/config.rs) sets it,
-    // and says what it gains, why it is off and when to turn it on. See journal/lost-disks.md.
-    pub may_be_restored: bool,
+    /// The last [`Node::boot_token`](crate::Node::boot_token) that the driver stored, unless the
+    /// machine has rebooted since. A store that it does not prove gets a new id.
+    pub boot_token: Option<BootToken>,
+    /// The store is known to be a copy, so it is blank until each range has admitted it.
+    pub is_copy: bool,
+    /// The store last ran at another address. It is then taken for a copy, unless its boot token proves it.
+    pub has_moved: bool,
     /// A [`Node::synced_count`](crate::Node::synced_count) that was kept outside the log and the
     /// engine, or zero. A log that has not got so far is an old one.
     pub sealed: u64,
@@ -72,9 +73,9 @@ impl Config {
             member,
             seeds,
             epsilon_limit,
-            restored: false,
-            is_evident_copy: false,
-            may_be_restored: false,
+            boot_token: None,
+            is_copy: false,
+            has_moved: false,
             sealed: 0,
             trust_disk: false,
             is_alone: false,

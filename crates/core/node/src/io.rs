@@ -89,7 +89,7 @@ pub struct Output {
     /// The same for the replies that wait for a later send round. They leave within milliseconds,
     /// whatever the engine does. The driver must hold queries back while these two are too large.
     pub paced_bytes: usize,
-    /// For the log.
+    /// For the log. See also [`Node::boot_token`](crate::Node::boot_token).
     pub log: Option<LogBatch>,
     /// Reads of the log.
     pub fetches: Vec<Fetch>,
@@ -110,7 +110,7 @@ pub struct Output {
 }
 
 /// Why a node has stopped for good, and what its driver must do. In every case the next start must
-/// have [`Config::restored`](crate::Config::restored) set.
+/// have [`Config::is_copy`](crate::Config::is_copy) set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Halt {
     /// The store was initialised for a cluster that has been founded without it. Start again.
@@ -122,8 +122,7 @@ pub enum Halt {
     Forked,
     /// Another process has taken the node's place while this one ran. Do not start again.
     Replaced,
-    /// The node had gone on with another store before it was started on this one. Start again, with
-    /// [`Config::is_evident_copy`](crate::Config::is_evident_copy) set.
+    /// The node had gone on with another store before it was started on this one. Start again.
     Superseded,
 }
 
@@ -154,6 +153,8 @@ pub struct Status {
     pub unadmitted: usize,
     /// Replicas that hear from no leader.
     pub leaderless: usize,
+    /// The voters of those ranges that it has not heard from for a while.
+    pub silent_voters: Vec<NodeId>,
     /// It keeps a replica that a newer range has left out.
     pub keeps_strays: bool,
     /// It has a replica with another history than its leader's.

@@ -105,4 +105,5 @@ pub use metrics::Timings;
 pub use net::frame::Frame;
 pub use net::splitter::Splitter;
 pub use node::{Node, found, found_with};
+pub use rejoin::boot_token::BootToken;
 pub use rejoin::identity::{ClusterId, STORE_RECORD};

@@ -340,12 +340,14 @@ impl Node {
         self.add_credentials(&mut frames);
         self.links.route(&mut frames);
         self.engine.ready.iter_mut().for_each(|batch| self.identity.stamp(batch));
+        let mut log = self.log.cut(&mut self.host.out.log, is_tick, &mut self.cadence, now.uptime);
+        log.iter_mut().for_each(|batch| self.identity.count_sync(batch));
         Output {
             frames,
             replies,
             reply_bytes: bytes_read,
             paced_bytes: self.outbox.bytes_read(),
-            log: self.log.cut(&mut self.host.out.log, is_tick, &mut self.cadence, now.uptime),
+            log,
             fetches: mem::take(&mut self.host.out.fetches),
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),

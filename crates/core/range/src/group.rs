@@ -412,14 +412,14 @@ impl Group {
     }
 
     fn may_campaign(&self, descriptor: &Descriptor, host: &Host) -> bool {
-        // raft-rs elects a lone voter without a vote being counted. On an old disk, the voter may
-        // not know that others have joined it since.
+        // raft-rs elects a lone voter without a vote being counted. A blank voter may not know
+        // that others have joined it.
         let is_lone = is_lone(descriptor, host);
         let Incarnation { is_founded, awaits_seeds, .. } = host.incarnation;
         !self.log().is_unreadable()
             && (is_founded || self.range == RangeId::DIRECTORY)
             && (!awaits_seeds || (is_founded && !is_lone))
-            && (!is_lone || self.disk == Disk::Own || self.trust.is_confirmed())
+            && (!is_lone || self.disk != Disk::Blank || self.trust.is_confirmed())
     }
 
     /// Stops leading. `term` is a newer term that the replica has heard of, or zero if there is

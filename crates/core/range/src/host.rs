@@ -49,6 +49,8 @@ pub struct Host {
     pub rng: SmallRng,
     /// Revived ranges that, the directory says, hold keys of one of the node's replicas.
     pub revived: BTreeMap<RangeId, Arc<Descriptor>>,
+    /// The generations of replicas here that are in a joint configuration which, the directory says, has ended.
+    pub ended_joints: BTreeMap<RangeId, u64>,
     /// Who has met whom, for the quorums that count on doubted replicas.
     pub meetings: Meetings,
 
@@ -95,6 +97,7 @@ impl Host {
             ),
             rng,
             revived: BTreeMap::new(),
+            ended_joints: BTreeMap::new(),
             meetings: Meetings::default(),
             out: Actions::default(),
         }

@@ -3,7 +3,7 @@
 //! Only a peer can prove that a volume was rolled back, by the mark at the head of its frames. To
 //! *meet* a peer is to read such a frame, and go on. A vote or a promise passes only its receiver,
 //! while the proof may lie with another member of the quorum. So a node with a doubted replica lists
-//! in each frame whom it has met, and a quorum counts on that replica only if it has met all the rest.
+//! in each frame whom it has met, and a quorum counts on a restored one only if it has met all the rest.
 //! Meetings are between processes, since a peer's next process may have another disk, with the proof on it.
 
 use std::collections::BTreeMap;

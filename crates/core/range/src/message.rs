@@ -338,6 +338,11 @@ impl RaftMessage {
         self.kind == Kind::Append
     }
 
+    /// Whether it answers a request for a vote or a pre-vote.
+    pub fn is_vote(&self) -> bool {
+        matches!(self.kind, Kind::RequestPreVoteResponse | Kind::RequestVoteResponse)
+    }
+
     pub(crate) fn is_request_for_vote(&self) -> bool {
         matches!(self.kind, Kind::RequestPreVote | Kind::RequestVote)
     }

@@ -15,16 +15,14 @@ use crate::{Host, Meetings};
 /// The later a kind, the less it is worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Disk {
-    /// The range has admitted this store. A rolled-back snapshot of the whole volume passes for it.
+    /// The range has admitted this store. A store keeps its id only while it can prove that it has
+    /// forgotten nothing.
     Own,
-    /// The store is probably the one that the range admitted, but nothing would show if it were an
-    /// old copy.
+    /// The store comes from the one that the range admitted, but its machine has rebooted since. Nothing
+    /// need show if it is an old image.
     Restored,
     /// The store began empty or is known to have forgotten something, and the range has yet to admit it.
     Blank,
-    /// As `Blank`, because an earlier state of its volume was put back. Whoever did that may have put
-    /// back another node's too, which need not show.
-    PutBack,
 }
 
 /// How far a member's vote, or its promise of a lease, can be trusted.
@@ -32,7 +30,7 @@ pub enum Disk {
 pub(crate) enum VoteTrust {
     /// A leader has made good whatever the member forgot.
     Trusted,
-    /// The member has restarted on this kind of disk, and may have forgotten something.
+    /// The member has restarted on this kind of disk, and no leader has caught it up since.
     Doubted(Disk),
     /// An operator has it count as trusted, though the range has not admitted its store.
     Overridden,
@@ -40,8 +38,8 @@ pub(crate) enum VoteTrust {
 
 impl VoteTrust {
     /// For a vote whose caster has a longer log than the candidate, but only from an entry on that it
-    /// cannot read. Like a disk that was put back, it counts only when every voter is present.
-    pub(crate) const YIELDED: Self = Self::Doubted(Disk::PutBack);
+    /// cannot read. Like a blank disk, it counts only as present.
+    pub(crate) const YIELDED: Self = Self::Doubted(Disk::Blank);
 
     /// The same, from a store that an operator trusts and the receiver's store table does not name.
     pub(crate) fn overridden(self) -> Self {
@@ -62,31 +60,42 @@ impl VoteTrust {
 pub(crate) struct Electorate<'a> {
     descriptor: &'a Descriptor,
     meetings: &'a Meetings,
+    /// See [`Host::ended_joints`].
+    has_joint_ended: bool,
 }
 
 impl<'a> Electorate<'a> {
     pub fn new(descriptor: &'a Descriptor, host: &'a Host) -> Self {
-        Self { descriptor, meetings: &host.meetings }
+        let has_joint_ended = descriptor.is_joint()
+            && host.ended_joints.get(&descriptor.id) == Some(&descriptor.generation);
+        Self { descriptor, meetings: &host.meetings, has_joint_ended }
     }
 }
 
 /// Whether some members are enough to elect a leader or grant a lease. `vote_trust` gives `None`
 /// for a node that is not among them. Each set of voters (there are two during joint consensus)
-/// must meet one of three conditions:
+/// must meet one of two conditions:
 ///
-/// - A majority is trusted.
-/// - A majority have their own disks, and one more voter is present, in case one of those disks is
-///   old without showing it. That voter must not be known to have been put back itself.
-/// - Every voter is present, so that nothing is gained by waiting, and a majority are not blank.
+/// - A majority have stores that the range has admitted. Those have forgotten nothing, so this is
+///   Raft's own rule.
+/// - Every voter is present, and a majority are not blank. A commit is on a majority, so while only
+///   a minority has forgotten, some voter that remembers it is present.
 ///
-/// A doubted voter counts as blank until it has met every other that is present (see `meetings.rs`).
-/// A voter that the rest can do without may be left out, as if its answer had been lost.
+/// A restored voter counts as blank until it has met every other (see `meetings.rs`).
+///
+/// Once the end of a joint configuration is committed, the new voters alone have every commit, and a
+/// voter that has left may be gone for good. The old voters then need only be enough for Raft.
 pub(crate) fn is_safe_quorum(
-    Electorate { descriptor, meetings }: Electorate,
+    Electorate { descriptor, meetings, has_joint_ended }: Electorate,
     vote_trust: impl Fn(NodeId) -> Option<VoteTrust>,
 ) -> bool {
-    let mut sets = [&descriptor.voters, &descriptor.outgoing].into_iter();
-    sets.all(|voters| voters.is_empty() || is_safe_among(voters, meetings, &vote_trust))
+    let Descriptor { voters, outgoing, .. } = descriptor;
+    let is_safe = |voters: &[NodeId]| is_safe_among(voters, meetings, &vote_trust);
+    if has_joint_ended {
+        let present = outgoing.iter().filter(|voter| vote_trust(**voter).is_some()).count();
+        return is_safe(voters) && present > outgoing.len() / 2;
+    }
+    is_safe(voters) && (outgoing.is_empty() || is_safe(outgoing))
 }
 
 fn is_safe_among(
@@ -96,27 +105,17 @@ fn is_safe_among(
 ) -> bool {
     use {Disk::*, VoteTrust::*};
     let majority = voters.len() / 2 + 1;
-    let has_met_all =
-        |voter| voters.iter().all(|it| meetings.has_met(voter, *it) || vote_trust(*it).is_none());
     let worth = |voter: &NodeId| match vote_trust(*voter)? {
-        Doubted(Own | Restored) if !has_met_all(*voter) => Some(Doubted(Blank)),
+        Doubted(Restored) if !voters.iter().all(|other| meetings.has_met(*voter, *other)) => {
+            Some(Doubted(Blank))
+        }
         other => Some(other),
     };
     let count =
         |counts: fn(&VoteTrust) -> bool| voters.iter().filter_map(worth).filter(counts).count();
-    let present = count(|_| true);
-    let trusted = count(|vote_trust| matches!(vote_trust, Trusted | Overridden));
-    let own = count(|vote_trust| matches!(vote_trust, Trusted | Overridden | Doubted(Own)));
-    let not_blank = count(|vote_trust| !matches!(vote_trust, Doubted(Blank | PutBack)));
-    let not_put_back = count(|vote_trust| *vote_trust != Doubted(PutBack));
-    let is_safe_without = |spare: &NodeId| {
-        let others = |voter| vote_trust(voter).filter(|_| voter != *spare);
-        vote_trust(*spare).is_some() && is_safe_among(voters, meetings, &others)
-    };
-    trusted >= majority
-        || (not_put_back > majority && own >= majority)
-        || (present == voters.len() && not_blank >= majority)
-        || (present > majority + 1 && voters.iter().any(is_safe_without))
+    let admitted = count(|it| matches!(it, Trusted | Overridden | Doubted(Own)));
+    admitted >= majority
+        || (count(|_| true) == voters.len() && count(|it| *it != Doubted(Blank)) >= majority)
 }
 
 /// The highest value that a safe quorum has reached.
@@ -140,22 +139,23 @@ mod tests {
     use super::*;
     use crate::{Process, RangeState};
 
-    /// `nodes` has one letter for each node from 1: `t`rusted, `d`oubted, `r`estored, `b`lank,
-    /// `p`ut back, or `-` for absent.
+    /// `nodes` has one letter for each node from 1: `t`rusted, `d`oubted on its own disk,
+    /// `r`estored, `b`lank, or `-` for absent.
     fn is_safe(descriptor: &Descriptor, nodes: &str) -> bool {
         is_safe_after(&Meetings::default(), descriptor, nodes)
     }
 
     fn is_safe_after(meetings: &Meetings, descriptor: &Descriptor, nodes: &str) -> bool {
-        is_safe_quorum(Electorate { descriptor, meetings }, |node| {
-            match nodes.as_bytes()[usize::from(node.0) - 1] {
-                b't' => Some(VoteTrust::Trusted),
-                b'd' => Some(VoteTrust::Doubted(Disk::Own)),
-                b'r' => Some(VoteTrust::Doubted(Disk::Restored)),
-                b'b' => Some(VoteTrust::Doubted(Disk::Blank)),
-                b'p' => Some(VoteTrust::Doubted(Disk::PutBack)),
-                _ => None,
-            }
+        is_safe_in(Electorate { descriptor, meetings, has_joint_ended: false }, nodes)
+    }
+
+    fn is_safe_in(electorate: Electorate, nodes: &str) -> bool {
+        is_safe_quorum(electorate, |node| match nodes.as_bytes()[usize::from(node.0) - 1] {
+            b't' => Some(VoteTrust::Trusted),
+            b'd' => Some(VoteTrust::Doubted(Disk::Own)),
+            b'r' => Some(VoteTrust::Doubted(Disk::Restored)),
+            b'b' => Some(VoteTrust::Doubted(Disk::Blank)),
+            _ => None,
         })
     }
 
@@ -165,50 +165,43 @@ mod tests {
     }
 
     #[test]
-    fn a_doubted_vote_needs_a_fourth() {
-        assert!(is_safe(&five(), "ttt--"));
-        assert!(!is_safe(&five(), "ttd--"));
-        assert!(is_safe(&five(), "dddd-"));
+    fn three_admitted_stores_are_a_quorum_though_their_processes_have_restarted() {
+        for nodes in ["ttt--", "ttd--", "ddd--", "dddb-", "dddrr"] {
+            assert!(is_safe(&five(), nodes), "{nodes}");
+        }
+        assert!(!is_safe(&five(), "td---"));
     }
 
     #[test]
-    fn a_disk_known_to_have_forgotten_makes_a_majority_only_when_nobody_is_missing() {
-        for nodes in ["ttrr-", "ttbb-", "ttrb-", "ttr--", "ttbbb"] {
+    fn a_store_that_is_not_admitted_makes_a_majority_only_when_nobody_is_missing() {
+        for nodes in ["ttrr-", "ttbb-", "ttrb-", "ttr--", "rrrr-", "ttbbb", "rrbbb"] {
             assert!(!is_safe(&five(), nodes), "{nodes}");
         }
-        for nodes in ["tttb-", "ttdb-", "dddbb", "rrrrr"] {
+        for nodes in ["ttrbb", "rrrbb", "rrrrr"] {
             assert!(is_safe(&five(), nodes), "{nodes}");
         }
     }
 
     #[test]
-    fn a_disk_that_was_put_back_does_not_cover_for_another() {
-        for nodes in ["ttdp-", "dddp-", "ttpbp"] {
-            assert!(!is_safe(&five(), nodes), "{nodes}");
-        }
-        for nodes in ["tttp-", "ddddp", "dddpp"] {
-            assert!(is_safe(&five(), nodes), "{nodes}");
-        }
-    }
-
-    #[test]
-    fn a_doubted_voter_is_blank_beside_any_that_it_has_not_met() {
+    fn a_restored_voter_is_blank_until_it_has_met_every_other() {
         let mut meetings = Meetings::default();
-        meetings.hear(NodeId(1), Some(&[2, 3, 4].map(|it| Process::new(NodeId(it), 0))));
-        assert!(is_safe_after(&meetings, &five(), "dbtt-"));
-        assert!(!is_safe_after(&meetings, &five(), "db-tt"));
-        assert!(is_safe_after(&meetings, &five(), "dd-tt"));
+        let met = [2, 3, 4, 5].map(|it| Process::new(NodeId(it), 0));
+        meetings.hear(NodeId(1), Some(&met[..3]));
+        assert!(!is_safe_after(&meetings, &five(), "rbbtt"));
+        assert!(is_safe_after(&meetings, &five(), "rrbtt"));
+        meetings.hear(NodeId(1), Some(&met));
+        assert!(is_safe_after(&meetings, &five(), "rbbtt"));
     }
 
     #[test]
     fn one_more_voter_never_spoils_a_quorum() {
         let mut meetings = Meetings::default();
-        for voter in [2, 3, 4] {
-            meetings.hear(NodeId(voter), Some(&[1, 2, 3, 4].map(|it| Process::new(NodeId(it), 0))));
+        for voter in [1, 2, 3] {
+            meetings.hear(NodeId(voter), Some(&[1, 2, 3].map(|it| Process::new(NodeId(it), 0))));
         }
-        assert!(is_safe_after(&meetings, &five(), "dddd-"));
-        assert!(is_safe_after(&meetings, &five(), "ddddd"));
-        assert!(!is_safe_after(&meetings, &five(), "ddd-d"));
+        for nodes in ["ddd--", "dddr-", "dddrb", "ddddd"] {
+            assert!(is_safe_after(&meetings, &five(), nodes), "{nodes}");
+        }
     }
 
     #[test]
@@ -218,20 +211,25 @@ mod tests {
         assert!(!is_safe(&joint, "tt---t"));
         assert!(!is_safe(&joint, "tt--t-"));
         assert!(is_safe(&joint, "tt--tt"));
+        assert!(!is_safe(&joint, "rrrr-r"));
+
+        let meetings = &Meetings::default();
+        let ended = Electorate { descriptor: &joint, meetings, has_joint_ended: true };
+        assert!(is_safe_in(ended, "rrrr-r"));
+        assert!(!is_safe_in(ended, "rrrrr-"));
+        assert!(!is_safe_in(ended, "tt---t"));
     }
 
     #[test]
-    fn a_lease_is_what_the_third_highest_promised() {
-        let vote_trust =
-            |doubted| if doubted { VoteTrust::Doubted(Disk::Own) } else { VoteTrust::Trusted };
-        let electorate = Electorate { descriptor: &five(), meetings: &Meetings::default() };
-        assert_eq!(
-            quorum_reached(electorate, |node| Some((node.0 * 10, vote_trust(false)))),
-            Some(30)
-        );
-        assert_eq!(
-            quorum_reached(electorate, |node| Some((node.0 * 10, vote_trust(node.0 == 5)))),
-            Some(20)
-        );
+    fn a_lease_is_what_the_third_highest_admitted_store_promised() {
+        let (descriptor, meetings) = (&five(), &Meetings::default());
+        let electorate = Electorate { descriptor, meetings, has_joint_ended: false };
+        let lease_beside = |fifth| {
+            let trust = |node: NodeId| if node.0 == 5 { fifth } else { VoteTrust::Trusted };
+            quorum_reached(electorate, |node| Some((node.0 * 10, trust(node))))
+        };
+        assert_eq!(lease_beside(VoteTrust::Trusted), Some(30));
+        assert_eq!(lease_beside(VoteTrust::Doubted(Disk::Own)), Some(30));
+        assert_eq!(lease_beside(VoteTrust::Doubted(Disk::Restored)), Some(20));
     }
 }

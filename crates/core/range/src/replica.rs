@@ -200,9 +200,9 @@ impl Replica {
         self.is_confirmed() && self.disk() == Disk::Own
     }
 
-    /// Whether the store table names a store of `node` that is not of the lineage of `store`.
-    pub fn has_admitted_another(&self, node: NodeId, store: StoreId) -> bool {
-        matches!(self.state.stores.disk_of(node, store), Some(Disk::Blank | Disk::PutBack))
+    /// Whether the store table names `store` as that of `node`.
+    pub fn has_admitted(&self, node: NodeId, store: StoreId) -> bool {
+        self.state.stores.disk_of(node, store) == Some(Disk::Own)
     }
 
     /// Whether the range has admitted this node's store, and a restart would still find it so.

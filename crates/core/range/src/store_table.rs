@@ -24,26 +24,24 @@ use tally_types::{Descriptor, NodeId, format9};
 
 use crate::{Disk, Host};
 
-/// Names one store of a node: its log and engine, from when they were empty or were found to have
-/// forgotten something.
+/// Names one store of a node: its log and engine, for as long as they are proved to have forgotten
+/// nothing. That is at most for one boot of the machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreId {
     /// Stays the same until the store is known to have forgotten something.
     lineage: u64,
     /// Changes whenever it may have.
     copy: u64,
-    /// The lineage began on an earlier state of the node's store, put back in a way that need not show.
-    was_put_back: bool,
 }
 
 impl StoreId {
     /// The store of every founder. Each founder is initialised alone, and all must write the same
     /// first state. A node lets only a true founder into its cluster under this id.
-    pub const FOUNDING: Self = Self { lineage: 0, copy: 0, was_put_back: false };
+    pub const FOUNDING: Self = Self { lineage: 0, copy: 0 };
 
     /// The id of a store that is empty, or has forgotten something.
-    pub fn random(rng: &mut impl Rng, was_put_back: bool) -> Self {
-        Self { lineage: rng.random(), copy: rng.random(), was_put_back }
+    pub fn random(rng: &mut impl Rng) -> Self {
+        Self { lineage: rng.random(), copy: rng.random() }
     }
 
     /// The id of a store that may be this one, or an old copy of it.
@@ -103,7 +101,6 @@ impl StoreTable {
         self.store_of(node).map(|admitted| match admitted {
             _ if admitted == store => Disk::Own,
             _ if admitted.is_of_lineage(store) => Disk::Restored,
-            _ if store.was_put_back => Disk::PutBack,
             _ => Disk::Blank,
         })
     }
@@ -146,8 +143,8 @@ impl StoreTable {
 }
 
 impl From<format9::StoreId> for StoreId {
-    fn from(format9::StoreId { lineage, copy, was_put_back }: format9::StoreId) -> Self {
-        Self { lineage, copy, was_put_back }
+    fn from(format9::StoreId { lineage, copy, .. }: format9::StoreId) -> Self {
+        Self { lineage, copy }
     }
 }
 

@@ -31,7 +31,7 @@ pub enum Bug {
     ForgottenFloor,
     /// A debit spends credits that have not committed.
     DebitCountsPendingCredits,
-    /// A restarted node trusts its disk, however old it is.
+    /// A start takes any disk for one that its boot token proves, however old it is.
     OldDiskVotes,
     /// A scan at the leaseholder lets later writes be stamped below it.
     ScanLeavesNoFloor,

@@ -19,6 +19,15 @@ pub(crate) const UNADMITTED: &str = "the node's store is new, restored or incomp
     disks, or mend the network. If no better disks exist, see \"A lost majority\" in the runbook: \
     restore a backup, or accept the loss with `--trust-disk`";
 
+/// For whoever gives `--restored`.
+pub(crate) const RESTORED: &str = "there is no `restored` setting: a node takes its disk for an old \
+    image after every reboot, unasked. Remove it, and see \"Replace a node\" in the runbook";
+
+/// For a node with ranges that have no leader, while it hears nothing from some of their voters.
+pub(crate) fn on_silent_voters(voters: &[NodeId]) -> String {
+    format!("the node's ranges have no leader, and wait for {}. {LOST_MAJORITY}", name(voters))
+}
+
 /// For a node that keeps a replica which a newer range has left out.
 pub(crate) const KEEPS_STRAYS: &str = "the node keeps a replica that may have commits which the \
     newer range lacks. Its other replicas may be needed, so run `tallydb status` before you empty it";
@@ -67,8 +76,10 @@ pub(crate) fn on_halt(halt: Halt) -> &'static str {
 }
 
 const LOST_MAJORITY: &str = "Start them again on their own disks, or mend the network. A range \
-    serves again once four of its five replicas are up, or all of three, and has lost nothing. Do \
-    not empty a disk or run `init`. If disks are gone, see \"A lost majority\" in the runbook.";
+    serves again, and has lost nothing, once three of its five replicas are up on machines that have \
+    not rebooted. After a blackout it needs all five. For a machine that is gone, start an empty node \
+    under its id: two of five may be empty. Do not empty a disk or run `init`. If more disks are \
+    gone, see \"A lost majority\" in the runbook.";
 
 /// For when the directory does not answer. `silent` are the nodes that do not answer `witness`.
 pub(crate) fn without_directory(witness: NodeId, silent: &[NodeId]) -> String {
@@ -82,16 +93,17 @@ pub(crate) fn without_directory(witness: NodeId, silent: &[NodeId]) -> String {
     format!("{symptom} Node {witness} cannot reach {}. {LOST_MAJORITY}", name(silent))
 }
 
-/// For when the directory answers, if some of its `ranges` have lost half of their voters or more.
+/// For when the directory answers, if some of its `ranges` have lost half of their voters or more, or
+/// have no leaseholder and lack any voter, as after a blackout.
 pub fn on_lost_majority(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Option<String> {
     let silent = nodes.iter().filter(|node| node.health.is_none());
     let mut silent: Vec<_> = silent.map(|node| node.member.id).collect();
     let has_lost = |range: &&RangeInfo| {
         let Descriptor { voters, outgoing, .. } = &*range.status.route.descriptor;
-        [voters, outgoing]
-            .into_iter()
-            .filter(|set| !set.is_empty())
-            .any(|set| set.iter().filter(|id| silent.contains(id)).count() * 2 >= set.len())
+        [voters, outgoing].into_iter().any(|set| {
+            let missing = set.iter().filter(|id| silent.contains(id)).count();
+            missing > 0 && (missing * 2 >= set.len() || !range.fresh)
+        })
     };
     let stopped: Vec<_> = ranges.iter().filter(has_lost).collect();
     silent.retain(|id| stopped.iter().any(|range| range.replicas.contains(id)));

@@ -29,6 +29,11 @@ pub struct Config {
     /// Where the node keeps its data.
     #[arg(long, env = "TALLYDB_DATA_DIR", default_value = "tallydb-data")]
     pub data_dir: PathBuf,
+    /// Where it keeps its boot token, by which a restart that is no reboot trusts the disk at once.
+    /// It must be in memory, and outlast the process [default: systemd's RuntimeDirectory, or else
+    /// /dev/shm/tallydb-UID].
+    #[arg(long, env = "TALLYDB_RUNTIME_DIR", value_name = "DIR")]
+    pub runtime_dir: Option<PathBuf>,
 
     /// Where to listen for other nodes.
     #[arg(long, env = "TALLYDB_PEER_LISTEN", default_value = "127.0.0.1:7400")]
@@ -161,14 +166,9 @@ pub struct Config {
     #[arg(long, env = "TALLYDB_TRUST_DISK")]
     pub trust_disk: bool,
 
-    /// This disk may be a snapshot of a volume. A copy of the files shows by itself, but that shows
-    /// only to peers that have heard from the node since. It is safe to leave on, though a cluster
-    /// of one node then refuses to serve.
-    // Gains safety from a rollback that nothing else shows, a gain that was not measured. Off
-    // because, if every node has it, one dead node stops the cluster after a power cut until an
-    // operator steps in. Turn it on whenever a volume has been, or may have been, rolled back. See
-    // journal/lost-disks.md and journal/bug-08-rolled-back-volumes.md.
-    #[arg(long, env = "TALLYDB_RESTORED", conflicts_with = "trust_disk")]
+    /// Only there to be refused, with a pointer to the runbook.
+    #[arg(long, env = "TALLYDB_RESTORED", hide = true)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub restored: bool,
 
     /// How to write the log, which goes to standard error. `TALLYDB_LOG` sets its level.
@@ -213,6 +213,7 @@ impl Default for Config {
 impl Config {
     /// Checks the settings against each other.
     pub fn validate(&self) -> anyhow::Result<()> {
+        ensure!(!self.restored, crate::advice::RESTORED);
         let required = [
             ("`cluster`", self.cluster.is_empty()),
             ("`id`", self.id == 0),
@@ -399,7 +400,6 @@ impl Config {
         node.retention = self.retention;
         node.archive_after = self.archive.is_some().then_some(self.archive_after);
         node.trust_disk = self.trust_disk;
-        node.may_be_restored = self.restored;
         node.is_alone = self.is_alone;
         node.send_every = self.send_every;
         node.policy = self.policy.clone();

@@ -22,7 +22,9 @@
 //! name another file, and do not match either. A store whose copy guard does not match gets a new id.
 //!
 //! The copy guard also says how far the log had got, which shows up an old log in a current store.
-//! The rollback of a whole volume keeps inodes, so only the node's peers can detect that.
+//! And it names the node's peer address, which shows up a clone of the volume that is started elsewhere.
+//! The rollback of a whole volume keeps inodes and the address. That is for the
+//! [boot token](crate::boot_token) to show.
 
 use std::{
     fmt,
@@ -54,12 +56,44 @@ pub struct DataDir {
 }
 
 /// What the copy guard says of the store.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Seal {
     /// How far the log had got. See [`tally_node::Config::sealed`].
     pub synced: u64,
-    /// A start was given `--restored`, and has yet to give the store its new id.
-    pub may_be_restored: bool,
+    /// The address at which peers reached the node. Format 9 did not record it.
+    pub address: Option<String>,
+}
+
+impl Seal {
+    /// Reads the lines that follow a copy guard's fingerprint.
+    fn parse(guard: &str) -> Option<Self> {
+        let mut lines = guard.lines().skip(1);
+        // Format 9 had a second word on this line.
+        let synced = lines.next()?.split(' ').next()?.parse().ok()?;
+        Some(Self { synced, address: lines.next().map(str::to_owned) })
+    }
+}
+
+impl fmt::Display for Seal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{}", self.synced)?;
+        self.address.iter().try_for_each(|address| writeln!(f, "{address}"))
+    }
+}
+
+/// Has the store of a stopped node take `address` for its own, as when a lab resumes on other ports.
+/// A copy of the files stays a copy. Never do this to a clone of a volume.
+pub fn readdress(data_dir: &Path, address: &str) -> io::Result<()> {
+    let path = data_dir.join(COPY_GUARD);
+    let guard = read(&path)?.unwrap_or_default();
+    let Some((fingerprint, seal)) = guard.lines().next().zip(Seal::parse(&guard)) else {
+        return Ok(());
+    };
+    // In place, so that the file keeps its inode.
+    let mut file = File::create(path)?;
+    let seal = Seal { address: Some(address.into()), ..seal };
+    file.write_all(format!("{fingerprint}\n{seal}").as_bytes())?;
+    file.sync_all()
 }
 
 impl DataDir {
@@ -88,31 +122,21 @@ impl DataDir {
     }
 
     /// Records that the store, as it is now, has forgotten nothing since it got its id.
-    pub fn renew_copy_guard(&self, seal: Seal) -> io::Result<()> {
+    pub fn renew_copy_guard(&self, seal: &Seal) -> io::Result<()> {
         let is_cleared = self.is_guard_cleared.lock();
         if *is_cleared {
             return Ok(());
         }
-        let Seal { synced, may_be_restored } = seal;
-        self.write_with(COPY_GUARD, |file| {
-            Ok(format!("{}{synced} {may_be_restored}\n", fingerprint(file)?))
-        })
+        self.write_with(COPY_GUARD, |file| Ok(format!("{}{seal}", fingerprint(file)?)))
     }
 
     /// Has the next process take the store for a copy, whatever this one does from now on.
-    pub fn break_copy_guard(&self, is_evident_copy: bool) -> io::Result<()> {
+    pub fn break_copy_guard(&self) -> io::Result<()> {
         *self.is_guard_cleared.lock() = true;
         if !self.copy_guard_matches()? {
             return Ok(());
         }
-        self.write(COPY_GUARD, if is_evident_copy { "superseded\n" } else { "" })
-    }
-
-    /// Whether the copy guard names something other than itself, and is not just empty or missing.
-    /// See [`tally_node::Config::is_evident_copy`].
-    pub fn is_evident_copy(&self) -> io::Result<bool> {
-        let named = read(&self.path.join(COPY_GUARD))?.unwrap_or_default();
-        Ok(!named.is_empty() && !self.copy_guard_matches()?)
+        self.write(COPY_GUARD, "")
     }
 
     /// False if files were restored from a copy, or the store was lost, since the last
@@ -126,11 +150,7 @@ impl DataDir {
     /// What the copy guard says of the store, whether or not it matches.
     pub fn seal(&self) -> io::Result<Seal> {
         let text = read(&self.path.join(COPY_GUARD))?.unwrap_or_default();
-        let parse = || {
-            let (synced, flag) = text.lines().nth(1)?.split_once(' ')?;
-            Some(Seal { synced: synced.parse().ok()?, may_be_restored: flag.parse().ok()? })
-        };
-        Ok(parse().unwrap_or_default())
+        Ok(Seal::parse(&text).unwrap_or_default())
     }
 
     /// The nodes' last known addresses, as far as they can be read. A wrong one does no harm, since a
@@ -338,27 +358,38 @@ mod tests {
         let dir = DataDir::open(home.path(), "test", 1).unwrap();
         fs::create_dir(dir.store()).unwrap();
         assert!(!dir.copy_guard_matches().unwrap());
-        dir.renew_copy_guard(Seal::default()).unwrap();
+        dir.renew_copy_guard(&Seal::default()).unwrap();
         let old = fs::read(home.path().join(COPY_GUARD)).unwrap();
-        dir.renew_copy_guard(Seal::default()).unwrap();
+        dir.renew_copy_guard(&Seal::default()).unwrap();
         assert!(dir.copy_guard_matches().unwrap());
         fs::write(home.path().join(COPY_GUARD), old).unwrap();
         assert!(!dir.copy_guard_matches().unwrap());
-        assert!(dir.is_evident_copy().unwrap());
     }
 
     #[test]
-    fn a_broken_copy_guard_says_whether_the_copy_is_an_evident_one() {
-        for is_evident in [false, true] {
-            let root = used();
-            let dir = start(root.path(), "east", 1).unwrap();
-            dir.renew_copy_guard(Seal::default()).unwrap();
-            assert!(!dir.is_evident_copy().unwrap());
-            dir.break_copy_guard(is_evident).unwrap();
-            dir.renew_copy_guard(Seal::default()).unwrap();
-            assert!(!dir.copy_guard_matches().unwrap());
-            assert_eq!(dir.is_evident_copy().unwrap(), is_evident);
-        }
+    fn a_broken_copy_guard_is_not_renewed() {
+        let root = used();
+        let dir = start(root.path(), "east", 1).unwrap();
+        dir.renew_copy_guard(&Seal::default()).unwrap();
+        dir.break_copy_guard().unwrap();
+        dir.renew_copy_guard(&Seal::default()).unwrap();
+        assert!(!dir.copy_guard_matches().unwrap());
+    }
+
+    #[test]
+    fn a_new_address_changes_nothing_else_that_the_copy_guard_says() {
+        let root = used();
+        let dir = start(root.path(), "east", 1).unwrap();
+        let at = |address: &str| Seal { synced: 7, address: Some(address.into()) };
+        dir.renew_copy_guard(&at("here:1")).unwrap();
+        readdress(root.path(), "there:2").unwrap();
+        assert_eq!(dir.seal().unwrap(), at("there:2"));
+        assert!(dir.copy_guard_matches().unwrap());
+
+        fs::write(root.path().join(COPY_GUARD), "inode 0, born 0\n7 false\n").unwrap();
+        assert_eq!(dir.seal().unwrap(), Seal { synced: 7, address: None });
+        readdress(root.path(), "there:2").unwrap();
+        assert!(!dir.copy_guard_matches().unwrap());
     }
 
     #[test]
@@ -373,13 +404,13 @@ mod tests {
     fn a_store_put_back_alone_does_not_pass() {
         let root = used();
         let dir = start(root.path(), "east", 1).unwrap();
-        dir.renew_copy_guard(Seal::default()).unwrap();
+        dir.renew_copy_guard(&Seal::default()).unwrap();
         let copy = root.path().join("copy");
         fs::create_dir(&copy).unwrap();
         for file in fs::read_dir(dir.store()).unwrap().map(Result::unwrap) {
             fs::copy(file.path(), copy.join(file.file_name())).unwrap();
         }
-        dir.renew_copy_guard(Seal::default()).unwrap();
+        dir.renew_copy_guard(&Seal::default()).unwrap();
         fs::remove_dir_all(dir.store()).unwrap();
         fs::rename(copy, dir.store()).unwrap();
         assert!(!dir.copy_guard_matches().unwrap());

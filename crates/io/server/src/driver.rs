@@ -26,6 +26,7 @@ use tokio::{
 use self::{tenure_threads::TenureThreads, workers::Workers};
 use crate::{
     Config, advice,
+    boot_token::TokenFile,
     data_dir::{DataDir, Seal},
     inbox::{Batch, Inbox},
     peer::Peers,
@@ -70,6 +71,7 @@ pub struct TurnsReplies {
 pub struct Driver {
     pub config: Config,
     pub dir: Arc<DataDir>,
+    pub boot_token: Option<TokenFile>,
     pub disk: Arc<DiskHealth>,
     pub clock: Clock,
     pub inbox: Arc<Inbox>,
@@ -126,17 +128,18 @@ impl Driver {
         if let Some(reason) = self.dir.suspicion().filter(|reason| reason != UNREADABLE) {
             self.give_up_if_spared(&reason);
         }
-        let mut seal = self.dir.seal().map_err(io_error)?;
+        let seal = self.dir.seal().map_err(io_error)?;
+        let is_guarded = self.dir.copy_guard_matches().map_err(io_error)?;
         // A cluster that never has a second node is wherever its user has copied it.
-        let is_copy = !self.dir.copy_guard_matches().map_err(io_error)? && !config.is_alone;
-        // The operator's word must outlast a start that fails before the store has its new id.
-        if config.may_be_restored && !is_copy {
-            seal.may_be_restored = true;
-            self.dir.renew_copy_guard(seal).map_err(io_error)?;
+        let is_copy = !is_guarded && !config.is_alone;
+        config.has_moved = seal.address.is_some_and(|it| it != self.address()) && !config.is_alone;
+        (config.is_copy, config.sealed) = (is_copy, seal.synced);
+        if let Some(file) = self.boot_token.as_ref().filter(|_| is_guarded) {
+            config.boot_token = file.read().map_err(io_error)?;
         }
-        (config.may_be_restored, config.sealed) = (seal.may_be_restored, seal.synced);
-        config.restored = is_copy;
-        config.is_evident_copy = is_copy && self.dir.is_evident_copy().map_err(io_error)?;
+        if is_guarded && config.boot_token.is_none() && seal.synced > 0 {
+            tracing::info!("there is no boot token, so each range must admit the store again");
+        }
         if is_copy {
             tracing::warn!("the data directory is new or a copy; peers will bring it up to date");
         }
@@ -145,9 +148,16 @@ impl Driver {
         if let Some(loss) = node.loss().filter(|_| !is_copy) {
             tracing::warn!("{loss}; peers will bring the store up to date");
         }
+        if let Some(file) = &self.boot_token {
+            file.write(node.boot_token()).map_err(io_error)?;
+        }
         self.dir.clear_suspicion().map_err(io_error)?;
         store.enter_service();
         Ok((node, store))
+    }
+
+    fn address(&self) -> String {
+        self.config.member().peer
     }
 
     /// Rejects every call until the time servers have answered.
@@ -190,7 +200,7 @@ impl Driver {
         let reason = advice::on_halt(halt);
         let noted = match halt {
             Halt::Forked => self.dir.mark_corrupt(reason),
-            _ => self.dir.break_copy_guard(halt == Halt::Superseded),
+            _ => self.dir.break_copy_guard(),
         };
         match (noted, halt) {
             (Err(error), _) => tracing::error!(%error, "stopping: {reason}"),
@@ -203,15 +213,16 @@ impl Driver {
         process::exit(1)
     }
 
-    fn run(self, mut node: Node, store: Arc<Store>) {
-        let seal = Seal { synced: node.synced_count(), may_be_restored: false };
+    fn run(mut self, mut node: Node, store: Arc<Store>) {
+        let seal = Seal { synced: node.synced_count(), address: Some(self.address()) };
         let seal = copy_guard::keep_renewing(&self.dir, seal);
         self.peers.join(node.cluster());
         tracing::info!("recovered");
         let (cores, records) = (self.config.member().cores.into(), store.engine().record_filter());
         node.set_executor(Arc::new(TenureThreads::start(cores, records)));
         let transit = Transit::new(self.config.transit_bytes());
-        let workers = Workers::start(store, self.inbox.clone(), transit.clone(), &self.config);
+        let (inbox, boot_token) = (self.inbox.clone(), self.boot_token.take());
+        let workers = Workers::start(store, boot_token, inbox, transit.clone(), &self.config);
         let mut _paced;
         let mut batch = Batch::default();
         let (mut sleep, mut average_turn) = (Duration::ZERO, Duration::ZERO);
@@ -266,7 +277,7 @@ impl Driver {
                 self.peers.send(frames);
             }
             // Frames went first, since they have to reach the other nodes before the next time slot.
-            workers.submit(log, fetches, engine, queries);
+            workers.submit(log.map(|batch| (batch, node.boot_token())), fetches, engine, queries);
             if !replies.is_empty() || batch.call_permits.is_some() {
                 let (_bytes, _calls) =
                     (Some(transit.charge(reply_bytes)), batch.call_permits.take());

@@ -110,8 +110,14 @@ impl Health {
             }
             Some(Status { keeps_strays: true, .. }) => advice::KEEPS_STRAYS,
             Some(Status { has_diverged: true, .. }) => advice::DIVERGED,
+            Some(Status { silent_voters: voters, .. }) if !voters.is_empty() => {
+                &advice::on_silent_voters(voters)
+            }
             Some(Status { unadmitted: 1.., .. }) => advice::UNADMITTED,
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
+            Some(Status { lacks_lane: true, .. }) => {
+                "the node waits for the directory to grant it a lane of timestamps"
+            }
             Some(_) => "the node is not in touch with every range",
             None => "the node is starting, or stuck",
         };

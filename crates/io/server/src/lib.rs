@@ -55,6 +55,7 @@ mod access;
 pub mod advice;
 mod api;
 mod body;
+mod boot_token;
 mod cluster_args;
 mod config;
 mod connections;
@@ -86,6 +87,7 @@ mod unsent;
 
 pub use cluster_args::{ClusterArgs, ClusterDescription};
 pub use config::{Config, ConfigArgs, Seed};
+pub use data_dir::readdress;
 pub use faults::{DiskFaults, Faults, NetworkFaults};
 pub use lab::{Act, Acts, RunningAct};
 pub use logging::LogFormat;

@@ -59,7 +59,9 @@ pub(crate) async fn log_status_changes(inbox: Arc<Inbox>) {
             if !now.awaited_seeds.is_empty() && second % 60 == 5 {
                 tracing::warn!("{}", advice::on_awaited_seeds(&now.awaited_seeds));
             }
-            if now.unadmitted > 0 && second % 60 == 5 {
+            if !now.silent_voters.is_empty() && second % 60 == 5 {
+                tracing::warn!("{}", advice::on_silent_voters(&now.silent_voters));
+            } else if now.unadmitted > 0 && second % 60 == 5 {
                 tracing::warn!("{}", advice::UNADMITTED);
             }
             log_changes(&before, &now);

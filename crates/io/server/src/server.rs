@@ -21,6 +21,7 @@ use crate::{
     advice,
     api::Api,
     body,
+    boot_token::TokenFile,
     connections::Connections,
     console,
     data_dir::{DataDir, Seal},
@@ -61,7 +62,9 @@ pub fn init(config: Config) -> anyhow::Result<()> {
     );
     let store = Store::open(dir.clone(), &config, DiskHealth::new(config.faults.disk))?;
     tally_node::found(me, &founders, store.engine())?;
-    Ok(dir.renew_copy_guard(Seal::default())?)
+    // Every founder's store has one id, so the token of an earlier cluster here could be taken for its own.
+    drop(std::fs::remove_file(config.boot_token_path()?));
+    Ok(dir.renew_copy_guard(&Seal::default())?)
 }
 
 /// Runs a node. On an empty data dir the node joins the seeds' cluster.
@@ -72,13 +75,14 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     config.validate()?;
     process::prepare();
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
+    let boot_token = TokenFile::open(&config)?;
     let cores = usize::from(config.member().cores);
     // One thread is enough, and several spend much of their time waking each other.
     let frames = process::runtime("frames", 1)?;
     let calls = process::runtime("calls", (cores / 2).clamp(2, 16))?;
     calls.block_on(async {
         let server = Server::listen(&config, frames.handle().clone())?;
-        if let Err(error) = server.serve(config, dir).await {
+        if let Err(error) = server.serve(config, dir, boot_token).await {
             tracing::error!("stopping: {error:#}");
             process::exit(1);
         }
@@ -120,7 +124,12 @@ impl Server {
         Ok(Self { frame_runtime, peer, grpc, http, identity, clock, signals })
     }
 
-    async fn serve(mut self, config: Config, dir: Arc<DataDir>) -> anyhow::Result<()> {
+    async fn serve(
+        mut self,
+        config: Config,
+        dir: Arc<DataDir>,
+        boot_token: Option<TokenFile>,
+    ) -> anyhow::Result<()> {
         let inbox = Arc::new(Inbox::with_room_for(config.inbox_weight()));
         let sessions = Sessions::new(inbox.clone(), config.stage_bytes());
         let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
@@ -192,7 +201,18 @@ impl Server {
         let is_alone = config.is_alone;
         let finishing = config.request_timeout + LINGER;
         let (clock, gateway) = (self.clock, (gateway, tokio::runtime::Handle::current()));
-        Driver { config, dir, disk, clock, inbox, peers: peers.clone(), gateway, replies }.start();
+        Driver {
+            config,
+            dir,
+            boot_token,
+            disk,
+            clock,
+            inbox,
+            peers: peers.clone(),
+            gateway,
+            replies,
+        }
+        .start();
 
         tokio::select! {
             ended = &mut ports => return Ok(ended.map(drop)?),

@@ -1,6 +1,6 @@
 //! Faults of processes, the network and disks.
 
-use std::time::Duration;
+use std::{fs, io::ErrorKind, time::Duration};
 
 use anyhow::ensure;
 use tally_server::{DiskFaults, NetworkFaults};
@@ -29,6 +29,22 @@ impl Lab {
     /// Ends a node with `SIGKILL`.
     pub fn kill(&self, id: NodeId) -> anyhow::Result<()> {
         self.process(id)?.kill()
+    }
+
+    /// Ends a node as a loss of power would, but for its unsynced writes: it is killed, and loses its
+    /// boot token. The node may be dead already.
+    pub fn power_off(&self, id: NodeId) -> anyhow::Result<()> {
+        let (_lock, manifest) = self.lock()?;
+        let is_elsewhere = manifest.flags.iter().any(|flag| flag.starts_with("--runtime-dir"));
+        ensure!(
+            !is_elsewhere,
+            "this lab's nodes keep their boot tokens where `--runtime-dir` says"
+        );
+        manifest.node(id)?.process.kill()?;
+        match fs::remove_file(manifest.boot_token(id)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => Ok(removed?),
+        }
     }
 
     /// Pauses a node with `SIGSTOP`. Its sockets stay open, and fill.

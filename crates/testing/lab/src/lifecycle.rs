@@ -98,9 +98,15 @@ impl Lab {
         if manifest.processes().any(|process| process.state() != State::Dead) {
             return Ok((manifest, Vec::new()));
         }
+        let old_ports = manifest.ports;
         let sockets;
-        (manifest.ports, sockets) = Block::claim(Some(manifest.ports), manifest.founders())?;
+        (manifest.ports, sockets) = Block::claim(Some(old_ports), manifest.founders())?;
         manifest.lay_out();
+        if manifest.ports != old_ports {
+            for node in &manifest.nodes {
+                tally_server::readdress(&node.data_dir, &node.peer.to_string())?;
+            }
+        }
         // Catches up with the wall clock, but never follows it backwards.
         manifest.reference = manifest.reference.max(Reference::from_wall_clock());
         Ok((manifest, sockets))

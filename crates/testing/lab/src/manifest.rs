@@ -89,6 +89,9 @@ pub struct Node {
     pub process: Process,
     /// Where it keeps its data.
     pub data_dir: PathBuf,
+    /// The file of its boot token, which a reboot would take away.
+    #[serde(default)]
+    pub boot_token: PathBuf,
     /// Where it serves HTTP.
     pub http: SocketAddr,
     /// Where it serves gRPC.
@@ -196,6 +199,7 @@ impl Manifest {
             zone: zone.unwrap_or((id.0 - 1) % self.zones + 1),
             process: Process::default(),
             data_dir: data_dir(&self.dir, id),
+            boot_token: self.boot_token(id),
             http,
             grpc,
             pg,
@@ -211,13 +215,20 @@ impl Manifest {
     pub(crate) fn lay_out(&mut self) {
         let ca = self.authority_dir().join(CA_FILE);
         self.security.iter_mut().for_each(|security| security.ca = ca.clone());
-        for node in &mut self.nodes {
-            node.data_dir = data_dir(&self.dir, node.id);
+        let boot_tokens = Vec::from_iter(self.nodes.iter().map(|node| self.boot_token(node.id)));
+        for (node, boot_token) in self.nodes.iter_mut().zip(boot_tokens) {
+            (node.data_dir, node.boot_token) = (data_dir(&self.dir, node.id), boot_token);
             [node.http, node.grpc, node.peer, node.pg] = self.ports.node(node.id);
         }
         for server in &mut self.time_servers {
             server.address = self.ports.time_server(server.zone);
         }
+    }
+
+    pub(crate) fn boot_token(&self, id: NodeId) -> PathBuf {
+        let (cluster, data_dir) = (self.cluster.clone(), data_dir(&self.dir, id));
+        let config = Config { cluster, id: id.0, data_dir, ..Config::default() };
+        config.boot_token_path().expect("a lab's directory is absolute")
     }
 
     pub(crate) fn config_path(&self, id: NodeId) -> PathBuf {

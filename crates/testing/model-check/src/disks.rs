@@ -1,19 +1,25 @@
-//! One range's Raft log, among voters whose disks are emptied, restored, or rolled back unnoticed.
+//! One range's Raft log, among voters that reboot, lose their disks, and are replaced.
 //!
-//! A leader logs one entry when it is elected, and one for each store that it admits. An election
-//! is one step, since the vote check makes all of a candidate's votes stand at one moment, and so is
-//! the round of heartbeats by which a leader vouches. An acknowledgement goes on counting after the
-//! store that sent it is lost, as one that is still in flight would.
+//! Any voter may reboot at any time. It then has no boot token, and counts only towards a quorum of
+//! every voter until it is admitted again. A volume may be put back to an image of any earlier moment,
+//! which looks just like a reboot. A machine may be replaced, and come back later with its token. A
+//! process that restarts with its token has lost nothing, so there is no step for it.
 //!
-//! A restart that loses nothing only makes a replica count for less, so there is no step for it.
+//! An election is one step, since the vote check makes all of a candidate's votes stand at one moment,
+//! and so is the round of heartbeats by which a leader vouches. A store is admitted once it has applied
+//! the log of the leader that vouched for it. The entry that admits it in the code comes later still.
+//! An acknowledgement goes on counting after the store that sent it is lost, as one in flight would.
+//!
 //! The replicas, being alike, are sorted after every step, so their indices in a trace are places
 //! and not names.
+
+use std::mem;
 
 use stateright::{Model, Property};
 
 type Term = u8;
-/// Zero is the store that a node was founded with.
-type Store = u8;
+/// A set of replacements, or of places, with one bit for each.
+type Bits = u8;
 
 const MAX_TERMS: usize = 3;
 
@@ -22,28 +28,27 @@ pub const DURABLE: &str = "a committed entry is never lost";
 /// No two leaders have one term.
 pub const ONE_LEADER: &str = "a term has one leader";
 
-/// A rule to leave out.
+/// A wrong rule in place of a right one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// A store that was emptied or restored keeps its id.
-    KeepsStoreId,
-    /// A new store counts as the node's own once a leader vouches for it.
-    OwnBeforeAdmission,
-    /// A majority of doubted replicas needs no further voter.
-    NoExtraVoter,
+    /// The boot token is stored late, or outlasts a reboot, so an image passes for the disk.
+    TokenProvesAnImage,
+    /// A store counts in full once it has a token, though the range has yet to admit it.
+    TokenBeforeAdmission,
+    /// A store counts in full once a leader has vouched for it.
+    VouchingAdmits,
+    /// A majority of stores that are not blank needs one more voter, and not every voter.
+    OneExtraVoter,
+    /// Blank stores make a majority if every voter is present.
+    BlankMajority,
     /// A doubted replica takes entries.
     NoVouching,
-    /// A candidate takes a voter's word for what its store is worth.
-    SenderJudgesItself,
-    /// Stores that know that they have forgotten make a majority if every voter is present.
-    ForgetfulMajority,
-    /// A store that is known to have been put back can be the further voter.
-    PutBackIsExtraVoter,
-    /// A doubted store counts as the node's own before it has met a quorum.
-    OwnBeforeMeeting,
-    /// A copy of files is tolerated beside a rollback that nobody can prove. No rule could keep that
-    /// promise, and serve beside a plain restart.
-    CopyBesideUnnoticed,
+    /// A candidate takes a replaced store's word for what it is worth.
+    NoSuccessors,
+    /// Voters do not tell their candidate of the successors that they know.
+    VotersKeepQuiet,
+    /// A leader does not tell a new store of its peers' successors.
+    NewStoresHearNothing,
 }
 
 /// The model, and its size.
@@ -53,187 +58,166 @@ pub struct Disks {
     pub voters: usize,
     /// The highest term, which is at most three. The first has a leader from the start.
     pub terms: Term,
-    /// How many disks may be lost in all. At any one time, either a minority are lost and know it,
-    /// or one is rolled back unnoticed.
+    /// How many entries may be logged, besides the one with which each leader begins.
+    pub writes: u8,
+    /// Whether machines reboot with their disks intact, any number of times.
+    pub reboots: bool,
+    /// How many disks may be emptied or rolled back in all.
     pub losses: u8,
-    /// Whether any number of disks may be emptied at once, and replaced processes may come back.
-    pub is_harsh: bool,
-    /// Whether every loss is a rollback, and volumes that are found out may overlap with one that cannot be.
-    pub puts_back: bool,
-    /// The rule to leave out, if any.
+    /// How many machines may be replaced in all. Each may come back.
+    pub replacements: u8,
+    /// How many nodes may have forgotten at one time. The fault model allows a minority.
+    pub at_once: usize,
+    /// Whether every loss shows, so that no store which has forgotten is more than blank.
+    pub losses_show: bool,
+    /// The wrong rule, if any.
     pub flaw: Option<Flaw>,
 }
 
 /// The replicas, and what an observer has seen of them.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    replicas: Vec<Replica>,
+    nodes: Vec<Node>,
+    writes: u8,
     losses: u8,
-    committed: Vec<Entry>,
+    replacements: u8,
+    committed: Vec<Term>,
     had_leader: [bool; MAX_TERMS + 1],
     lost_entry: bool,
     two_leaders: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Entry {
-    term: Term,
-    admits: Option<Store>,
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Node {
+    now: Replica,
+    /// An earlier state of its volume.
+    image: Option<Disk>,
+    /// The process on the machine that was replaced.
+    replaced: Option<Replica>,
+    /// Only the observer knows this.
+    has_forgotten: bool,
+    /// How much of the log the leader of each term has been told that the node holds.
+    acknowledged: [u8; MAX_TERMS + 1],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
-    term: Term,
-    has_voted: bool,
-    leads: bool,
-    log: Vec<Entry>,
-    applied: usize,
-    store: Store,
+    disk: Disk,
     trust: Trust,
-    /// How the disk was lost, until the replica is confirmed.
-    loss: Option<Loss>,
-    /// The store that was admitted in place of this one, which this one does not know.
-    successor: Option<Store>,
-    /// How much of the log the leader of each term has been told that the node holds.
-    acknowledged: [usize; MAX_TERMS + 1],
+    /// If it leads, how much of its log it has committed.
+    lead: Option<u8>,
+    /// The replacement that it is, or comes after.
+    follows: Bits,
+    /// The replacement that took its place, which it does not know.
+    successor: Bits,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Disk {
+    term: Term,
+    log: Vec<Term>,
+    is_blank: bool,
+    /// The replacements that it has been told of.
+    knows: Bits,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Trust {
     Doubted,
     /// With the length of the log of the leader that vouched.
-    Vouched(usize),
+    Vouched(u8),
     #[default]
-    Confirmed,
+    Admitted,
 }
 
-/// A way to lose a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[allow(missing_docs, reason = "the module's documentation names them")]
-pub enum Loss {
-    /// Or known to be an old copy, which a snapshot makes of it.
-    Emptied,
-    /// A copy of files, or a disk that had been replaced. It is no more than blank.
-    Copied,
-    /// A volume that is known to have been rolled back, and is marked as one.
-    PutBack,
-    /// A rollback that any quorum can prove. The node has yet to meet one, and so does not know.
-    Provable,
-    /// Rolled back on a node that takes every start for a possible rollback.
-    Restored,
-    Unnoticed,
-    /// The node's first process comes back, after the others have applied its store's replacement.
-    Replaced,
-}
-
-/// What a replica's word is worth in a quorum, from least to most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Worth {
-    PutBack,
-    Blank,
-    Restored,
-    Own,
-    Trusted,
-}
-
-/// One step. The first replica acts on the second.
+/// One step. The first node acts on the second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the names are those of the protocol")]
+#[allow(missing_docs, reason = "the module's documentation names them")]
 pub enum Step {
-    /// The voters are a set of bits.
-    Elect(usize, u8),
-    Vouch(usize, usize),
+    /// With the term, and the voters.
+    Elect(usize, Term, Bits),
+    /// With those that answer the round.
+    Vouch(usize, usize, Bits),
     Append(usize, usize),
-    Admit(usize, usize),
-    /// Any replica may send one, however stale it is.
-    Snapshot(usize, usize),
-    /// A copy dates from the founding. A snapshot can make it as recent as any other.
-    Lose(usize, Loss),
+    Write(usize),
+    Reboot(usize),
+    Image(usize),
+    RollBack(usize),
+    Empty(usize),
+    /// By a clone of its volume, or else by an empty machine.
+    Replace(usize, bool),
+    BringBack(usize),
 }
 
 impl Replica {
+    fn rebooted(disk: Disk, follows: Bits) -> Self {
+        Self { disk, trust: Trust::Doubted, follows, ..Self::default() }
+    }
+
     fn enter(&mut self, term: Term) {
-        if term > self.term {
-            (self.term, self.has_voted, self.leads) = (term, false, false);
+        if term > self.disk.term {
+            (self.disk.term, self.lead) = (term, None);
         }
     }
 
-    fn last(&self) -> (Term, usize) {
-        (self.log.last().map_or(0, |entry| entry.term), self.log.len())
+    fn len(&self) -> u8 {
+        self.disk.log.len() as u8
     }
 
-    fn is_admitted_within(&self, entries: &[Entry]) -> bool {
-        self.store == 0 || entries.iter().any(|entry| entry.admits == Some(self.store))
+    fn last(&self) -> (Term, u8) {
+        (self.disk.log.last().copied().unwrap_or(0), self.len())
     }
+}
 
-    fn is_admitted(&self) -> bool {
-        self.is_admitted_within(&self.log[..self.applied])
-    }
-
-    fn knows_successor_of(&self, other: &Self) -> bool {
-        other.successor.is_some_and(|store| self.has_applied_admission_of(store))
-    }
-
-    fn has_applied_admission_of(&self, store: Store) -> bool {
-        self.log[..self.applied].iter().any(|entry| entry.admits == Some(store))
-    }
-
+impl Node {
     fn acknowledge(&mut self) {
-        self.acknowledged[usize::from(self.term)] = self.log.len();
+        self.acknowledged[usize::from(self.now.disk.term)] = self.now.len();
     }
 
-    fn log_entry(&mut self, admits: Option<Store>) {
-        self.log.push(Entry { term: self.term, admits });
+    fn log_entry(&mut self) {
+        self.now.disk.log.push(self.now.disk.term);
         self.acknowledge();
+    }
+
+    fn apply(&mut self, committed: u8) {
+        if matches!(self.now.trust, Trust::Vouched(end) if end <= committed) {
+            (self.now.trust, self.now.disk.is_blank) = (Trust::Admitted, false);
+            self.has_forgotten = false;
+        }
     }
 }
 
 impl State {
-    /// Every leader commits what a majority has acknowledged, and every replica that has caught up
-    /// is confirmed.
-    fn settle(&mut self) {
-        for index in 0..self.replicas.len() {
-            let Replica { term, leads: true, .. } = self.replicas[index] else { continue };
-            let mut held: Vec<_> =
-                self.replicas.iter().map(|it| it.acknowledged[usize::from(term)]).collect();
-            held.sort_unstable();
-            let (held, leader) = (held[(held.len() - 1) / 2], &mut self.replicas[index]);
-            let held = held.min(leader.log.len());
-            if held > leader.applied && leader.log[held - 1].term == term {
-                leader.applied = held;
-                let entries = &leader.log[..held];
-                self.lost_entry |= entries.iter().zip(&self.committed).any(|(new, old)| new != old);
-                if held > self.committed.len() {
-                    self.committed = entries.to_vec();
-                }
-            }
-        }
-        // Acknowledgements that can commit nothing more would only multiply the states.
-        let mut spent = [usize::MAX; MAX_TERMS + 1];
-        for leader in self.replicas.iter().filter(|replica| replica.leads) {
-            spent[usize::from(leader.term)] = leader.applied;
-        }
-        for replica in &mut self.replicas {
-            for (held, spent) in replica.acknowledged.iter_mut().zip(spent) {
-                *held = if *held > spent { *held } else { 0 };
-            }
-            if matches!(replica.trust, Trust::Vouched(end) if replica.applied >= end)
-                && replica.is_admitted()
-            {
-                (replica.trust, replica.loss) = (Trust::Confirmed, None);
-            }
-        }
-        self.replicas.sort();
+    fn among(&mut self, places: Bits) -> impl Iterator<Item = &mut Replica> {
+        let nodes = self.nodes.iter_mut().enumerate();
+        nodes.filter(move |(place, _)| places & (1 << place) != 0).map(|(_, node)| &mut node.now)
     }
 
-    /// The leader at `index`, if `follower` has not moved on to a later term.
-    fn lead(&mut self, index: usize, follower: usize) -> Option<Replica> {
-        let leader = self.replicas[index].clone();
-        if !leader.leads || self.replicas[follower].term > leader.term {
-            return None;
+    /// Every leader commits what a majority has acknowledged.
+    fn settle(&mut self) {
+        // Acknowledgements that can commit nothing more would only multiply the states.
+        let mut spent = [u8::MAX; MAX_TERMS + 1];
+        for index in 0..self.nodes.len() {
+            let Some(committed) = self.nodes[index].now.lead else { continue };
+            let term = usize::from(self.nodes[index].now.disk.term);
+            let mut held = Vec::from_iter(self.nodes.iter().map(|it| it.acknowledged[term]));
+            held.sort_unstable();
+            let leader = &mut self.nodes[index];
+            spent[term] = held[(held.len() - 1) / 2].min(leader.now.len()).max(committed);
+            leader.now.lead = Some(spent[term]);
+            leader.apply(spent[term]);
+            let entries = &leader.now.disk.log[..spent[term].into()];
+            self.lost_entry |= entries.iter().zip(&self.committed).any(|(new, old)| new != old);
+            if entries.len() > self.committed.len() {
+                self.committed = entries.to_vec();
+            }
         }
-        self.replicas[follower].enter(leader.term);
-        Some(leader)
+        for node in &mut self.nodes {
+            for (held, spent) in node.acknowledged.iter_mut().zip(spent) {
+                *held = if *held > spent { *held } else { 0 };
+            }
+        }
+        self.nodes.sort();
     }
 }
 
@@ -242,140 +226,147 @@ impl Disks {
         self.flaw == Some(flaw)
     }
 
-    fn worth(&self, replica: &Replica, is_trusted: bool) -> Worth {
-        let is_own = replica.is_admitted()
-            || (self.has(Flaw::OwnBeforeAdmission) && replica.trust != Trust::Doubted);
-        match replica.loss {
-            _ if is_trusted => Worth::Trusted,
-            Some(Loss::Provable) if !self.has(Flaw::OwnBeforeMeeting) => Worth::Blank,
-            _ if is_own => Worth::Own,
-            Some(Loss::Restored) => Worth::Restored,
-            Some(Loss::PutBack) => Worth::PutBack,
-            _ => Worth::Blank,
-        }
+    /// Whether a node that `knows` these replacements drops the frames of `sender`.
+    fn drops(&self, knows: Bits, sender: &Replica) -> bool {
+        knows & sender.successor != 0 && !self.has(Flaw::NoSuccessors)
     }
 
-    fn worth_to(&self, receiver: &Replica, sender: &Replica, is_trusted: bool) -> Worth {
-        if receiver.knows_successor_of(sender) && !self.has(Flaw::SenderJudgesItself) {
-            return Worth::Blank;
-        }
-        self.worth(sender, is_trusted)
-    }
-
-    fn is_safe_quorum(&self, present: &[Worth]) -> bool {
+    /// The quorum rule. `is_trusted` says which of those present count in full.
+    fn is_safe_quorum(&self, present: &[&mut Replica], is_trusted: impl Fn(Trust) -> bool) -> bool {
         let majority = self.voters / 2 + 1;
-        let has_majority = |least| present.iter().filter(|it| **it >= least).count() >= majority;
-        let may_be_extra =
-            |it: &&Worth| **it > Worth::PutBack || self.has(Flaw::PutBackIsExtraVoter);
-        let has_extra =
-            present.iter().filter(may_be_extra).count() > majority || self.has(Flaw::NoExtraVoter);
-        has_majority(Worth::Trusted)
-            || (has_majority(Worth::Own) && has_extra)
-            || (present.len() == self.voters
-                && (has_majority(Worth::Restored) || self.has(Flaw::ForgetfulMajority)))
+        let counts_in_full = |it: &Replica| {
+            is_trusted(it.trust) || (self.has(Flaw::TokenBeforeAdmission) && !it.disk.is_blank)
+        };
+        let is_whole =
+            |it: &Replica| counts_in_full(it) || !it.disk.is_blank || self.has(Flaw::BlankMajority);
+        let needed = if self.has(Flaw::OneExtraVoter) { majority + 1 } else { self.voters };
+        present.iter().filter(|it| counts_in_full(it)).count() >= majority
+            || (present.len() >= needed
+                && present.iter().filter(|it| is_whole(it)).count() >= majority)
     }
 
-    /// Whether a replica's campaign could be taken for that of a disk from a copy of the cluster.
-    fn is_unknown_to_voters(&self, state: &State, candidate: &Replica) -> bool {
-        let applied = &candidate.log[..candidate.applied];
-        let applied = (applied.last().map_or(0, |entry| entry.term), applied.len());
-        let lacking = state.replicas.iter().filter(|voter| {
-            self.worth_to(candidate, voter, voter.trust == Trust::Confirmed) == Worth::Trusted
-                && voter.last() < applied
-        });
-        lacking.count() * 2 > self.voters
+    fn elect(&self, state: &mut State, index: usize, term: Term, places: Bits) -> Option<()> {
+        let candidate = state.nodes[index].now.clone();
+        let mut voters = Vec::from_iter(state.among(places));
+        let told = voters.iter().filter(|_| !self.has(Flaw::VotersKeepQuiet));
+        let knows = told.fold(candidate.disk.knows, |all, voter| all | voter.disk.knows);
+        let refuses = |voter: &&mut Replica| {
+            voter.disk.term >= term
+                || voter.last() > candidate.last()
+                || self.drops(voter.disk.knows, &candidate)
+                || self.drops(knows, voter)
+        };
+        let is_trusted = |trust| match trust {
+            Trust::Vouched(_) => self.has(Flaw::VouchingAdmits),
+            _ => trust == Trust::Admitted,
+        };
+        if voters.iter().any(refuses) || !self.is_safe_quorum(&voters, is_trusted) {
+            return None;
+        }
+        for voter in &mut voters {
+            voter.enter(term);
+            // A leader names its own store in the round that grants its lease.
+            voter.disk.knows |= candidate.follows;
+        }
+        state.two_leaders |= mem::replace(&mut state.had_leader[usize::from(term)], true);
+        state.lost_entry |= !candidate.disk.log.starts_with(&state.committed);
+        let leader = &mut state.nodes[index];
+        leader.log_entry();
+        (leader.now.lead, leader.now.disk.knows) = (Some(0), knows | candidate.follows);
+        if leader.now.trust != Trust::Admitted {
+            leader.now.trust = Trust::Vouched(leader.now.len());
+        }
+        Some(())
     }
 
-    fn elect(&self, state: &mut State, index: usize, voters: u8) -> Option<()> {
-        let (term, last) = (state.replicas[index].term + 1, state.replicas[index].last());
-        let (mut votes, candidate) = (Vec::new(), state.replicas[index].clone());
-        for (place, voter) in state.replicas.iter_mut().enumerate() {
-            if voters & (1 << place) == 0 {
+    fn follows(&self, follower: &Replica, leader: &Replica) -> bool {
+        follower.disk.term <= leader.disk.term
+            && !self.drops(follower.disk.knows, leader)
+            && !self.drops(leader.disk.knows, follower)
+    }
+
+    fn vouch(&self, state: &mut State, index: usize, other: usize, places: Bits) -> Option<()> {
+        let (leader, named) = (state.nodes[index].now.clone(), state.nodes[other].now.follows);
+        let mut quorum = Vec::from_iter(state.among(places));
+        if !quorum.iter().all(|it| self.follows(it, &leader))
+            || !self.is_safe_quorum(&quorum, |trust| trust != Trust::Doubted)
+        {
+            return None;
+        }
+        quorum.iter_mut().for_each(|it| it.disk.knows |= named);
+        let follower = &mut state.nodes[other].now;
+        follower.enter(leader.disk.term);
+        follower.trust = Trust::Vouched(leader.len());
+        if !self.has(Flaw::NewStoresHearNothing) {
+            follower.disk.knows |= leader.disk.knows;
+        }
+        Some(())
+    }
+
+    fn append(&self, state: &mut State, index: usize, other: usize) {
+        let (leader, follower) = (state.nodes[index].now.clone(), &mut state.nodes[other]);
+        follower.now.enter(leader.disk.term);
+        if let Trust::Vouched(end) = &mut follower.now.trust {
+            // Entries that a later leader lacks can never commit.
+            *end = leader.len().min(*end);
+        }
+        follower.now.disk.log = leader.disk.log;
+        follower.acknowledge();
+        follower.apply(leader.lead.expect("it leads"));
+    }
+
+    /// Has a node go on with `replica`, which may lack what the node has acknowledged.
+    fn forget(&self, state: &mut State, index: usize, replica: Replica) -> Option<()> {
+        (state.nodes[index].now, state.nodes[index].has_forgotten) = (replica, true);
+        (state.nodes.iter().filter(|it| it.has_forgotten).count() <= self.at_once).then_some(())
+    }
+
+    fn boot_on(&self, state: &mut State, index: usize, mut disk: Disk) -> Option<()> {
+        let old = &state.nodes[index].now;
+        disk.is_blank |= self.losses_show;
+        let mut replica = Replica::rebooted(disk, old.follows);
+        if self.has(Flaw::TokenProvesAnImage) && !replica.disk.is_blank {
+            replica.trust = old.trust;
+        }
+        self.forget(state, index, replica)
+    }
+
+    /// The sets of places that include `index`, and are a majority.
+    fn majorities(&self, index: usize) -> impl Iterator<Item = Bits> {
+        let with_it = (0..1 << self.voters).filter(move |set: &Bits| set & (1 << index) != 0);
+        with_it.filter(|set| set.count_ones() as usize * 2 > self.voters)
+    }
+
+    fn leaders_steps(&self, state: &State, index: usize, steps: &mut Vec<Step>) {
+        let leader = &state.nodes[index].now;
+        for (other, Node { now: follower, .. }) in state.nodes.iter().enumerate() {
+            if other == index || !self.follows(follower, leader) {
                 continue;
             }
-            voter.enter(term);
-            if voter.term > term || voter.has_voted || voter.last() > last {
-                return None;
+            if follower.trust == Trust::Doubted {
+                steps.extend(self.majorities(index).map(|it| Step::Vouch(index, other, it)));
             }
-            voter.has_voted = true;
-            votes.push(self.worth_to(&candidate, voter, voter.trust == Trust::Confirmed));
+            if follower.trust != Trust::Doubted || self.has(Flaw::NoVouching) {
+                steps.push(Step::Append(index, other));
+            }
         }
-        if term > self.terms || !self.is_safe_quorum(&votes) {
-            return None;
-        }
-        let leader = &mut state.replicas[index];
-        state.two_leaders |= std::mem::replace(&mut state.had_leader[usize::from(term)], true);
-        state.lost_entry |= !leader.log.starts_with(&state.committed);
-        leader.leads = true;
-        leader.log_entry(None);
-        if leader.trust != Trust::Confirmed {
-            leader.trust = Trust::Vouched(leader.log.len());
-        }
-        Some(())
+        steps.extend((state.writes < self.writes).then_some(Step::Write(index)));
     }
 
-    fn vouch(&self, state: &mut State, index: usize, follower: usize) -> Option<()> {
-        let leader = state.lead(index, follower)?;
-        let following = state.replicas.iter().filter(|replica| replica.term <= leader.term);
-        let promises: Vec<_> =
-            following.map(|it| self.worth_to(&leader, it, it.trust != Trust::Doubted)).collect();
-        let follower = &mut state.replicas[follower];
-        if follower.trust != Trust::Doubted || !self.is_safe_quorum(&promises) {
-            return None;
+    fn faults(&self, state: &State, index: usize, steps: &mut Vec<Step>) {
+        let node = &state.nodes[index];
+        let may_reboot = self.reboots && node.now.trust != Trust::Doubted;
+        steps.extend(may_reboot.then_some(Step::Reboot(index)));
+        steps.extend(node.image.is_some().then_some(Step::RollBack(index)));
+        steps.extend(node.replaced.is_some().then_some(Step::BringBack(index)));
+        // An image counts as a loss when it is made, so that no more are made than can be used.
+        if state.losses < self.losses {
+            steps.push(Step::Empty(index));
+            steps.extend(node.image.is_none().then_some(Step::Image(index)));
         }
-        follower.trust = Trust::Vouched(leader.log.len());
-        Some(())
-    }
-
-    fn append(&self, state: &mut State, index: usize, follower: usize) -> Option<()> {
-        let leader = state.lead(index, follower)?;
-        let follower = &mut state.replicas[follower];
-        if follower.trust == Trust::Doubted && !self.has(Flaw::NoVouching) {
-            return None;
+        if state.replacements < self.replacements && node.replaced.is_none() {
+            steps.extend([false, true].map(|is_clone| Step::Replace(index, is_clone)));
         }
-        follower.applied = follower.applied.max(leader.applied).min(leader.log.len());
-        follower.log = leader.log;
-        follower.acknowledge();
-        Some(())
-    }
-
-    fn lose(&self, state: &mut State, index: usize, loss: Loss) -> Option<()> {
-        state.losses += 1;
-        let store = state.replicas[index].store;
-        let is_known = state.replicas.iter().all(|it| it.has_applied_admission_of(store));
-        if loss == Loss::Replaced && !is_known {
-            return None;
-        }
-        let replica = &mut state.replicas[index];
-        // A copy of a store that began empty is worth no more than that store.
-        let loss = match replica.loss {
-            Some(Loss::Emptied) if loss == Loss::Restored => Loss::Emptied,
-            _ => loss,
-        };
-        let keeps_id =
-            matches!(loss, Loss::Unnoticed | Loss::Provable) || self.has(Flaw::KeepsStoreId);
-        *replica = Replica {
-            store: if keeps_id { 0 } else { state.losses },
-            trust: Trust::Doubted,
-            loss: Some(loss),
-            acknowledged: replica.acknowledged,
-            ..Replica::default()
-        };
-        if loss == Loss::Replaced {
-            (replica.store, replica.successor, replica.trust) = (0, Some(store), Trust::Confirmed);
-            (replica.term, replica.has_voted) = (1, true);
-        }
-
-        let lost: Vec<_> = state.replicas.iter().filter_map(|replica| replica.loss).collect();
-        let unnoticed = lost.iter().filter(|loss| **loss == Loss::Unnoticed).count();
-        let shows_nothing = |loss: &Loss| {
-            *loss == Loss::Provable
-                || (*loss == Loss::Copied && !self.has(Flaw::CopyBesideUnnoticed))
-        };
-        let is_marked = self.puts_back && !lost.iter().any(shows_nothing);
-        let is_tolerated = lost.len() == 1 || unnoticed <= usize::from(is_marked);
-        let all_know = self.is_harsh && lost.iter().all(|loss| *loss == Loss::Emptied);
-        (all_know || (is_tolerated && lost.len() * 2 < self.voters)).then_some(())
     }
 }
 
@@ -384,91 +375,102 @@ impl Model for Disks {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let founder = Replica { term: 1, has_voted: true, ..Replica::default() };
-        let mut replicas = vec![founder; self.voters];
-        replicas[0].leads = true;
-        replicas[0].log_entry(None);
-        let (losses, committed, lost_entry, two_leaders) = Default::default();
-        let had_leader = [false, true, false, false];
-        vec![State { replicas, losses, committed, had_leader, lost_entry, two_leaders }]
+        let mut founder = Node::default();
+        founder.now.disk.term = 1;
+        let mut nodes = vec![founder; self.voters];
+        nodes[0].now.lead = Some(0);
+        nodes[0].log_entry();
+        vec![State { nodes, had_leader: [false, true, false, false], ..State::default() }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        for (index, replica) in state.replicas.iter().enumerate() {
-            if replica.term < self.terms {
-                let with_it = (0..1u8 << self.voters).filter(|set| set & (1 << index) != 0);
-                let majorities = with_it.filter(|set| set.count_ones() as usize * 2 > self.voters);
-                steps.extend(majorities.map(|voters| Step::Elect(index, voters)));
+        for (index, node) in state.nodes.iter().enumerate() {
+            if index > 0 && *node == state.nodes[index - 1] {
+                continue;
             }
-            for (other, follower) in state.replicas.iter().enumerate() {
-                if replica.leads && other != index {
-                    steps.extend([Step::Vouch(index, other), Step::Append(index, other)]);
-                }
-                if replica.leads && !follower.is_admitted_within(&replica.log) {
-                    steps.push(Step::Admit(index, other));
-                }
-                if follower.loss.is_some()
-                    && !follower.leads
-                    && follower.log.len() < replica.applied
-                {
-                    steps.push(Step::Snapshot(index, other));
-                }
+            for term in node.now.disk.term + 1..=self.terms {
+                steps.extend(self.majorities(index).map(|voters| Step::Elect(index, term, voters)));
             }
-            if state.losses < self.losses {
-                let losses: &[_] = if self.puts_back {
-                    &[Loss::Copied, Loss::PutBack, Loss::Provable, Loss::Unnoticed]
-                } else {
-                    &[Loss::Emptied, Loss::Restored, Loss::Unnoticed]
-                };
-                steps.extend(losses.iter().map(|loss| Step::Lose(index, *loss)));
-                steps.extend(self.is_harsh.then_some(Step::Lose(index, Loss::Replaced)));
+            if node.now.lead.is_some() {
+                self.leaders_steps(state, index, steps);
             }
+            self.faults(state, index, steps);
         }
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
-        let mut state = state.clone();
+        let mut next = state.clone();
+        let empty = Disk { is_blank: true, ..Disk::default() };
+        next.losses += u8::from(matches!(step, Step::Image(_) | Step::Empty(_)));
         match step {
-            Step::Elect(index, voters) => self.elect(&mut state, index, voters)?,
-            Step::Vouch(index, follower) => self.vouch(&mut state, index, follower)?,
-            Step::Append(index, follower) => self.append(&mut state, index, follower)?,
-            Step::Admit(index, follower) => {
-                let Replica { store, trust, .. } = state.replicas[follower];
-                if trust == Trust::Doubted {
-                    return None;
-                }
-                state.replicas[index].log_entry(Some(store));
+            Step::Elect(index, term, voters) => self.elect(&mut next, index, term, voters)?,
+            Step::Vouch(index, other, quorum) => self.vouch(&mut next, index, other, quorum)?,
+            Step::Append(index, other) => self.append(&mut next, index, other),
+            Step::Write(index) => {
+                next.writes += 1;
+                next.nodes[index].log_entry();
             }
-            Step::Snapshot(index, receiver) => {
-                let Replica { mut log, applied, .. } = state.replicas[index].clone();
-                log.truncate(applied);
-                let receiver = &mut state.replicas[receiver];
-                (receiver.log, receiver.applied) = (log, applied);
-                receiver.enter(receiver.last().0);
+            Step::Reboot(index) => {
+                let Replica { disk, follows, .. } = mem::take(&mut next.nodes[index].now);
+                next.nodes[index].now = Replica::rebooted(disk, follows);
             }
-            Step::Lose(index, loss) => self.lose(&mut state, index, loss)?,
+            Step::Image(index) => {
+                next.nodes[index].image = Some(state.nodes[index].now.disk.clone())
+            }
+            Step::RollBack(index) => {
+                let image = next.nodes[index].image.take()?;
+                self.boot_on(&mut next, index, image)?;
+            }
+            Step::Empty(index) => self.boot_on(&mut next, index, empty)?,
+            Step::Replace(index, is_clone) => {
+                let (old, successor) = (state.nodes[index].now.clone(), 1 << state.replacements);
+                let disk = if is_clone { old.disk.clone() } else { empty };
+                next.replacements += 1;
+                self.forget(&mut next, index, Replica::rebooted(disk, old.follows | successor))?;
+                next.nodes[index].replaced =
+                    Some(Replica { successor: old.successor | successor, ..old });
+            }
+            Step::BringBack(index) => {
+                let old = next.nodes[index].replaced.take()?;
+                self.forget(&mut next, index, old)?;
+            }
         }
-        state.settle();
-        // A process that applies its own replacement halts, which is a loss like any other.
-        state.replicas.iter().all(|it| !it.knows_successor_of(it)).then_some(state)
+        next.settle();
+        Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(DURABLE, |_, state: &State| !state.lost_entry),
             Property::always(ONE_LEADER, |_, state: &State| !state.two_leaders),
-            Property::always("no replica is taken for a copy's", |model: &Self, state: &State| {
-                state.replicas.iter().all(|it| {
-                    state.committed.starts_with(&it.log[..it.applied])
-                        && !model.is_unknown_to_voters(state, it)
-                })
-            }),
-            Property::sometimes("a new store is confirmed", |_, state: &State| {
-                state.replicas.iter().any(|it| it.store != 0 && it.trust == Trust::Confirmed)
-            }),
+            // A candidate that has applied what such a majority lacks takes itself for a copy's.
+            Property::always(
+                "every admitted majority has each commit",
+                |model: &Self, state: &State| {
+                    let replicas = state.nodes.iter().map(|node| &node.now);
+                    let lacking = replicas.filter(|it| {
+                        (it.trust, it.successor) == (Trust::Admitted, 0)
+                            && !it.disk.log.starts_with(&state.committed)
+                    });
+                    lacking.count() * 2 <= model.voters
+                },
+            ),
             Property::sometimes("a store leads before it is admitted", |_, state: &State| {
-                state.replicas.iter().any(|replica| replica.leads && !replica.is_admitted())
+                state
+                    .nodes
+                    .iter()
+                    .any(|it| it.now.lead.is_some() && it.now.trust != Trust::Admitted)
             }),
+            Property::sometimes(
+                "every node is admitted after the faults",
+                |model: &Self, state: &State| {
+                    let is_whole = |it: &Node| {
+                        it.now.trust == Trust::Admitted && !it.has_forgotten && it.image.is_none()
+                    };
+                    (state.losses, state.replacements) == (model.losses, model.replacements)
+                        && state.nodes.iter().all(is_whole)
+                },
+            ),
         ]
     }
 }

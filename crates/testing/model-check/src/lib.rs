@@ -13,8 +13,8 @@
 //!   anything at any time. With honest clocks it takes the first model's result as given. With any
 //!   clocks it assumes only that a deposed tenure's log commits nothing more, and shows that every
 //!   promise but the one about reads still holds.
-//! - [`disks`] has a Raft log, the quorum rule for doubted replicas, and the admission of new
-//!   stores. It shows that no committed entry is lost with the disks that are promised.
+//! - [`disks`] has a Raft log, boot tokens, the quorum rule, and the successors of replaced stores. It
+//!   shows that no committed entry is lost while only a minority has forgotten.
 //!
 //! The properties are safety invariants, and a few rare states that the search must reach. Each
 //! model has *flaws* that can be switched on, to show that its properties can fail and that each

@@ -12,10 +12,21 @@ use tally_model_check::{
 };
 
 const LEASES: Leases = Leases { terms: 2, restarts: 1, flaw: None };
-const THREE_DISKS: Disks =
-    Disks { voters: 3, terms: 3, losses: 2, is_harsh: false, puts_back: false, flaw: None };
-const HARSH: Disks = Disks { is_harsh: true, ..THREE_DISKS };
-const FIVE_DISKS: Disks = Disks { voters: 5, terms: 2, ..THREE_DISKS };
+const THREE_DISKS: Disks = Disks {
+    voters: 3,
+    terms: 3,
+    writes: 0,
+    reboots: true,
+    losses: 1,
+    replacements: 0,
+    at_once: 1,
+    losses_show: false,
+    flaw: None,
+};
+const FIVE_DISKS: Disks = Disks { voters: 5, terms: 2, losses: 2, at_once: 2, ..THREE_DISKS };
+const REPLACED: Disks = Disks { losses: 0, replacements: 2, reboots: false, ..FIVE_DISKS };
+const REPLACED_AND_LOST: Disks =
+    Disks { terms: 2, writes: 1, replacements: 1, reboots: false, ..THREE_DISKS };
 const COMMIT: Commit = Commit {
     clocks: Clocks::Honest,
     payee_apart: true,
@@ -362,79 +373,88 @@ fn a_withdrawal_that_ignores_intents_overdraws_the_payer() {
 }
 
 #[test]
-fn lost_disks_lose_no_commit() {
+fn any_reboots_and_one_forgetful_disk_of_three_lose_no_commit() {
     THREE_DISKS.holds();
-    Disks { losses: 1, ..FIVE_DISKS }.holds();
+    Disks { terms: 2, writes: 1, losses: 2, ..THREE_DISKS }.holds();
 }
 
-// `--ignored` gains five voters: 10,985,842 states, where three have 127,410. Off because that
-// takes minutes. Run it after a change to the quorum rule. See journal/store-identities.md.
+#[test]
+fn two_forgetful_disks_of_five_lose_no_commit() {
+    Disks { reboots: false, ..FIVE_DISKS }.holds();
+}
+
+#[test]
+fn any_number_of_losses_that_show_lose_no_commit() {
+    Disks { losses: 2, at_once: 3, losses_show: true, reboots: false, ..THREE_DISKS }.holds();
+}
+
+#[test]
+fn replaced_machines_that_come_back_with_their_tokens_lose_no_commit() {
+    Disks { replacements: 1, ..REPLACED }.holds();
+    REPLACED_AND_LOST.holds();
+}
+
+// `--ignored` gains models of millions of states, with reboots and two replacements among five voters. Off because that
+// takes minutes. Run it after a change to the quorum rule. See journal/boot-tokens.md.
 #[test]
 #[ignore = "takes minutes without --release"]
-fn two_lost_disks_of_five_lose_no_commit() {
+fn the_largest_models_of_disks_hold() {
     FIVE_DISKS.holds();
+    Disks { writes: 1, losses: 2, ..THREE_DISKS }.holds();
+    REPLACED.holds();
+    Disks { reboots: true, ..REPLACED_AND_LOST }.holds();
 }
 
-// Likewise; its gain was not measured. See journal/bug-08-rolled-back-volumes.md.
-#[test]
-#[ignore = "takes minutes without --release"]
-fn a_rollback_that_is_found_out_and_one_that_is_not_lose_no_commit() {
-    Disks { puts_back: true, ..FIVE_DISKS }.holds();
-}
-
-#[test]
-fn a_disk_that_was_put_back_and_covers_for_another_loses_a_commit() {
-    let flaw = Some(disks::Flaw::PutBackIsExtraVoter);
-    Disks { puts_back: true, flaw, ..FIVE_DISKS }.breaks(disks::DURABLE);
+fn with(flaw: disks::Flaw, sound: Disks) -> Disks {
+    Disks { flaw: Some(flaw), ..sound }
 }
 
 #[test]
-fn a_rolled_back_volume_that_counts_before_it_has_met_a_quorum_loses_a_commit() {
-    let flaw = Some(disks::Flaw::OwnBeforeMeeting);
-    Disks { puts_back: true, flaw, ..FIVE_DISKS }.breaks(disks::DURABLE);
+fn a_majority_that_forgets_unnoticed_can_lose_a_commit() {
+    Disks { losses: 2, at_once: 2, ..THREE_DISKS }.breaks(disks::DURABLE);
 }
 
 #[test]
-fn a_copy_of_files_beside_a_rollback_that_nobody_can_prove_loses_a_commit() {
-    let flaw = Some(disks::Flaw::CopyBesideUnnoticed);
-    Disks { puts_back: true, flaw, ..FIVE_DISKS }.breaks(disks::DURABLE);
+fn one_extra_voter_does_not_cover_two_forgetful_disks() {
+    with(disks::Flaw::OneExtraVoter, Disks { reboots: false, ..FIVE_DISKS }).breaks(disks::DURABLE);
 }
 
 #[test]
-fn two_lost_disks_that_keep_their_ids_lose_a_commit() {
-    Disks { flaw: Some(disks::Flaw::KeepsStoreId), ..FIVE_DISKS }.breaks(disks::DURABLE);
-}
-
-#[test]
-fn two_new_stores_that_count_before_their_admission_lose_a_commit() {
-    Disks { flaw: Some(disks::Flaw::OwnBeforeAdmission), ..FIVE_DISKS }.breaks(disks::DURABLE);
-}
-
-#[test]
-fn a_rolled_back_disk_in_a_bare_majority_loses_a_commit_or_votes_twice() {
+fn an_image_that_its_token_proves_loses_a_commit_or_votes_twice() {
     for property in [disks::DURABLE, disks::ONE_LEADER] {
-        Disks { flaw: Some(disks::Flaw::NoExtraVoter), ..THREE_DISKS }.breaks(property);
+        with(disks::Flaw::TokenProvesAnImage, THREE_DISKS).breaks(property);
     }
 }
 
 #[test]
-fn a_doubted_replica_that_takes_entries_helps_a_deposed_leader_commit() {
-    Disks { flaw: Some(disks::Flaw::NoVouching), ..THREE_DISKS }.breaks(disks::DURABLE);
+fn a_store_that_counts_before_its_admission_loses_a_commit() {
+    with(disks::Flaw::TokenBeforeAdmission, THREE_DISKS).breaks(disks::DURABLE);
+    with(disks::Flaw::VouchingAdmits, THREE_DISKS).breaks(disks::DURABLE);
 }
 
 #[test]
-fn replaced_processes_and_any_number_of_known_losses_lose_no_commit() {
-    HARSH.holds();
+fn a_doubted_replica_that_takes_entries_helps_a_deposed_leader_commit() {
+    with(disks::Flaw::NoVouching, THREE_DISKS).breaks(disks::DURABLE);
+}
+
+#[test]
+fn blank_stores_lose_a_commit_if_they_make_a_majority_even_alone() {
+    let known = Disks { losses: 2, at_once: 3, losses_show: true, ..THREE_DISKS };
+    with(disks::Flaw::BlankMajority, known).breaks(disks::DURABLE);
+    with(disks::Flaw::BlankMajority, Disks { voters: 1, ..known }).breaks(disks::DURABLE);
 }
 
 #[test]
 fn a_replaced_process_that_is_taken_at_its_word_loses_a_commit() {
-    Disks { flaw: Some(disks::Flaw::SenderJudgesItself), ..HARSH }.breaks(disks::DURABLE);
+    with(disks::Flaw::NoSuccessors, REPLACED).breaks(disks::DURABLE);
 }
 
 #[test]
-fn stores_that_have_forgotten_lose_a_commit_if_they_make_a_majority_even_alone() {
-    let flawed = Disks { flaw: Some(disks::Flaw::ForgetfulMajority), ..HARSH };
-    flawed.breaks(disks::DURABLE);
-    Disks { voters: 1, ..flawed }.breaks(disks::DURABLE);
+fn two_replaced_processes_elect_a_node_that_lags_unless_they_tell_it_of_each_other() {
+    with(disks::Flaw::VotersKeepQuiet, REPLACED).breaks(disks::DURABLE);
+}
+
+#[test]
+fn a_new_store_that_is_not_told_of_a_replacement_votes_with_the_replaced_process() {
+    with(disks::Flaw::NewStoresHearNothing, REPLACED_AND_LOST).breaks(disks::DURABLE);
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use tally_node::{EngineBatch, Fetch, Input, LogBatch};
+use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch};
 use tally_storage::{Answer, Archive, Engine, Error, Log, MemoryEngine, MemoryLog, Query};
 
 use crate::Rng;
@@ -17,8 +17,8 @@ pub struct Disk {
     /// Whether the next start will notice that this disk is a copy, as a server does by its copy
     /// guard.
     pub is_known_copy: bool,
-    /// It is known only because its node halted, and not as one that had been superseded.
-    pub(crate) was_found_out: bool,
+    /// Set in an image that has its machine's memory too.
+    pub(crate) boot_token: Option<BootToken>,
     /// Whether any block was ever damaged on purpose. If not, an error is the engine's own fault.
     pub(crate) was_damaged: bool,
     pub(crate) log: Arc<MemoryLog>,
@@ -87,7 +87,8 @@ impl DiskLatency {
 pub(crate) enum DiskJob {
     Sync {
         number: u64,
-        sync: bool,
+        /// Set if the batches must be synced. The machine then keeps it.
+        boot_token: Option<BootToken>,
     },
     Write,
     Flush(u64),
@@ -124,7 +125,7 @@ impl DiskPart {
 /// The work that one incarnation of a node has given its disk. It dies with the process.
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
-    log: Vec<LogBatch>,
+    log: Vec<(LogBatch, BootToken)>,
     syncing: bool,
     engine: VecDeque<EngineBatch>,
     writing: bool,
@@ -136,7 +137,7 @@ pub(crate) struct Backlog {
 impl Backlog {
     pub fn add(
         &mut self,
-        log: Option<LogBatch>,
+        log: Option<(LogBatch, BootToken)>,
         fetches: Vec<Fetch>,
         engine: Vec<EngineBatch>,
         asks: Vec<(u64, Query)>,
@@ -154,11 +155,11 @@ impl Backlog {
         (disk_latency, archive_delay): (DiskLatency, Duration),
         rng: &mut Rng,
     ) -> impl Iterator<Item = (Duration, DiskJob)> {
-        if let (false, Some(last)) = (self.syncing, self.log.last()) {
-            let sync = self.log.iter().any(|batch| batch.sync);
-            self.begun.push(DiskJob::Sync { number: last.number, sync });
+        if let (false, Some((last, token))) = (self.syncing, self.log.last()) {
+            let boot_token = self.log.iter().any(|(batch, _)| batch.sync).then_some(*token);
+            self.begun.push(DiskJob::Sync { number: last.number, boot_token });
             self.syncing = true;
-            for batch in self.log.drain(..) {
+            for (batch, _) in self.log.drain(..) {
                 disk.log.write(&batch.writes, false).expect(INFALLIBLE);
             }
         }
@@ -194,9 +195,9 @@ impl Backlog {
         rng: &mut Rng,
     ) -> Option<Input> {
         match job {
-            DiskJob::Sync { number, sync } => {
+            DiskJob::Sync { number, boot_token } => {
                 self.syncing = false;
-                disk.log.write(&[], sync).expect(INFALLIBLE);
+                disk.log.write(&[], boot_token.is_some()).expect(INFALLIBLE);
                 Some(Input::Logged(number))
             }
             DiskJob::Write => {

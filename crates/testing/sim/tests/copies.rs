@@ -6,6 +6,8 @@ use tally_ledger::{Account, keys};
 use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, Position, RangeId, Request, Reshape, Response};
 
+use crate::outages::Outage;
+
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
 
@@ -30,13 +32,14 @@ fn serve(scene: &mut Scene, (term, payments): Progress, amount: i64) {
     scene.run_for(ms(3000));
 }
 
-/// Returns the real cluster with node 5 down, and the disk that the copy left of that node.
-fn serve_twice(copy: Progress, does_node_5_run: bool) -> (Scene, Disk) {
+/// Returns the real cluster with node 5 down, and the disk that the copy left of that node. The real machines
+/// suffer `outage` while the copy runs.
+fn serve_twice(copy: Progress, outage: Outage, does_node_5_run: bool) -> (Scene, Disk) {
     let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 1)]);
     let nodes = scene.nodes();
     scene.run_for(ms(3000));
-    nodes.iter().for_each(|node| scene.kill(*node));
-    let real = Vec::from_iter(nodes.iter().map(|node| (*node, scene.copy_disk(*node))));
+    outage.strike(&mut scene, &nodes);
+    let real = Vec::from_iter(nodes.iter().map(|node| (*node, scene.copy_disk_and_token(*node))));
     nodes.iter().for_each(|node| scene.start(*node));
     serve(&mut scene, copy, 1000);
     let leftover = scene.copy_disk(N5);
@@ -44,6 +47,9 @@ fn serve_twice(copy: Progress, does_node_5_run: bool) -> (Scene, Disk) {
     scene.run_for(ms(5000));
     scene.ignore_invariants();
     nodes.iter().filter(|node| **node != N5 || does_node_5_run).for_each(|it| scene.start(*it));
+    if !does_node_5_run {
+        outage.stand_in_if_needed(&mut scene, N5);
+    }
     scene.client = scene.client(None);
     serve(&mut scene, REAL, 1);
     scene.kill(N5);
@@ -68,7 +74,7 @@ fn is_ready(world: &mut World) -> bool {
 #[test]
 fn a_disk_from_a_copy_of_the_cluster_is_left_out_until_it_is_emptied() {
     for (copy, is_known_copy) in COPIES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let (mut scene, mut leftover) = serve_twice(copy, true);
+        let (mut scene, mut leftover) = serve_twice(copy, Outage::PowerCut, true);
         leftover.is_known_copy = is_known_copy;
         scene.swap_disk(N5, leftover);
         scene.start(N5);
@@ -88,7 +94,7 @@ fn a_disk_from_a_copy_of_the_cluster_is_left_out_until_it_is_emptied() {
 #[test]
 fn a_disk_from_a_copy_of_the_cluster_wins_no_election() {
     for copy in [(12, 60), (16, 5), (16, 60)] {
-        let (mut scene, mut leftover) = serve_twice(copy, true);
+        let (mut scene, mut leftover) = serve_twice(copy, Outage::PowerCut, true);
         let range = scene.range_of(BOB);
         leftover.is_known_copy = true;
         scene.swap_disk(N5, leftover);
@@ -172,8 +178,7 @@ fn disks_from_a_copy_of_the_cluster_take_over_no_idle_range_after_a_blackout() {
 
 /// Nodes 2 and 3 took no part in the copy, so to them it is the same as if they had been cut off.
 #[test]
-#[should_panic(expected = "the copy has taken the range over")]
-fn known_issue_144_a_copy_of_three_nodes_takes_over_no_idle_range() {
+fn a_copy_of_three_nodes_takes_over_no_idle_range() {
     let mut scene = join_idle_range(&[NodeId(4), N5], &[], &[N1, NodeId(4), N5]);
     if scene.leaseholder(BOB).is_some() {
         assert_eq!(scene.balance(BOB), Scene::FUNDS, "the copy has taken the range over");
@@ -199,8 +204,8 @@ fn two_restarted_voters_bring_a_transfer_to_two_that_were_cut_off() {
 /// No peer can tell this disk from the node's own, so it may be the real one. It is kept.
 #[test]
 fn a_copy_of_a_node_that_has_been_down_since_is_left_out_until_it_is_emptied() {
-    for copy in COPIES {
-        let (mut scene, leftover) = serve_twice(copy, false);
+    for (outage, copy) in Outage::BOTH.into_iter().flat_map(|it| COPIES.map(|copy| (it, copy))) {
+        let (mut scene, leftover) = serve_twice(copy, outage, false);
         let range = scene.range_of(BOB);
         scene.swap_disk(N5, leftover);
         scene.start(N5);
@@ -218,7 +223,11 @@ fn a_copy_of_a_node_that_has_been_down_since_is_left_out_until_it_is_emptied() {
 
 /// The range lists too few eras to say whether node 5 is from a copy, so it sends a snapshot.
 #[test]
-fn a_node_that_has_missed_many_eras_is_a_fourth_voter_and_catches_up() {
+fn a_node_that_has_missed_many_eras_counts_as_a_voter_and_catches_up() {
+    Outage::BOTH.into_iter().for_each(assert_a_node_that_has_missed_many_eras_counts);
+}
+
+fn assert_a_node_that_has_missed_many_eras_counts(outage: Outage) {
     let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 1)]);
     scene.kill(N5);
     for node in [N2, N1].repeat(20) {
@@ -228,11 +237,15 @@ fn a_node_that_has_missed_many_eras_is_a_fourth_voter_and_catches_up() {
         scene.hand_lease(BOB, node);
     }
     scene.pay(ALICE, BOB, 5).result.unwrap();
-    scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
-    scene.nodes().into_iter().filter(|node| *node != N1).for_each(|node| scene.start(node));
+    let nodes = scene.nodes();
+    outage.strike(&mut scene, &nodes);
+    // No quorum can do without node 5.
+    let first = if outage == Outage::Kill { 2 } else { 1 };
+    nodes[first..].iter().for_each(|node| scene.start(*node));
+    outage.stand_in_if_needed(&mut scene, N1);
     assert!(scene.run_until(ms(100), ms(10_000), is_ready));
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
-    scene.start(N1);
+    [N1, N2].into_iter().for_each(|node| scene.start(node));
     scene.verify();
 }
 

@@ -7,6 +7,8 @@ use tally_range::ReplicaTrust;
 use tally_sim::{BANK, Disk, Layout, Rng, Scene, World, ms};
 use tally_types::{NodeId, RangeId};
 
+use crate::outages::{Outage, assert_nobody_serves};
+
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
 
@@ -29,16 +31,6 @@ fn known_copy(scene: &mut Scene, node: NodeId) -> Disk {
 fn pay_without_4_and_5(scene: &mut Scene) {
     scene.network.cut(&[N1, N2, N3], &[N4, N5]);
     scene.pay(ALICE, BOB, 5).result.unwrap();
-}
-
-#[track_caller]
-fn assert_nobody_serves(scene: &mut World) {
-    let serves = |world: &mut World| {
-        let leads = |node| world.status(node).is_some_and(|status| status.leases > 0);
-        world.nodes().into_iter().any(leads)
-    };
-    scene.run_for(ms(1000));
-    assert!(!scene.run_until(ms(10), ms(15_000), serves), "a range has a leader");
 }
 
 /// Nodes 1, 2 and 3 commit. Then every node stops, and all but node 3 come back, 1 and 2 on the disks
@@ -97,7 +89,6 @@ fn an_old_copy_of_a_lone_founder_leads_nothing_while_it_is_cut_off() {
         let (mut scene, mut copy) = grown();
         copy.is_known_copy = shows;
         scene.swap_disk(N1, copy);
-        scene.machine(N1).config.may_be_restored = !shows;
         scene.network.cut(&[N1], &[N2, N3]);
         scene.start(N1);
         scene.run_for(ms(10_000));
@@ -270,12 +261,14 @@ fn a_cluster_whose_every_disk_is_a_copy_serves_once_a_majority_of_them_is_truste
 
 #[test]
 fn a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm() {
-    [true, false].into_iter().for_each(assert_a_leftover_does_no_harm);
+    for outage in Outage::BOTH {
+        [true, false].into_iter().for_each(|it| assert_a_leftover_does_no_harm(it, outage));
+    }
 }
 
 /// A cluster's id is the time of its founding, and both worlds start at the same time. So their
 /// networks decide which id is the lower, and keep the two from being equal.
-fn assert_a_leftover_does_no_harm(has_lower_id: bool) {
+fn assert_a_leftover_does_no_harm(has_lower_id: bool, outage: Outage) {
     let mut earlier = five_nodes();
     for node in [earlier.nodes(), earlier.nodes()].concat() {
         earlier.ask(async move |client| client.raw.move_lease(RangeId::FIRST_DATA, node).await);
@@ -295,12 +288,19 @@ fn assert_a_leftover_does_no_harm(has_lower_id: bool) {
     world.run_for(ms(5000));
     let bank = NewAccount { allow_negative: true, ..NewAccount::new(BANK) };
     world.finish(async move { client.open(bank).await }).unwrap();
-    world.nodes().into_iter().for_each(|node| world.cut_power(node));
-    world.nodes().into_iter().rev().for_each(|node| world.start(node));
+    outage.strike(&mut world, &[N1, N2, N3, N4, N5]);
+    // The leftover applies the other cluster's entries, under the same ids of ranges.
+    world.forget_logs();
+    world.start(N5);
+    world.run_for(ms(100));
+    world.forget_logs();
+    [N4, N3, N2, N1].into_iter().for_each(|node| world.start(node));
     world.run_for(ms(10_000));
     let status = world.status(N5).unwrap();
     assert!(status.leaderless == status.replicas && !status.ready, "{status:?}");
-    assert!([N1, N2, N3, N4].iter().all(|node| world.status(*node).unwrap().ready));
+    // The leftover is not the fifth voter that a blackout needs.
+    let are_ready = [N1, N2, N3, N4].map(|node| world.status(node).unwrap().ready);
+    assert_eq!(are_ready, [outage == Outage::Kill; 4]);
 
     world.swap_disk(N5, Disk::default());
     world.start(N5);
@@ -565,10 +565,9 @@ fn two_volumes_that_are_rolled_back_make_no_majority_if_only_one_is_found_out() 
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
 }
 
-/// To nodes 4 and 5 this is a blackout that node 3 has not come back from.
+/// Bug 8. To nodes 4 and 5 this is a blackout that node 3 has not come back from.
 #[test]
-#[should_panic(expected = "a range has a leader")]
-fn known_issue_08_two_volumes_that_no_peer_can_contradict_make_no_majority() {
+fn two_volumes_that_no_peer_can_contradict_make_no_majority() {
     let mut scene = five_nodes();
     scene.network.cut(&[N1, N2, N3], &[N4, N5]);
     scene.run_for(ms(2000));
@@ -577,9 +576,11 @@ fn known_issue_08_two_volumes_that_no_peer_can_contradict_make_no_majority() {
     scene.cut_power(N3);
     [N1, N2].into_iter().for_each(|node| scene.swap_disk(node, old.pop().unwrap()));
     scene.network.heal();
-    scene.ignore_invariants();
     [N1, N2].into_iter().for_each(|node| scene.start(node));
     assert_nobody_serves(&mut scene);
+    scene.start(N3);
+    scene.verify();
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod archive;
 mod batches;
+mod boots;
 mod broken_links;
 mod busy_archive;
 mod captures;
@@ -21,6 +22,7 @@ mod lone_founders;
 mod lying_clocks;
 mod merges;
 mod old_directory;
+mod outages;
 mod outlasted;
 mod overload;
 mod packets;

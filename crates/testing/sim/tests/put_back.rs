@@ -1,4 +1,5 @@
-//! One node of five is down, and others are back on old disks. When do the four serve?
+//! One node of five is down, and others are back on old disks. When do the four serve, and when must
+//! they wait for a fifth?
 //! See `journal/bug-08-rolled-back-volumes.md`.
 
 use std::time::Duration;
@@ -6,6 +7,8 @@ use std::time::Duration;
 use tally_node::Halt;
 use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, RangeId, testhooks};
+
+use crate::outages::Outage;
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -28,30 +31,45 @@ fn copy_of_files(scene: &mut Scene, node: NodeId) -> Disk {
 
 /// Nodes 1, 2 and 3 commit, and lose power. Some of them get other disks.
 fn pay_and_swap(scene: &mut Scene, disks: impl IntoIterator<Item = (NodeId, Disk)>) {
+    pay_and_strike(scene, Outage::PowerCut, disks);
+}
+
+fn pay_and_strike(
+    scene: &mut Scene,
+    outage: Outage,
+    disks: impl IntoIterator<Item = (NodeId, Disk)>,
+) {
     scene.network.cut(&[N1, N2, N3], &[N4, N5]);
     scene.pay(ALICE, BOB, 5).result.unwrap();
-    [N1, N2, N3].into_iter().for_each(|node| scene.cut_power(node));
+    outage.strike(scene, &[N1, N2, N3]);
     disks.into_iter().for_each(|(node, disk)| scene.swap_disk(node, disk));
     scene.run_for(ms(100));
     scene.network.heal();
 }
 
-/// Node 1 comes back on `old`. Node 2 has the payment, and node 3 stays down.
-fn assert_four_serve(mut scene: Scene, old: Disk, do_all_restart: bool) -> Scene {
-    pay_and_swap(&mut scene, [(N1, old)]);
-    if do_all_restart {
-        [N4, N5].into_iter().for_each(|node| scene.cut_power(node));
+/// Node 1 comes back on the disk that `stage` returns. Node 2 has the payment, and node 3 is gone.
+fn assert_four_serve(stage: fn(&mut Scene) -> Disk, halts: &[(NodeId, Halt)]) {
+    for (outage, do_all_restart) in
+        Outage::BOTH.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut scene = five_nodes();
+        let old = stage(&mut scene);
+        pay_and_strike(&mut scene, outage, [(N1, old)]);
+        if do_all_restart {
+            outage.strike(&mut scene, &[N4, N5]);
+        }
+        [N1, N4, N5].into_iter().for_each(|node| scene.start(node));
+        scene.run_for(ms(5000));
+        assert_eq!(scene.leaseholder(BOB), None);
+        scene.start(N2);
+        outage.stand_in_if_needed(&mut scene, N3);
+        scene.run_for(ms(10_000));
+        assert!(scene.leaseholder(BOB).is_some(), "nothing is served after {outage:?}");
+        assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+        scene.start(N3);
+        scene.verify();
+        assert_eq!(scene.halts, halts);
     }
-    [N1, N4, N5].into_iter().for_each(|node| scene.start(node));
-    scene.run_for(ms(5000));
-    assert_eq!(scene.leaseholder(BOB), None);
-    scene.start(N2);
-    scene.run_for(ms(10_000));
-    assert!(scene.leaseholder(BOB).is_some(), "four nodes of five serve nothing");
-    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
-    scene.start(N3);
-    scene.verify();
-    scene
 }
 
 #[track_caller]
@@ -65,50 +83,47 @@ fn assert_nobody_leads(scene: &mut World, range: RangeId) {
 
 #[test]
 fn four_nodes_serve_though_one_is_on_a_copy_of_its_files_and_another_has_restarted() {
-    for do_all_restart in [false, true] {
-        let mut scene = five_nodes();
-        let copy = copy_of_files(&mut scene, N1);
-        assert_four_serve(scene, copy, do_all_restart);
-    }
+    assert_four_serve(|scene| copy_of_files(scene, N1), &[]);
 }
 
 #[test]
 fn four_nodes_serve_though_one_is_on_a_disk_that_was_replaced_and_another_has_restarted() {
-    for do_all_restart in [false, true] {
-        let mut scene = five_nodes();
+    let replace = |scene: &mut Scene| {
         scene.kill(N1);
-        let (old, copy) = (scene.copy_disk(N1), copy_of_files(&mut scene, N1));
+        let (old, copy) = (scene.copy_disk(N1), copy_of_files(scene, N1));
         scene.swap_disk(N1, copy);
         scene.start(N1);
         scene.settle();
-        let scene = assert_four_serve(scene, old, do_all_restart);
-        assert_eq!(scene.halts, [(N1, Halt::Superseded)]);
-    }
+        old
+    };
+    assert_four_serve(replace, &[(N1, Halt::Superseded)]);
 }
 
-/// The four cannot tell this from two volumes that were rolled back, of which only one shows.
+/// Bug 129. Node 2's boot token tells this from two volumes that were rolled back, of which only one shows.
 #[test]
-#[should_panic(expected = "four nodes of five serve nothing")]
-fn known_issue_129_four_nodes_serve_though_one_was_put_back_and_another_has_restarted() {
-    let mut scene = five_nodes();
-    let image = scene.copy_disk(N1);
-    scene.run_for(ms(2000));
-    assert_four_serve(scene, image, false);
+fn four_nodes_serve_though_one_was_put_back_and_another_has_restarted() {
+    let snapshot = |scene: &mut Scene| {
+        let image = scene.copy_disk(N1);
+        scene.run_for(ms(2000));
+        image
+    };
+    assert_four_serve(snapshot, &[(N1, Halt::Forgotten)]);
 }
 
-/// To the four, node 2 has only restarted.
+/// Bug 8. Only the lack of a boot token says that node 2 has done more than restart.
 #[test]
-#[should_panic(expected = "the range has a leader")]
-fn known_issue_08_a_copy_of_files_and_a_volume_that_no_peer_can_contradict_make_no_majority() {
+fn a_copy_of_files_and_a_volume_that_no_peer_can_contradict_make_no_majority() {
     let mut scene = five_nodes();
     let (range, copy) = (scene.range_of(BOB), copy_of_files(&mut scene, N1));
     scene.network.cut(&[N1, N2, N3], &[N4, N5]);
     scene.run_for(ms(2000));
     let image = scene.copy_disk(N2);
     pay_and_swap(&mut scene, [(N1, copy), (N2, image)]);
-    scene.ignore_invariants();
     [N1, N2].into_iter().for_each(|node| scene.start(node));
     assert_nobody_leads(&mut scene, range);
+    scene.start(N3);
+    scene.verify();
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
 }
 
 /// Only node 5 has heard from nodes 1 and 2 since, and only node 4 reaches every voter.
@@ -185,13 +200,19 @@ fn a_rolled_back_volume_does_not_meet_a_former_member_in_place_of_its_witness() 
 /// Every voter that is up is needed, and nodes 1 and 2 meet only by way of a third.
 #[test]
 fn a_range_serves_after_a_blackout_though_the_link_between_two_voters_is_broken() {
-    for (size, up) in [(3, &[N1, N2, N3][..]), (5, &[N1, N2, N3, N4])] {
+    let cases = [(3, &[N1, N2, N3][..]), (5, &[N1, N2, N3, N4])];
+    for (outage, (size, up)) in Outage::BOTH.into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
         let mut scene = Scene::new(&Layout::plain(size), &[(ALICE, 3), (BOB, 3)]);
-        scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+        let nodes = scene.nodes();
+        outage.strike(&mut scene, &nodes);
         break_link(&mut scene, N1, N2);
         up.iter().for_each(|node| scene.start(*node));
+        if size == 5 {
+            outage.stand_in_if_needed(&mut scene, N5);
+        }
         scene.run_for(ms(5000));
-        assert!(scene.leaseholder(BOB).is_some());
+        assert!(scene.leaseholder(BOB).is_some(), "nothing is served after {outage:?}");
         scene.pay(ALICE, BOB, 5).result.unwrap();
     }
 }
@@ -200,18 +221,25 @@ fn a_range_serves_after_a_blackout_though_the_link_between_two_voters_is_broken(
 /// can be elected, and node 1 is always the first to answer those.
 #[test]
 fn a_fifth_voter_that_some_cannot_meet_does_not_keep_four_from_serving() {
-    let mut scene = five_nodes();
-    pay_and_swap(&mut scene, []);
-    for far in [N4, N5] {
-        scene.cut_power(far);
-        break_link(&mut scene, N1, far);
-        [N2, N3].into_iter().for_each(|near| scene.network.delay_one_way(far, near, ms(5)));
+    for outage in Outage::BOTH {
+        let mut scene = five_nodes();
+        pay_and_strike(&mut scene, outage, []);
+        for far in [N4, N5] {
+            outage.strike(&mut scene, &[far]);
+            break_link(&mut scene, N1, far);
+            [N2, N3].into_iter().for_each(|near| scene.network.delay_one_way(far, near, ms(5)));
+        }
+        scene.nodes().into_iter().for_each(|node| scene.start(node));
+        let epsilon = scene.machine(N1).clock.epsilon.take();
+        outage.stand_in_if_needed(&mut scene, N1);
+        if outage == Outage::PowerCut {
+            scene.machine(N1).clock.epsilon = epsilon;
+            scene.start(N1);
+        }
+        scene.run_for(ms(10_000));
+        assert!(scene.leaseholder(BOB).is_some(), "nothing is served after {outage:?}");
+        assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
     }
-    scene.nodes().into_iter().for_each(|node| scene.start(node));
-    scene.machine(N1).clock.epsilon = None;
-    scene.run_for(ms(10_000));
-    assert!(scene.leaseholder(BOB).is_some(), "five nodes serve nothing");
-    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
 }
 
 /// Node 1 meets node 5 while that runs on an old copy of its files. Then node 5's own disk is back.
@@ -247,22 +275,25 @@ fn a_rolled_back_volume_does_not_meet_its_witness_on_another_disk() {
 /// Node 2 hears only from the leader, which needs its promise.
 #[test]
 fn four_nodes_go_on_if_one_restarts_and_another_is_emptied_under_a_leader_of_every_range() {
-    let mut scene = five_nodes();
-    for range in [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(BANK.0)] {
-        scene.ask(async move |client| client.raw.move_lease(range, N3).await);
+    for outage in Outage::BOTH {
+        let mut scene = five_nodes();
+        for range in [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(BANK.0)] {
+            scene.ask(async move |client| client.raw.move_lease(range, N3).await);
+        }
+        outage.strike(&mut scene, &[N1, N2, N5]);
+        scene.swap_disk(N1, Disk::default());
+        [N1, N2].into_iter().for_each(|node| scene.start(node));
+        outage.stand_in_if_needed(&mut scene, N5);
+        scene.run_for(ms(10_000));
+        scene.pay(ALICE, BOB, 5).result.unwrap();
+        scene.start(N5);
+        scene.verify();
     }
-    [N1, N2, N5].into_iter().for_each(|node| scene.cut_power(node));
-    scene.swap_disk(N1, Disk::default());
-    [N1, N2].into_iter().for_each(|node| scene.start(node));
-    scene.run_for(ms(10_000));
-    scene.pay(ALICE, BOB, 5).result.unwrap();
-    scene.start(N5);
-    scene.verify();
 }
 
 /// Of three nodes, 1 and 2 commit. Node 2 then cannot read the entry, and does not know that it was
-/// committed. Node 1 goes back to `age` before it. So the payment is nowhere, and only a refusal is right.
-fn assert_damage_beside_a_rollback_refuses(age: Duration) {
+/// committed. Node 1 goes back to `age` before it. So the payment is nowhere. Returns whether the range serves.
+fn serves_with_damage_beside_a_rollback(age: Duration, reboots: bool) -> bool {
     let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1)]);
     let range = scene.range_of(ALICE);
     scene.run_for(ms(3000));
@@ -276,25 +307,34 @@ fn assert_damage_beside_a_rollback_refuses(age: Duration) {
         scene.run_for(ms(1) / 20);
     }
     drop(payment);
-    [N1, N2].into_iter().for_each(|node| scene.cut_power(node));
+    scene.kill(N1);
+    scene.cut_power(N2);
     scene.damage_entry(N2, range, applied + 1);
-    scene.swap_disk(N1, image);
+    if reboots {
+        scene.swap_disk(N1, image)
+    } else {
+        scene.swap_disk_without_reboot(N1, image)
+    }
     scene.run_for(ms(100));
     scene.ignore_invariants();
     scene.nodes().into_iter().for_each(|node| scene.start(node));
     scene.run_for(ms(30_000));
     assert!(testhooks::was_reached("vote yielded"));
-    assert_eq!(scene.leaseholder(ALICE), None, "the range goes on without the entry");
+    scene.leaseholder(ALICE).is_some()
 }
 
 #[test]
 fn a_yielded_vote_drops_no_entry_beside_a_rollback_that_its_caster_can_prove() {
-    assert_damage_beside_a_rollback_refuses(ms(3000));
+    assert!(!serves_with_damage_beside_a_rollback(ms(3000), true));
 }
 
-/// To the three, node 1 has only restarted, and the entry was never committed.
 #[test]
-#[should_panic(expected = "the range goes on without the entry")]
-fn known_issue_08_a_yielded_vote_drops_no_entry_beside_a_rollback_that_nobody_can_prove() {
-    assert_damage_beside_a_rollback_refuses(ms(0));
+fn a_yielded_vote_drops_no_entry_beside_a_rollback_that_a_boot_token_shows() {
+    assert!(!serves_with_damage_beside_a_rollback(ms(0), false));
+}
+
+/// Two of three voters have forgotten. To all three it is a blackout, before the entry was committed.
+#[test]
+fn a_damaged_entry_beside_a_rollback_that_nobody_can_show_is_outside_the_fault_model() {
+    assert!(serves_with_damage_beside_a_rollback(ms(0), true));
 }

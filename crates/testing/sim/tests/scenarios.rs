@@ -504,8 +504,10 @@ fn a_move_is_finished_by_the_next_directory_leader() {
 fn a_node_that_is_gone_for_good_is_replaced() {
     let mut layout = Layout { spares: 1, ..Layout::plain(5) };
     layout.policy.automatic = true;
-    let mut scene = scene(layout);
+    // Placement would otherwise move replicas to the spare while the scene is being set.
+    let mut scene = Scene::without(&layout, &[(ALICE, 2), (BOB, 3), (CAROL, 4)], &[N6]);
     scene.cut_power(N1);
+    scene.start(N6);
     // Settling means that no range counts on a node that is down.
     scene.verify();
     assert_eq!(scene.serving(ALICE).unwrap().1.descriptor().voters, [N2, N3, N4, N5, N6]);

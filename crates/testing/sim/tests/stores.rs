@@ -93,31 +93,28 @@ fn a_second_disk_lost_before_the_first_node_was_ready_stops_no_range_that_had_ca
 }
 
 #[test]
-fn a_cluster_whose_every_disk_may_be_a_copy_serves_and_then_needs_no_more_than_usual() {
+fn a_cluster_whose_every_machine_has_rebooted_needs_all_five_and_then_no_more_than_usual() {
     let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 2)]);
     scene.pay(ALICE, BOB, 5).result.unwrap();
-    scene.nodes().into_iter().for_each(|node| scene.kill(node));
-    scene.nodes().into_iter().for_each(|node| scene.machine(node).config.may_be_restored = true);
+    scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
     [N1, N2, N3, N4].into_iter().for_each(|node| scene.start(node));
     scene.run_for(ms(10_000));
     assert_eq!(scene.leaseholder(ALICE), None);
 
-    // A restart does not make a node forget that its disk may be a copy.
+    // A restart has a boot token, but that proves only a store which no range has admitted.
     for node in [N1, N2, N3, N4] {
-        scene.machine(node).config.may_be_restored = false;
         scene.kill(node);
         scene.start(node);
     }
     scene.run_for(ms(10_000));
     assert_eq!(scene.leaseholder(ALICE), None);
     scene.start(N5);
-    scene.machine(N5).config.may_be_restored = false;
     scene.settle();
 
-    black_out(&mut scene);
-    scene.kill(N5);
+    scene.nodes().into_iter().for_each(|node| scene.kill(node));
+    [N1, N2, N3].into_iter().for_each(|node| scene.start(node));
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
-    scene.start(N5);
+    [N4, N5].into_iter().for_each(|node| scene.start(node));
     scene.verify();
 }
 

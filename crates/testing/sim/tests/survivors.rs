@@ -519,13 +519,13 @@ fn known_issue_17_decommissioned_disks_never_serve_beside_nodes_that_they_do_not
     scene.run_for(ms(15_000));
 }
 
-/// Three voters of a newer directory return after a restart. That is one too few to elect a leader.
+/// Three voters of a newer directory return after a reboot. That is too few to elect a leader.
 fn leave_a_newer_directory_with_no_leader(moved: &[u16], back: &[u16]) -> Scene {
     let mut scene = cluster();
     fall_behind(&mut scene);
     move_over(&mut scene, RangeId::DIRECTORY, moved.iter().copied());
     scene.run_for(ms(3000));
-    nodes(6..=10).for_each(|node| scene.kill(node));
+    nodes(6..=10).for_each(|node| scene.cut_power(node));
     scene.allow_two_directories();
     go_on_without(&mut scene, [1, 2, 3]);
     back.iter().for_each(|node| scene.start(NodeId(*node)));

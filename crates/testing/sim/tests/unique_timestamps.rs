@@ -138,7 +138,7 @@ fn books_with_a_trusted_copy() -> Scene {
     pay_at_the_stamper(&mut scene, ALICE, CAROL);
     scene.swap_disk(STAMPER, old);
     let config = &mut scene.machine(STAMPER).config;
-    (config.restored, config.trust_disk) = (true, true);
+    (config.is_copy, config.trust_disk) = (true, true);
     scene
 }
 
@@ -146,7 +146,7 @@ fn pay_again_and_compare(mut scene: Scene) {
     scene.run_for(ms(8000));
     pay_dave_with_no_other_leader(&mut scene);
     let config = &mut scene.machine(STAMPER).config;
-    (config.restored, config.trust_disk) = (false, false);
+    (config.is_copy, config.trust_disk) = (false, false);
     scene.heal_clocks();
     scene.verify();
     assert_eq!(scene.balance(CAROL), 1);
@@ -209,14 +209,14 @@ fn a_node_that_is_shown_its_rollback_late_repeats_no_timestamp() {
     assert_both_paid_at_different_timestamps(scene);
 }
 
-/// A peer that took the node's new mark would have nothing left to show after the power cut.
+/// A peer that takes the node's new mark has nothing left to show after the power cut.
 #[test]
 fn a_node_that_loses_power_as_it_is_shown_its_rollback_repeats_no_timestamp() {
     let mut scene = books_with_an_unnoticed_rollback();
     scene.hang_disk(STAMPER);
     scene.network.heal();
     scene.run_for(ms(3000));
-    assert!(testhooks::take_reached().contains_key("blocks of timestamps were rolled back"));
+    assert!(testhooks::take_reached().contains_key("store not proved"));
     scene.cut_power(STAMPER);
     scene.free_disk(STAMPER);
     scene.start(STAMPER);
@@ -226,15 +226,14 @@ fn a_node_that_loses_power_as_it_is_shown_its_rollback_repeats_no_timestamp() {
 }
 
 #[test]
-#[should_panic(expected = "two commits share a timestamp")]
-fn known_issue_27_a_rollback_that_no_peer_can_show_repeats_no_timestamp() {
+fn a_rollback_that_no_peer_can_show_repeats_no_timestamp() {
     let mut scene = books_with_an_unnoticed_rollback();
     pay_at_the_stamper(&mut scene, BOB, DAVE);
     scene.network.heal();
     assert_both_paid_at_different_timestamps(scene);
 }
 
-/// This rules out a roll call after every restart, which would close the case above.
+/// This rules out a roll call after every reboot, in place of a new lane.
 #[test]
 fn a_range_takes_writes_after_a_blackout_though_another_has_no_majority() {
     let mut scene = books(&Layout { spares: 5, ..Layout::plain(5) });

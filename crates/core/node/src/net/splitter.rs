@@ -84,10 +84,10 @@ impl Splitter {
     }
 
     /// The bytes that each part of `frame` has for items, or for a fragment's data. Each repeats the
-    /// list of the nodes that its sender has met.
+    /// lists in its sender's credentials.
     fn room(&self, frame: &Frame) -> usize {
-        let met = frame.credentials.as_ref().and_then(|it| it.met.as_ref());
-        self.frame_bytes - MAX_HEADER_BYTES - met.map_or(0, wire::size)
+        let lists = frame.credentials.as_ref().map(|it| wire::size(&(&it.met, &it.newest)));
+        self.frame_bytes - MAX_HEADER_BYTES - lists.unwrap_or(0)
     }
 }
 

@@ -137,6 +137,7 @@ impl Node {
             }
         }
         self.reporter.dispute = response.routes.iter().find_map(|it| self.left_out_of(it));
+        self.note_ended_joints(&response.routes);
         for route in &response.routes {
             if !self.keeps_strays() {
                 self.drop_strays(route);
@@ -170,6 +171,24 @@ impl Node {
         let kept = Vec::from_iter(kept.map(|stray| stray.descriptor().id));
         for range in strays.into_iter().filter(|range| !kept.contains(range)) {
             self.rescue(range, &response.routes);
+        }
+    }
+
+    /// Keeps [`Host::ended_joints`](tally_range::Host::ended_joints) up to date. After a blackout such a
+    /// replica would otherwise wait for every old voter, and one that has left has no replica to vote with.
+    fn note_ended_joints(&mut self, routes: &[Route]) {
+        let own = |range| self.replicas.replica(range).map(Replica::descriptor);
+        let ended = &mut self.host.ended_joints;
+        ended
+            .retain(|range, generation| own(*range).is_some_and(|it| it.generation == *generation));
+        for Route { descriptor: newer, .. } in routes {
+            if let Some(own) = own(newer.id).filter(|it| it.is_joint())
+                && newer.generation > own.generation
+                && (&newer.voters, &newer.outgoing) != (&own.voters, &own.outgoing)
+            {
+                reached("joint configuration has ended elsewhere");
+                ended.insert(own.id, own.generation);
+            }
         }
     }
 

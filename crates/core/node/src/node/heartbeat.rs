@@ -168,12 +168,9 @@ impl Node {
             let Some(replica) = self.replicas.touch(*range) else { continue };
             for member in replica.descriptor().members().filter(|member| *member != self.host.id) {
                 heartbeats.entry(member).or_default();
-                if replica.leads()
-                    && let Some(successor) = self.identity.successor_in(replica, member)
-                    && !successors.contains(&successor)
-                {
-                    successors.push(successor);
-                }
+            }
+            if replica.leads() {
+                successors.extend(self.identity.successors_in(replica, self.host.id));
             }
             if self.host.fitness != Fitness::Unable {
                 let round_after_meeting = |peer| self.rounds.after_meeting(peer);
@@ -185,13 +182,16 @@ impl Node {
                 );
             }
         }
+        successors.sort_unstable();
+        successors.dedup();
         self.identity.note_successors(&successors, &mut self.host.out.log);
         let peers = heartbeats.keys().copied().collect();
         for (peer, mut heartbeats) in heartbeats {
             if !heartbeats.is_empty() && !self.renewals.asks(peer, duration, now) {
                 heartbeats.clear();
             }
-            let (links, successors) = (self.links.news(), successors.clone());
+            let successors = successors.iter().copied().filter(|it| it.node != peer).collect();
+            let links = self.links.news();
             let coalesced = self.heartbeat_codec.pack(peer, renewal, heartbeats, links, successors);
             self.outbox.to(peer).heartbeats.push(coalesced);
         }
@@ -240,6 +240,7 @@ impl Node {
         CoalescedHeartbeatResponse { renewal, responses, sample }: CoalescedHeartbeatResponse,
     ) {
         let from = sender.node;
+        self.recovery.hear(from, self.host.uptime);
         self.monitor.hear(from, renewal, sample, self.host.uptime);
         self.renewals.answered(from, renewal, self.host.uptime);
         let responses = self.heartbeat_codec.leading(from).receive(responses);

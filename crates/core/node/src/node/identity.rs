@@ -7,8 +7,11 @@ use tally_types::{NodeId, Position, RangeId, testhooks::reached};
 
 use super::Node;
 use crate::{
-    ClusterId, Frame, Halt,
-    rejoin::{seeds::Seeds, witness::Credentials},
+    BootToken, ClusterId, Frame, Halt,
+    rejoin::{
+        seeds::Seeds,
+        witness::{Credentials, Successor},
+    },
 };
 
 /// An idle store makes a mark this often. One that writes to its log makes one at each heartbeat.
@@ -33,6 +36,15 @@ impl Node {
     /// How far the log has got, for [`Config::sealed`](crate::Config::sealed).
     pub fn synced_count(&self) -> u64 {
         self.identity.mark().count
+    }
+
+    /// What the driver must keep for [`Config::boot_token`](crate::Config::boot_token), in memory that
+    /// no reboot or rollback of a disk can bring back.
+    ///
+    /// Store it after the start. And take it again with each log batch that must be synced, to store it
+    /// after that sync and before [`Input::Logged`](crate::Input::Logged).
+    pub fn boot_token(&self) -> BootToken {
+        self.identity.boot_token()
     }
 
     /// Reads the head of a frame, and returns it unless the frame is to be dropped.
@@ -62,11 +74,15 @@ impl Node {
                 self.review_confirmation();
             }
             has_changed = self.identity.check(&sender).map_err(|halt| self.stop(halt)).ok()?;
-            // Once it is answered, the sender replaces the mark that shows the rollback.
-            if self.identity.was_rolled_back(&sender) && !self.give_up_lane() {
+            if !self.identity.hear(frame.from, &sender, &mut self.host.out.log) {
+                reached("frame from a store that has a successor");
+                if has_changed {
+                    self.identity.save_in_log(&mut self.host.out.log);
+                }
+                // The head of an empty frame tells it so.
+                self.outbox.to(frame.from);
                 return None;
             }
-            has_changed |= self.identity.hear(frame.from, &sender);
             has_changed |= self.identity.review_stranger(frame.from, &sender);
         }
         if frame.concerns_ranges() {
@@ -233,7 +249,17 @@ impl Node {
             credentials.is_enrolled |= self.is_empty();
             credentials.wants_answer = self.seeds.awaited().contains(to);
             credentials.met = self.host.meetings.report();
+            credentials.newest = self.newest_beside_votes(frame, *to);
             frame.credentials = Some(Box::new(credentials));
         }
+    }
+
+    /// See [`Credentials::newest`].
+    fn newest_beside_votes(&self, frame: &Frame, candidate: NodeId) -> Vec<Successor> {
+        let votes = frame.raft.iter().filter(|message| message.is_vote());
+        let replicas = votes.filter_map(|vote| self.replica(vote.range));
+        let members = BTreeSet::from_iter(replicas.flat_map(|it| it.descriptor().members()));
+        let others = members.into_iter().filter(|it| ![self.host.id, candidate].contains(it));
+        others.filter_map(|member| self.identity.newest_of(member)).collect()
     }
 }

@@ -18,7 +18,6 @@ use tally_range::{LaneChange, Replica};
 use tally_txn::TimestampBlocks;
 use tally_types::{
     Contents, LaneGrant, LaneRequest, LaneResponse, NodeId, RangeId, Span, Timestamp,
-    testhooks::reached,
 };
 
 use super::Node;
@@ -54,8 +53,6 @@ pub(super) struct LaneKeeper {
     heard_of: Timestamp,
     /// See [`LaneRequest::earlier_stores_reached`].
     earlier_stores_reached: Option<Timestamp>,
-    /// The log batch that records a rollback which a peer has shown.
-    rollback_batch: Option<u64>,
 }
 
 impl LaneKeeper {
@@ -96,7 +93,7 @@ impl Node {
         self.lanes.has_asked = self.identity.is_vouched();
         self.identity.is_vouched().then(|| LaneRequest {
             ticket: self.identity.timestamps().ticket,
-            generation: self.identity.mark().generation.into(),
+            generation: self.identity.mark().generation,
             earlier_stores_reached: self.lanes.earlier_stores_reached,
         })
     }
@@ -127,19 +124,6 @@ impl Node {
         let written = states
             .filter(|it| it.descriptor.id != RangeId::DIRECTORY && it.contents != Contents::Blank);
         written.map(|state| state.high).max().unwrap_or_default()
-    }
-
-    /// Asks for another lane, since a rollback has taken blocks with it. Returns whether a restart would
-    /// know that.
-    pub(super) fn give_up_lane(&mut self) -> bool {
-        if self.lanes.rollback_batch.is_none() {
-            reached("blocks of timestamps were rolled back");
-            let record = self.identity.timestamps_mut();
-            (record.ticket, record.grant) = (self.host.rng.random(), None);
-            self.identity.save_in_log(&mut self.host.out.log);
-            self.lanes.rollback_batch = Some(self.host.out.log.number);
-        }
-        self.lanes.rollback_batch <= Some(self.log.last_done)
     }
 
     /// As the directory's leaseholder, logs what a node's request changes, and says how things stand.

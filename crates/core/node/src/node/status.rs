@@ -38,6 +38,7 @@ impl Node {
             unconfirmed,
             unadmitted: self.replicas.iter().filter(is_unadmitted).count(),
             leaderless,
+            silent_voters: self.silent_voters(),
             keeps_strays: self.keeps_strays(),
             has_diverged: self.divergence().is_some(),
             stalled: self.stalled_ranges().count(),
@@ -83,6 +84,14 @@ impl Node {
     /// See [`Status::broken_links`].
     pub(super) fn broken_links(&self) -> Vec<NodeId> {
         Vec::from_iter(BTreeSet::from_iter(self.links.detours().chain(self.router.detours())))
+    }
+
+    /// See [`Status::silent_voters`].
+    fn silent_voters(&self) -> Vec<NodeId> {
+        let unled = self.replicas.iter().filter(|it| self.is_stray(it)).map(Replica::descriptor);
+        let voters = BTreeSet::from_iter(unled.flat_map(|it| it.voters.iter().chain(&it.outgoing)));
+        let others = voters.into_iter().copied().filter(|voter| *voter != self.host.id);
+        others.filter(|voter| self.recovery.is_silent(*voter, self.host.uptime)).collect()
     }
 
     /// The ranges that have a leader and are not committing, as far as this node's replicas know.

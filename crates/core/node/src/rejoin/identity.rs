@@ -15,9 +15,11 @@
 //! |---|---|---|
 //! | The engine, and the driver's copy guard | The log | A log that is missing or behind |
 //! | The log | The engine's last flush | An engine that is behind |
+//! | The boot token (`boot_token.rs`), until a reboot | The log's last sync | Whether or not the log is behind |
 //! | Each peer (`witness.rs`) | The log | A volume that was rolled back, or a store that was replaced |
 //!
-//! A store that has forgotten gets a new [`StoreId`], which each range must admit.
+//! A store keeps its [`StoreId`] only if its boot token proves it. Otherwise it gets a new one, which
+//! each range must admit. That is of the same lineage, unless a witness shows a loss.
 
 mod conversion;
 
@@ -28,9 +30,16 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tally_range::{RangeState, StoreId};
 use tally_storage::{Engine, Entry, Error, Log, LogPoint, LogWrite, Result, StoredLog, Write};
-use tally_types::{Map, NodeId, RangeId, Timestamp, format9, testhooks::reached, versioned};
+use tally_types::{
+    Map, NodeId, RangeId, Timestamp, format9,
+    testhooks::{Bug, planted, reached},
+    versioned,
+};
 
-use super::witness::Successor;
+use super::{
+    boot_token::{BootToken, Proof},
+    witness::Successor,
+};
 use crate::{Config, node::lanes::TimestampRecord};
 
 /// The log and the engine each keep their record under a number that no range has.
@@ -54,9 +63,9 @@ impl ClusterId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub store: StoreId,
-    /// Orders a node's stores. It is the second in which the store got its lineage, or, since
+    /// Orders a node's stores. It is the millisecond in which the store got its id, or, since
     /// clocks can lie, more than that of every earlier store that it has been told of.
-    pub generation: u32,
+    pub generation: u64,
     pub run: u32,
     /// Zero for a founder's store that has never run.
     pub count: u64,
@@ -110,8 +119,9 @@ pub(super) struct LogRecord {
     pub confirmed: u64,
     /// The last mark heard from each node that has shared a range with this one.
     pub peers: Vec<(NodeId, Mark)>,
-    /// A leader has vouched for this lineage, so a quorum has told it of the node's earlier stores.
-    pub was_vouched: bool,
+    /// The generation of the last store of this lineage that a leader has vouched for. A quorum had
+    /// told that store of the node's earlier ones, so any higher generation is a later one's.
+    pub vouched: Option<u64>,
     /// The count at which the store enrolled for its cluster's founding (see `seeds.rs`).
     pub enrolled: Option<u64>,
     /// Peers' new stores, which leaders may have vouched for.
@@ -154,6 +164,19 @@ impl LogRecord {
         next.or(self.runs.last()).is_some_and(|later| later.first <= self.confirmed)
     }
 
+    /// What `token` says of the store. Its log has made `syncs`, and its engine is of `in_engine`.
+    fn proof(&self, token: Option<BootToken>, syncs: u64, in_engine: StoreId) -> Proof {
+        if planted(Bug::OldDiskVotes) {
+            return Proof::Current;
+        }
+        let Some(token) = token.filter(|it| it.store == self.mark.store) else {
+            return Proof::Absent;
+        };
+        // The log is ahead if the process ended between a sync and its token.
+        let has_synced = token.syncs <= syncs && self.runs.iter().any(|run| run.id == token.run);
+        if has_synced && in_engine == token.store { Proof::Current } else { Proof::Behind }
+    }
+
     /// Adds the run that makes `self.mark`. To make room it forgets a run whose marks nobody holds,
     /// if there is one, so that a crash loop cannot wipe out the evidence of a rollback.
     fn begin_run(&mut self, in_engine: Option<EngineRecord>) {
@@ -187,6 +210,8 @@ pub(crate) struct Identity {
     pub(super) record: LogRecord,
     /// The newest mark that the log has synced. No other may be shown.
     synced: Mark,
+    /// As it is to be stored once the last log batch that was cut is done.
+    boot_token: BootToken,
     /// Marks on their way to the disk, by log batch.
     unsynced: VecDeque<(u64, Mark)>,
     /// The counts in the records that the engine has yet to flush, by engine batch.
@@ -208,7 +233,7 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    /// Begins the run numbered `run`. A store that has forgotten first gets a new id.
+    /// Begins the run numbered `run`. A store that may have forgotten something first gets a new id.
     pub fn open(
         log: &dyn Log,
         engine: &dyn Engine,
@@ -219,20 +244,26 @@ impl Identity {
         let (in_engine, states) = take_record::<Bytes>(engine.recover()?);
         let in_engine = in_engine.map(|it| EngineRecord::decode(&it)).transpose()?;
         let (in_log, logs) = take_record(log.recover()?);
-        let in_log = LogRecord::read(log, &in_log.unwrap_or_default())?;
+        let stored = in_log.unwrap_or_default();
+        let (in_log, syncs) = (LogRecord::read(log, &stored)?, BootToken::syncs_in(&stored));
         let states = states.iter().map(|(_, state)| Ok(RangeState::decode(state)?));
         let mut contents = Contents { states: states.collect::<Result<_>>()?, logs };
         let cluster = cluster_of(in_log.as_ref(), in_engine, &contents)?;
 
         let has_run = in_log.is_some();
-        let loss = find_loss(in_log.as_ref(), in_engine, config);
+        let proof = match (&in_log, in_engine) {
+            (Some(record), Some(old)) => record.proof(config.boot_token, syncs, old.mark.store),
+            _ => Proof::Absent,
+        };
+        let loss = find_loss(in_log.as_ref(), in_engine, proof, config)
+            .or_else(|| contents.has_gap().then_some("the engine is older than the log"));
         let (store, was_ready) = match (in_engine, loss) {
             // A store with no range may still be a voter, in the right half of a split that it
             // missed. So it keeps its lineage, and does not count there as a lost disk.
-            (Some(old), None)
-                if contents.states.is_empty() || (config.may_be_restored && has_run) =>
-            {
-                (old.mark.store.copied(rng), false)
+            (Some(old), None) if contents.states.is_empty() => (old.mark.store.copied(rng), false),
+            (Some(old), None) if has_run && proof == Proof::Absent => {
+                reached("store not proved");
+                (old.mark.store.copied(rng), old.was_ready)
             }
             (Some(old), None) => (old.mark.store, old.was_ready),
             (_, loss) => {
@@ -240,14 +271,14 @@ impl Identity {
                 if cluster.is_none() {
                     contents.discard(log, engine)?;
                 }
-                let is_old = has_run && in_engine.is_some() && cluster.is_some();
-                (StoreId::random(rng, is_old && !config.is_evident_copy), false)
+                (StoreId::random(rng), false)
             }
         };
 
         let mark = Mark { store, generation: 0, run, count: 0 };
         let (runs, peers, enrolled, successors, strangers) = Default::default();
-        let (flushed, confirmed, was_vouched) = (0, 0, false);
+        // A founder's store is its node's first.
+        let (flushed, confirmed, vouched) = (0, 0, Some(0));
         let first = LogRecord {
             mark,
             cluster,
@@ -255,7 +286,7 @@ impl Identity {
             flushed,
             confirmed,
             peers,
-            was_vouched,
+            vouched,
             enrolled,
             successors,
             strangers,
@@ -263,9 +294,7 @@ impl Identity {
         };
         let mut record = in_log.unwrap_or(first);
         if in_engine.is_none() || loss.is_some() {
-            let second = u32::try_from(now.0 / 1_000_000_000).unwrap_or(u32::MAX);
-            record.mark.generation = record.mark.generation.max(second);
-            (record.was_vouched, record.enrolled) = (false, None);
+            (record.vouched, record.enrolled) = (None, None);
             if cluster.is_none() {
                 // It must not speak for founders that may never have served.
                 record.peers.clear();
@@ -273,6 +302,7 @@ impl Identity {
         }
         let is_new_store = in_engine.is_none_or(|old| old.mark.store != store);
         if is_new_store {
+            record.mark.generation = (record.mark.generation + 1).max(now.0 / 1_000_000);
             record.timestamps = TimestampRecord::new(rng);
         }
         record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
@@ -282,6 +312,7 @@ impl Identity {
         let (unsynced, unflushed, dismissed, heard) = Default::default();
         let identity = Self {
             synced: record.mark,
+            boot_token: BootToken { store, run, syncs },
             record,
             unsynced,
             unflushed,
@@ -303,6 +334,19 @@ impl Identity {
     /// The newest mark that would survive a crash.
     pub fn mark(&self) -> Mark {
         self.synced
+    }
+
+    /// See [`Node::boot_token`](crate::Node::boot_token).
+    pub fn boot_token(&self) -> BootToken {
+        self.boot_token
+    }
+
+    /// Counts a batch that has been cut, if anything may be acknowledged once it is done.
+    pub fn count_sync(&mut self, batch: &mut tally_range::LogBatch) {
+        if batch.sync {
+            // A crash may keep any prefix of the batch, so the count comes last.
+            batch.writes.push((STORE_RECORD, self.boot_token.count_sync()));
+        }
     }
 
     /// `None` until the store has heard that its cluster is founded.
@@ -338,7 +382,7 @@ impl Identity {
     pub fn note_vouching(&mut self, batch: &mut tally_range::LogBatch) {
         if self.vouched_from.is_none() {
             self.record.runs.last_mut().expect("this run is listed").is_shown = true;
-            self.record.was_vouched = true;
+            self.record.vouched = Some(self.record.mark.generation);
             self.save_in_log(batch);
             self.vouched_from = Some(self.record.mark.count);
         }
@@ -385,6 +429,15 @@ impl Identity {
 }
 
 impl Contents {
+    /// Whether the log has dropped entries that the engine's state of their range lacks.
+    fn has_gap(&self) -> bool {
+        let bases = Map::from_iter(self.logs.iter().map(|(range, log)| (*range, log.base.index)));
+        let lags = |state: &RangeState| {
+            bases.get(&state.descriptor.id).is_some_and(|base| state.applied.index < *base)
+        };
+        self.states.iter().any(lags)
+    }
+
     /// Empties a store that never belonged to a cluster. It has served no client, and the ranges
     /// that it was founded with may not be those of the cluster that it joins.
     fn discard(&mut self, log: &dyn Log, engine: &dyn Engine) -> Result<()> {
@@ -425,6 +478,7 @@ fn cluster_of(
 fn find_loss(
     log: Option<&LogRecord>,
     engine: Option<EngineRecord>,
+    proof: Proof,
     config: &Config,
 ) -> Option<&'static str> {
     let Some(EngineRecord { mark, .. }) = engine else {
@@ -434,8 +488,12 @@ fn find_loss(
         // A founder that has never run has nothing to forget, even if it is a copy.
         return (mark.count > 0 || config.sealed > 0).then_some("the log is missing");
     };
-    if config.restored {
+    if config.is_copy {
         Some("the store is an old copy")
+    } else if config.has_moved && proof != Proof::Current {
+        Some("the store last ran at another address, and so may be a clone")
+    } else if proof == Proof::Behind {
+        Some("the store is older than its boot token")
     } else if log.has_made(mark) == Some(false) || log.mark.count < config.sealed {
         Some("the log is older than the rest of the store")
     } else if mark.count < log.flushed {

@@ -8,13 +8,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_types::{RangeId, Uptime};
+use tally_types::{Map, NodeId, RangeId, Uptime};
 
 use crate::rejoin::{directory_membership::DirectoryMembership, lacking::LackingRanges};
 
 /// Leaders send a heartbeat to every voter. If none has named a missing replica for this long, no
 /// replica is missing.
 const NONE_MISSING_AFTER: Duration = Duration::from_millis(500);
+/// The members of a range trade heartbeats even with no leader, ten times a second.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct Recovery {
@@ -22,6 +24,8 @@ pub(crate) struct Recovery {
     began: Uptime,
     /// When a heartbeat last came for each voting replica that the node did not have.
     missed: BTreeMap<RangeId, Uptime>,
+    /// When each peer last answered a heartbeat.
+    heard: Map<NodeId, Uptime>,
     pub directory_membership: DirectoryMembership,
     /// Whether this incarnation has been ready. It says that it is only once this is set.
     pub has_been_ready: bool,
@@ -33,6 +37,7 @@ impl Recovery {
             lacking: if was_ready { LackingRanges::NONE } else { LackingRanges::default() },
             began: now,
             missed: BTreeMap::new(),
+            heard: Map::default(),
             directory_membership: DirectoryMembership::Unknown,
             has_been_ready: false,
         }
@@ -54,6 +59,15 @@ impl Recovery {
         if self.has_been_ready {
             self.missed.remove(&range);
         }
+    }
+
+    pub fn hear(&mut self, peer: NodeId, now: Uptime) {
+        self.heard.insert(peer, now);
+    }
+
+    /// Whether a range that needs `peer` would be waiting for it.
+    pub fn is_silent(&self, peer: NodeId, now: Uptime) -> bool {
+        self.heard.get(&peer).is_none_or(|last| now - *last > SILENT_AFTER)
     }
 
     /// Forgets the heartbeats that no longer count.

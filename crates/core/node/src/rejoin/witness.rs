@@ -6,9 +6,12 @@
 //!
 //! # Successors
 //!
-//! A leader's heartbeats name each [`Successor`] in its ranges, so the quorum that lets it vouch for
-//! a new store has that in its logs. If the old store's process is still running, it can then
-//! find no quorum in which nobody tells it so.
+//! While a range has a store to admit, its leader's heartbeats name each member's newest store, as a
+//! [`Successor`]. So the quorum that lets it vouch for the new store has that in its logs, and the new store
+//! learns what its predecessor knew. The old store may still be running, or restart with its boot
+//! token, and then votes as if it were admitted. But each voter tells its candidate the newest generation
+//! that it knows of every member, and a node drops the frames of any older store. Every majority has a
+//! member of that quorum, so no majority elects anyone with the old store's vote.
 
 use serde::{Deserialize, Serialize};
 use tally_range::{LogBatch, Process, Replica, Sender, StoreId};
@@ -31,20 +34,22 @@ pub(crate) struct Credentials {
     /// A range has admitted another store in place of the one that made `yours`.
     is_dismissed: bool,
     /// The generation of the receiver's last [`Successor`] that the sender has been told of.
-    successor: Option<u32>,
+    successor: Option<u64>,
     /// The sender has enrolled for its cluster's founding, or has no replica to found it with.
     pub is_enrolled: bool,
     /// The sender waits to hear from the receiver (see `seeds.rs`).
     pub wants_answer: bool,
     /// See [`tally_range::Meetings::report`].
     pub met: Option<Vec<Process>>,
+    /// If the frame has votes, the newest stores that the sender knows of those ranges' other members.
+    pub newest: Vec<Successor>,
 }
 
-/// A store that its node runs on, and that some range has yet to admit in place of another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A store that takes the place of all its node's stores of lower generations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Successor {
-    node: NodeId,
-    generation: u32,
+    pub node: NodeId,
+    pub generation: u64,
 }
 
 impl Identity {
@@ -74,14 +79,20 @@ impl Identity {
         self.record.peers.iter().find(|(node, _)| *node == peer).map(|(_, mark)| *mark)
     }
 
-    fn successor_of(&self, peer: NodeId) -> Option<u32> {
+    fn successor_of(&self, peer: NodeId) -> Option<u64> {
         self.record.successors.iter().find(|it| it.node == peer).map(|it| it.generation)
+    }
+
+    /// The newest of a peer's stores that a leader may have vouched for, as far as this node knows.
+    pub fn newest_of(&self, node: NodeId) -> Option<Successor> {
+        let generation = self.successor_of(node).max(self.mark_of(node).map(|it| it.generation))?;
+        Some(Successor { node, generation })
     }
 
     pub fn credentials(&self, to: NodeId, is_trusted_by_operator: bool) -> Credentials {
         let yours = self.mark_of(to);
         let is_dismissed = yours.is_some_and(|it| self.dismissed.get(&to) == Some(&it.store));
-        let is_news = |generation: &u32| yours.is_none_or(|it| it.generation < *generation);
+        let is_news = |generation: &u64| yours.is_none_or(|it| it.generation < *generation);
         Credentials {
             cluster: self.cluster(),
             mark: self.mark(),
@@ -93,32 +104,43 @@ impl Identity {
             is_enrolled: self.record.enrolled.is_some_and(|count| count <= self.mark().count),
             wants_answer: false,
             met: None,
+            newest: Vec::new(),
         }
     }
 
-    /// Notes which store a peer's frame is from. Returns whether the log's record has changed.
-    pub fn hear(&mut self, peer: NodeId, sender: &Credentials) -> bool {
+    /// Notes which store a peer's frame is from, and the stores of others that it tells of. Returns
+    /// whether the frame may be read, which it may not if that store has a successor.
+    pub fn hear(&mut self, peer: NodeId, sender: &Credentials, batch: &mut LogBatch) -> bool {
+        if self.newest_of(peer).is_some_and(|it| sender.mark.generation < it.generation) {
+            return false;
+        }
+        self.note_successors(&sender.newest, batch);
         self.heard.insert(peer, sender.mark);
-        // The older store has been started since, and its replicas are doubted like any others.
-        let is_older = self.successor_of(peer).is_some_and(|it| sender.mark.generation < it);
-        let is_back = is_older && !sender.is_vouched;
-        if is_back {
-            self.record.successors.retain(|it| it.node != peer);
-        }
-        is_back
+        true
     }
 
-    /// The store that `peer` was last heard from, if `replica` has admitted another.
-    pub fn successor_in(&self, replica: &Replica, peer: NodeId) -> Option<Successor> {
-        let Mark { store, generation, .. } = *self.heard.get(&peer)?;
-        replica.has_admitted_another(peer, store).then_some(Successor { node: peer, generation })
+    /// What a leader's heartbeats must name: nothing, unless `replica` has yet to admit some member's
+    /// store. `me` is this node.
+    pub fn successors_in(&self, replica: &Replica, me: NodeId) -> Vec<Successor> {
+        let running =
+            |node| if node == me { Some(self.mark()) } else { self.heard.get(&node).copied() };
+        let members = || replica.descriptor().members();
+        if members().all(|node| running(node).is_none_or(|it| replica.has_admitted(node, it.store)))
+        {
+            return Vec::new();
+        }
+        let newest = |node| {
+            let known = self.newest_of(node).map(|it| it.generation);
+            Some(Successor { node, generation: known.max(running(node).map(|it| it.generation))? })
+        };
+        members().filter_map(newest).collect()
     }
 
     /// Records new successors in the log batch being filled. Returns whether a restart would find
     /// all of `successors`.
     pub fn note_successors(&mut self, successors: &[Successor], batch: &mut LogBatch) -> bool {
         for successor in successors {
-            if self.successor_of(successor.node).is_none_or(|it| it < successor.generation) {
+            if self.newest_of(successor.node).map_or(0, |it| it.generation) < successor.generation {
                 self.record.successors.retain(|it| it.node != successor.node);
                 self.record.successors.push(*successor);
                 self.save_in_log(batch);
@@ -155,7 +177,7 @@ impl Identity {
     }
 
     /// Whether that mark is not merely of a store that this one replaced.
-    pub fn was_rolled_back(&self, sender: &Credentials) -> bool {
+    fn was_rolled_back(&self, sender: &Credentials) -> bool {
         let is_own = |mark: Mark| mark.store.is_of_lineage(self.record.mark.store);
         sender.yours.is_some_and(is_own) && self.is_disproved_by(sender)
     }
@@ -168,26 +190,36 @@ impl Identity {
     /// Compares this store with what a node of its cluster holds of it. Returns whether the log's
     /// record has changed.
     pub fn check(&mut self, sender: &Credentials) -> Result<bool, Halt> {
-        let own = self.record.mark;
-        if self.vouched_from.is_some() && sender.successor.is_some_and(|it| it > own.generation) {
+        let (own, vouched) = (self.record.mark, self.record.vouched);
+        let of_another = sender.yours.filter(|it| it.store != own.store);
+        let newest = sender.successor.max(of_another.map(|it| it.generation));
+        let is_vouched = vouched == Some(own.generation);
+        if is_vouched && newest > vouched {
             return Err(Halt::Replaced);
         }
-        let Some(theirs) = sender.yours else { return Ok(false) };
-        if sender.is_dismissed && theirs.store == own.store {
-            return Err(Halt::Replaced);
+        if let Some(theirs) = sender.yours {
+            if sender.is_dismissed && theirs.store == own.store {
+                return Err(Halt::Replaced);
+            }
+            if !theirs.store.is_of_lineage(own.store) {
+                if vouched.is_some_and(|it| it < theirs.generation) {
+                    return Err(Halt::Replaced);
+                }
+            } else if self.is_disproved_by(sender) && !self.record.has_made_good(theirs) {
+                // A store that has caught up is counted on again. It would be one more lost disk, at
+                // a moment that nobody chose.
+                return Err(Halt::Forgotten);
+            }
         }
-        if theirs.store.is_of_lineage(own.store) {
-            // A store that has caught up is counted on again. It would be one more lost disk, at a
-            // moment that nobody chose.
-            let is_lacking = self.is_disproved_by(sender) && !self.record.has_made_good(theirs);
-            return if is_lacking { Err(Halt::Forgotten) } else { Ok(false) };
+        if is_vouched {
+            return Ok(false);
         }
-        if self.was_ready || self.record.was_vouched {
-            let has_successor = theirs.generation > own.generation;
-            return if has_successor { Err(Halt::Replaced) } else { Ok(false) };
+        // A store that no leader has vouched for takes any other for its predecessor. A successor of
+        // its own generation is the store itself.
+        let successor = sender.successor.filter(|it| *it != own.generation);
+        if let Some(earlier) = successor.max(of_another.map(|it| it.generation)) {
+            self.record.mark.generation = own.generation.max(earlier.saturating_add(1));
         }
-        // A store that no leader has vouched for takes any other for its predecessor.
-        self.record.mark.generation = own.generation.max(theirs.generation.saturating_add(1));
         Ok(self.record.mark != own)
     }
 
@@ -199,16 +231,21 @@ impl Identity {
         if !sender.is_vouched && (is_founded || !new.store.is_of_lineage(StoreId::FOUNDING)) {
             return false;
         }
-        let Some((_, old)) = self.record.peers.iter_mut().find(|(node, _)| *node == peer) else {
-            self.record.peers.push((peer, new));
-            return true;
-        };
-        let is_same_run = (old.store, old.run) == (new.store, new.run);
-        let is_late = new.generation < old.generation || (is_same_run && new.count < old.count);
-        if is_late || !has_heard_us {
+        let old = self.mark_of(peer);
+        let is_same_run = old.is_some_and(|it| (it.store, it.run) == (new.store, new.run));
+        let is_late =
+            |old: Mark| new.generation < old.generation || (is_same_run && new.count < old.count);
+        if old.is_some_and(|it| is_late(it) || !has_heard_us) {
             return false;
         }
-        *old = new;
+        if self.newest_of(peer).map_or(0, |it| it.generation) < new.generation && !is_same_run {
+            // The mark stands for a successor, and is in the log's next record.
+            self.successors_from = self.record.mark.count + 1;
+        }
+        match self.record.peers.iter_mut().find(|(node, _)| *node == peer) {
+            Some((_, kept)) => *kept = new,
+            None => self.record.peers.push((peer, new)),
+        }
         !is_same_run
     }
 }

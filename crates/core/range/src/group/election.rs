@@ -236,8 +236,8 @@ impl Election {
         };
         grant.checked = grant.checked.max(number);
         // A restarted voter may have forgotten its vote, and cast it again on a shorter log.
-        if vote_trust != VoteTrust::Trusted && grant.vote_trust != VoteTrust::YIELDED {
-            grant.vote_trust = vote_trust;
+        if let VoteTrust::Doubted(disk) = vote_trust {
+            grant.vote_trust = grant.vote_trust.at_most(disk);
         }
         let stood = |grant: &Grant| grant.checked >= number;
         if !is_safe_quorum(asked.iter().filter(|grant| stood(grant)), own, electorate) {

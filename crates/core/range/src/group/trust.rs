@@ -6,11 +6,11 @@
 //! ```
 //!
 //! A doubted replica takes no entries. A vouched replica takes entries, and counts in full towards
-//! a lease. Only a confirmed replica's vote counts in full in an election. A replica that wins an
-//! election becomes vouched too. A replica on a new store is confirmed only once the range has
-//! admitted that store (see `store_table.rs`).
+//! a lease. A replica that wins an election becomes vouched too. A replica on a new store is
+//! confirmed only once the range has admitted that store (see `store_table.rs`). Its vote counts in
+//! full from that admission on, through any restarts that keep the store's id.
 
-use tally_types::testhooks::{Bug, planted, reached};
+use tally_types::testhooks::reached;
 
 use crate::{Disk, Heartbeat, Host, quorum::VoteTrust};
 
@@ -36,7 +36,7 @@ pub enum ReplicaTrust {
 impl ReplicaTrust {
     /// The trust of a replica that has just been read from disk.
     pub fn on_opening(host: &Host) -> Self {
-        if host.incarnation.trust_disk || planted(Bug::OldDiskVotes) {
+        if host.incarnation.trust_disk {
             return Self::Confirmed;
         }
         Self::Doubted

@@ -17,16 +17,16 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// Each renewal writes what the returned seal then says.
 pub fn keep_renewing(dir: &Arc<DataDir>, first: Seal) -> Arc<Mutex<Seal>> {
     // The first copy guard must exist before anyone hears that the node is ready.
-    let _ = dir.renew_copy_guard(first);
+    let _ = dir.renew_copy_guard(&first);
     let seal = Arc::new(Mutex::new(first));
     let (dir, newest) = (Arc::downgrade(dir), seal.clone());
     process::spawn("seal", move || {
         loop {
             thread::sleep(RENEWAL_INTERVAL);
             let Some(dir) = dir.upgrade() else { return };
-            let newest = *newest.lock();
+            let newest = newest.lock().clone();
             // On a full disk the last copy guard stands.
-            let _ = dir.renew_copy_guard(newest);
+            let _ = dir.renew_copy_guard(&newest);
         }
     });
     seal

@@ -2,7 +2,7 @@
 //!
 //! | Threads | Work |
 //! |---|---|
-//! | `log` | Appends to the Raft log, with group commit |
+//! | `log` | Appends to the Raft log, with group commit, and keeps the boot token up to date |
 //! | `fetch` | Reads log entries back |
 //! | `engine`, `flush` | Write applied changes to the engine, and make them durable |
 //! | `query` | Look-ups that commits wait for |
@@ -17,11 +17,13 @@
 use std::{iter, mem, sync::Arc};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use tally_node::{EngineBatch, Fetch, Input, LogBatch};
-use tally_storage::{Answer, Engine, Log, Query, Urgency};
+use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch};
+use tally_storage::{Answer, Engine, Error, Log, Query, Urgency};
 
 use super::{archive::ArchiveQueues, timed};
-use crate::{Config, inbox::Inbox, process::spawn, store::Store, transit::Transit};
+use crate::{
+    Config, boot_token::TokenFile, inbox::Inbox, process::spawn, store::Store, transit::Transit,
+};
 
 /// However few cores there are: on a large store these threads mostly wait for the disk.
 const LOOK_UP_THREADS: usize = 8;
@@ -34,7 +36,7 @@ const MAX_GATHERED_BYTES: usize = 128 << 10;
 type Queries = Vec<(u64, Query)>;
 
 pub struct Workers {
-    log: Sender<LogBatch>,
+    log: Sender<(LogBatch, BootToken)>,
     fetches: Sender<Fetch>,
     engine: Sender<Vec<EngineBatch>>,
     queries: Sender<Queries>,
@@ -61,6 +63,7 @@ struct Worker {
 impl Workers {
     pub fn start(
         store: Arc<Store>,
+        boot_token: Option<TokenFile>,
         inbox: Arc<Inbox>,
         transit: Arc<Transit>,
         config: &Config,
@@ -81,7 +84,7 @@ impl Workers {
 
         let archive = ArchiveQueues::start(config, &store, &inbox, &transit);
         let worker = Worker { store, inbox, transit, archive };
-        worker.spawn("log", move |worker| worker.write_log(&log_queue));
+        worker.spawn("log", move |worker| worker.write_log(&log_queue, boot_token.as_ref()));
         worker.spawn("engine", move |worker| worker.write_engine(&engine_queue, &flush));
         worker.spawn("flush", move |worker| worker.flush_engine(&flush_queue));
         for _ in 0..(cores / 4).clamp(1, 4) {
@@ -111,7 +114,7 @@ impl Workers {
     /// Queues the work of one turn, without looking inside it.
     pub fn submit(
         &self,
-        log: Option<LogBatch>,
+        log: Option<(LogBatch, BootToken)>,
         fetches: Vec<Fetch>,
         engine: Vec<EngineBatch>,
         queries: Queries,
@@ -147,14 +150,17 @@ impl Worker {
     }
 
     /// Group commit: all the batches that arrived during one sync share the next write and sync.
-    fn write_log(&self, queue: &Receiver<LogBatch>) {
-        for mut group in queue {
-            for batch in queue.try_iter() {
-                group.number = batch.number;
+    fn write_log(&self, queue: &Receiver<(LogBatch, BootToken)>, file: Option<&TokenFile>) {
+        for (mut group, mut token) in queue {
+            for (batch, newer) in queue.try_iter() {
+                (group.number, token) = (batch.number, newer);
                 group.writes.extend(batch.writes);
                 group.sync |= batch.sync;
             }
             self.store.or_stop(timed("log write", || self.store.write(&group.writes, group.sync)));
+            if let Some(file) = file.filter(|_| group.sync) {
+                self.store.or_stop(file.write(token).map_err(|it| Error::Io(it.to_string())));
+            }
             self.inbox.post(Input::Logged(group.number));
         }
     }

@@ -3,7 +3,7 @@
 use tally_types::NodeId;
 
 use super::{FaultEnd, Nemesis};
-use crate::{Disk, World, ms};
+use crate::{Disk, ms};
 
 impl Nemesis<'_> {
     /// A part that is only a moment old does not show, so this counts as an unnoticed rollback.
@@ -22,40 +22,81 @@ impl Nemesis<'_> {
         }
     }
 
-    /// The old store comes back once its replacement has caught up, if `is_running` with its process.
-    pub(super) fn replace_for_a_while(&mut self, victim: NodeId, is_running: bool) {
-        self.lost_disks.retain(|node, _| !self.world.is_restored(*node));
-        if self.layout.voters < 3 || !self.lost_disks.is_empty() {
+    /// The old disk comes back once its replacement has caught up.
+    pub(super) fn move_back(&mut self, victim: NodeId) {
+        if !self.prepare_to_replace() {
             return;
         }
         let old = self.world.copy_disk(victim);
-        // No other fault may end meanwhile, since its end would not find the old machine.
-        while let Some((_, fault_end)) = self.fault_ends.pop() {
-            self.apply(fault_end);
-        }
-        if is_running {
-            self.world.replace_machine(victim);
-        } else {
-            self.world.swap_disk(victim, Disk::default());
-            self.world.start(victim);
-        }
-        self.lost_disks.insert(victim, false);
-        let is_back = |world: &mut World| world.is_restored(victim);
-        if !self.world.run_until(ms(10), ms(5000), is_back) {
-            return;
-        }
-        let time = self.rng.any_scale(ms(1000));
-        self.wait(time);
-        let side = self.victim_group(victim);
-        self.cut(&side);
-        if is_running {
-            self.world.bring_back_machine(victim);
-            // Until it has heard that it was replaced, it would pass for a node that has caught up.
-            self.wait(ms(3000));
-            self.apply(FaultEnd::Restart(victim));
-        } else {
+        self.world.swap_disk(victim, Disk::default());
+        self.world.start(victim);
+        if self.await_replacement(victim) {
+            let side = self.victim_group(victim);
+            self.cut(&side);
             self.swap_disk(victim, old, false);
         }
+    }
+
+    /// A minority of machines are replaced in turn, by empty ones or by clones, perhaps while a node is
+    /// cut off. Then the old machines come back together, with their processes or their boot tokens.
+    pub(super) fn replace_processes(&mut self, victim: NodeId) {
+        if !self.prepare_to_replace() {
+            return;
+        }
+        let others = self.world.nodes().into_iter().filter(|node| *node != victim);
+        let mut others = self.rng.shuffled(others);
+        let mut victims = vec![victim];
+        if self.layout.voters >= 5 && self.rng.chance(0.5) {
+            victims.extend(others.pop());
+        }
+        let mut side = self.victim_group(victim);
+        if self.layout.voters >= 5 && self.rng.chance(0.5) {
+            let uninformed = Vec::from_iter(others.pop());
+            self.world.network.cut(&uninformed, &[&others[..], &victims].concat());
+            self.fault_ends.push((self.world.time(), FaultEnd::HealPartition));
+            side = [&victims[..], &uninformed].concat();
+        }
+        for &node in &victims {
+            let is_clone = self.rng.chance(0.5);
+            let disk = if is_clone { self.world.copy_disk(node) } else { Disk::default() };
+            self.world.replace_machine_with(node, disk);
+            if !self.await_replacement(node) {
+                return;
+            }
+        }
+        self.end_all_faults();
+        self.cut(&side);
+        for &node in &victims {
+            if self.rng.chance(0.5) {
+                self.world.bring_back_machine(node);
+            } else {
+                self.world.restart_on_old_machine(node);
+            }
+        }
+        // Until they have heard that they were replaced, they would pass for nodes that have caught up.
+        self.wait(ms(3000));
+        victims.into_iter().for_each(|node| self.apply(FaultEnd::Restart(node)));
+    }
+
+    /// Returns false if no store can be spared.
+    fn prepare_to_replace(&mut self) -> bool {
+        self.lost_disks.retain(|node, _| !self.world.is_restored(*node));
+        if self.layout.voters < 3 || !self.lost_disks.is_empty() {
+            return false;
+        }
+        // No other fault may end meanwhile, since its end would not find the old machine.
+        self.end_all_faults();
+        true
+    }
+
+    /// Returns whether a node's new store has caught up, and then run for a moment.
+    fn await_replacement(&mut self, node: NodeId) -> bool {
+        self.lost_disks.insert(node, false);
+        let is_back = self.world.run_until(ms(10), ms(5000), |world| world.is_restored(node));
+        if is_back {
+            self.world.run_for(self.rng.any_scale(ms(1000)));
+        }
+        is_back
     }
 
     /// The first call makes the copy, and a later one puts it back.

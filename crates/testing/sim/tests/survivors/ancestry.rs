@@ -14,7 +14,7 @@ fn stop(scene: &mut Scene) -> Disks {
     scene.run_for(ms(3000));
     nodes(1..=10).for_each(|node| scene.kill(node));
     scene.ignore_invariants();
-    nodes(1..=10).map(|node| (node, scene.copy_disk(node))).collect()
+    nodes(1..=10).map(|node| (node, scene.copy_disk_and_token(node))).collect()
 }
 
 fn put_in(scene: &mut Scene, disks: Disks, ids: RangeInclusive<u16>) {
@@ -275,7 +275,7 @@ fn a_merge_in_a_copy_overwrites_no_real_replica() {
     let right = split(&mut scene, BOB);
     [ALICE, BOB].into_iter().for_each(|account| scene.hand_lease(account, NodeId(1)));
     scene.run_for(ms(3000));
-    let copies = Vec::from_iter(nodes(1..=4).map(|node| (node, scene.copy_disk(node))));
+    let copies = Vec::from_iter(nodes(1..=4).map(|node| (node, scene.copy_disk_and_token(node))));
     scene.pay(BOB, CAROL, 5).result.unwrap();
     stop(&mut scene);
     put_in(&mut scene, copies, 1..=4);
@@ -432,7 +432,7 @@ fn a_store_with_another_past_replaces_no_replica_by_a_rescue() {
         scene.ask(async move |client| client.raw.merge(absorbed).await);
         split(scene, BOB);
         scene.run_for(ms(3000));
-        leftover = scene.copy_disk(NodeId(6));
+        leftover = scene.copy_disk_and_token(NodeId(6));
     });
     put_in(&mut scene, real, 1..=10);
     scene.swap_disk(NodeId(6), leftover);

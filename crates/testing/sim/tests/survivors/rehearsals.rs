@@ -10,12 +10,12 @@ use super::{ALICE, BOB, CAROL, cluster, go_on_without, move_over, nodes, reasons
 fn rehearse(scene: &mut Scene, node: u16, afterwards: impl FnOnce(&mut Scene)) -> (NodeId, Disk) {
     scene.run_for(ms(3000));
     nodes(1..=10).for_each(|node| scene.kill(node));
-    let real = Vec::from_iter(nodes(1..=10).map(|node| (node, scene.copy_disk(node))));
+    let real = Vec::from_iter(nodes(1..=10).map(|node| (node, scene.copy_disk_and_token(node))));
     nodes(6..=10).for_each(|node| scene.start(node));
     go_on_without(scene, [1, 2, 3]);
     afterwards(scene);
     scene.run_for(ms(3000));
-    let leftover = (NodeId(node), scene.copy_disk(NodeId(node)));
+    let leftover = (NodeId(node), scene.copy_disk_and_token(NodeId(node)));
     real.into_iter().for_each(|(node, disk)| scene.swap_disk(node, disk));
     scene.run_for(ms(5000));
     scene.forget_logs();
@@ -208,7 +208,7 @@ fn a_quorum_of_disks_from_a_rehearsed_recovery_drops_no_real_replica() {
     let range = scene.range_of(BOB);
     let mut leftovers = Vec::new();
     rehearse(&mut scene, 1, |scene| {
-        leftovers.extend(nodes(1..=5).map(|node| (node, scene.copy_disk(node))));
+        leftovers.extend(nodes(1..=5).map(|node| (node, scene.copy_disk_and_token(node))));
     });
     [RangeId::DIRECTORY, range].into_iter().for_each(|it| move_over(&mut scene, it, 1..=5));
     scene.pay(BOB, CAROL, 5).result.unwrap();

@@ -2,11 +2,16 @@
 
 use tally_types::format9::{self, unchanged};
 
-use super::{ClusterId, EngineRecord, LogRecord, Mark, TimestampRecord};
+use super::{ClusterId, EngineRecord, LogRecord, Mark, Successor, TimestampRecord};
+
+/// Format 9 counted generations in seconds.
+fn in_millis(generation: u32) -> u64 {
+    u64::from(generation) * 1000
+}
 
 impl From<format9::Mark> for Mark {
     fn from(format9::Mark { store, generation, run, count }: format9::Mark) -> Self {
-        Self { store: store.into(), generation, run, count }
+        Self { store: store.into(), generation: in_millis(generation), run, count }
     }
 }
 
@@ -18,6 +23,11 @@ impl From<format9::EngineRecord> for EngineRecord {
 
 impl From<format9::LogRecord> for LogRecord {
     fn from(old: format9::LogRecord) -> Self {
+        let vouched = old.was_vouched.then(|| in_millis(old.mark.generation));
+        let successor = |format9::Successor { node, generation }| Successor {
+            node,
+            generation: in_millis(generation),
+        };
         Self {
             mark: old.mark.into(),
             cluster: old.cluster.map(ClusterId),
@@ -25,9 +35,9 @@ impl From<format9::LogRecord> for LogRecord {
             flushed: old.flushed,
             confirmed: old.confirmed,
             peers: old.peers.into_iter().map(|(node, mark)| (node, mark.into())).collect(),
-            was_vouched: old.was_vouched,
+            vouched,
             enrolled: old.enrolled,
-            successors: unchanged(old.successors),
+            successors: old.successors.into_iter().map(successor).collect(),
             strangers: old.strangers,
             timestamps: TimestampRecord::default(),
         }

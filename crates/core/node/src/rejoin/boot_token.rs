@@ -1,0 +1,58 @@
+//! The boot token, which proves that a store has forgotten nothing while its process was down.
+//!
+//! Nothing on a disk can show that the disk is the latest state of itself. Memory can, for as long
+//! as the machine stays up. So the log counts its synced batches, and the driver keeps that count in
+//! memory that outlives the process, but not the machine's boot:
+//!
+//! ```text
+//! write the batch, with its count ─▶ sync it ─▶ store the token ─▶ acknowledge
+//! ```
+//!
+//! The token is never ahead of what was synced, nor behind what was acknowledged. A start that finds
+//! it can therefore tell whether the log has everything that the store ever acknowledged. A start
+//! that finds none cannot, and gives the store a new id.
+//!
+//! Only a node that has started raises the count, and by then a store that its token did not prove
+//! has another id. So no number of failed starts lets an old log catch up with its token.
+
+use serde::{Deserialize, Serialize};
+use tally_range::StoreId;
+use tally_storage::{HardState, LogWrite, StoredLog};
+
+/// How far a store's log had got when it last acknowledged anything. See [`Node::boot_token`].
+///
+/// [`Node::boot_token`]: crate::Node::boot_token
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BootToken {
+    pub(super) store: StoreId,
+    /// The run of the process that wrote it. Two copies of a log may both reach one count, but not
+    /// in one run.
+    pub(super) run: u32,
+    /// How many batches the log had synced, over all its runs.
+    pub(super) syncs: u64,
+}
+
+/// What a boot token says of the store that a node starts on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Proof {
+    /// The store has all that it acknowledged.
+    Current,
+    /// The store lacks something that it synced.
+    Behind,
+    /// There is no token, or it is another store's. The store may be current, or an old image.
+    Absent,
+}
+
+impl BootToken {
+    /// The count that the log holds. The store's record is in no Raft group, so the count takes the
+    /// place of a term, which costs less to write than an entry.
+    pub(super) fn syncs_in(record: &StoredLog) -> u64 {
+        record.hard_state.term
+    }
+
+    /// Counts one more synced batch. Returns the write to end that batch with.
+    pub(super) fn count_sync(&mut self) -> LogWrite {
+        self.syncs += 1;
+        LogWrite::HardState(HardState { term: self.syncs, ..HardState::default() })
+    }
+}

@@ -1,0 +1,245 @@
+//! The file that keeps a node's [`BootToken`] from one process to the next.
+//!
+//! A token is a proof only if nothing can bring an old one back. So the file must be on a memory file
+//! system, and names the kernel's boot besides. Losing it is always safe: the next start then counts
+//! as a reboot.
+//!
+//! The file has a slot of fixed size, which is overwritten in place, and then the path of the data dir.
+
+use std::{
+    ffi::OsStr,
+    fs::{self, DirBuilder, File},
+    io,
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    },
+    path::{self, Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use rustix::{fs::statfs, process::geteuid};
+use tally_node::BootToken;
+use tally_storage::chunk;
+use tally_types::wire;
+
+use crate::Config;
+
+const EXTENSION: &str = "token";
+/// The boot's id and the token are padded to this length, and then get a checksum.
+const CONTENT_BYTES: usize = 96;
+/// What `statfs` calls tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+/// A token whose data dir is gone is deleted at this age. Until then the volume may only be away.
+const ORPHAN_AGE: Duration = Duration::from_secs(3600);
+
+/// A token's file, which this process has to itself.
+#[derive(Debug)]
+pub struct TokenFile {
+    file: File,
+    boot_id: String,
+}
+
+impl Config {
+    /// Where the node keeps its boot token. To delete that file while the node is down is like a
+    /// reboot of its machine.
+    pub fn boot_token_path(&self) -> io::Result<PathBuf> {
+        // Nodes that share a name would only cost each other their tokens.
+        let data_dir = path::absolute(&self.data_dir)?;
+        let owner = crc32fast::hash(&[self.cluster.as_bytes(), bytes_of(&data_dir)].join(&0));
+        Ok(self.runtime_dir().join(format!("node{}-{owner:08x}.{EXTENSION}", self.id)))
+    }
+
+    /// The setting, or its default.
+    pub(crate) fn runtime_dir(&self) -> PathBuf {
+        let of_systemd = || std::env::var_os("RUNTIME_DIRECTORY").map(PathBuf::from);
+        let shared = || format!("/dev/shm/tallydb-{}", geteuid().as_raw()).into();
+        self.runtime_dir.clone().or_else(of_systemd).unwrap_or_else(shared)
+    }
+}
+
+impl TokenFile {
+    /// Opens or creates the node's file. A node whose settings name no `runtime_dir` goes without one,
+    /// if the default cannot be used.
+    pub fn open(config: &Config) -> anyhow::Result<Option<Self>> {
+        let dir = config.runtime_dir();
+        let opened = Self::open_in(&dir, config)
+            .with_context(|| format!("cannot use the runtime directory {}", dir.display()));
+        match opened {
+            Err(error) if config.runtime_dir.is_none() => {
+                tracing::warn!(
+                    "{error:#}. Every start counts as a reboot until `runtime_dir` is set"
+                );
+                Ok(None)
+            }
+            opened => opened.map(Some),
+        }
+    }
+
+    fn open_in(dir: &Path, config: &Config) -> anyhow::Result<Self> {
+        prepare_runtime_dir(dir)?;
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let file = options.open(config.boot_token_path()?)?;
+        file.try_lock().context("another process has this node's boot token")?;
+        // This also takes the file's one page, so that no later write lacks room.
+        file.write_all_at(bytes_of(&path::absolute(&config.data_dir)?), slot_bytes() as u64)?;
+        delete_orphans(dir)?;
+        Ok(Self { file, boot_id: fs::read_to_string("/proc/sys/kernel/random/boot_id")? })
+    }
+
+    /// The last token that was stored in this boot of the machine, if any was.
+    pub fn read(&self) -> io::Result<Option<BootToken>> {
+        let mut slot = vec![0; slot_bytes()];
+        self.file.read_exact_at(&mut slot, 0)?;
+        let content = chunk::verify_checksum(&slot);
+        let stored = content.and_then(|mut it| wire::take::<(String, BootToken)>(&mut it).ok());
+        Ok(stored.filter(|(boot_id, _)| *boot_id == self.boot_id).map(|(_, token)| token))
+    }
+
+    /// Stores a token. If this fails, the node must acknowledge nothing more.
+    pub fn write(&self, token: BootToken) -> io::Result<()> {
+        let mut content = wire::encode(&(&self.boot_id, token));
+        content.resize(CONTENT_BYTES, 0);
+        self.file.write_all_at(&chunk::with_checksum(content), 0)
+    }
+}
+
+fn slot_bytes() -> usize {
+    chunk::with_checksum(vec![0; CONTENT_BYTES]).len()
+}
+
+fn bytes_of(path: &Path) -> &[u8] {
+    path.as_os_str().as_bytes()
+}
+
+/// Creates the directory if need be, and checks that it is in memory and that no other user can
+/// change it.
+pub(crate) fn prepare_runtime_dir(dir: &Path) -> anyhow::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    let found = fs::symlink_metadata(dir)?;
+    ensure!(
+        found.is_dir() && found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0,
+        "it must be a directory of this user's, and not a link, that no other user can write to"
+    );
+    ensure!(
+        MEMORY_FILE_SYSTEMS.contains(&(statfs(dir)?.f_type as u32)),
+        "it must be on a memory file system, such as tmpfs"
+    );
+    Ok(())
+}
+
+/// Deletes the old tokens of data dirs that no longer exist. Other nodes may be doing the same.
+fn delete_orphans(dir: &Path) -> io::Result<()> {
+    let is_orphan = |token: &Path| {
+        let age = fs::metadata(token).ok()?.modified().ok()?.elapsed().ok()?;
+        let bytes = fs::read(token).ok()?;
+        let data_dir = OsStr::from_bytes(bytes.get(slot_bytes()..).unwrap_or_default());
+        Some(age > ORPHAN_AGE && !Path::new(data_dir).try_exists().ok()?)
+    };
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.extension() == Some(EXTENSION.as_ref()) && is_orphan(&path) == Some(true) {
+            drop(fs::remove_file(path));
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{os::unix::fs::PermissionsExt, time::SystemTime};
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn token() -> BootToken {
+        // The largest that there is.
+        wire::decode(&wire::encode(&(u64::MAX, u64::MAX, u32::MAX, u64::MAX))).unwrap()
+    }
+
+    fn in_memory() -> TempDir {
+        tempfile::Builder::new()
+            .permissions(PermissionsExt::from_mode(0o700))
+            .tempdir_in("/dev/shm")
+            .unwrap()
+    }
+
+    fn config(runtime_dir: &Path, data_dir: &Path) -> Config {
+        let (runtime_dir, data_dir) = (Some(runtime_dir.to_owned()), data_dir.to_owned());
+        Config { cluster: "test".into(), id: 1, runtime_dir, data_dir, ..Config::default() }
+    }
+
+    fn open(config: &Config) -> TokenFile {
+        TokenFile::open(config).unwrap().unwrap()
+    }
+
+    fn refusal(config: &Config) -> String {
+        format!("{:#}", TokenFile::open(config).unwrap_err())
+    }
+
+    #[test]
+    fn a_token_outlives_its_process_but_not_its_boot_or_any_damage() {
+        let runtime = in_memory();
+        let config = config(runtime.path(), Path::new("/"));
+        assert_eq!(open(&config).read().unwrap(), None);
+        open(&config).write(token()).unwrap();
+        assert_eq!(open(&config).read().unwrap(), Some(token()));
+        let rebooted = TokenFile { boot_id: "another".into(), ..open(&config) };
+        assert_eq!(rebooted.read().unwrap(), None);
+        drop(rebooted);
+        let file = open(&config);
+        file.file.write_all_at(&[0], 50).unwrap();
+        assert_eq!(file.read().unwrap(), None);
+    }
+
+    #[test]
+    fn each_node_on_a_machine_has_a_private_token_of_its_own() {
+        let runtime = in_memory();
+        let first = config(&runtime.path().join("new"), Path::new("/"));
+        let held = open(&first);
+        held.write(token()).unwrap();
+        let others = [
+            Config { id: 2, ..first.clone() },
+            Config { cluster: "other".into(), ..first.clone() },
+            Config { data_dir: "/tmp".into(), ..first.clone() },
+        ];
+        others.iter().for_each(|other| assert_eq!(open(other).read().unwrap(), None));
+        assert!(refusal(&first).contains("another process"));
+        for path in [first.runtime_dir(), first.boot_token_path().unwrap()] {
+            assert_eq!(fs::metadata(path).unwrap().mode() & 0o077, 0);
+        }
+    }
+
+    #[test]
+    fn a_runtime_dir_that_others_can_change_is_refused() {
+        let runtime = in_memory();
+        let link = runtime.path().join("link");
+        std::os::unix::fs::symlink(runtime.path(), &link).unwrap();
+        assert!(refusal(&config(&link, Path::new("/"))).contains("not a link"));
+        fs::set_permissions(runtime.path(), PermissionsExt::from_mode(0o777)).unwrap();
+        assert!(refusal(&config(runtime.path(), Path::new("/"))).contains("no other user"));
+    }
+
+    /// The kernel's view of this process is the user's own, and is neither tmpfs nor ramfs.
+    #[test]
+    fn a_runtime_dir_that_is_not_in_memory_is_refused() {
+        let own = PathBuf::from(format!("/proc/{}", std::process::id()));
+        assert!(refusal(&config(&own, Path::new("/"))).contains("memory file system"));
+    }
+
+    #[test]
+    fn only_the_old_tokens_of_data_dirs_that_are_gone_are_deleted() {
+        let runtime = in_memory();
+        let long_ago = SystemTime::now() - 2 * ORPHAN_AGE;
+        let cases = [("/", long_ago), ("/gone", long_ago), ("/away", SystemTime::now())];
+        let paths = cases.map(|(data_dir, written)| {
+            let config = config(runtime.path(), Path::new(data_dir));
+            open(&config).file.set_modified(written).unwrap();
+            config.boot_token_path().unwrap()
+        });
+        assert_eq!(paths.map(|path| path.exists()), [true, false, true]);
+    }
+}

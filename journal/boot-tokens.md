@@ -1,0 +1,75 @@
+# Boot tokens, and a quorum of every voter
+
+**Decision.** A store keeps its id only while a token in memory proves that it has forgotten nothing, which is at most for one boot. A quorum is a majority of admitted stores,
+or else every voter with a majority not blank.
+
+**Status.** In use. It replaces the extra voter of [lost-disks.md](lost-disks.md) and `--restored`, and closes bugs [8](bug-08-rolled-back-volumes.md) and [129](bug-129-put-back-is-no-fourth.md).
+[docs/contributors/lost-disks.md](../docs/contributors/lost-disks.md) has the rules.
+
+## The problem
+
+Every restart was taken for a possible rollback, and one extra voter covered one such disk. Two lost a commit, on real nodes too. Patches taught the extra voter ever more about what
+kind of disk it was, and each patch cost a wait somewhere else. Bug 8's entry proves that no rule can serve with four of five after a loss of power, and refuse after two rollbacks.
+
+But the old rule also threw information away. Most restarts are of the process alone, and then the machine's memory can say how far the disk had got.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the extra voter | Loses a commit in six steps of the model: `one_extra_voter_does_not_cover_two_forgetful_disks` |
+| Commit on four of five | Not built. Two nodes that are down would stop all commits |
+| A witness outside the machine, such as the archive or peers' memory | Not built. It is exact only if it is told before each acknowledgement, which is one more round trip |
+| Every voter after any restart | Safe, but two nodes down and one crash would stop a range |
+| A token that a timer renews | An image from since the last renewal passes. The model loses a commit in four steps |
+| **A token before each acknowledgement, and every voter after reboots** | Restarts need three where they needed four. A blackout needs five, of which two may be empty |
+
+## Who counts the syncs
+
+The first plan took the count from the log on disk, which numbers its batches anyway. But opening that log writes a batch. A volume that was rolled back by a few batches would
+catch up with its token by failing to start a few times, so the token had to be compared, and deleted, before anything was opened. And the simulator would have had a flag in its place.
+
+The node counts instead, in a write at the end of each synced batch. It does so only once it has started, and by then a store that was not proved has another id. So there is no order of
+steps to get wrong, and the simulator runs the real comparison. The token also names the run, since two copies of a log can reach one count by different batches.
+
+Only the same store's token condemns a log. Another store's proves nothing either way: it may be that of an empty stand-in, tried for a moment before the good disk came back.
+
+The token speaks for the log, and the engine is checked against the log. That check had a gap of one mark, which the extra voter had covered. A start now also looks for a range whose
+log begins after its state ends.
+
+The file is overwritten with `pwrite`. A mapped page would save that one call beside two rounds of syncs, and need unsafe code.
+
+## Replaced machines
+
+A machine that was replaced, and never rebooted, has a true token and a table that names it. The old rule made it wait for a fourth voter, and the new one counts it at once.
+With E cut off, replace A and then B, and commit. The old A and B can then elect E. Only the old B knows of A's successor.
+
+- *Tried on paper:* have restarted stores meet each other first, as rebooted ones do. That does nothing for two processes that were only frozen, which never meet anyone anew,
+  and a broken link would stop three sound nodes.
+- *Chosen:* each vote tells the candidate the newest generation of every member, and a node drops the frames of older stores. `VotersKeepQuiet` is the model without it.
+
+That knowledge can be lost with a disk. Of three, replace A, and then empty B. The new B has never heard of A's successor, and votes with the old A, though only one node has forgotten at any time.
+The model finds it in eleven steps (`NewStoresHearNothing`). So a leader that has any store to admit names every member's generation, and not only the newcomer's.
+
+Generations were seconds, and rose only with a new lineage. They now rise with every id, so they are milliseconds: a few quick reboots would otherwise run ahead of the clock, and the next empty disk
+would take its predecessor for its successor.
+
+## A voter that leaves at a blackout
+
+The leader commits the end of a joint configuration, and the power fails before the others hear of that. They still need every old voter, and the one that left has dropped its replica.
+If it applied the commit itself, its answer to a candidate already says so. The range stopped for good in two other cases: the leaver dropped its replica on the directory's word, or was replaced by an empty node,
+to which nobody sends a range that it has left.
+
+- *Tried on paper:* the leaver keeps its replica until the new voters have synced the commit. That does nothing for a leaver that is emptied, and the directory learns of a move by several paths.
+- *Tried on paper:* a candidate that has the entry in its log counts the new voters alone, as in Ongaro's thesis. But raft-rs changes members on commit, so an old majority could elect another leader meanwhile.
+- *Chosen:* both cases need the directory to list the later configuration, and that listing proves the commit. A replica that is shown it needs a safe quorum only of the new voters.
+
+## Readiness
+
+A new id used to mean a roll call of every range before `/readyz`. After a blackout, one cell that lacked a machine would then have had every other cell's nodes dropped by their load balancers.
+A store that has only rebooted keeps its readiness: `a_rebooted_node_is_ready_though_another_cell_has_no_leader`. As before, `/readyz` therefore cannot say when a rollback that nobody noticed has been made good.
+
+## What stays outside
+
+Two empty stand-ins beside one rollback that nobody can show are a majority that has forgotten, and look like a sound blackout. No rule that lets two stand in can tell.
+`two_empty_nodes_and_a_rollback_that_nobody_can_show_are_outside_the_fault_model` shows the loss, and the runbook says to keep the old disks.
