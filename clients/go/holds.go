@@ -8,6 +8,7 @@ import (
 )
 
 // PlaceHold sets a transfer's debits aside until it is captured or voided, or its lifetime is over.
+// Placing a hold again does not extend it: the receipt's ExpiresAt stays as it was.
 func (c *Client) PlaceHold(ctx context.Context, hold Transfer, lifetime time.Duration) (Receipt, error) {
 	if hold.Reverses != nil || !hold.EffectiveAt.IsZero() {
 		return Receipt{}, &Error{Code: ErrInvalid.Code, Detail: "a hold reverses nothing, and has no effective date"}
@@ -20,7 +21,7 @@ func (c *Client) PlaceHold(ctx context.Context, hold Transfer, lifetime time.Dur
 		ExpiresInMs: uint64(lifetime.Milliseconds()),
 	}
 	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_PlaceHold{PlaceHold: request}})
-	return fromReceipt(answer.GetHoldReceipt(), err)
+	return fromHoldReceipt(answer.GetHoldReceipt(), err)
 }
 
 // A Capture is a request to move some or all of what a hold set aside.
@@ -66,6 +67,8 @@ type RecordedHold struct {
 	// What has moved, all together.
 	Captured []Leg
 	Captures []RecordedCapture
+	// As in its receipt.
+	ExpiresAt time.Time
 }
 
 // A RecordedCapture is one capture of a hold.
@@ -76,7 +79,7 @@ type RecordedCapture struct {
 	Time time.Time
 }
 
-// FindHold looks a hold up.
+// FindHold looks a hold up under any account that it debits.
 func (c *Client) FindHold(ctx context.Context, payer uint64, id string) (RecordedHold, error) {
 	request := &pb.GetHoldRequest{Payer: payer, Id: id}
 	return c.readHold(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_GetHold{GetHold: request}})
@@ -88,17 +91,59 @@ func (c *Client) FindHoldByReference(ctx context.Context, reference string) (Rec
 	return c.readHold(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_FindHold{FindHold: request}})
 }
 
+// Holds lists the holds that are in force against an account, newest first. There are at most 1,024.
+func (c *Client) Holds(ctx context.Context, account uint64) ([]RecordedHold, error) {
+	holds := []RecordedHold{}
+	for cursor := (*uint64)(nil); ; {
+		request := &pb.ListHoldsRequest{Account: account, Cursor: cursor}
+		answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_ListHolds{ListHolds: request}})
+		if err != nil {
+			return nil, err
+		}
+		for _, found := range answer.GetHolds().GetHolds() {
+			hold, err := fromRecordedHold(found, nil)
+			if err != nil {
+				return nil, err
+			}
+			holds = append(holds, hold)
+		}
+		next := answer.GetHolds().GetNext()
+		if next == 0 {
+			return holds, nil
+		}
+		cursor = &next
+	}
+}
+
 func (c *Client) readHold(ctx context.Context, request *pb.StreamRequest) (RecordedHold, error) {
 	answer, err := c.ask(ctx, reads, request)
-	found := answer.GetHold()
-	receipt, err := fromReceipt(found, err)
+	return fromRecordedHold(answer.GetHold(), err)
+}
+
+func fromRecordedHold(found *pb.RecordedHold, err error) (RecordedHold, error) {
+	receipt, err := fromHoldReceipt(found, err)
 	if err != nil {
 		return RecordedHold{}, err
 	}
 	transfer := Transfer{ID: found.Id, Legs: fromLegs(found.Legs), Metadata: found.GetMetadata(), Reference: found.GetReference()}
 	hold := RecordedHold{Transfer: transfer, Receipt: receipt, State: found.Status, Captured: fromLegs(found.Captured)}
+	hold.ExpiresAt = receipt.ExpiresAt
 	for _, capture := range found.Captures {
 		hold.Captures = append(hold.Captures, RecordedCapture{capture.Id, fromLegs(capture.Legs), fromTimestamp(capture.Timestamp)})
 	}
 	return hold, nil
+}
+
+// A holdOutcome is any message that has the fields of a hold's receipt.
+type holdOutcome interface {
+	outcome
+	GetExpiresAt() uint64
+}
+
+func fromHoldReceipt(message holdOutcome, err error) (Receipt, error) {
+	receipt, err := fromReceipt(message, err)
+	if err == nil && receipt.Decline == nil {
+		receipt.ExpiresAt = fromTimestamp(message.GetExpiresAt())
+	}
+	return receipt, err
 }

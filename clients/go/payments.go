@@ -7,8 +7,7 @@ import (
 	"tallydb.example/tallydb/internal/pb"
 )
 
-// A Transfer is a movement of money. It is identified by its ID and its payer, which is the debited
-// account with the lowest number.
+// A Transfer is a movement of money. Each account can be debited once under its ID.
 type Transfer struct {
 	// 1 to 128 bytes. See NewID.
 	ID string
@@ -20,11 +19,12 @@ type Transfer struct {
 	Reference string
 	// The transfer that this one refunds. All its reversals together can never exceed it.
 	Reverses *TransferKey
-	// The business date. It is only kept, and never changes the receipt's time.
+	// The business date, from 1971 on. It is only kept, and never changes the receipt's time.
 	EffectiveAt time.Time
 }
 
-// A TransferKey is the identity of a transfer.
+// A TransferKey is the identity of a transfer. In a request, any account that it debits will do
+// as the Payer.
 type TransferKey struct {
 	Payer uint64
 	ID    string
@@ -46,6 +46,8 @@ type Receipt struct {
 	Time time.Time
 	// Nil if it took effect.
 	Decline *Decline
+	// For a hold that was placed: when it expires, by the lifetime that it was first given.
+	ExpiresAt time.Time
 }
 
 // A Decline is the ledger's final "no". To try again, use a new ID.
@@ -120,8 +122,8 @@ type RecordedTransfer struct {
 	Hold string
 }
 
-// FindTransfer looks a transfer up. ErrNotFound says that it has no outcome yet, not that it never
-// will.
+// FindTransfer looks a transfer up under any account that it debits. ErrNotFound says that it has no
+// outcome yet, not that it never will.
 func (c *Client) FindTransfer(ctx context.Context, payer uint64, id string) (RecordedTransfer, error) {
 	request := &pb.GetTransferRequest{Payer: payer, Id: id}
 	return c.readTransfer(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_GetTransfer{GetTransfer: request}})

@@ -113,7 +113,7 @@ def normalized(value):
     for key in ("id", "account", "payer"):
         if isinstance(fields.get(key), int):
             fields[key] %= 2**64
-    for key in ("effectiveat", "through"):
+    for key in ("effectiveat", "expiresat", "through"):
         if isinstance(fields.get(key), str):
             fields[key] = nanoseconds(fields[key])
     # Go and Java have only a native time, which is exact. The others round it up, and add the timestamp.

@@ -80,6 +80,31 @@
     - account: {account: $alice}
       gives: {balance: 55, available: 55}
 
+- name: a hold is not extended, and is known under each account that it debits
+  accounts: {pool: {allowNegative: true}, other: {allowNegative: true}, ben: {allowNegative: true}, shop: {}}
+  steps:
+    - placeHold: {transfer: &abroad {id: abroad, legs: {$pool: -10, $ben: -90, $shop: 100}}, lifetimeMs: 3600000}
+      save: held
+    - changes: {after: $held.timestamp-1, firstAccount: $pool, lastAccount: $pool, untilId: abroad}
+      gives: {changes: [{kind: hold, expiresAt: $held.expiresAt}]}
+    - placeHold: {transfer: *abroad, lifetimeMs: 7200000}
+      gives: {timestamp: $held.timestamp, expiresAt: $held.expiresAt}
+    - placeHold: {transfer: {id: abroad, legs: {$other: -10, $ben: -90, $shop: 100}}, lifetimeMs: 3600000}
+      fails: {code: id_conflict}
+    - placeHold: {transfer: {id: refused, legs: {$shop: -1, $ben: 1}}, lifetimeMs: 3600000}
+      gives: {decline: {reason: insufficient_funds}, expiresAt: null}
+    - placeHold: {transfer: {id: home, legs: {$ben: -5, $shop: 5}}, lifetimeMs: 3600000}
+    - findHold: {payer: $ben, hold: abroad}
+      gives: {transfer: *abroad, receipt: $held}
+    - holds: {account: $ben}
+      gives: [{transfer: {id: home}}, {transfer: *abroad, receipt: $held, state: held}]
+    - captureHold: {payer: $ben, hold: abroad}
+      gives: {payer: $pool, decline: null, expiresAt: null}
+    - holds: {account: $pool}
+      gives: []
+    - holds: {account: 404}
+      fails: {code: not_found}
+
 - name: the rest of a hold is captured without its payer, and then nothing is
   accounts: {ann: {allowNegative: true}, ben: {allowNegative: true}, shop: {}}
   steps:
@@ -155,6 +180,9 @@
       fails: {code: not_found}
     - transfer: {transfer: {id: ancient, legs: {$bank: -5, $shop: 5}, effectiveAt: "1969-12-31T00:00:00Z"}}
       fails: {code: invalid}
+    # What a count of seconds becomes if it is taken for milliseconds.
+    - transfer: {transfer: {id: early, legs: {$bank: -5, $shop: 5}, effectiveAt: "1970-01-21T19:37:55Z"}}
+      fails: {code: invalid, field: effective_at}
     - changes: {firstAccount: $bank, lastAccount: $shop, untilId: sale}
       gives:
         changes:

@@ -28,7 +28,7 @@ for what, role, method, message, count in CASES:
 
 with Lab("--secure", "--nodes", "1", "--zones", "1", "--memory-mib", "512") as lab:
     what, pid = "auditor, 120,000 reads of one moment 1.4 s ahead (3 MiB)", lab.node(1)["pid"]
-    lab.open([1]), lab.ok("/v1/accounts/1/metadata", {"metadata": "m" * 16000})
+    lab.open([1]), lab.ok("/v1/accounts/1/metadata", {"id": "large", "metadata": "m" * 16000})
     before, link, ids = rss_mib(pid), Connection(lab, role="auditor"), [var(n << 8 | 1) for n in range(120000)]
     request = read(b"\x02" + (1).to_bytes(8, "big"), int(lab.ok("/v1/clock")["latest"]) + 1_400_000_000) + b"\x00"
     link.send(link.open("Routing/Session"), batch([id + request for id in ids]))

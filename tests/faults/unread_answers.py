@@ -44,7 +44,7 @@ def stream(lab):
 
 
 def sessions(lab):
-    lab.open([1]), lab.ok("/v1/accounts/1/metadata", {"metadata": "m" * 16000})
+    lab.open([1]), lab.ok("/v1/accounts/1/metadata", {"id": "large", "metadata": "m" * 16000})
     link = Connection(lab, role="auditor", reads=False)
     for _ in range(50):
         link.send(link.open("Routing/Session"), batch([call(n << 8 | 1, read(b"\x02" + (1).to_bytes(8, "big"))) for n in range(2100)]))

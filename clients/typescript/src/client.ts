@@ -9,6 +9,7 @@ import {
   encode,
   fromChange,
   fromEntry,
+  fromHoldReceipt,
   fromReceipt,
   fromRecordedHold,
   fromRecordedTransfer,
@@ -156,7 +157,10 @@ export class Client {
     return answer.results!.results.map((result) => fromReceipt(result.receipt));
   }
 
-  /** Looks a transfer up. `not_found` says that it has no outcome yet, not that it never will. */
+  /**
+   * Looks a transfer up under any account that it debits. `not_found` says that it has no outcome yet, not
+   * that it never will.
+   */
   async findTransfer(
     payer: bigint,
     id: string,
@@ -178,13 +182,16 @@ export class Client {
     );
   }
 
-  /** Sets a transfer's debits aside until it is captured or voided, or its lifetime is over. */
+  /**
+   * Sets a transfer's debits aside until it is captured or voided, or its lifetime is over. Placing a hold
+   * again does not extend it: the receipt's `expiresAt` stays as it was.
+   */
   async placeHold(
     hold: types.Transfer,
     lifetimeMs: number,
     options?: types.CallOptions,
   ): Promise<types.Receipt> {
-    return fromReceipt(
+    return fromHoldReceipt(
       (await this.#ask("write", { placeHold: toHold(hold, lifetimeMs) }, options)).holdReceipt,
     );
   }
@@ -208,7 +215,7 @@ export class Client {
     );
   }
 
-  /** Looks a hold up. */
+  /** Looks a hold up under any account that it debits. */
   async findHold(payer: bigint, hold: string, options?: types.CallOptions): Promise<types.RecordedHold> {
     return fromRecordedHold(
       (await this.#ask("read", { getHold: { payer, id: text(hold, "id") } }, options)).hold!,
@@ -220,6 +227,16 @@ export class Client {
     return fromRecordedHold(
       (await this.#ask("read", { findHold: { reference: text(reference, "reference") } }, options)).hold!,
     );
+  }
+
+  /** Goes through the holds that are in force against an account, newest first. */
+  async *holds(account: bigint, options?: types.CallOptions): AsyncGenerator<types.RecordedHold, void> {
+    const listHolds: pb.ListHoldsRequest = { account };
+    do {
+      const page = (await this.#ask("read", { listHolds }, options)).holds!;
+      yield* page.holds.map(fromRecordedHold);
+      listHolds.cursor = page.next;
+    } while (listHolds.cursor !== undefined);
   }
 
   /** Every call comes here before it sends anything, so this also refuses all but its `names` of options. */

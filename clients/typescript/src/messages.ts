@@ -35,7 +35,9 @@ export function encode<T>(type: pb.MessageFns<T>, message: T, maxBytes = Infinit
 }
 
 export function toTimestamp(moment: Moment | undefined): bigint | undefined {
-  if (!(moment instanceof Date)) return moment ?? undefined;
+  if (moment === undefined || moment === null || typeof moment === "bigint") return moment ?? undefined;
+  if (!(moment instanceof Date))
+    throw new TallyError("invalid", `a moment is a Date or a bigint of nanoseconds, not a ${typeof moment}`);
   if (Number.isNaN(moment.getTime())) throw new TallyError("invalid", "the date is invalid");
   return BigInt(moment.getTime()) * NANOS_PER_MS;
 }
@@ -104,9 +106,11 @@ export function fromRecordedTransfer(found: pb.RecordedTransfer): RecordedTransf
 
 export function fromRecordedHold(found: pb.RecordedHold): RecordedHold {
   const { id, legs, metadata, reference, captured } = found;
+  const receipt = fromHoldReceipt(found);
   return {
     transfer: { id, legs, metadata, reference },
-    receipt: fromReceipt(found),
+    receipt,
+    expiresAt: receipt.expiresAt,
     state: found.status as RecordedHold["state"],
     captured,
     captures: found.captures.map((capture) => ({ ...capture, time: toDate(capture.timestamp) })),
@@ -119,8 +123,15 @@ export function fromEntry(entry: pb.Entry): Entry {
 
 export function fromChange(change: feed.Change): Change {
   const effectiveAt = toBusinessDate(change.effectiveAt);
-  const expiresAt = change.expiresAt === undefined ? undefined : toDate(change.expiresAt);
-  return { ...change, time: toDate(change.timestamp), effectiveAt, expiresAt };
+  return { ...change, time: toDate(change.timestamp), effectiveAt, expiresAt: toExpiry(change.expiresAt) };
+}
+
+function toExpiry(timestamp: bigint | undefined): Date | undefined {
+  return timestamp === undefined ? undefined : toDate(timestamp);
+}
+
+export function fromHoldReceipt(message: Omit<pb.HoldReceipt, "status"> | undefined): Receipt {
+  return { ...fromReceipt(message), expiresAt: toExpiry(message?.expiresAt) };
 }
 
 /** Takes any message that has a receipt's fields. */

@@ -83,18 +83,18 @@ export interface Details {
   metadata?: string;
   /** Such as an order's number. It is unique in the whole ledger, and finds the transfer. */
   reference?: string;
-  /** The business date. It is only kept, and never changes the timestamp. */
+  /** The business date, from 1971 on. It is only kept, and never changes the timestamp. */
   effectiveAt?: Date;
 }
 
 /** The identity of a transfer. */
 export interface TransferKey {
-  /** The debited account with the lowest number. */
+  /** The debited account with the lowest number. In a request, any debited account will do. */
   payer: bigint;
   id: string;
 }
 
-/** A movement of money. */
+/** A movement of money. Each account can be debited once under its id. */
 export interface Transfer extends Details {
   /** 1 to 128 bytes. See `newId`. */
   id: string;
@@ -135,6 +135,8 @@ export interface Receipt extends Timestamped {
   payer: bigint;
   /** Undefined if the write took effect. */
   decline: Decline | undefined;
+  /** For a hold that was placed: when it expires, by the lifetime that it was first given. */
+  expiresAt?: Date;
 }
 
 export interface RecordedTransfer {
@@ -152,6 +154,8 @@ export interface RecordedHold {
   /** What has moved, all together. */
   captured: Leg[];
   captures: RecordedCapture[];
+  /** As in its receipt. */
+  expiresAt?: Date;
 }
 
 export interface RecordedCapture extends Timestamped {

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
 use serde_json::json;
 use tally_client::{
-    Account, AccountId, Change, Client, Currency, NewAccount, Timestamp, TransferId, When,
+    Account, AccountId, Change, Client, Currency, NewAccount, State, Timestamp, TransferId, When,
 };
 use tally_server::proto;
 
@@ -122,6 +121,7 @@ async fn open(client: &Client, accounts: &[NewAccount], output: Output) -> anyho
     for (account, outcome) in accounts.iter().zip(&outcomes) {
         let result = match outcome {
             Ok(opened) if opened.created => "opened",
+            Ok(opened) if opened.state == State::Closed => "closed",
             Ok(_) => "already_open",
             Err(error) => error.code(),
         };
@@ -140,7 +140,8 @@ async fn change(
 ) -> anyhow::Result<()> {
     let (account, id) = (AccountId(target.account), id_or_random(target.id));
     let made = client.change_account(account, &id, change).await;
-    let receipt = made.with_context(|| format!("change {id}"))?.ok_or(missing(account))?;
+    let receipt =
+        made.map_err(|error| exit::of_write("change", &id, error))?.ok_or(missing(account))?;
     conclude("Change", &id, proto::Receipt::of_change(receipt), output)
 }
 

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use tally_client::{Client, Error, Invalid, grpc::ConnectError};
+use tally_client::{Client, Error, Invalid, TransferId, grpc::ConnectError};
 
 pub const HELP: &str = "\
 Exit codes:
@@ -43,6 +43,18 @@ pub async fn in_one_history<T>(
     } else {
         Err(HistoryChanged.into())
     }
+}
+
+/// Names the write that has failed. Its id may have been made up, and the same command would then make
+/// up another, so a retry is told which to give.
+pub fn of_write(kind: &str, id: &TransferId, error: Error) -> anyhow::Error {
+    let context = match error {
+        Error::OutcomeUnknown | Error::Unintelligible => {
+            format!("{kind} {id} may have taken effect, so run this again only with `--id {id}`")
+        }
+        _ => format!("{kind} {id}"),
+    };
+    anyhow::Error::from(error).context(context)
 }
 
 /// The outcomes of several writes, or else the error whose exit code is true of them all.

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
 use serde_json::json;
 use tally_client::{
     AccountId, AsOf, Capture, Client, FoundHold, Hold, Leg, Portion, Reference, Timestamp,
     TransferId, When,
 };
-use tally_server::proto::{HoldReceipt, Receipt, RecordedHold};
+use tally_server::proto::{self, HoldPage, HoldReceipt, Receipt, RecordedHold};
 
 use crate::{
-    exit::No,
-    output::{Output, time},
+    accounts::missing,
+    exit::{self, No},
+    output::{Output, table, time},
     remote::{Verb, parse_time},
     transfers::{
         Name, TransferArgs, conclude, describe, leg_table, parse_leg, with_id, with_id_and_metadata,
@@ -27,7 +27,7 @@ pub struct Holds {
 
 #[derive(Debug, clap::Subcommand)]
 enum HoldCommand {
-    /// Set a transfer's debits aside, exactly once for each payer and id
+    /// Set a transfer's debits aside, exactly once. Placing a hold again does not extend it
     Place {
         #[command(flatten)]
         transfer: TransferArgs,
@@ -61,6 +61,15 @@ enum HoldCommand {
         /// As of this timestamp or RFC 3339 time [default: now]
         #[arg(long, value_parser = parse_time)]
         at: Option<Timestamp>,
+    },
+    /// List the holds that are in force against an account, newest first
+    List {
+        account: u64,
+        #[arg(long, default_value_t = 100)]
+        limit: u32,
+        /// Go on from where an earlier page ended
+        #[arg(long, value_parser = parse_time)]
+        cursor: Option<Timestamp>,
     },
     /// Find the hold that was placed with a reference
     Find {
@@ -105,6 +114,12 @@ impl Verb for Holds {
                 let read = found.ok_or(No(format!("account {payer} has no hold {id}")))?;
                 show(&read.value, read.timestamp, output)
             }
+            HoldCommand::List { account, limit, cursor } => {
+                let account = AccountId(account);
+                let read = client.open_holds(account, limit, cursor).await?.transpose();
+                let AsOf { timestamp, value } = read.ok_or(missing(account))?;
+                list(account, HoldPage::new(&value, timestamp), output)
+            }
             HoldCommand::Find { reference } => {
                 let found = client.find_hold_by_reference(&reference).await?;
                 let AsOf { timestamp, value } =
@@ -117,14 +132,45 @@ impl Verb for Holds {
 
 async fn place(client: &Client, hold: &Hold, output: Output) -> anyhow::Result<()> {
     let id = hold.transfer().id();
-    let placed = client.hold(hold).await.with_context(|| format!("hold {id}"))?;
+    let placed = client.hold(hold).await.map_err(|error| exit::of_write("hold", id, error))?;
     let receipt = Receipt::new("held", placed.receipt);
     if receipt.reason.is_some() {
         return conclude("Hold", id, receipt, output);
     }
-    let text =
+    let mut text =
         format!("{} It expires at {}.", describe("Hold", id, &receipt), time(placed.expires()));
+    if placed.hold.lasts() != hold.lasts() {
+        let lasts = humantime::format_duration(placed.hold.lasts());
+        text +=
+            &format!(" It was first placed for {lasts}, and placing it again did not change that.");
+    }
     output.print(text, with_id(json!(HoldReceipt::from(&placed)), id))
+}
+
+fn list(account: AccountId, page: HoldPage, output: Output) -> anyhow::Result<()> {
+    let debit = |legs: &[proto::Leg]| {
+        legs.iter().find(|leg| leg.account == account.0).map_or(0, |leg| leg.amount.unsigned_abs())
+    };
+    let mut rows = table(["id", "payer", "held", "placed", "expires"]);
+    for hold in &page.holds {
+        rows.add_row([
+            hold.id.clone(),
+            hold.payer.to_string(),
+            (debit(&hold.legs) - debit(&hold.captured)).to_string(),
+            time(Timestamp(hold.timestamp)),
+            time(Timestamp(hold.expires_at())),
+        ]);
+    }
+    let more = page.next.map(|next| format!("\n\nThere are more: add --cursor {next}."));
+    // As in every other command, metadata is text.
+    let holds = page.holds.into_iter().map(|mut hold| {
+        let metadata = hold.metadata.take().unwrap_or_default();
+        let mut hold = json!(hold);
+        hold["metadata"] = metadata.into();
+        hold
+    });
+    let json = json!({"holds": Vec::from_iter(holds), "next": page.next.map(|it| it.to_string())});
+    output.print(format!("{rows}{}", more.unwrap_or_default()), json)
 }
 
 /// If an ending is declined, the hold is not.

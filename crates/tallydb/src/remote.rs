@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tally_client::{
-    Client, Denial, Difference, Error, Invalid, MOMENT_FORMATS, Timestamp,
+    Client, Denial, Difference, Error, Invalid, Timestamp,
     grpc::{self, Channel},
     parse_moment,
 };
@@ -100,7 +100,7 @@ pub fn answer<T>(result: Result<Response<T>, Status>) -> anyhow::Result<T> {
 
 /// Takes nanoseconds since the Unix epoch, or an RFC 3339 time.
 pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
-    parse_moment(text).with_context(|| format!("expected {MOMENT_FORMATS}"))
+    parse_moment(text).map_err(anyhow::Error::msg)
 }
 
 #[test]

@@ -4,8 +4,8 @@ use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
 use tally_client::{
-    AccountId, AtomicBatch, Client, DATE_FORMATS, Leg, Reference, Timestamp, Transfer, TransferId,
-    TransferKey,
+    AccountId, AtomicBatch, Client, Leg, Reference, Timestamp, Transfer, TransferId, TransferKey,
+    parse_date,
 };
 use tally_server::proto::{self, Receipt, RecordedTransfer};
 
@@ -23,7 +23,7 @@ pub struct Transfers {
 
 #[derive(Debug, clap::Subcommand)]
 enum TransferCommand {
-    /// Commit a transfer, exactly once for each payer and id
+    /// Commit a transfer, exactly once. Each account can be debited once under an id
     Send {
         #[command(flatten)]
         transfer: TransferArgs,
@@ -78,6 +78,7 @@ impl TransferArgs {
 
 #[derive(Debug, clap::Args)]
 pub struct Name {
+    /// Any account that it debits
     pub payer: u64,
     #[arg(value_parser = TransferId::new)]
     pub id: TransferId,
@@ -95,7 +96,8 @@ impl Verb for Transfers {
                     transfer = client.reversal(transfer, &original).await?;
                 }
                 let receipt = client.transfer(&transfer).await;
-                let receipt = receipt.with_context(|| format!("transfer {}", transfer.id()))?;
+                let receipt =
+                    receipt.map_err(|error| exit::of_write("transfer", transfer.id(), error))?;
                 conclude("Transfer", transfer.id(), Receipt::new("committed", receipt), output)
             }
             TransferCommand::Batch { transfers, atomic } => {
@@ -106,10 +108,7 @@ impl Verb for Transfers {
                 show(found.ok_or(No(format!("account {payer} has no transfer {id}")))?, output)
             }
             TransferCommand::Find { reference } => {
-                let found = client.find_transfer_by_reference(&reference).await?;
-                let missing =
-                    No(format!("no transfer has committed with the reference {reference}"));
-                show(found.ok_or(missing)?, output)
+                show(client.transfer_with(&reference).await?.map_err(No)?, output)
             }
         }
     }
@@ -172,10 +171,6 @@ fn parse_transfer(text: &str) -> anyhow::Result<Transfer> {
 fn parse_key(text: &str) -> anyhow::Result<TransferKey> {
     let (payer, id) = text.split_once('/').context("expected PAYER/ID, such as 1/order-9")?;
     Ok(TransferKey { payer: AccountId(payer.parse()?), id: TransferId::new(id)? })
-}
-
-fn parse_date(text: &str) -> anyhow::Result<Timestamp> {
-    tally_client::parse_date(text).with_context(|| format!("expected {DATE_FORMATS}"))
 }
 
 pub fn parse_leg(text: &str) -> anyhow::Result<Leg> {

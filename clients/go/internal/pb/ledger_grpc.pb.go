@@ -5,8 +5,10 @@
 // since the Unix epoch. In JSON, a moment to read may also be an RFC 3339 time. A moment before the
 // books began, such as one in milliseconds, is `invalid`.
 //
-// Transfers and holds are idempotent: the payer and the `id` are the idempotency key, and a request
-// that is sent again unchanged gets its first answer.
+// Every write is idempotent: a request that is sent again unchanged gets its first answer. The `id` of a
+// transfer or a hold is taken under each account that it debits, and another request that debits one of
+// them under that `id` is an `id_conflict`. Its payer is the debited account with the lowest number.
+// Answers name the payer, but where a request has a `payer`, any debited account will do.
 //
 // A call that fails carries a Problem's `code` in the metadata `tallydb-code`, and its `field`, if
 // it has one, in `tallydb-field`:
@@ -58,6 +60,7 @@ const (
 	Ledger_VoidHold_FullMethodName        = "/tallydb.v1.Ledger/VoidHold"
 	Ledger_GetHold_FullMethodName         = "/tallydb.v1.Ledger/GetHold"
 	Ledger_FindHold_FullMethodName        = "/tallydb.v1.Ledger/FindHold"
+	Ledger_ListHolds_FullMethodName       = "/tallydb.v1.Ledger/ListHolds"
 	Ledger_FreezeAccount_FullMethodName   = "/tallydb.v1.Ledger/FreezeAccount"
 	Ledger_UnfreezeAccount_FullMethodName = "/tallydb.v1.Ledger/UnfreezeAccount"
 	Ledger_CloseAccount_FullMethodName    = "/tallydb.v1.Ledger/CloseAccount"
@@ -100,6 +103,8 @@ type LedgerClient interface {
 	GetHold(ctx context.Context, in *GetHoldRequest, opts ...grpc.CallOption) (*RecordedHold, error)
 	// Finds the hold that was placed with a reference.
 	FindHold(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*RecordedHold, error)
+	// Reads a page of the holds that are in force against an account.
+	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*HoldPage, error)
 	// Has every transfer, hold and capture that touches an account declined.
 	FreezeAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Undoes a freeze.
@@ -257,6 +262,15 @@ func (c *ledgerClient) FindHold(ctx context.Context, in *FindRequest, opts ...gr
 	return out, nil
 }
 
+func (c *ledgerClient) ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*HoldPage, error) {
+	out := new(HoldPage)
+	err := c.cc.Invoke(ctx, Ledger_ListHolds_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) FreezeAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error) {
 	out := new(Receipt)
 	err := c.cc.Invoke(ctx, Ledger_FreezeAccount_FullMethodName, in, out, opts...)
@@ -345,6 +359,8 @@ type LedgerServer interface {
 	GetHold(context.Context, *GetHoldRequest) (*RecordedHold, error)
 	// Finds the hold that was placed with a reference.
 	FindHold(context.Context, *FindRequest) (*RecordedHold, error)
+	// Reads a page of the holds that are in force against an account.
+	ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error)
 	// Has every transfer, hold and capture that touches an account declined.
 	FreezeAccount(context.Context, *ChangeStateRequest) (*Receipt, error)
 	// Undoes a freeze.
@@ -408,6 +424,9 @@ func (UnimplementedLedgerServer) GetHold(context.Context, *GetHoldRequest) (*Rec
 }
 func (UnimplementedLedgerServer) FindHold(context.Context, *FindRequest) (*RecordedHold, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method FindHold not implemented")
+}
+func (UnimplementedLedgerServer) ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ListHolds not implemented")
 }
 func (UnimplementedLedgerServer) FreezeAccount(context.Context, *ChangeStateRequest) (*Receipt, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method FreezeAccount not implemented")
@@ -710,6 +729,24 @@ func _Ledger_FindHold_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ListHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHoldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListHolds(ctx, req.(*ListHoldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_FreezeAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeStateRequest)
 	if err := dec(in); err != nil {
@@ -884,6 +921,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindHold",
 			Handler:    _Ledger_FindHold_Handler,
+		},
+		{
+			MethodName: "ListHolds",
+			Handler:    _Ledger_ListHolds_Handler,
 		},
 		{
 			MethodName: "FreezeAccount",

@@ -104,6 +104,9 @@ class AsyncClient(BaseClient):
     async def find_hold_by_reference(self, reference: str) -> RecordedHold:
         return await self._run(calls.find_hold_by_reference(reference))
 
+    def holds(self, account: int) -> AsyncIterator[RecordedHold]:
+        return self._pages(calls.holds(account))
+
     async def _pages(self, call: calls.Call[calls.Page[T]] | None) -> AsyncIterator[T]:
         while call:
             page = await self._run(call)

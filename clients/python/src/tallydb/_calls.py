@@ -4,10 +4,10 @@ import functools
 import itertools
 import time
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime, timedelta
 from operator import index
-from typing import Any, Generic, ParamSpec, TypeVar
+from typing import Any, Generic, ParamSpec, SupportsIndex, TypeVar
 
 from ._errors import ClockUncertain, Invalid, OutcomeUnknown, TooLarge
 from ._types import (
@@ -221,7 +221,7 @@ def place_hold(hold: Transfer, lifetime: timedelta) -> Call[Receipt]:
         reference=hold.reference,
         expires_in_ms=lifetime // timedelta(milliseconds=1),
     )
-    return _write(lambda answer: _from_receipt(answer.hold_receipt), place_hold=request)
+    return _write(lambda answer: _from_hold_receipt(answer.hold_receipt), place_hold=request)
 
 
 @_checked
@@ -245,7 +245,25 @@ def find_hold_by_reference(reference: str) -> Call[RecordedHold]:
     return _read(_decode_hold, find_hold=dict(reference=reference))
 
 
+@_checked
+def holds(account: int) -> Call[Page[RecordedHold]]:
+    request = dict(account=_account(account))
+
+    def decode(answer: Any) -> Page[RecordedHold]:
+        page = answer.holds
+        found = [_from_hold(it) for it in page.holds]
+        if not page.HasField("next"):
+            return Page(found, None)
+        return Page(found, _read(decode, list_holds=dict(request, cursor=page.next)))
+
+    return _read(decode, list_holds=request)
+
+
 def _timestamp(moment: Moment | None) -> int | None:
+    if moment is None:
+        return None
+    if not isinstance(moment, datetime | SupportsIndex):
+        raise TypeError(f"{moment!r} is neither a datetime with a time zone nor a count of nanoseconds")
     if not isinstance(moment, datetime):
         return moment
     if moment.utcoffset() is None:
@@ -352,12 +370,20 @@ def _decode_transfer(answer: Any) -> RecordedTransfer:
 
 
 def _decode_hold(answer: Any) -> RecordedHold:
-    it = answer.hold
+    return _from_hold(answer.hold)
+
+
+def _from_hold(it: Any) -> RecordedHold:
     hold = Transfer(
         it.id, _from_legs(it.legs), metadata=_optional(it, "metadata"), reference=_optional(it, "reference")
     )
     captures = [RecordedCapture(each.timestamp, each.id, _from_legs(each.legs)) for each in it.captures]
-    return RecordedHold(hold, _from_receipt(it), it.status, _from_legs(it.captured), captures)
+    receipt = _from_hold_receipt(it)
+    return RecordedHold(hold, receipt, it.status, _from_legs(it.captured), captures, receipt.expires_at)
+
+
+def _from_hold_receipt(message: Any) -> Receipt:
+    return replace(_from_receipt(message), expires_at=_optional(message, "expires_at", to_datetime))
 
 
 def _decode_receipt(answer: Any) -> Receipt:

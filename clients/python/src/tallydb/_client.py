@@ -119,7 +119,10 @@ class Client(BaseClient):
         return self._run(calls.transfer_atomically(transfers))
 
     def find_transfer(self, payer: int, id: str) -> RecordedTransfer:
-        """Looks a transfer up. `NotFound` says that it has no outcome yet, not that it never will."""
+        """Looks a transfer up under any account that it debits.
+
+        `NotFound` says that it has no outcome yet, not that it never will.
+        """
         return self._run(calls.find_transfer(payer, id))
 
     def find_transfer_by_reference(self, reference: str) -> RecordedTransfer:
@@ -127,7 +130,10 @@ class Client(BaseClient):
         return self._run(calls.find_transfer_by_reference(reference))
 
     def place_hold(self, hold: Transfer, lifetime: timedelta) -> Receipt:
-        """Sets a transfer's debits aside until it is captured or voided, or its lifetime is over."""
+        """Sets a transfer's debits aside until it is captured or voided, or its lifetime is over.
+
+        Placing a hold again does not extend it: the receipt's `expires_at` stays as it was.
+        """
         return self._run(calls.place_hold(hold, lifetime))
 
     def capture_hold(
@@ -145,12 +151,16 @@ class Client(BaseClient):
         return self._run(calls.void_hold(payer, hold))
 
     def find_hold(self, payer: int, hold: str) -> RecordedHold:
-        """Looks a hold up."""
+        """Looks a hold up under any account that it debits."""
         return self._run(calls.find_hold(payer, hold))
 
     def find_hold_by_reference(self, reference: str) -> RecordedHold:
         """Finds the hold that was placed with this reference."""
         return self._run(calls.find_hold_by_reference(reference))
+
+    def holds(self, account: int) -> Iterator[RecordedHold]:
+        """Goes through the holds that are in force against an account, newest first."""
+        return self._pages(calls.holds(account))
 
     def _pages(self, call: calls.Call[calls.Page[T]] | None) -> Iterator[T]:
         while call:

@@ -50,7 +50,7 @@ class Leg:
 
 @dataclass(frozen=True, slots=True)
 class TransferKey:
-    """The identity of a transfer."""
+    """The identity of a transfer. In a request, any account that it debits will do as `payer`."""
 
     payer: int
     id: str
@@ -58,7 +58,7 @@ class TransferKey:
 
 @dataclass(frozen=True, slots=True)
 class Transfer:
-    """A movement of money. Its id and its payer, the debited account with the lowest number, identify it."""
+    """A movement of money. Each account can be debited once under its id."""
 
     id: str
     legs: Sequence[Leg]
@@ -71,7 +71,7 @@ class Transfer:
     reverses: TransferKey | None = None
     """The transfer that this one refunds. All its reversals together can never exceed it."""
     effective_at: datetime | None = None
-    """The business date. It is only kept, and never changes the timestamp."""
+    """The business date, from 1971 on and with a time zone. It never changes the timestamp."""
 
 
 class Reason(StrEnum):
@@ -117,6 +117,8 @@ class Receipt(Timestamped):
     payer: int
     decline: Decline | None
     """None if the write took effect."""
+    expires_at: datetime | None = None
+    """For a hold that was placed: when it expires, by the lifetime that it was first given."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -144,6 +146,8 @@ class RecordedHold:
     captured: Sequence[Leg]
     """What has moved, all together."""
     captures: Sequence[RecordedCapture]
+    expires_at: datetime | None = None
+    """As in its receipt."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -114,6 +114,8 @@ func run(r request) (any, error) {
 		return client.VoidHold(ctx, r.Payer, r.Hold)
 	case "findHold":
 		return client.FindHold(ctx, r.Payer, r.Hold)
+	case "holds":
+		return client.Holds(ctx, r.Account)
 	case "keepPaying":
 		return keepPaying(ctx, client, r), nil
 	}

@@ -99,6 +99,8 @@ def start(r):
             return client.void_hold(r["payer"], r["hold"])
         case "findHold":
             return client.find_hold(r["payer"], r["hold"])
+        case "holds":
+            return collect(client.holds(r["account"]))
         case "keepPaying":
             return (pay_on_tasks if IS_ASYNC else pay_in_rounds)(
                 client, r["pairs"], time.monotonic() + r["seconds"]

@@ -80,6 +80,10 @@ async function run(r: any): Promise<unknown> {
       return client.voidHold(r.payer, r.hold, options);
     case "findHold":
       return client.findHold(r.payer, r.hold, options);
+    case "holds":
+      const holds = [];
+      for await (const hold of client.holds(r.account, options)) holds.push(hold);
+      return holds;
     case "keepPaying":
       return keepPaying(r.pairs, Number(r.seconds));
   }

@@ -136,6 +136,8 @@ pub struct Opened {
     pub timestamp: Timestamp,
     /// False if the account existed already, perhaps through a duplicate of this very request.
     pub created: bool,
+    /// Its state then. An account that existed already may have been frozen, or closed.
+    pub state: State,
 }
 
 impl NewAccount {
@@ -163,20 +165,21 @@ impl NewAccount {
     pub fn opened(&self, response: Response) -> Result<Opened, Error> {
         match response {
             Response::Written { timestamp, refusal: None } => {
-                Ok(Opened { timestamp, created: true })
+                Ok(Opened { timestamp, created: true, state: State::Open })
             }
             Response::Written {
                 timestamp,
                 refusal: Some(Refusal::Mismatch { value, minimum }),
             } => {
-                if parse_row_value(&value)?.0 != self.currency {
+                let (currency, state) = parse_row_value(&value)?;
+                if currency != self.currency {
                     return Err(Error::IdConflict(Difference::Currency));
                 }
                 // A credit limit comes later, and is no part of the opening.
                 if (minimum == i64::MIN) != self.allow_negative {
                     return Err(Error::IdConflict(Difference::AllowNegative));
                 }
-                Ok(Opened { timestamp, created: false })
+                Ok(Opened { timestamp, created: false, state })
             }
             _ => Err(Error::Unintelligible),
         }

@@ -6,8 +6,8 @@ use tally_types::{
 };
 
 use crate::{
-    Amendment, AtomicBatch, Hold, HoldEnding, Invalid, Leg, MAX_ENTRIES, MAX_ID_BYTES, NewAccount,
-    Transfer, actions, keys,
+    Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount,
+    Transfer, actions, batch, keys,
     memo::{self, Special},
     parse_row_value,
 };
@@ -41,8 +41,9 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
         }
-        DataRequest::Commit(transaction) if transaction.has_claims() => {
+        DataRequest::Commit(transaction) if is_batch(transaction) => {
             let honest = AtomicBatch::from_transaction(transaction)?;
+            honest.transfers().iter().try_for_each(Transfer::check_new)?;
             require(honest.transaction() == &**transaction, "ops", "are not what the memos say")
         }
         DataRequest::Commit(transaction) if memo::is_special(&transaction.memo) => {
@@ -98,6 +99,10 @@ fn require(holds: bool, field: &str, problem: &str) -> Result<(), Invalid> {
     if holds { Ok(()) } else { Err(Invalid::new(field, problem)) }
 }
 
+fn is_batch(transaction: &Transaction) -> bool {
+    transaction.has_claims() && batch::records(transaction).nth(1).is_some()
+}
+
 fn nodes_only() -> Invalid {
     Invalid::new("request", "only nodes may send this")
 }
@@ -106,12 +111,15 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     let (payer, id) = keys::parse_transfer(&transaction.id)
         .ok_or_else(|| Invalid::new("id", "does not name a transfer"))?;
     let transfer = Transfer::from_memo(id, &transaction.memo)?;
+    transfer.check_new()?;
     let (legs, ops) = (transfer.legs(), &transaction.ops);
     require(transfer.payer() == payer, "id", "does not name the payer")?;
     require(transfer.memo() == transaction.memo, "memo", "is not in its shortest form")?;
-    let same = match transfer.extras {
-        None => legs.len() == ops.len() && legs.iter().zip(ops).all(|(leg, op)| leg.op() == *op),
-        Some(_) => transfer.ops(Leg::op) == *ops,
+    let is_plain = transfer.extras.is_none() && legs[1].amount > 0;
+    let same = if is_plain {
+        legs.len() == ops.len() && legs.iter().zip(ops).all(|(leg, op)| leg.op() == *op)
+    } else {
+        transfer.transaction().ops == *ops
     };
     require(same, "ops", "are not the legs in the memo")
 }
@@ -126,6 +134,7 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
         Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
         Special::Ending(ending) => HoldEnding::from_memo(id, ending)?.transaction(),
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
+        Special::Pointer { .. } => return Err(nodes_only()),
     };
     require(honest == *transaction, "ops", "are not what the memo says")
 }

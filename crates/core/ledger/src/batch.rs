@@ -2,10 +2,13 @@
 //!
 //! A batch is one transaction, under the id of its first transfer. It has one operation for each
 //! account, with that account's legs in order, so a transfer can spend what an earlier one credits. It
-//! *claims* the ids of the other transfers. Each transfer thus ends with an ordinary record and ordinary
+//! *claims* the ids of the other transfers, and the [pointers](pointer) of all. Each transfer thus ends with an ordinary record and ordinary
 //! entries, and nothing that reads those needs to know of batches.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
@@ -15,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo,
+    pointer,
 };
 
 /// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.
@@ -56,6 +60,9 @@ pub struct AtomicBatch {
     /// Its digest in stored format 6. Another batch can be crafted to share that.
     old_digest: [u8; 16],
     transaction: Arc<Transaction>,
+    /// Set if two of its transfers have one id, and share a debited account but not their payer. Such a
+    /// batch cannot run. It can only be the retry of one that was stored without pointers.
+    clash: Option<Invalid>,
 }
 
 /// One of a transfer's own operations.
@@ -88,8 +95,10 @@ impl AtomicBatch {
         let claim =
             |(key, memo)| Op { key, expect: Expect::Anything, action: Action::ClaimId(memo) };
         ops.extend(records.map(claim));
+        ops.extend(transfers.iter().flat_map(Transfer::claims));
         let transaction = Arc::new(Transaction { id, memo, ops, scanned: None });
-        Ok(Self { transfers, digest, old_digest, transaction })
+        let clash = clash(&transfers);
+        Ok(Self { transfers, digest, old_digest, transaction, clash })
     }
 
     /// The batch that `transaction` stands for, if its memos are to be believed.
@@ -98,7 +107,8 @@ impl AtomicBatch {
             let (_, id) = keys::parse_transfer(key).ok_or_else(memo::malformed)?;
             Transfer::from_memo(id, memo)
         };
-        Self::new(records(transaction).map(read).collect::<Result<_, _>>()?)
+        let batch = Self::new(records(transaction).map(read).collect::<Result<_, _>>()?)?;
+        batch.clash.clone().map_or(Ok(batch), Err)
     }
 
     /// Its transfers, in order.
@@ -112,16 +122,20 @@ impl AtomicBatch {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        DataRequest::Commit(self.transaction.clone()).into()
+        match self.clash {
+            None => DataRequest::Commit(self.transaction.clone()).into(),
+            Some(_) => DataRequest::Find(self.transaction.id.clone()).into(),
+        }
     }
 
     /// Reads the answer to [`Self::request`]. `None` if the batch was declined, or its record is of
     /// format 6. Each transfer's [outcome](Self::decline) must then be looked up. It is a conflict if any transfer has an
     /// outcome that is not this batch's.
     pub fn receipts(&self, response: Response) -> Result<Option<Vec<Receipt>>, Error> {
-        let record = match response {
-            Response::Record(Some(record)) => record,
-            Response::Conflict => return Err(Error::IdConflict(Difference::Batch)),
+        let record = match (response, &self.clash) {
+            (Response::Record(Some(record)), _) => record,
+            (Response::Record(None), Some(clash)) => return Err(clash.clone().into()),
+            (Response::IdTaken(_), _) => return Err(Error::IdConflict(Difference::Batch)),
             _ => return Err(Error::Unintelligible),
         };
         let is_proved = self.check_owns(&record)? == self.digest;
@@ -151,10 +165,10 @@ impl AtomicBatch {
     }
 }
 
-/// The key and the memo of each record that a transaction makes.
+/// The key and the memo of each record that a transaction makes, but not its pointers.
 pub(crate) fn records(transaction: &Transaction) -> impl Iterator<Item = (&Key, &[u8])> {
     let claims = transaction.ops.iter().filter_map(|op| match &op.action {
-        Action::ClaimId(memo) => Some((&op.key, &memo[..])),
+        Action::ClaimId(memo) if pointer::target(memo).is_none() => Some((&op.key, &memo[..])),
         _ => None,
     });
     std::iter::once((&transaction.id, &transaction.memo[..])).chain(claims)
@@ -189,6 +203,17 @@ fn check(transfers: &[Transfer]) -> Result<(), Invalid> {
         return Err(Invalid::new(format!("transfers[{place}].id"), "is in the batch twice"));
     };
     Err(Invalid::new("transfers", problem))
+}
+
+/// Blames the first transfer that debits an account under an id that an earlier one has taken there.
+fn clash(transfers: &[Transfer]) -> Option<Invalid> {
+    let mut taken = BTreeSet::new();
+    transfers.iter().enumerate().find_map(|(place, transfer)| {
+        let mut debits = transfer.legs().iter().filter(|leg| leg.amount < 0);
+        let shared = debits.find(|leg| !taken.insert((leg.account, transfer.id())))?.account;
+        let problem = format!("is in the batch twice, and both debit account {shared}");
+        Some(Invalid::new(format!("transfers[{place}].id"), problem))
+    })
 }
 
 fn identities(transfers: &[Transfer]) -> Vec<u8> {

@@ -9,6 +9,9 @@
 //! version subtracts those that it holds, and the sum must come to zero. The transfers of an atomic
 //! batch must also add up to the batch's digest, since one of them can vanish with all its rows.
 //!
+//! The [pointers](crate::pointer) of a timestamp must be just those that its records claimed. If there are
+//! none at all, the records may be older than pointers are, and nothing is missed.
+//!
 //! History is taken one *window* of time after another. As in the [feed](crate::feed), a window that
 //! outgrows its memory is shortened in mid-scan. Nothing here sends anything.
 //!
@@ -25,8 +28,9 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 pub use self::unlisted::Exposure;
 use self::unlisted::Traces;
 use crate::{
-    Amendment, Error, Hold, HoldEnding, Invalid, Leg, Transfer, actions, batch, keys,
+    Amendment, Error, Hold, HoldEnding, Invalid, Transfer, actions, batch, keys,
     memo::{self, Special},
+    pointer,
     user_keys::{self, KeysWritten},
 };
 
@@ -88,14 +92,35 @@ struct Parts {
     has_version: bool,
     /// The transfers that belong to an atomic batch.
     batched: Vec<Transfer>,
+    /// The sums of the hashes of the pointers that records claimed, and of those that were found.
+    claimed_pointers: u128,
+    found_pointers: u128,
     traces: Traces,
     bytes: usize,
 }
 
 impl Parts {
-    fn add_batched(&mut self, transfer: Transfer, record: &Record) {
-        self.bytes += BYTES_PER_ENTRY + size_of_val(transfer.legs()) + record.memo.len();
-        self.batched.push(transfer);
+    /// Takes what a record says of other records: its pointers, and the rest of its batch.
+    fn add_companions(&mut self, ops: &[Op], batched: Option<Transfer>, record: &Record) {
+        for op in ops {
+            if let Action::ClaimId(memo) = &op.action {
+                let claimed = pointer_hash(&op.key, memo);
+                self.claimed_pointers = self.claimed_pointers.wrapping_add(claimed);
+            }
+        }
+        if let Some(transfer) = batched {
+            self.bytes += BYTES_PER_ENTRY + size_of_val(transfer.legs()) + record.memo.len();
+            self.batched.push(transfer);
+        }
+    }
+
+    /// Whether there is more to it than the decline of a single request, which is not counted.
+    fn is_counted(&self) -> bool {
+        self.has_commit || self.has_version || !self.batched.is_empty()
+    }
+
+    fn has_wrong_pointers(&self) -> bool {
+        self.found_pointers != 0 && self.found_pointers != self.claimed_pointers
     }
 }
 
@@ -149,6 +174,14 @@ impl CrossCheck {
 
     /// Takes a record. Each must come once in its window.
     pub fn add_record(&mut self, key: &Key, record: &Record) -> Result<(), Error> {
+        if pointer::target(&record.memo).is_some() {
+            let found = pointer_hash(key, &record.memo);
+            self.change(record.timestamp, |parts| {
+                parts.id.get_or_insert_with(|| key.clone());
+                parts.found_pointers = parts.found_pointers.wrapping_add(found);
+            });
+            return Ok(());
+        }
         if record.outcome != Outcome::Committed {
             return self.add_decline(key, record);
         }
@@ -156,7 +189,7 @@ impl CrossCheck {
         let is_change = matches!(keys::parse_record(key), Some((_, _, Some(keys::Step::Change))));
         let (ops, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
         self.change(record.timestamp, |parts| {
-            for op in ops.iter().filter(|op| op.action != Action::Check) {
+            for op in ops.iter().filter(|op| op.action != Action::Check && !op.action.is_claim()) {
                 parts.difference = parts.difference.wrapping_add(hash(&op.key, op.action.delta()));
             }
             (parts.id, parts.has_commit) = (Some(key.clone()), true);
@@ -170,23 +203,19 @@ impl CrossCheck {
                 None => {}
             }
             parts.traces.is_change |= is_change;
-            if let Some(transfer) = batched {
-                parts.add_batched(transfer, record);
-            }
+            parts.add_companions(&ops, batched, record);
         });
         Ok(())
     }
 
-    /// A decline writes no row, but that of an atomic batch has a record for each transfer.
+    /// A decline writes no row, but it has its pointers, and that of an atomic batch has a record for each
+    /// transfer.
     fn add_decline(&mut self, key: &Key, record: &Record) -> Result<(), Error> {
-        if !memo::has_extras(&record.memo) {
-            return Ok(());
-        }
-        let (_, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
-        if let Some(transfer) = batched {
+        let (ops, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
+        if batched.is_some() || ops.iter().any(|op| op.action.is_claim()) {
             self.change(record.timestamp, |parts| {
                 parts.id.get_or_insert_with(|| key.clone());
-                parts.add_batched(transfer, record);
+                parts.add_companions(&ops, batched, record);
             });
         }
         Ok(())
@@ -241,14 +270,16 @@ impl CrossCheck {
     pub fn finish_window(&mut self) -> Option<Findings> {
         let findings = &mut self.findings;
         for (timestamp, parts) in std::mem::take(&mut self.parts) {
+            let has_wrong_pointers = parts.has_wrong_pointers();
+            findings.checked += u64::from(parts.is_counted() || has_wrong_pointers);
             let Parts { difference, id, has_commit, has_version, batched, traces, .. } = parts;
             // A decline may share its timestamp with a commit, and is no record of that.
             let has_record = has_commit || !has_version;
             let (exposure, counted_after) = (&self.exposure, self.counted_after);
             let lacks_unlisted = exposure.is_torn(timestamp, traces, counted_after);
             findings.doubt = findings.doubt.or(exposure.doubt(timestamp, traces, counted_after));
-            findings.checked += 1;
-            if difference != 0 || lacks_unlisted || !has_record || !batch::are_whole(batched) {
+            let lacks_records = !has_record || has_wrong_pointers || !batch::are_whole(batched);
+            if difference != 0 || lacks_unlisted || lacks_records {
                 findings.torn += 1;
                 if findings.earliest.len() < MAX_NAMED {
                     findings.earliest.push(Torn { timestamp, id, has_record });
@@ -276,7 +307,11 @@ fn hash(key: &[u8], delta: i64) -> u128 {
     }
 }
 
-/// The operations on the ledger's rows that a record stands for, and its transfer if that is one of a
+fn pointer_hash(key: &[u8], memo: &[u8]) -> u128 {
+    xxh3_128_with_seed(&[key, memo].concat(), 0)
+}
+
+/// The operations on the ledger's rows and pointers that a record stands for, and its transfer if that is one of a
 /// batch.
 fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), Invalid> {
     if key.first() == Some(&user_keys::keys::RECORD_PREFIX) {
@@ -285,13 +320,14 @@ fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), In
     let (account, id, _) = keys::parse_record(key).ok_or_else(memo::malformed)?;
     if !memo::is_special(memo) {
         let transfer = Transfer::from_memo(id, memo)?;
-        let ops = transfer.ops(Leg::op);
+        let ops = transfer.transaction().ops;
         return Ok((ops, Some(transfer).filter(|it| it.place_in_batch().is_some())));
     }
     let transaction = match Special::decode(memo).ok_or_else(memo::malformed)? {
         Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
         Special::Ending(ending) => HoldEnding::from_memo(id, ending)?.transaction(),
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
+        Special::Pointer { .. } => return Err(memo::malformed()),
     };
     Ok((transaction.ops, None))
 }

@@ -2,6 +2,8 @@
 
 use tally_types::{ArchiveFault, Denial, Failure, Timestamp};
 
+use crate::AccountId;
+
 /// Input that can never be accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{field}: {problem}")]
@@ -31,8 +33,10 @@ pub enum Difference {
     Reference,
     #[error("with another `reverses`")]
     Reverses,
-    #[error("by another kind of request: transfers, holds and captures share their payer's ids")]
+    #[error("by another kind of request: transfers, holds and captures share an account's ids")]
     Kind,
+    #[error("by another request that debits account {0}; look it up under that account")]
+    SharedAccount(AccountId),
     #[error("by an account in another currency")]
     Currency,
     #[error("by an account with another `allow_negative`")]

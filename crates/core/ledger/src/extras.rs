@@ -72,7 +72,7 @@ impl fmt::Display for Reference {
 /// The identity of a transfer or a hold.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransferKey {
-    /// The debited account with the lowest number.
+    /// The debited account with the lowest number. In a look-up, any debited account will do.
     pub payer: AccountId,
     /// Unique among that account's.
     pub id: TransferId,
@@ -107,10 +107,10 @@ impl Transfer {
         self
     }
 
-    /// Gives it a business date, from 1970 to 2262. Like metadata, that is only kept, and is no part
+    /// Gives it a business date, from 1971 to 2262. Like metadata, that is only kept, and is no part
     /// of its identity.
     pub fn with_effective_at(mut self, date: Timestamp) -> Result<Self, Invalid> {
-        check_date(date)?;
+        check_new_date(date)?;
         self.extras.get_or_insert_default().effective_at = Some(date);
         Ok(self)
     }
@@ -169,6 +169,11 @@ impl Transfer {
         Some(self.extras.as_ref()?.batch.as_ref()?.place)
     }
 
+    /// Checks what is asked of a new transfer, and not of one that is stored.
+    pub(crate) fn check_new(&self) -> Result<(), Invalid> {
+        self.effective_at().map_or(Ok(()), check_new_date)
+    }
+
     /// The operations that come before those of its legs.
     pub(crate) fn preconditions(&self) -> Vec<(Op, Blame)> {
         let Some(extras) = &self.extras else { return Vec::new() };
@@ -194,8 +199,8 @@ impl Transfer {
 }
 
 impl Extras {
-    /// Checks extras that were read from a memo. Whether a reversal quotes its original correctly is
-    /// left to its [`Premise`](crate::Premise).
+    /// Checks extras that were read from a memo, which may have been stored with a date in 1970. Whether
+    /// a reversal quotes its original correctly is left to its [`Premise`](crate::Premise).
     pub fn check(&self) -> Result<(), Invalid> {
         self.effective_at.map_or(Ok(()), check_date)
     }
@@ -205,6 +210,33 @@ impl Extras {
 fn check_date(date: Timestamp) -> Result<(), Invalid> {
     match i64::try_from(date.0) {
         Ok(1..) => Ok(()),
-        _ => Err(Invalid::new("effective_at", "must be after the start of 1970, and before 2262")),
+        _ => Err(Invalid::new("effective_at", "must be from 1971 to 2262")),
     }
+}
+
+/// Every count of seconds, milliseconds or microseconds, and every date that is written as digits, is a
+/// moment in 1970 if it is read as nanoseconds. So that year is refused, however it was written.
+fn check_new_date(date: Timestamp) -> Result<(), Invalid> {
+    const START_OF_1971: Timestamp = Timestamp(365 * 24 * 3600 * 1_000_000_000);
+    if date >= START_OF_1971 {
+        return check_date(date);
+    }
+    let hint = wrong_unit(date).unwrap_or_default();
+    let problem = format!("is before 1971{hint}; write a day such as 2027-01-04, or nanoseconds");
+    Err(Invalid::new("effective_at", problem))
+}
+
+/// If `moment` is what comes of reading something else as nanoseconds, a clause that says what.
+pub fn wrong_unit(moment: Timestamp) -> Option<String> {
+    // In each unit, these are the years from 1973 to 5138.
+    let meant = match moment.0.checked_ilog10()? {
+        7 | 13 if matches!(moment.0 / 10u64.pow(moment.0.ilog10() - 1), 19..=22) => {
+            "a date without its hyphens"
+        }
+        8..=10 => "seconds",
+        11..=13 => "milliseconds",
+        14..=16 => "microseconds",
+        _ => return None,
+    };
+    Some(format!("; it looks like {meant}, but timestamps are nanoseconds"))
 }

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::ending::{Capture, HoldEnding, MAX_CAPTURES, Portion};
 use crate::{
     Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId, keys,
-    memo::Special,
+    memo::Special, pointer,
 };
 
 /// The longest that a hold can last.
@@ -62,7 +62,7 @@ impl Hold {
     pub(crate) fn transaction(&self) -> Transaction {
         let Self { transfer, lasts } = self;
         let owner = self.owner();
-        let ops = transfer.ops(|leg| match leg.amount {
+        let mut ops = transfer.ops(|leg| match leg.amount {
             ..0 => leg.doing(Action::Reserve {
                 owner,
                 amount: leg.amount.unsigned_abs(),
@@ -70,6 +70,7 @@ impl Hold {
             }),
             _ => leg.doing(Action::Check),
         });
+        ops.extend(transfer.claims());
         let memo = Special::Hold { lasts: *lasts, transfer: transfer.memo() }.encode();
         Transaction {
             id: keys::transfer(transfer.payer(), transfer.id()),
@@ -86,7 +87,8 @@ impl Hold {
 
     /// Reads the answer to [`Self::request`].
     pub fn placed(&self, response: Response) -> Result<Placed, Error> {
-        let placed = Placed::found(self.transfer.id(), response)?;
+        let record = pointer::own_record(self.transfer.payer(), response)?;
+        let placed = Placed::found(self.transfer.id(), Response::Record(Some(record)))?;
         let placed = placed.ok_or(Error::IdConflict(Difference::Kind))?;
         self.transfer.check_repeats(&placed.hold.transfer).map(|()| placed)
     }

@@ -1,7 +1,8 @@
 //! The ledger's key layout.
 //!
 //! ```text
-//! 01 | account, big-endian | 00 | id            the record of a transfer, hold or named capture
+//! 01 | account, big-endian | 00 | id            the record of a transfer, hold or named capture,
+//!                                               or a pointer to one
 //! 01 | account, big-endian | 00 | id | ff 00    that of the hold's capture that has no id
 //! 01 | account, big-endian | 00 | id | ff 01    that of the hold's void
 //! 01 | account, big-endian | 00 | id | ff 02    that of a change to the account

@@ -11,9 +11,10 @@
 //! account, and the legs sum to zero in each currency. Accounts open at zero, and money enters from
 //! accounts that may go negative. So all balances always sum to zero, which an [`Audit`] checks.
 //!
-//! **Idempotent transfers.** A transfer is identified by its *payer*, the debited account with the
-//! lowest number, and an id that the client chooses (an idempotency key). The first outcome is kept
-//! under that identity as a *record*, and every retry is answered from the record. The record keeps
+//! **Idempotent transfers.** A transfer has an id that the client chooses (an idempotency key), and
+//! each account can be debited once under an id. The first outcome is kept as a *record* under the id
+//! and the *payer*, which is the debited account with the lowest number. The other debited accounts get
+//! a [`pointer`] to it. Every retry is answered from the record. The record keeps
 //! the legs, so an id that is reused with other legs is an [`Error::IdConflict`]. See Pat Helland,
 //! [Idempotence Is Not a Medical Condition][helland], 2012. Many payment APIs forget a key after a
 //! while. Our records never expire, and a decline is remembered just as a commit is.
@@ -36,6 +37,7 @@
 //! | [`Account`] | A row. Its counter is the balance, and its value is the currency and [`State`] |
 //! | [`Transfer`] | A transaction with one bounded addition for each leg |
 //! | [`Receipt`] | The transaction's record, which lies next to the payer's row |
+//! | A [`pointer`] | The record of an id that the transaction claims under another debited account |
 //! | [`Hold`] | A reservation in each row that it debits |
 //! | [`Reference`] | A row that the transfer makes, and that must not exist before |
 //! | A [reversal](Transfer::reversing) | A transfer that also spends from its original's allowances |
@@ -91,7 +93,7 @@
 //! requests to [`admit()`], and then checks the request's [`Premise`] if it has one. This is
 //! validation, and has nothing to do with the node's admission queue.
 //!
-//! Left out: extending a hold, and listing an account's holds.
+//! Left out: extending a hold.
 //!
 //! [helland]: https://doi.org/10.1145/2181796.2187821
 //! [oneil]: https://doi.org/10.1145/7239.7265
@@ -109,6 +111,7 @@ pub mod feed;
 mod hold;
 pub mod keys;
 mod memo;
+pub mod pointer;
 mod premise;
 mod receipt;
 mod statement;
@@ -121,7 +124,7 @@ pub use audit::*;
 pub use batch::{AtomicBatch, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSFERS};
 pub use change::*;
 pub use error::*;
-pub use extras::{Reference, TransferKey};
+pub use extras::{Reference, TransferKey, wrong_unit};
 pub use hold::*;
 pub use memo::END_OF_METADATA;
 pub use premise::*;

@@ -108,12 +108,14 @@ pub(crate) fn has_extras(memo: &[u8]) -> bool {
     memo.first() == Some(&HAS_EXTRAS)
 }
 
-/// The memo of anything but a transfer. Each `transfer` is the memo of the transfer that is held.
+/// The memo of anything but a transfer. Each `transfer` is the memo of the transfer that is held. A
+/// [pointer](crate::pointer) names the account under which its id has its record.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Special {
     Hold { lasts: Duration, transfer: Value },
     Ending(EndingMemo),
     Change { currency: String, change: Change },
+    Pointer { payer: u64 },
 }
 
 /// The memo of a capture or a void.

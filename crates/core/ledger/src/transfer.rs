@@ -13,7 +13,7 @@ use crate::{
     batch::Membership,
     extras::Extras,
     keys::{self, Step},
-    memo,
+    memo, pointer,
     receipt::Blame,
     row_value,
 };
@@ -25,8 +25,8 @@ pub const MAX_ID_BYTES: usize = 128;
 /// The longest metadata, in bytes.
 pub const MAX_METADATA_BYTES: usize = 16 << 10;
 
-/// A transfer's idempotency key, which the client chooses. It is unique among the payer's
-/// transfers.
+/// A transfer's idempotency key, which the client chooses. It is unique among the transfers and
+/// holds that debit an account.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct TransferId(SmallBytes<38>);
@@ -201,13 +201,16 @@ impl Transfer {
         }
     }
 
+    /// The operations that take its id under the other accounts that it debits.
+    pub(crate) fn claims(&self) -> impl Iterator<Item = Op> {
+        pointer::claims(&self.id, &self.legs)
+    }
+
     pub(crate) fn transaction(&self) -> Transaction {
-        Transaction {
-            id: keys::transfer(self.payer(), &self.id),
-            memo: self.memo(),
-            ops: self.ops(Leg::op),
-            scanned: None,
-        }
+        let mut ops = self.ops(Leg::op);
+        ops.extend(self.claims());
+        let id = keys::transfer(self.payer(), &self.id);
+        Transaction { id, memo: self.memo(), ops, scanned: None }
     }
 
     /// The request that commits it.
@@ -217,7 +220,7 @@ impl Transfer {
 
     /// Reads the answer to [`Self::request`].
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
-        let Response::Record(Some(record)) = response else { return Err(Error::Unintelligible) };
+        let record = pointer::own_record(self.payer(), response)?;
         if memo::is_special(&record.memo) {
             return Err(Error::IdConflict(Difference::Kind));
         }
@@ -249,7 +252,8 @@ impl Transfer {
         Err(Error::IdConflict(difference))
     }
 
-    /// The request that looks a transfer up.
+    /// The request that looks a transfer up. Under any debited account but the payer, it finds a
+    /// [pointer](pointer::redirection).
     pub fn find_request(payer: AccountId, id: &TransferId) -> Request {
         DataRequest::Find(keys::transfer(payer, id)).into()
     }

@@ -22,7 +22,7 @@ fn transaction(request: Request) -> Transaction {
 }
 
 fn requests() -> Vec<Request> {
-    let sale = named(pay("sale", 1, 2, 70)).with_effective_at(Timestamp(5)).unwrap();
+    let sale = named(pay("sale", 1, 2, 70)).with_effective_at(Timestamp(1 << 60)).unwrap();
     let refund = |id| pay(id, 2, 1, 30).reversing(&sale).unwrap();
     let hold = Hold::new(named(pay("hold", 1, 2, 70)), Duration::from_secs(1)).unwrap();
     let receipt =

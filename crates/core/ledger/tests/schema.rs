@@ -100,7 +100,10 @@ fn opening_again_succeeds_only_with_the_same_settings() {
         let refusal = Some(Refusal::Mismatch { value: Value::new(value), minimum });
         NewAccount::new(AccountId(1)).opened(Response::Written { timestamp: Timestamp(9), refusal })
     };
-    assert_eq!(found(b"USD\0", 0), Ok(Opened { timestamp: Timestamp(9), created: false }));
+    assert_eq!(
+        found(b"USD\0", 0),
+        Ok(Opened { timestamp: Timestamp(9), created: false, state: tally_ledger::State::Open })
+    );
     assert_eq!(found(b"EUR\0", 0), Err(Error::IdConflict(Difference::Currency)));
     assert_eq!(found(b"USD\0", i64::MIN), Err(Error::IdConflict(Difference::AllowNegative)));
 }

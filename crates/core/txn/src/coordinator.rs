@@ -277,6 +277,7 @@ impl Coordinator {
             return self.late_vote(vote_id, vote, context);
         };
         match vote {
+            _ if round.ignores(vote_id.op) => {}
             Ok(Vote::Prepared(_)) if round.is_confirming() => {
                 reached("refusal no longer true");
                 self.abort_and_retry(&vote_id, context);
@@ -287,14 +288,22 @@ impl Coordinator {
                 self.vote(vote_id, Ok(Vote::Prepared(at)), context);
             }
             Ok(Vote::Admitted) => round.go_on_unvoted(context),
-            Ok(Vote::Refused(at, Refusal::Changed)) => self.conflict(vote_id.open, at, context),
+            Ok(Vote::Refused(at, Refusal::Changed)) => {
+                let is_claim = round.transaction().ops[vote_id.op as usize].action.is_claim();
+                let response =
+                    if is_claim { Response::IdTaken(vote_id.row) } else { Response::Conflict };
+                self.conflict(vote_id.open, at, &response, context);
+            }
             Ok(Vote::Refused(at, why)) => {
                 let op = vote_id.op;
                 let transaction = first_commit(waiting).map(|(_, transaction)| transaction);
-                if transaction.is_some_and(|it| it.refusal_needs_other_votes(op, &why)) {
+                if transaction.is_some_and(|it| it.refusal_needs_other_rows(op, &why)) {
                     // The refusal may come from stale reads, and must then not use the id up. Keep
                     // it until the other votes show that the reads were good, and the claims too.
                     round.refusals.push(Refused { op, at, why });
+                    self.count(&vote_id, at, context);
+                } else if transaction.is_some_and(|it| it.has_claims()) {
+                    round.decline(Refused { op, at, why }, context);
                     self.count(&vote_id, at, context);
                 } else {
                     self.record(vote_id.open, at, Outcome::Refused { op, why }, context);
@@ -320,8 +329,13 @@ impl Coordinator {
     /// Counts a vote that leaves the attempt under way, and records the outcome if it was the last.
     fn count(&mut self, vote_id: &VoteId, at: Timestamp, context: &mut CoordinatorContext) {
         let round = self.open[vote_id.open].round.as_mut().expect("a voted id has a round");
-        if let Some((at, outcome)) = round.count(vote_id.op, at, context) {
-            self.record(vote_id.open, at, outcome, context);
+        match round.count(vote_id.op, at, context) {
+            Some((at, Outcome::Committed)) if round.is_too_late(at) => {
+                reached("claim passed a deadline");
+                self.retry_above(vote_id.open, at, context);
+            }
+            Some((at, outcome)) => self.record(vote_id.open, at, outcome, context),
+            None => {}
         }
     }
 
@@ -396,10 +410,16 @@ impl Coordinator {
         self.recent_order.push_back((recorded_in, self.recent.insert(id, (record, recorded_in))));
     }
 
-    /// Aborts an attempt whose reads were stale at `at`, and tells every caller that sent the same
-    /// transaction: a stale read stays stale. The id's other callers may have read later, so they get
-    /// another attempt.
-    fn conflict(&mut self, handle: SlabHandle, at: Timestamp, context: &mut CoordinatorContext) {
+    /// Aborts an attempt whose reads were stale at `at`, or whose claim met a record. Neither can mend, so
+    /// every caller that sent the same transaction gets the `response`. The id's other callers get another
+    /// attempt.
+    fn conflict(
+        &mut self,
+        handle: SlabHandle,
+        at: Timestamp,
+        response: &Response,
+        context: &mut CoordinatorContext,
+    ) {
         reached("conflict");
         let waiting = &mut self.open[handle].waiting;
         let (_, stale) = first_commit(waiting).expect("an attempt's caller waits for it");
@@ -413,12 +433,12 @@ impl Coordinator {
         });
         self.abort(handle, None, context);
         for caller in callers {
-            let reply = Effect::Reply(caller, Ok(Response::Conflict), Reveals::up_to(at));
+            let reply = Effect::Reply(caller, Ok(response.clone()), Reveals::up_to(at));
             reply_no_record(reply, context.guard, context.out);
         }
     }
 
-    /// Aborts an attempt that a range has barred, and starts another above the bar.
+    /// Aborts an attempt that a range has barred, or that came too late, and starts another above the bar.
     fn retry_above(
         &mut self,
         handle: SlabHandle,

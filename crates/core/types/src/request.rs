@@ -472,6 +472,9 @@ pub enum Response {
     Archived { through: Timestamp, end: Box<Position> },
     /// Whether the node's store has the file, whole. If not, the file is not staged there either.
     Published(bool),
+    /// This id, which a transaction claims, has another's record. So no copy of the transaction will
+    /// ever have an effect, and its other ids are still free.
+    IdTaken(Key),
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

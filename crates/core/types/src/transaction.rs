@@ -27,12 +27,13 @@ impl Transaction {
         self.snapshot().is_some() || self.ops.iter().any(|op| op.action.takes_rest())
     }
 
-    /// Whether a refusal of this operation counts only once the others have shown the reads and the
-    /// claims to be good. An operation that takes a rest checks that read itself, but no other
-    /// row's. That its reservation is gone is true whatever they hold.
-    pub fn refusal_needs_other_votes(&self, op: u32, why: &Refusal) -> bool {
+    /// Whether a refusal of this operation counts only once the other rows have voted. They must show
+    /// the reads to be good, or which of several ids is the first at fault. An operation that takes a rest
+    /// checks that read itself, but no other row's. That its reservation is gone is true whatever they hold.
+    pub fn refusal_needs_other_rows(&self, op: u32, why: &Refusal) -> bool {
         if !self.ops.get(op as usize).is_some_and(|op| op.action.takes_rest()) {
-            return self.has_reads() || self.has_claims();
+            let has_steps = |op: &Op| matches!(op.action, Action::AddEach(_));
+            return self.has_reads() || self.has_claims() && self.ops.iter().any(has_steps);
         }
         let is_gone = matches!(why, Refusal::TooLate | Refusal::NotReserved);
         !is_gone && self.ops.iter().filter(|op| op.action.takes_rest()).count() > 1
@@ -41,6 +42,16 @@ impl Transaction {
     /// Whether it gives its outcome to other ids too.
     pub fn has_claims(&self) -> bool {
         self.ops.last().is_some_and(|op| op.action.is_claim())
+    }
+
+    /// The deadline that its coordinator must keep. Each row keeps its own operation's, but a claim has
+    /// none, and may be prepared at any timestamp.
+    pub fn deadline_of_claims(&self) -> Option<Timestamp> {
+        if !self.has_claims() {
+            return None;
+        }
+        let deadlines = self.ops.iter().filter_map(|op| op.action.deadline());
+        deadlines.min().filter(|deadline| *deadline < Timestamp::MAX)
     }
 
     /// The timestamp of the reads that the transaction depends on, if there are any.
@@ -241,6 +252,7 @@ impl Action {
     /// A transaction commits at the highest prepare timestamp of its operations. So it is sure to
     /// meet a deadline only if every operation carries that deadline. A transaction with a
     /// `Release` or a `Take` must therefore give the reservation's deadline to all its operations.
+    /// For claims, see [`Transaction::deadline_of_claims`].
     pub fn deadline(&self) -> Option<Timestamp> {
         match self {
             Self::Release { reservation, .. } | Self::Take { reservation, .. } => {

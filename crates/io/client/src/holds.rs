@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use futures::future::try_join;
 use tally_ledger::{
     AccountId, Amendment, AsOf, Capture, Change, Difference, Error, FoundHold, Hold, HoldEnding,
-    MAX_CAPTURES, Placed, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId, keys,
-    metadata_from_response, metadata_request,
+    MAX_CAPTURES, Placed, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId,
+    TransferKey, keys, metadata_from_response, metadata_request,
 };
 use tally_types::{Key, Position, Response, ScanKind, Span, Timestamp, When};
 
@@ -25,37 +25,38 @@ impl<C: Cluster> Client<C> {
         hold.placed(self.call(hold.request()).await?)
     }
 
-    /// Moves some or all of what a hold set aside, and gives the rest back.
+    /// Moves some or all of what a hold set aside, and gives the rest back. Here and below, `account`
+    /// is any that the hold debits.
     ///
     /// A hold has one such capture, which keeps its first outcome as a transfer does. If that is a
     /// decline, the hold stays in force. Only [`Reason::UnknownHold`] is not kept.
     pub async fn capture(
         &self,
-        payer: AccountId,
+        account: AccountId,
         id: &TransferId,
         portion: &Portion,
     ) -> Result<Receipt, Error> {
-        self.capture_as(payer, id, Capture::Unnamed, portion).await
+        self.capture_as(account, id, Capture::Unnamed, portion).await
     }
 
     /// As [`Self::capture`], but the capture may have an id of its own, and then need not be final.
     /// It is a transfer of the payer's, with that id.
     pub async fn capture_as(
         &self,
-        payer: AccountId,
+        account: AccountId,
         id: &TransferId,
         capture: Capture,
         portion: &Portion,
     ) -> Result<Receipt, Error> {
-        match self.held(payer, id).await? {
+        match self.held(account, id).await? {
             Ok(placed) => self.end_hold(&placed.capture_as(capture, portion)?).await,
             Err(unknown_hold) => Ok(unknown_hold),
         }
     }
 
     /// Gives back all that is left of a hold. Like a capture, it keeps its first outcome.
-    pub async fn void(&self, payer: AccountId, id: &TransferId) -> Result<Receipt, Error> {
-        match self.held(payer, id).await? {
+    pub async fn void(&self, account: AccountId, id: &TransferId) -> Result<Receipt, Error> {
+        match self.held(account, id).await? {
             Ok(placed) => self.end_hold(&placed.void()).await,
             Err(unknown_hold) => Ok(unknown_hold),
         }
@@ -64,17 +65,21 @@ impl<C: Cluster> Client<C> {
     /// A hold that was placed and not declined, or else the decline of whatever needed it.
     async fn held(
         &self,
-        payer: AccountId,
+        account: AccountId,
         id: &TransferId,
     ) -> Result<Result<Placed, Receipt>, Error> {
         let held = |placed: &Placed| placed.receipt.status == Status::Committed;
-        if let Some(placed) = self.placed(payer, id).await?.filter(held) {
+        if let Some(placed) = self.placed(account, id).await?.filter(held) {
             return Ok(Ok(placed));
         }
         // A decline needs a timestamp at which it is true, and only a read can fix one.
-        let timestamp = self.balance(payer, When::Now).await?.timestamp;
-        let status = Status::Declined { account: payer, reason: Reason::UnknownHold };
-        Ok(self.placed(payer, id).await?.filter(held).ok_or(Receipt { payer, timestamp, status }))
+        let timestamp = self.balance(account, When::Now).await?.timestamp;
+        let status = Status::Declined { account, reason: Reason::UnknownHold };
+        Ok(self.placed(account, id).await?.filter(held).ok_or(Receipt {
+            payer: account,
+            timestamp,
+            status,
+        }))
     }
 
     /// Sends the capture or the void of a hold that is at hand, which saves looking it up.
@@ -150,22 +155,22 @@ impl<C: Cluster> Client<C> {
     /// Looks up a hold, and what had become of it at one moment. `None` if there was none then.
     pub async fn find_hold(
         &self,
-        payer: AccountId,
+        account: AccountId,
         id: &TransferId,
         when: When,
     ) -> Result<AsOf<Option<FoundHold>>, Error> {
-        let read = self.hold_so_far(payer, id, when).await?;
+        let read = self.hold_so_far(account, id, when).await?;
         if read.value.is_some() {
             return Ok(read);
         }
-        // A decline need not pass the payer's row, so one could still be dated before the read.
+        // A decline need not pass the account's row, so one could still be dated before the read.
         // A scan of the id, though it asks for nothing, waits until that is no longer so.
-        let (key, at) = (keys::transfer(payer, id), read.timestamp);
+        let (key, at) = (keys::transfer(account, id), read.timestamp);
         let end = Position::of(Key::concat(&[&key, &[0]]));
         let span = Span { start: Position::of(key), end };
         let again = async {
             self.scan(span, at, ScanKind::Commits(at), Via::Route).await?;
-            self.hold_so_far(payer, id, When::At(at)).await
+            self.hold_so_far(account, id, When::At(at)).await
         };
         again.await.map_err(|error| error.at_timestamp(matches!(when, When::At(_))))
     }
@@ -174,29 +179,45 @@ impl<C: Cluster> Client<C> {
     /// it names no moment at which there was none.
     pub async fn find_hold_now(
         &self,
-        payer: AccountId,
+        account: AccountId,
         id: &TransferId,
     ) -> Result<Option<AsOf<FoundHold>>, Error> {
-        Ok(self.hold_so_far(payer, id, When::Now).await?.transpose())
+        Ok(self.hold_so_far(account, id, When::Now).await?.transpose())
     }
 
     /// As [`Self::find_hold`], but a hold that is not found may yet be declined before that moment.
     async fn hold_so_far(
         &self,
-        payer: AccountId,
+        account: AccountId,
         id: &TransferId,
         when: When,
     ) -> Result<AsOf<Option<FoundHold>>, Error> {
-        // Every step of a hold that commits writes the payer's row. Once that is read, none can
-        // come at or below the read's timestamp, and those that did have their records.
-        let timestamp = self.balance(payer, when).await?.timestamp;
-        let Some(placed) = self.placed(payer, id).await? else {
+        // Once the account is read, no hold that debits it can come at or below the read's timestamp.
+        let timestamp = self.balance(account, when).await?.timestamp;
+        let Some(placed) = self.placed(account, id).await? else {
             return Ok(AsOf { timestamp, value: None });
         };
-        let named = self.named_captures(payer, id, When::At(timestamp), MAX_CAPTURES);
-        let (mut endings, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
+        let value = self.hold_as_of(placed, account, timestamp).await?;
+        Ok(AsOf { timestamp, value })
+    }
+
+    /// What had become of a hold by `at`, at which the account `read` has been read.
+    pub(crate) async fn hold_as_of(
+        &self,
+        placed: Placed,
+        read: AccountId,
+        at: Timestamp,
+    ) -> Result<Option<FoundHold>, Error> {
+        let TransferKey { payer, id } = placed.hold.transfer().key();
+        // Every step of a hold that commits writes the payer's row. Once that is read, none can
+        // come at or below the read's timestamp, and those that did have their records.
+        if read != payer {
+            self.balance(payer, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
+        }
+        let named = self.named_captures(payer, &id, When::At(at), MAX_CAPTURES);
+        let (mut endings, unnamed) = try_join(named, self.unnamed_endings(payer, &id)).await?;
         endings.extend(unnamed);
-        Ok(AsOf { timestamp, value: placed.as_of(timestamp, &endings) })
+        Ok(placed.as_of(at, &endings))
     }
 
     /// Looks up the hold that was placed with this reference, as it is now.
@@ -208,8 +229,12 @@ impl<C: Cluster> Client<C> {
         self.find_hold_now(owner.payer, &owner.id).await
     }
 
-    async fn placed(&self, payer: AccountId, id: &TransferId) -> Result<Option<Placed>, Error> {
-        Placed::found(id, self.call(Transfer::find_request(payer, id)).await?)
+    pub(crate) async fn placed(
+        &self,
+        account: AccountId,
+        id: &TransferId,
+    ) -> Result<Option<Placed>, Error> {
+        Placed::found(id, self.find_record(account, id).await?.1)
     }
 
     /// Whatever may have ended a hold, up to `through` at least. Of its named captures, only the last can.

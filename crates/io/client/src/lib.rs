@@ -20,7 +20,7 @@
 //!
 //! # Idempotent retries
 //!
-//! A transfer is identified by its payer and its [`TransferId`], which is an idempotency key. The
+//! A transfer has a [`TransferId`], an idempotency key that each account can be debited under once. The
 //! cluster keeps a transfer's first outcome for good, and answers every retry with that outcome, so
 //! a retry never moves money twice. The client retries each request until its timeout, and
 //! [`with_retries`] goes on for longer.
@@ -54,6 +54,7 @@ mod history;
 mod holds;
 mod keys;
 mod moments;
+mod open_holds;
 mod payments;
 mod restore;
 mod retry;
@@ -67,7 +68,8 @@ pub use cluster::{Client, Cluster, Via};
 pub use driver::{Inbox, Transport};
 pub use history::HistoryId;
 pub use keys::Page;
-pub use moments::{DATE_FORMATS, MOMENT_FORMATS, parse_date, parse_moment, refuse_before};
+pub use moments::{parse_date, parse_moment, refuse_before};
+pub use open_holds::HoldPage;
 pub use payments::in_order;
 pub use retry::with_retries;
 pub use session::{Session, Settings};

@@ -8,34 +8,50 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use chrono::{DateTime, SecondsFormat};
-use tally_ledger::{Error, Invalid, keys};
+use tally_ledger::{Error, Invalid, keys, wrong_unit};
 use tally_types::{RangeRequest, Response, Timestamp};
 
 use crate::{Client, Cluster};
 
-/// What [`parse_moment`] takes, for error messages.
-pub const MOMENT_FORMATS: &str =
+const MOMENT_FORMATS: &str =
     "nanoseconds since 1970, or an RFC 3339 time such as 2027-01-04T09:30:00Z";
 
-/// Reads nanoseconds since the Unix epoch, or an RFC 3339 time. A time that no timestamp can hold
-/// becomes the first timestamp or the last.
-pub fn parse_moment(text: &str) -> Option<Timestamp> {
+/// Reads nanoseconds since the Unix epoch, or an RFC 3339 time, or else says what is wrong with the text.
+/// A time that no timestamp can hold becomes the first timestamp or the last.
+pub fn parse_moment(text: &str) -> Result<Timestamp, String> {
+    read_moment(text).ok_or_else(|| match read_day(text) {
+        Some(_) => format!("is a whole day; give a moment in it, such as {text}T00:00:00Z"),
+        None => misfit(text, MOMENT_FORMATS),
+    })
+}
+
+/// Reads a business date: a moment, or a day, which stands for its start in UTC.
+pub fn parse_date(text: &str) -> Result<Timestamp, String> {
+    let date = read_moment(text).or_else(|| read_day(text));
+    date.ok_or_else(|| misfit(text, &format!("a day such as 2027-01-04, {MOMENT_FORMATS}")))
+}
+
+fn read_moment(text: &str) -> Option<Timestamp> {
     if text.bytes().all(|byte| byte.is_ascii_digit()) {
         return text.parse().ok().map(Timestamp);
     }
     let time = DateTime::parse_from_rfc3339(text).ok()?;
-    let nanos =
-        i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos());
+    // Chrono gives a leap second as a second's worth of extra nanoseconds. It must stay in its day.
+    let fraction = time.timestamp_subsec_nanos().min(999_999_999);
+    let nanos = i128::from(time.timestamp()) * 1_000_000_000 + i128::from(fraction);
     Some(Timestamp(nanos.clamp(0, u64::MAX.into()) as u64))
 }
 
-/// What [`parse_date`] takes, for error messages.
-pub const DATE_FORMATS: &str =
-    "a date such as 2027-01-04, an RFC 3339 time, or nanoseconds since 1970";
+fn read_day(text: &str) -> Option<Timestamp> {
+    read_moment(&format!("{text}T00:00:00Z"))
+}
 
-/// Reads a business date: a moment, or a day, which stands for its start in UTC.
-pub fn parse_date(text: &str) -> Option<Timestamp> {
-    parse_moment(text).or_else(|| parse_moment(&format!("{text}T00:00:00Z")))
+/// Why `text` is in none of these `formats`.
+fn misfit(text: &str, formats: &str) -> String {
+    match read_moment(&format!("{text}Z")) {
+        Some(_) => "has no time zone; end it with Z for UTC, or an offset such as -05:00".into(),
+        None => format!("must be {formats}"),
+    }
 }
 
 /// Blames `field` if its `moment` is before the books `began`.
@@ -45,18 +61,8 @@ pub fn refuse_before(began: Timestamp, field: &str, moment: Timestamp) -> Result
     }
     let time = DateTime::from_timestamp_nanos(began.0.try_into().unwrap_or(i64::MAX));
     let time = time.to_rfc3339_opts(SecondsFormat::Nanos, true);
-    let mut problem = format!("is before the books began, at {time}");
-    // In each unit, these are the years from 1973 to 5138.
-    let unit = match moment.0.checked_ilog10() {
-        Some(8..=10) => Some("seconds"),
-        Some(11..=13) => Some("milliseconds"),
-        Some(14..=16) => Some("microseconds"),
-        _ => None,
-    };
-    if let Some(unit) = unit {
-        problem += &format!("; it looks like {unit}, but timestamps are nanoseconds");
-    }
-    Err(Invalid::new(field, problem))
+    let hint = wrong_unit(moment).unwrap_or_default();
+    Err(Invalid::new(field, format!("is before the books began, at {time}{hint}")))
 }
 
 impl<C: Cluster> Client<C> {
@@ -90,6 +96,7 @@ fn a_moment_is_nanoseconds_or_rfc_3339() {
         ("1799000000000000001", Some(1_799_000_000_000_000_001)),
         ("1970-01-01T00:00:01.000000002Z", Some(1_000_000_002)),
         ("1970-01-01T00:00:00-01:00", Some(3_600_000_000_000)),
+        ("1970-01-01T23:59:60Z", Some(86_399_999_999_999)),
         ("1969-12-31T00:00:00Z", Some(0)),
         ("9999-12-31T00:00:00Z", Some(u64::MAX)),
         ("2027-01-04T09:30:00", None),
@@ -97,6 +104,6 @@ fn a_moment_is_nanoseconds_or_rfc_3339() {
         ("+1", None),
         ("", None),
     ] {
-        assert_eq!(parse_moment(text), nanos.map(Timestamp), "{text}");
+        assert_eq!(parse_moment(text).ok(), nanos.map(Timestamp), "{text}");
     }
 }

@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use tally_ledger::{
     Account, AccountId, AsOf, AtomicBatch, Error, Invalid, NewAccount, Opened, Receipt, Reference,
-    Status, Transfer, TransferId, TransferKey, keys,
+    Status, Transfer, TransferId, TransferKey, keys, pointer,
 };
 use tally_types::{Position, Response, Timestamp, When};
 
@@ -69,8 +69,25 @@ impl<C: Cluster> Client<C> {
         &self,
         reference: &Reference,
     ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        let Some(owner) = self.owner_of(reference).await?.value else { return Ok(None) };
-        self.find_transfer(owner.payer, &owner.id).await
+        Ok(self.transfer_with(reference).await?.ok())
+    }
+
+    /// As [`Self::find_transfer_by_reference`], but says in words why there is none. The reference may
+    /// be that of a hold, whose named captures move money without it.
+    pub async fn transfer_with(
+        &self,
+        reference: &Reference,
+    ) -> Result<Result<(Transfer, Receipt), String>, Error> {
+        let name = reference.as_str();
+        let Some(TransferKey { payer, id }) = self.owner_of(reference).await?.value else {
+            return Ok(Err(format!("no transfer has committed with the reference {name:?}")));
+        };
+        Ok(self.find_transfer(payer, &id).await?.ok_or_else(|| {
+            format!(
+                "the reference {name:?} is that of the hold {id:?} of account {payer}, which may have \
+                 moved money in captures with ids of their own; look the hold up"
+            )
+        }))
     }
 
     /// The transfer or hold that committed with this reference.
@@ -81,14 +98,14 @@ impl<C: Cluster> Client<C> {
         Reference::owner(self.call(reference.request()).await?)
     }
 
-    /// Looks a transfer up. `None` says that it has no outcome yet, not that it never will. A hold
+    /// Looks a transfer up under any account that it debits. `None` says that it has no outcome yet, not that it never will. A hold
     /// counts as a transfer once it has a committed capture with no id. A capture with an id is one.
     pub async fn find_transfer(
         &self,
-        payer: AccountId,
+        account: AccountId,
         id: &TransferId,
     ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        let Some((transfer, mut receipt)) = self.find_unexplained(payer, id).await? else {
+        let Some((transfer, mut receipt)) = self.find_unexplained(account, id).await? else {
             return Ok(None);
         };
         if let Some(hold) = transfer.hold() {
@@ -100,14 +117,29 @@ impl<C: Cluster> Client<C> {
     /// As [`Self::find_transfer`], but a capture that came too late is not told how its hold ended.
     async fn find_unexplained(
         &self,
-        payer: AccountId,
+        account: AccountId,
         id: &TransferId,
     ) -> Result<Option<(Transfer, Receipt)>, Error> {
-        let response = self.call(Transfer::find_request(payer, id)).await?;
+        let (payer, response) = self.find_record(account, id).await?;
         let taken = matches!(response, Response::Record(Some(_)));
         match Transfer::found(id, response)? {
             None if taken => self.find_capture(payer, id).await,
             found => Ok(found),
+        }
+    }
+
+    /// Looks up the record that has this id under `account`, by way of its pointer if there is one. Returns
+    /// the account that it lies under, too.
+    pub(crate) async fn find_record(
+        &self,
+        account: AccountId,
+        id: &TransferId,
+    ) -> Result<(AccountId, Response), Error> {
+        let response = self.call(Transfer::find_request(account, id)).await?;
+        let Some(payer) = pointer::redirection(&response) else { return Ok((account, response)) };
+        match self.call(Transfer::find_request(payer, id)).await? {
+            found @ Response::Record(Some(_)) => Ok((payer, found)),
+            _ => Err(Error::Unintelligible),
         }
     }
 

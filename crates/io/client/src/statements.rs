@@ -252,7 +252,7 @@ fn cut_short(asked: Option<Timestamp>, used: Timestamp) -> Option<Timestamp> {
     asked.is_some_and(|asked| asked != used).then_some(used)
 }
 
-fn check_limit(limit: u32) -> Result<(), Invalid> {
+pub(crate) fn check_limit(limit: u32) -> Result<(), Invalid> {
     match limit {
         1..=MAX_ENTRIES => Ok(()),
         _ => Err(Invalid::new("limit", format!("must be 1 to {MAX_ENTRIES}"))),

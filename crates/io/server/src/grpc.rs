@@ -113,6 +113,7 @@ service!(Ledger {
     void_hold(VoidHoldRequest) -> Receipt = Api::void_hold;
     get_hold(GetHoldRequest) -> RecordedHold = Api::get_hold;
     find_hold(FindRequest) -> RecordedHold = Api::find_hold;
+    list_holds(ListHoldsRequest) -> HoldPage = Api::list_holds;
     freeze_account(ChangeStateRequest) for Caller -> Receipt = Api::freeze_account;
     unfreeze_account(ChangeStateRequest) for Caller -> Receipt = Api::unfreeze_account;
     close_account(ChangeStateRequest) for Caller -> Receipt = Api::close_account;

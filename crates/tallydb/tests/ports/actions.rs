@@ -129,7 +129,7 @@ async fn only_a_treasurer_or_an_admin_lets_an_account_go_below_zero() {
     let [app, treasurer] = [Role::App, Role::Treasurer].map(|role| secure.token(role));
     let post = |token: &str, path: &str, body| secure.ask(1, token, &format!("POST {path}"), body);
     let bank = json!({"id": 1, "allow_negative": true});
-    let limit = |limit: i64| json!({"credit_limit": limit});
+    let limit = |limit: i64| json!({"id": limit.to_string(), "credit_limit": limit});
 
     post(&app, "/v1/accounts", bank.clone()).problem(403, "forbidden");
     let batch = post(&app, "/v1/accounts/batch", json!({"accounts": [bank, {"id": 2}]})).ok();

@@ -252,8 +252,10 @@ fn holds_states_metadata_and_users_keys_are_restored() {
     source.post("/v1/holds", hold).ok();
     let (commit, ending) = old.write("one", &[("kept", Some("old")), ("gone", Some("soon"))]);
     let full = source.back_up(&[], archive);
-    source.post("/v1/accounts/300/freeze", json!({})).ok();
-    source.post("/v1/accounts/2/metadata", json!({"metadata": {"name": "Ann"}})).ok();
+    source.post("/v1/accounts/300/freeze", json!({"id": "frozen"})).ok();
+    source
+        .post("/v1/accounts/2/metadata", json!({"id": "named", "metadata": {"name": "Ann"}}))
+        .ok();
     old.write("two", &[("kept", Some("new")), ("gone", None)]);
     source.back_up(&["--incremental"], archive);
 

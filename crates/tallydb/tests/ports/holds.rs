@@ -80,8 +80,9 @@ fn a_hold_is_captured_voided_or_left_to_expire() {
 fn an_account_is_annotated_lent_to_frozen_and_closed() {
     let cluster = Cluster::start(1);
     let path = |verb: &str| format!("/v1/accounts/300/{verb}");
-    let first = cluster.post(&path("metadata"), json!({"metadata": {"name": "Bob"}})).ok();
-    cluster.post(&path("metadata"), json!({"metadata": null})).ok();
+    let first =
+        cluster.post(&path("metadata"), json!({"id": "1", "metadata": {"name": "Bob"}})).ok();
+    cluster.post(&path("metadata"), json!({"id": "2", "metadata": null})).ok();
     assert_eq!(cluster.get(&path("metadata")).ok()["metadata"], Value::Null);
     let then = cluster.get(&path(&format!("metadata?at={}", text(&first["timestamp"])))).ok();
     assert_eq!(then["metadata"]["name"], "Bob");
@@ -91,21 +92,76 @@ fn an_account_is_annotated_lent_to_frozen_and_closed() {
     cluster.post("/v1/accounts", json!({"id": 300})).ok();
     assert_eq!(cluster.declined("/v1/transfers", transfer("1", 300, 2, 51)), "insufficient_funds");
     cluster.post("/v1/transfers", transfer("2", 300, 2, 50)).ok();
-    assert_eq!(cluster.declined(&path("close"), json!({})), "account_not_empty");
+    assert_eq!(cluster.declined(&path("close"), json!({"id": "3"})), "account_not_empty");
 
-    (0..2).for_each(|_| drop(cluster.post(&path("freeze"), json!({})).ok()));
+    for id in ["once", "again"] {
+        cluster.post(&path("freeze"), json!({"id": id})).ok();
+    }
     let account = cluster.get("/v1/accounts/300").ok();
     assert_eq!([&account["state"], &account["credit_limit"]], ["frozen", "50"]);
     assert_eq!(cluster.declined("/v1/transfers", transfer("3", 2, 300, 50)), "account_frozen");
-    cluster.post(&path("unfreeze"), json!({})).ok();
+    cluster.post(&path("unfreeze"), json!({"id": "5"})).ok();
     cluster.post("/v1/transfers", transfer("4", 2, 300, 50)).ok();
-    cluster.post(&path("close"), json!({})).ok();
+    cluster.post(&path("close"), json!({"id": "6"})).ok();
     assert_eq!(cluster.declined("/v1/transfers", transfer("5", 2, 300, 1)), "account_closed");
-    assert_eq!(cluster.declined(&path("metadata"), json!({"metadata": 1})), "account_closed");
+    assert_eq!(
+        cluster.declined(&path("metadata"), json!({"id": "7", "metadata": 1})),
+        "account_closed"
+    );
 
-    cluster.post("/v1/accounts/404/freeze", json!({})).problem(404, "not_found");
-    cluster.post("/v1/accounts/1/credit_limit", json!({"credit_limit": 5})).problem(400, "invalid");
+    cluster.post("/v1/accounts/404/freeze", json!({"id": "8"})).problem(404, "not_found");
+    cluster
+        .post("/v1/accounts/1/credit_limit", json!({"id": "9", "credit_limit": 5}))
+        .problem(400, "invalid");
     assert_eq!(cluster.post("/v1/audits", json!({})).ok()["accounts"], 3);
+}
+
+#[test]
+fn no_change_to_an_account_is_made_twice() {
+    let cluster = Cluster::start(1);
+    let path = |verb: &str| format!("/v1/accounts/300/{verb}");
+    let seen = || {
+        let account = cluster.get("/v1/accounts/300").ok();
+        let metadata = cluster.get(&path("metadata")).ok()["metadata"].take();
+        json!([account["state"], account["credit_limit"], metadata])
+    };
+    let earlier = [
+        ("unfreeze", json!({})),
+        ("credit_limit", json!({"credit_limit": 500})),
+        ("metadata", json!({"metadata": "old"})),
+    ];
+    for (verb, body) in earlier.iter().chain(&[("freeze", json!({})), ("close", json!({}))]) {
+        assert_eq!(cluster.post(&path(verb), body.clone()).problem(400, "invalid"), "id");
+    }
+    let send_earlier = || {
+        earlier.clone().map(|(verb, mut body)| {
+            body["id"] = verb.into();
+            cluster.post(&path(verb), body).ok()
+        })
+    };
+    let receipts = send_earlier();
+    cluster.post(&path("credit_limit"), json!({"id": "1", "credit_limit": 0})).ok();
+    cluster.post(&path("metadata"), json!({"id": "2", "metadata": "new"})).ok();
+    cluster.post(&path("freeze"), json!({"id": "3"})).ok();
+    assert_eq!(send_earlier(), receipts);
+    assert_eq!(seen(), json!(["frozen", "0", "new"]));
+}
+
+#[test]
+fn answers_say_what_a_repeated_or_misplaced_request_found() {
+    let cluster = Cluster::start(1);
+    let mut order = hold("order", 10, 3_600_000);
+    order["reference"] = "order-9".into();
+    cluster.post("/v1/holds", order).ok();
+    cluster.post("/v1/accounts/2/holds/order/capture", json!({"id": "parcel"})).ok();
+    let missing = cluster.get("/v1/transfers?reference=order-9");
+    assert!(missing.text.contains("is that of the hold"), "{}", missing.text);
+    missing.problem(404, "not_found");
+
+    assert_eq!(cluster.post("/v1/accounts", json!({"id": 7})).ok()["state"], "open");
+    cluster.post("/v1/accounts/7/close", json!({"id": "goodbye"})).ok();
+    assert_eq!(cluster.post("/v1/accounts", json!({"id": 7})).ok()["state"], "closed");
+    assert_eq!(cluster.run("account open 7").unwrap()["results"][0]["result"], "closed");
 }
 
 #[test]

@@ -71,7 +71,8 @@ fn a_retry_with_its_legs_in_another_order_is_the_same_transfer() {
     assert_eq!([cluster.balance(2), cluster.balance(5), cluster.balance(300)], ["970", "90", "20"]);
 
     assert_eq!(cluster.get("/v1/accounts/2/transfers/a").ok()["payer"], "2");
-    cluster.get("/v1/accounts/5/transfers/a").problem(404, "not_found");
+    assert_eq!(cluster.get("/v1/accounts/5/transfers/a").ok()["payer"], "2");
+    cluster.get("/v1/accounts/1/transfers/a").problem(404, "not_found");
 
     let too_much = [(300, 500), (5, -500), (1, 30), (2, -30)];
     let declined = post_all(&cluster, "/v1/transfers", json!({"id": "b"}), too_much, 422);
@@ -93,7 +94,7 @@ fn the_order_of_legs_does_not_matter_to_a_hold_or_its_capture() {
 
     // A capture has no operation for a credit that it leaves out, so 300 is not in its usual place.
     post_all(&cluster, "/v1/holds", hold("b"), LEGS, 200);
-    cluster.post("/v1/accounts/300/freeze", json!({})).ok();
+    cluster.post("/v1/accounts/300/freeze", json!({"id": "frozen"})).ok();
     let legs = json!([{"account": 300, "amount": 1}, {"account": 2, "amount": -1}]);
     let declined =
         cluster.post("/v1/accounts/2/holds/b/capture", json!({"legs": legs})).expect(422);

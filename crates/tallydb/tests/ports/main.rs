@@ -21,6 +21,7 @@ mod overloads;
 mod payments;
 mod process;
 mod security;
+mod shared_ids;
 mod slow_clients;
 #[cfg(feature = "sql")]
 mod sql;

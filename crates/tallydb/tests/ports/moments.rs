@@ -169,3 +169,55 @@ fn an_unknown_or_repeated_query_parameter_is_invalid_on_every_route() {
     cluster.get("/v1/nothing?a=1").problem(404, "not_found");
     cluster.send("DELETE", "/v1/accounts/2?at=1", "").problem(405, "method_not_allowed");
 }
+
+#[test]
+fn a_business_date_is_read_as_it_was_meant_or_refused_with_the_cause() {
+    let cluster = Cluster::start(1);
+    let send = |id: &str, date: &Value| {
+        let mut transfer = crate::transfer(id, 2, 300, 1);
+        transfer["effective_at"] = date.clone();
+        cluster.post("/v1/transfers", transfer)
+    };
+    for (date, cause) in [
+        (json!("20261231"), "without its hyphens"),
+        (json!(20261231), "without its hyphens"),
+        (json!("20261231093000"), "without its hyphens"),
+        (json!(1798675200), "like seconds"),
+        (json!(1798675200000_u64), "like milliseconds"),
+        (json!("1798675200000000"), "like microseconds"),
+        (json!(46387), "before 1971"),
+        (json!("1970-01-21T19:37:55Z"), "before 1971"),
+        (json!("1969-12-31"), "before 1971"),
+        (json!("2263-01-01"), "to 2262"),
+        (json!("2026-12-31T23:30:00"), "no time zone"),
+        (json!("31/12/2026"), "a day such as"),
+        (json!("2026-02-30"), "a day such as"),
+        (json!(1798675200.5), "whole number"),
+    ] {
+        let answer = send("refused", &date);
+        assert!(answer.text.contains(cause), "{date}: {}", answer.text);
+        assert_eq!(answer.problem(400, "invalid"), "effective_at");
+        let date = date.as_str().map_or(date.to_string(), String::from);
+        let (code, _) =
+            cluster.run(&format!("transfer send 2=-1 300=1 --effective-at {date}")).unwrap_err();
+        assert_eq!(code, INVALID, "{date}");
+    }
+    for (date, meant) in [
+        ("2026-12-31", "2026-12-31T00:00:00.000000000Z"),
+        ("1971-01-01", "1971-01-01T00:00:00.000000000Z"),
+        ("1798675200000000000", "2026-12-31T00:00:00.000000000Z"),
+        ("2026-12-31T01:00:00+01:00", "2026-12-31T00:00:00.000000000Z"),
+        ("2016-12-31T23:59:60Z", "2016-12-31T23:59:59.999999999Z"),
+    ] {
+        let id = date.replace([':', '+'], "");
+        send(&id, &json!(date)).ok();
+        let found = cluster.get(&format!("/v1/accounts/2/transfers/{id}")).ok();
+        assert_eq!(rfc3339(nanos(&found["effective_at"])), meant);
+    }
+    for (moment, cause) in [("2026-12-31", "whole day"), ("2026-12-31T23:30:00", "no time zone")] {
+        for (field, answer) in ask_everywhere(&cluster, moment) {
+            assert!(answer.text.contains(cause), "{moment}: {}", answer.text);
+            assert_eq!(answer.problem(400, "invalid"), field);
+        }
+    }
+}

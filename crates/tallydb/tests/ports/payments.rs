@@ -381,7 +381,7 @@ fn a_currency_may_have_a_longer_code() {
         cluster.post("/v1/audits", json!({})).ok()["totals"],
         json!({"USD": "0", "USDC": "0"})
     );
-    cluster.post("/v1/accounts/11/freeze", json!({})).ok();
+    cluster.post("/v1/accounts/11/freeze", json!({"id": "frozen"})).ok();
 }
 
 #[tokio::test]

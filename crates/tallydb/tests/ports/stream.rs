@@ -101,6 +101,7 @@ pub fn gist(reply: &Reply) -> String {
         Reply::Statement(it) => it.entries[0].id.clone(),
         Reply::Opened(it) => it.id.to_string(),
         Reply::HoldReceipt(it) => it.status,
+        Reply::Holds(it) => it.holds.into_iter().map(|hold| hold.id).collect(),
         Reply::Hold(it) => it.status,
         Reply::Results(it) => {
             let gists = it.results.into_iter().map(|result| match result.outcome.unwrap() {
@@ -136,6 +137,7 @@ async fn every_call_works_on_a_stream_and_a_bad_one_fails_alone() {
         (hold("room"), "held"),
         (hold("car"), "held"),
         (read(2), "500"),
+        (Call::ListHolds(ListHoldsRequest { account: 2, limit: Some(1), cursor: None }), "car"),
         (
             Call::CaptureHold(CaptureHoldRequest { payer, id: id("room"), ..Default::default() }),
             "captured",

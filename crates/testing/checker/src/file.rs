@@ -144,7 +144,7 @@ pub fn check_file(file: &File, scratch: &Path) -> io::Result<Report> {
                 survey.take(
                     event,
                     |step| by_time.push(step.timestamp >> WINDOW_BITS, step),
-                    |said| by_id.push(FixedState::default().hash_one(said.id) % shards, said),
+                    |said| by_id.push(FixedState::default().hash_one(said.id.id) % shards, said),
                 );
             })?;
         }

@@ -34,7 +34,8 @@ pub enum Op {
     Open { account: u64, terms: Terms, answer: Result<Opened, Failure> },
     /// Sending a transfer, for the first time or again.
     Transfer { id: TransferId, legs: Legs, answer: Result<Outcome, Failure> },
-    /// Looking a transfer up. `legs` are those of the answer, or empty if it had none.
+    /// Looking a transfer up. `legs` are those of the answer, or empty if it had none. `id` has the payer
+    /// of the transfer that was found, or else the account that was asked.
     Lookup { id: TransferId, legs: Legs, answer: Option<Outcome> },
     /// Reading balances, all as of `timestamp`.
     Read { when: When, timestamp: u64, balances: Balances },
@@ -171,12 +172,19 @@ pub enum Fact {
     Reference { digest: u64, owner: Option<TransferId> },
     /// How many captures a hold had had, and what they had taken from its payer.
     Captures { id: TransferId, count: u32, taken: i64 },
+    /// As a `Hold` with no stage, to a request that named this `account` of the hold's, and read no other.
+    UnknownHold { id: TransferId, account: u64 },
+    /// How many holds were in force against an account, and what they still held there.
+    OpenHolds { account: u64, count: u32, held: i128 },
 }
 
 impl Fact {
     pub(crate) fn account(self) -> u64 {
         match self {
-            Self::AccountStatus { account, .. } | Self::Metadata { account, .. } => account,
+            Self::AccountStatus { account, .. }
+            | Self::Metadata { account, .. }
+            | Self::OpenHolds { account, .. }
+            | Self::UnknownHold { account, .. } => account,
             Self::Hold { id, .. } | Self::Captures { id, .. } => id.payer,
             Self::Reference { owner, .. } => owner.map_or(0, |owner| owner.payer),
         }

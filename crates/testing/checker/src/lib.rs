@@ -9,7 +9,8 @@
 //!
 //! 1. `survey` turns each read, statement and audit into steps: assertions about one timestamp.
 //! 2. `identity` gathers every request that names one transfer. They must agree on one outcome,
-//!    which becomes a step too. This is the check that transfers are idempotent.
+//!    which becomes a step too. This is the check that transfers are idempotent, and that no account
+//!    is debited twice under one id.
 //! 3. `replay` takes the steps in timestamp order through a plain model of the books, in which a
 //!    hold expires when the replay gets there. The transfers of an atomic batch share a timestamp,
 //!    and go in the batch's order.

@@ -59,6 +59,8 @@ pub enum Violation {
     TwoOutcomes { id: TransferId, first: Outcome, second: Outcome },
     #[error("transfer {id} was answered with one outcome for two different sets of legs")]
     TwoBodies { id: TransferId },
+    #[error("transfer {id} has an outcome, though {owner} debits account {account} under that id")]
+    IdReused { id: TransferId, account: u64, owner: TransferId },
     #[error("transfer {id} was told of a conflict, but no other legs took its identity")]
     FalseConflict { id: TransferId },
     #[error("transfer {id} was acknowledged at {acknowledged}, but not found at {asked}")]
@@ -123,9 +125,11 @@ impl Violation {
     pub fn promise(&self) -> Promise {
         use Violation::*;
         match self {
-            TwoOutcomes { .. } | TwoBodies { .. } | Forgotten { .. } | Lost { .. } => {
-                Promise::Durability
-            }
+            TwoOutcomes { .. }
+            | TwoBodies { .. }
+            | IdReused { .. }
+            | Forgotten { .. }
+            | Lost { .. } => Promise::Durability,
             OutOfOrder { .. } | OutOfSequence { .. } => Promise::Order,
             ReferenceReused { .. } | Overreversed { .. } | TornBatch { .. } => Promise::Snapshots,
             WrongMoment { .. } | WrongCommit { .. } | WrongDecline { .. } => Promise::Snapshots,

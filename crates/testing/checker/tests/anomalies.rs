@@ -533,3 +533,35 @@ fn an_ordered_batch_has_rising_timestamps() {
     passes(&sequence([30, 40]));
     finds!(OutOfSequence { .. }, sequence([40, 30]));
 }
+
+/// Transfer 1, in which the mint and one other account each pay 5 to account 3, which does not exist.
+fn jointly(span: [u64; 2], other: u64, answer: Result<Outcome, Failure>) -> Event {
+    let leg = |account, amount| Leg { account, amount, currency: Currency::USD };
+    send(span, 1, [leg(other, -5), leg(MINT, -5), leg(3, 10)].into(), answer)
+}
+
+#[test]
+fn an_id_is_used_once_for_each_debited_account() {
+    let unknown_payee = |timestamp| declined(timestamp, Reason::UnknownAccount);
+    let first = || jointly([30, 40], 1, unknown_payee(35));
+    passes(&[first(), jointly([50, 60], 2, Err(Conflict))]);
+    passes(&[first(), jointly([50, 60], 2, Err(Unknown))]);
+    passes(&[first(), send([50, 60], 1, legs(MINT, 2, 5), Err(Conflict))]);
+    passes(&[first(), send([50, 60], 1, legs(2, 3, 5), unknown_payee(55))]);
+    finds!(IdReused { account: MINT, .. }, [first(), jointly([50, 60], 2, unknown_payee(55))]);
+    finds!(IdReused { .. }, [first(), send([50, 60], 1, legs(MINT, 2, 5), committed(55))]);
+    finds!(FalseConflict { .. }, [first(), send([50, 60], 1, legs(2, MINT, 5), Err(Conflict))]);
+    finds!(FalseConflict { .. }, [jointly([30, 40], 1, Err(Conflict))]);
+    let both = report(&[1, 2].map(|other| jointly([30, 40], other, Err(Conflict))));
+    assert!(matches!(both.violations[..], [FalseConflict { .. }, FalseConflict { .. }]), "{both}");
+}
+
+#[test]
+fn a_transfer_is_found_under_each_debited_account() {
+    let first = || jointly([30, 40], 1, declined(35, Reason::UnknownAccount));
+    let missed = |span, payer| {
+        event(span, Op::Lookup { id: TransferId { payer, id: 1 }, legs: Legs::new(), answer: None })
+    };
+    passes(&[first(), missed([32, 33], MINT), missed([50, 60], 3)]);
+    finds!(Forgotten { .. }, [first(), missed([50, 60], MINT)]);
+}

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use futures::future::join_all;
 use tally_client::{AccountId, Currency, Leg, NewAccount, Transfer, TransferId};
 use tally_types::{Timestamp, When};
-use tally_workload::recorder::{AccountOp, AccountOpGenerator, PaymentOpGenerator};
+use tally_workload::recorder::{self, AccountOp, AccountOpGenerator, PaymentOpGenerator};
 
 use crate::{RecordingClient, Rng};
 
@@ -257,7 +257,8 @@ impl Generator {
             2 if !self.recent.is_empty() => {
                 let earlier = self.earlier();
                 id = earlier.id().clone();
-                earlier.payer()
+                let debited = recorder::debited(&earlier);
+                debited[self.recent.len() % debited.len()]
             }
             3..=5 => BANK,
             _ => accounts[0],

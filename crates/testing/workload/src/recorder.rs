@@ -34,8 +34,20 @@ pub fn transfer(transfer: &Transfer, answer: &Result<Receipt, Error>) -> Op {
     Op::Transfer { id: identity(transfer.payer(), transfer.id()), legs: legs(transfer), answer }
 }
 
-/// The look-up of a transfer.
-pub fn lookup(payer: AccountId, id: &TransferId, found: Option<(Transfer, Receipt)>) -> Op {
+/// The accounts that a transfer debits. The first is its payer, unless it is a capture.
+pub fn debited(transfer: &Transfer) -> Vec<AccountId> {
+    transfer.legs().iter().filter(|leg| leg.amount < 0).map(|leg| leg.account).collect()
+}
+
+/// The account that stands in for a transfer's payer, to show that any debited account will do.
+fn last_debited(transfer: &Transfer) -> AccountId {
+    debited(transfer).pop().unwrap_or(transfer.payer())
+}
+
+/// The look-up of a transfer under `account`. An answer that does not debit that account is put down to
+/// it all the same, so that the checker finds that nobody sent it.
+pub fn lookup(account: AccountId, id: &TransferId, found: Option<(Transfer, Receipt)>) -> Op {
+    let payer = found.as_ref().map_or(account, |(found, _)| payer_behind(account, found));
     let (legs, answer) = found.map(|(it, receipt)| (legs(&it), outcome(&receipt))).unzip();
     Op::Lookup { id: identity(payer, id), legs: legs.unwrap_or_default(), answer }
 }
@@ -137,6 +149,10 @@ pub fn failure(error: &Error) -> Failure {
         | Error::Archive(_)
         | Error::ClockUncertain => Failure::Refused,
     }
+}
+
+fn payer_behind(account: AccountId, found: &Transfer) -> AccountId {
+    if debited(found).contains(&account) { found.payer() } else { account }
 }
 
 fn identity(payer: AccountId, id: &TransferId) -> check::TransferId {

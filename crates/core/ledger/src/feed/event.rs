@@ -114,6 +114,8 @@ impl Kind {
                 }
             }
             Special::Change { .. } => Self::Amendment(Amendment::from_memo(account, id, memo)?),
+            // A window drops these.
+            Special::Pointer { .. } => return Err(memo::malformed()),
         })
     }
 }

@@ -1,9 +1,11 @@
 //! The commits of one span of time, gathered from all ranges in bounded memory.
 
 use tally_types::{
-    Committed, ScanKind, Timestamp,
+    Committed, CommittedBody, ScanKind, Timestamp,
     testhooks::{Bug, planted, reached},
 };
+
+use crate::pointer;
 
 /// The commits above one timestamp and up to another, as far as scans have found them.
 ///
@@ -36,8 +38,12 @@ impl Window {
     }
 
     /// Takes what a scan found, which may have been asked for before the window was shortened.
+    /// A pointer is no commit of its own.
     pub fn add(&mut self, mut commits: Vec<Committed>) {
         commits.retain(|commit| self.after < commit.timestamp && commit.timestamp <= self.through);
+        commits.retain(|commit| {
+            !matches!(&commit.body, CommittedBody::Memo(memo) if pointer::target(memo).is_some())
+        });
         self.bytes += commits.iter().map(Committed::bytes).sum::<usize>();
         self.commits.append(&mut commits);
         while self.bytes > self.max_bytes && self.shorten() {}

@@ -4,8 +4,9 @@
 //! nothing for any other. A capture that is not final takes part of them. All are refused once the
 //! reservations have lapsed.
 //!
-//! A *named* capture has an id of its own, and is a transfer like any other of its payer's. A hold
-//! can have many, and they spend from an allowance that counts them, whose history is therefore the
+//! A *named* capture has an id of its own, and is a transfer like any other of its payer's. It takes
+//! that id under every account that the hold debits, whatever it moves. A hold can have many,
+//! and they spend from an allowance that counts them, whose history is therefore the
 //! list of them. The void, and the one capture that may have no id, lie under the hold's id.
 //!
 //! Reservations bound what the captures debit. That bounds the credit too, unless the hold has
@@ -31,6 +32,7 @@ use crate::{
     extras::Extras,
     keys::{self, Allowance, Step},
     memo::{self, EndingMemo, Special},
+    pointer,
     receipt::Blame,
 };
 
@@ -315,10 +317,12 @@ impl HoldEnding {
     }
 
     pub(crate) fn transaction(&self) -> Transaction {
+        let held = self.hold.transfer.legs();
+        let claims = self.capture.id().into_iter().flat_map(|id| pointer::claims(id, held));
         Transaction {
             id: self.key(),
             memo: Special::Ending(self.memo()).encode(),
-            ops: self.ops().into_iter().map(|(op, _)| op).collect(),
+            ops: self.ops().into_iter().map(|(op, _)| op).chain(claims).collect(),
             scanned: None,
         }
     }
@@ -333,7 +337,7 @@ impl HoldEnding {
     /// is judged by the amounts that it names, so it must have been worked out [anew](Self::after)
     /// before it can trust the decline of a capture that was not of the rest.
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
-        let record = record(response)?.ok_or(Error::Unintelligible)?;
+        let record = pointer::own_record(self.hold.transfer.payer(), response)?;
         let (first, receipt) = Self::from_record(self.id().clone(), &record)?
             .ok_or(Error::IdConflict(Difference::Kind))?;
         let takes_the_same = first.amounts == self.amounts || first.is_rest && self.is_rest;

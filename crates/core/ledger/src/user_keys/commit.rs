@@ -9,7 +9,7 @@ use tally_types::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{memo, user_keys::keys};
+use crate::{memo, pointer, user_keys::keys};
 
 /// A record's memo ends with a mark and a digest, which tell a repeated commit from another that
 /// has the same identity. The mark is never part of a transfer's metadata, which comes before it.
@@ -68,8 +68,9 @@ impl Commit {
             let count = count.to_le_bytes();
             transaction.memo = Value::concat(&[&transaction.memo, &mark, &count, &mark, &digest]);
         }
-        // After the legs, so that a refusal's number is that of its leg.
-        transaction.ops.extend(ops);
+        // After the legs, so that a refusal's number is that of its leg. Claims stay last.
+        let first_claim = transaction.ops.partition_point(|op| !op.action.is_claim());
+        transaction.ops.splice(first_claim..first_claim, ops);
         transaction.scanned = scanned;
         Ok(Self { transaction: Arc::new(transaction), transfer: transfer.map(Box::new) })
     }
@@ -102,11 +103,13 @@ impl Commit {
     /// Reads the answer to [`Self::request`]. After [`Error::Unverifiable`], the
     /// [evidence](Self::evidence) may still tell.
     pub fn ending(&self, response: Response) -> Result<Ending, Error> {
-        let record = match &response {
-            Response::Conflict => return Ok(Ending::Conflict),
-            Response::Record(Some(record)) => record,
+        let record = &match (response, &self.transfer) {
+            (Response::Conflict, _) => return Ok(Ending::Conflict),
+            (response, Some(transfer)) => pointer::own_record(transfer.payer(), response)?,
+            (Response::Record(Some(record)), None) => record,
             _ => return Err(Error::Unintelligible),
         };
+        let response = Response::Record(Some(record.clone()));
         let own = &self.transaction;
         let is_own = !is_general(own)
             || record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..]);
@@ -192,8 +195,9 @@ pub(crate) fn keys_written(key: &[u8], record: &Record) -> Option<KeysWritten> {
     })
 }
 
-/// Whether a transaction touches users' keys, and not only the ledger's. Users' rows come last.
+/// Whether a transaction touches users' keys, and not only the ledger's. Only claims come after
+/// users' rows.
 pub(crate) fn is_general(transaction: &Transaction) -> bool {
-    let last = transaction.ops.last();
+    let last = transaction.ops.iter().rfind(|op| !op.action.is_claim());
     transaction.scanned.is_some() || last.is_some_and(|op| keys::parse_row(&op.key).is_some())
 }

@@ -1,18 +1,23 @@
 //! Claims: one transaction that gives its outcome to several ids. The ledger's atomic batches are built
-//! on them, so that every transfer in a batch is as idempotent as if it had been sent alone.
+//! on them, so that every transfer in a batch is as idempotent as if it had been sent alone. So is a
+//! transfer that debits several accounts, and takes its id under each.
 //!
 //! The transaction runs under one of the ids, and has an [`Action::ClaimId`](tally_types::Action::ClaimId)
 //! for each of the others. A claim is prepared by way of its id's coordinator, which is in the same range:
 //!
 //! | The id | The claim |
 //! |---|---|
-//! | has a record | is refused, as a conflict, so nothing is recorded under any id |
+//! | has a record | is refused, so the caller hears `IdTaken`, and nothing is recorded under any id |
 //! | has an attempt under way | aborts its own attempt, since waiting could deadlock |
 //! | has neither | goes on to `rows/claims.rs`, and the id is *claimed* |
 //!
 //! A claimed id stays open, and its commits and look-ups wait as they would for an attempt of its own.
 //! So an id that is not claimed costs nothing extra. A refusal of the transaction is recorded only once
 //! all its claims are prepared, because it too must become the outcome of every id. See `refusals`.
+//!
+//! A claim is never refused for being late, since even that refusal must reach its id. So a transaction
+//! that has both claims and a deadline logs no staging record. Its coordinator sees the commit timestamp
+//! first, and tries again above the deadline if a claim has passed it. The rows then refuse.
 
 use std::sync::Arc;
 

@@ -38,7 +38,7 @@ impl Plan {
         let patience = if is_alone {
             // The attempt has no intents yet, so nobody waits for it.
             Patience::Anyone
-        } else if !uses_counter(action) || ops.len() > MAX_NARROW_OPS && action.delta() > 0 {
+        } else if !uses_counter(action) || is_wide(ops) && action.delta() > 0 {
             Patience::Older
         } else {
             // A transfer that waited here would block its other accounts, and through their
@@ -128,6 +128,12 @@ pub(super) fn is_precondition(op: &Op) -> bool {
         || matches!(op.action, Action::Spend { .. } | Action::SpendEach { .. })
 }
 
+/// Claims do not count here, since they wait only where two requests race for one id.
 fn never_waits_with_intents(ops: &[Op]) -> bool {
-    ops.len() <= MAX_NARROW_OPS && ops.iter().all(|op| uses_counter(&op.action))
+    !is_wide(ops) && ops.iter().all(|op| uses_counter(&op.action) || op.action.is_claim())
+}
+
+/// Whether it has too many rows to find them all free at once. Claims come last, and are no rows.
+fn is_wide(ops: &[Op]) -> bool {
+    ops.get(MAX_NARROW_OPS).is_some_and(|op| !op.action.is_claim())
 }

@@ -5,8 +5,9 @@
 //! ```text
 //! First ─▶ Local ─┬─▶ (record)                  every row is in this range
 //!                 ├─▶ Remote ─▶ (record)        parallel commit
-//!                 ├─▶ Remote ─▶ Confirming ─▶ (record)       a claim lies above the refusal
-//!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     the transaction scanned
+//!                 ├─▶ Declining ─▶ (record)     a row has refused, and the claims are still to vote
+//!                 ├─▶ ... ─▶ Confirming ─▶ (record)       a claim lies above the refusal
+//!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, or has claims and a deadline
 //! Recovery ─▶ (record)
 //! ```
 
@@ -39,11 +40,13 @@ enum Phase {
     /// The staging record is in this log entry, and the rows of other ranges have been asked.
     Remote(u64),
     /// The rows of other ranges have been asked, with no staging record, since intents alone cannot
-    /// commit a transaction that scanned.
+    /// commit a transaction that scanned, or one whose claims may pass its deadline.
     Unstaged,
     /// Every row has voted, and the scanned spans are being read again.
     Rechecking,
-    /// Every row has voted, and one that refused is being asked again, above the claims.
+    /// One row's refusal is to be the outcome, once the claims are prepared. The other rows do not matter.
+    Declining,
+    /// Every vote is in, and the row that refused is being asked again, above the claims.
     Confirming,
     /// An earlier tenure logged the staging record, and may have told the client that the attempt
     /// committed.
@@ -75,6 +78,10 @@ pub(super) struct Round {
     pub contended: Vec<u32>,
     /// How many votes have been asked for and are still to come.
     missing: usize,
+    /// How many claims are prepared.
+    prepared_claims: usize,
+    /// The operation whose refusal has made the other rows' votes needless, if any.
+    decisive: Option<u32>,
     /// The highest prepare timestamp so far.
     highest: Timestamp,
     /// The highest prepare timestamp of a claim.
@@ -112,6 +119,8 @@ impl Round {
             voted_first: plan.first_op,
             contended: Vec::new(),
             missing: usize::from(plan.first_op.is_some()),
+            prepared_claims: 0,
+            decisive: None,
             highest: began,
             claimed: Timestamp::ZERO,
             refusals: Vec::new(),
@@ -148,6 +157,8 @@ impl Round {
             voted_first: None,
             contended: Vec::new(),
             missing,
+            prepared_claims: 0,
+            decisive: None,
             highest,
             claimed: Timestamp::ZERO,
             refusals: Vec::new(),
@@ -201,6 +212,7 @@ impl Round {
             && transaction.ops[number as usize].action.is_claim()
         {
             self.claimed = self.claimed.max(prepared);
+            self.prepared_claims += 1;
         }
         self.missing -= 1;
         self.advance(context);
@@ -220,6 +232,36 @@ impl Round {
         (self.phase, self.missing) = (Phase::Confirming, 1);
         self.ask(op, false, context);
         None
+    }
+
+    /// Makes this refusal the outcome, whatever the other rows say. Its vote is still to be counted, and so
+    /// are those of the claims, since their ids must get the outcome too. A row that has not been asked by
+    /// now never is, so a transfer that is bound to be declined ties up no more of anybody's money.
+    #[cold]
+    pub fn decline(&mut self, refused: Refused, context: &mut CoordinatorContext) {
+        let ops = &self.transaction().ops;
+        let claims = ops.partition_point(|op| !op.action.is_claim()) as u32..ops.len() as u32;
+        if matches!(self.phase, Phase::First | Phase::Local) {
+            for claim in claims.clone().filter(|claim| Some(*claim) != self.voted_first) {
+                self.ask(claim, false, context);
+            }
+        }
+        (self.phase, self.missing) = (Phase::Declining, 1 + claims.len() - self.prepared_claims);
+        (self.decisive, self.refusals) = (Some(refused.op), vec![refused]);
+    }
+
+    /// Whether the vote on this operation has become needless. Its row hears the decision as any other does.
+    pub fn ignores(&self, op: u32) -> bool {
+        self.decisive.is_some_and(|decisive| {
+            op != decisive && !self.transaction().ops[op as usize].action.is_claim()
+        })
+    }
+
+    /// Whether a commit at `at` would miss the transaction's deadline. Only an attempt with no staging
+    /// record can find that, and it is still free to abort.
+    pub fn is_too_late(&self, at: Timestamp) -> bool {
+        self.phase == Phase::Rechecking
+            && self.transaction().deadline_of_claims().is_some_and(|deadline| at >= deadline)
     }
 
     /// The first row, in another range, has admitted its operation. The attempt goes on without
@@ -255,8 +297,8 @@ impl Round {
     /// them. This is the "parallel" in parallel commits.
     fn ask_others(&mut self, context: &mut CoordinatorContext) {
         (self.locked, self.missing) = (context.guard.uptime, self.ask_rest(false, context));
-        let Transaction { id, scanned, .. } = self.transaction();
-        if scanned.is_some() {
+        let transaction @ Transaction { id, scanned, .. } = self.transaction();
+        if scanned.is_some() || transaction.deadline_of_claims().is_some() {
             self.phase = Phase::Unstaged;
         } else if self.missing > 0 {
             self.lock = Some(self.stage(id, &mut context.out.redo.locks));
@@ -313,8 +355,7 @@ impl Round {
     /// Reads the scanned spans at the commit timestamp, which is now known. Returns how many spans
     /// there are.
     fn recheck(&self, context: &mut CoordinatorContext) -> usize {
-        let scanned = self.transaction().scanned.as_ref();
-        let scanned = scanned.expect("only an attempt that scanned is unstaged");
+        let Some(scanned) = &self.transaction().scanned else { return 0 };
         for Span { start, end } in scanned.spans.iter().cloned() {
             let (open, attempt) = (self.open, self.attempt);
             let vote_id = VoteId { open, attempt, op: 0, row: start.key.clone() };
@@ -331,6 +372,7 @@ impl Round {
             | Phase::Local
             | Phase::Unstaged
             | Phase::Rechecking
+            | Phase::Declining
             | Phase::Confirming => None,
             Phase::Remote(index) => Some(index),
             Phase::Recovery => Some(0),

@@ -40,6 +40,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("GET /v1/accounts/{id}/entries",                 "Ledger/ListEntries",      Read),
     ("GET /v1/accounts/{payer}/transfers/{id}",       "Ledger/GetTransfer",      Read),
     ("GET /v1/accounts/{payer}/holds/{id}",           "Ledger/GetHold",          Read),
+    ("GET /v1/accounts/{id}/holds",                   "Ledger/ListHolds",        Read),
     ("GET /v1/transfers",                             "Ledger/FindTransfer",     Read),
     ("GET /v1/holds",                                 "Ledger/FindHold",         Read),
     ("GET /v1/accounts/{account}/metadata",           "Ledger/GetMetadata",      Read),
@@ -113,6 +114,7 @@ pub fn of_stream_call(call: &Call) -> Permission {
         | Call::GetTransfer(_)
         | Call::ListEntries(_)
         | Call::GetHold(_)
+        | Call::ListHolds(_)
         | Call::FindTransfer(_)
         | Call::FindHold(_) => Read,
         Call::CreateTransfer(_)

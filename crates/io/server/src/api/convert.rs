@@ -186,6 +186,14 @@ impl RecordedHold {
     }
 }
 
+impl HoldPage {
+    /// A page that was read as of `at`.
+    pub fn new(page: &client::HoldPage, at: Timestamp) -> Self {
+        let holds = page.holds.iter().map(|found| RecordedHold::new(found, at));
+        Self { holds: holds.collect(), next: page.next.map(|next| next.0) }
+    }
+}
+
 impl Account {
     /// The answer to a read of the account `id`.
     pub(crate) fn found(

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use tally_client::{self as client, AccountId, Change, Portion, Reference, TransferId, When};
+use tally_client::{
+    self as client, AccountId, Change, Portion, Reference, Timestamp, TransferId, When,
+};
 
 use super::{
-    Api, Result,
+    Api, DEFAULT_PAGE, Result,
     convert::{self, parse_legs, when},
 };
 use crate::{access::Caller, proto::*};
@@ -72,6 +74,17 @@ impl Api {
         Ok(RecordedHold::new(&read.value, read.timestamp))
     }
 
+    pub async fn list_holds(&self, request: ListHoldsRequest) -> Result<HoldPage> {
+        let list = async {
+            let ListHoldsRequest { account, limit, cursor } = request;
+            let (limit, cursor) = (limit.unwrap_or(DEFAULT_PAGE), cursor.map(Timestamp));
+            let read = self.reader().open_holds(AccountId(account), limit, cursor).await?;
+            read.transpose().ok_or_else(|| Problem::no_account(account))
+        };
+        let read = self.metrics.observe("list_holds", list).await?;
+        Ok(HoldPage::new(&read.value, read.timestamp))
+    }
+
     pub async fn freeze_account(
         &self,
         caller: &Caller,
@@ -123,8 +136,9 @@ impl Api {
         change: Change,
     ) -> Result<Receipt> {
         let make = async {
-            let id = id.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-            let id = TransferId::new(&id)?;
+            // Without an id, nothing could tell a retry from a new change.
+            let missing = "is required, so that a retry cannot make the change twice";
+            let id = TransferId::new(&id.ok_or_else(|| Problem::invalid("id", missing))?)?;
             let client = caller.acting_through(self.client());
             let made = client.change_account(AccountId(account), &id, change).await?;
             Ok(Receipt::of_change(made.ok_or_else(|| Problem::no_account(account))?))

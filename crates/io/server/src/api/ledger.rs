@@ -159,10 +159,8 @@ impl Api {
         FindRequest { reference }: FindRequest,
     ) -> Result<RecordedTransfer> {
         let find = async {
-            let found =
-                self.client().find_transfer_by_reference(&Reference::new(&reference)?).await?;
-            let missing = || format!("no transfer has committed with the reference {reference:?}");
-            found.ok_or_else(|| Problem::not_found(missing()))
+            let found = self.client().transfer_with(&Reference::new(&reference)?).await?;
+            found.map_err(Problem::not_found)
         };
         let (transfer, outcome) = self.metrics.observe("find_transfer", find).await?;
         Ok(RecordedTransfer::new(&transfer, outcome))
@@ -243,7 +241,12 @@ async fn open(client: &Client<OnBehalf>, account: NewAccount) -> Result<OpenedAc
     let id = account.id;
     let opened = client.open_account(account.try_into()?).await?;
     let status = if opened.created { "created" } else { "exists" }.into();
-    Ok(OpenedAccount { id, status, timestamp: opened.timestamp.0 })
+    Ok(OpenedAccount {
+        id,
+        status,
+        timestamp: opened.timestamp.0,
+        state: opened.state.as_str().into(),
+    })
 }
 
 async fn commit(client: &Client, transfer: Transfer) -> std::result::Result<Receipt, Error> {

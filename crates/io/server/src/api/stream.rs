@@ -216,6 +216,7 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
         }
         Call::FindTransfer(request) => Reply::Transfer(api.find_transfer(request).await?),
         Call::FindHold(request) => Reply::Hold(api.find_hold(request).await?),
+        Call::ListHolds(request) => Reply::Holds(api.list_holds(request).await?),
     })
 }
 
@@ -231,8 +232,9 @@ fn weight(call: &Call) -> usize {
         }
         Call::GetAccount(_) | Call::OpenAccount(_) => 1,
         Call::GetBalances(request) => request.accounts.len().max(1),
-        Call::ListEntries(request) => {
-            (request.limit.unwrap_or(DEFAULT_PAGE) as usize).clamp(1, MAX_PAGE_WEIGHT)
+        Call::ListEntries(ListEntriesRequest { limit, .. })
+        | Call::ListHolds(ListHoldsRequest { limit, .. }) => {
+            (limit.unwrap_or(DEFAULT_PAGE) as usize).clamp(1, MAX_PAGE_WEIGHT)
         }
         Call::GetTransfer(_)
         | Call::FindTransfer(_)

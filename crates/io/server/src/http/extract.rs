@@ -7,7 +7,7 @@ use axum::{
     http::request::Parts,
 };
 use serde::de::DeserializeOwned;
-use tally_client::{MOMENT_FORMATS, parse_moment};
+use tally_client::parse_moment;
 
 use super::json::{self, decimal};
 use crate::{
@@ -78,11 +78,10 @@ pub fn parameter<T: decimal::Integer>(
 pub fn moment(query: &Option<String>, name: &str) -> Result<Option<u64>, Problem> {
     let Some(text) = find(query, name) else { return Ok(None) };
     match parse_moment(&text) {
-        Some(moment) => Ok(Some(moment.0)),
-        None => Err(Problem::invalid(
-            name,
-            format!("must be {MOMENT_FORMATS}, with any + written as %2B"),
-        )),
+        Ok(moment) => Ok(Some(moment.0)),
+        Err(problem) => {
+            Err(Problem::invalid(name, format!("{problem}, with any + written as %2B")))
+        }
     }
 }
 

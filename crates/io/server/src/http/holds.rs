@@ -15,7 +15,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{Payload, Segments, moment, number, text},
+    extract::{Payload, Segments, moment, number, parameter, text},
     json::{self, decimal, verbatim},
     ledger::{Outcome, status_of},
 };
@@ -27,6 +27,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(capture_hold))
         .routes(routes!(void_hold))
         .routes(routes!(get_hold))
+        .routes(routes!(list_holds))
         .routes(routes!(freeze_account))
         .routes(routes!(unfreeze_account))
         .routes(routes!(close_account))
@@ -46,8 +47,8 @@ struct NewCapture {
     #[serde(default, deserialize_with = "some_legs")]
     #[schema(min_items = 2)]
     legs: Vec<Leg>,
-    /// Makes the capture a transfer of the payer's, with this id. A hold can have 1,000 such captures,
-    /// and one with no id.
+    /// Makes the capture a transfer with this id, which is taken under each account that the hold debits.
+    /// A hold can have 1,000 such captures, and one with no id.
     id: Option<String>,
     /// Whether the rest is given back, as it is by default. Otherwise the rest stays held, and the
     /// capture needs an id.
@@ -73,6 +74,7 @@ struct Void {}
 #[serde(deny_unknown_fields)]
 struct StateChange {
     /// Names the change, so that it is made once however often it is sent.
+    #[schema(value_type = String, required)]
     id: Option<String>,
 }
 
@@ -80,6 +82,7 @@ struct StateChange {
 #[serde(deny_unknown_fields)]
 struct CreditLimitChange {
     /// Names the change, so that it is made once however often it is sent.
+    #[schema(value_type = String, required)]
     id: Option<String>,
     /// How far below zero a debit or a hold may take what is available.
     #[serde(with = "decimal")]
@@ -91,6 +94,7 @@ struct CreditLimitChange {
 #[serde(deny_unknown_fields)]
 struct MetadataChange {
     /// Names the change, so that it is made once however often it is sent.
+    #[schema(value_type = String, required)]
     id: Option<String>,
     /// Any JSON value of up to 16 KiB. Null removes it.
     #[serde(with = "verbatim")]
@@ -142,7 +146,7 @@ async fn void_hold(
     api.void_hold(VoidHoldRequest { payer: number("payer", &payer)?, id }).await.map(outcome)
 }
 
-/// Looks a hold up, now or at a past timestamp.
+/// Looks a hold up under any account that it debits, now or at a past timestamp.
 #[utoipa::path(get, path = "/v1/accounts/{payer}/holds/{id}",
     params(("payer" = String, Path), ("id" = String, Path),
         ("at" = Option<String>, Query, description = "A timestamp or an RFC 3339 time.")),
@@ -154,6 +158,22 @@ async fn get_hold(
 ) -> Answer<RecordedHold> {
     let (payer, at) = (number("payer", &payer)?, moment(&query, "at")?);
     api.get_hold(GetHoldRequest { payer, id, at }).await.map(Json)
+}
+
+/// Lists the holds that are in force against an account, newest first.
+#[utoipa::path(get, path = "/v1/accounts/{id}/holds",
+    params(("id" = String, Path),
+        ("limit" = Option<u32>, Query, description = "1 to 1,000; 100 by default."),
+        ("cursor" = Option<String>, Query, description = "The `next` of the previous page.")),
+    responses((status = 200, body = HoldPage, description = "Done.")))]
+async fn list_holds(
+    State(api): State<Arc<Api>>,
+    Segments(id): Segments<String>,
+    RawQuery(query): RawQuery,
+) -> Answer<HoldPage> {
+    let (account, limit) = (number("id", &id)?, parameter(&query, "limit")?);
+    let request = ListHoldsRequest { account, limit, cursor: moment(&query, "cursor")? };
+    api.list_holds(request).await.map(Json)
 }
 
 /// Finds the hold that was placed with a reference.

@@ -215,25 +215,23 @@ pub mod decimal {
 
 /// An optional timestamp, which may also be given as an RFC 3339 time.
 pub mod moment {
-    use tally_client::{MOMENT_FORMATS, Timestamp, parse_moment};
+    use tally_client::{Timestamp, parse_moment};
 
     pub use super::decimal::serialize;
     use super::*;
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-        from.deserialize_any(Moment { formats: MOMENT_FORMATS, parse: parse_moment })
+        from.deserialize_any(Moment(parse_moment))
     }
 
-    pub(super) struct Moment {
-        pub formats: &'static str,
-        pub parse: fn(&str) -> Option<Timestamp>,
-    }
+    /// Holds what reads its text.
+    pub(super) struct Moment(pub fn(&str) -> Result<Timestamp, String>);
 
     impl Visitor<'_> for Moment {
         type Value = Option<u64>;
 
         fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-            f.write_str(self.formats)
+            f.write_str("a whole number of nanoseconds since 1970, or an RFC 3339 time")
         }
 
         fn visit_unit<E>(self) -> Result<Self::Value, E> {
@@ -245,23 +243,20 @@ pub mod moment {
         }
 
         fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
-            match (self.parse)(text) {
-                Some(moment) => Ok(Some(moment.0)),
-                None => Err(E::invalid_value(de::Unexpected::Str(text), &self)),
-            }
+            self.0(text).map(|moment| Some(moment.0)).map_err(E::custom)
         }
     }
 }
 
 /// An optional business date: a [`moment`], or a day.
 pub mod date {
-    use tally_client::{DATE_FORMATS, parse_date};
+    use tally_client::parse_date;
 
     pub use super::decimal::serialize;
     use super::*;
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-        from.deserialize_any(moment::Moment { formats: DATE_FORMATS, parse: parse_date })
+        from.deserialize_any(moment::Moment(parse_date))
     }
 }
 

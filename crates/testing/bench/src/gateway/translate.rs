@@ -4,7 +4,7 @@
 use tally_checker::Op;
 use tally_client::{
     AccountId, Denial, Difference, Entry, Error, Invalid, Leg, NewAccount, Opened, Reason, Receipt,
-    Status, Timestamp, Transfer, TransferId, When,
+    State, Status, Timestamp, Transfer, TransferId, When,
 };
 use tally_server::proto::{self, stream_answer::Reply, stream_request::Call};
 use tally_workload::recorder as record;
@@ -37,7 +37,10 @@ pub fn open_account(account: NewAccount) -> Call {
 pub fn opened(account: NewAccount, reply: Reply) -> Result<Opened, Error> {
     let Reply::Opened(it) = reply else { return Err(error(reply)) };
     require(it.id == account.id.0 && ["created", "exists"].contains(&&*it.status))?;
-    Ok(Opened { timestamp: Timestamp(it.timestamp), created: it.status == "created" })
+    let states = [State::Open, State::Frozen, State::Closed];
+    let state = states.into_iter().find(|state| state.as_str() == it.state);
+    let (timestamp, created) = (Timestamp(it.timestamp), it.status == "created");
+    Ok(Opened { timestamp, created, state: state.ok_or(Error::Unintelligible)? })
 }
 
 pub fn get_transfer(payer: AccountId, id: &TransferId) -> Call {

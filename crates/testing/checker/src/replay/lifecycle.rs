@@ -276,6 +276,13 @@ impl Replay {
                 Fact::Reference { digest, owner: self.linked.owner_of(digest) }
             }
             Fact::Metadata { .. } => Fact::Metadata { account, digest: lifecycle.metadata },
+            Fact::UnknownHold { id, .. } => match self.lifecycles.stage(id) {
+                None => found,
+                stage => Fact::Hold { id, stage },
+            },
+            Fact::OpenHolds { .. } => {
+                Fact::OpenHolds { account, count: lifecycle.holds, held: lifecycle.held }
+            }
             Fact::AccountStatus { .. } => {
                 let available = i128::from(known.map_or(0, |known| known.balance)) - lifecycle.held;
                 Fact::AccountStatus { account, available: available as i64, credit_limit, state }

@@ -10,10 +10,11 @@ use tally_client::{
 };
 use tally_types::Timestamp;
 
-use crate::recorder::{PaymentOp, failure, identity, legs, moment, outcome};
+use crate::recorder::{PaymentOp, failure, identity, last_debited, legs, moment, outcome};
 
 /// How many holds are kept to be ended and looked up.
 const REMEMBERED: usize = 32;
+const MAX_PAGE_OF_HOLDS: u32 = 32;
 /// Some holds expire before they are acknowledged, and many while an ending is under way.
 pub(super) const HOLD_DURATIONS_MS: [u64; 8] = [1, 15, 30, 60, 120, 400, 1500, 4000];
 
@@ -28,6 +29,7 @@ pub enum AccountOp {
     Void(AccountId, TransferId),
     Change(AccountId, TransferId, Change),
     FindHold(AccountId, TransferId, When),
+    OpenHolds(AccountId),
     Balance(AccountId, When),
     Metadata(AccountId, When),
     Payment(PaymentOp),
@@ -61,7 +63,8 @@ impl AccountOp {
             }
             Self::Capture(part) => {
                 let portion = Portion::Legs(part.legs().to_vec());
-                let result = client.capture(part.payer(), part.id(), &portion).await.map(Some);
+                let result =
+                    client.capture(last_debited(part), part.id(), &portion).await.map(Some);
                 (identity(part.payer(), part.id()), Act::Capture, legs(part), result)
             }
             Self::Void(payer, id) => {
@@ -73,6 +76,13 @@ impl AccountOp {
                 (identity(*account, id), act(change), only(*account), result)
             }
             Self::Payment(payment) => return payment.run(client).await,
+            Self::OpenHolds(account) => {
+                let seen = open_holds(*account, client).await;
+                return AccountOpResult {
+                    ops: seen.clone().unwrap_or_default(),
+                    result: seen.map(|_| None),
+                };
+            }
             _ => {
                 let seen = self.look(client).await;
                 return AccountOpResult {
@@ -84,10 +94,11 @@ impl AccountOp {
         let op = match &result {
             Ok(Some(Receipt {
                 timestamp,
-                status: Status::Declined { reason: Reason::UnknownHold, .. },
+                status: Status::Declined { reason: Reason::UnknownHold, account },
                 ..
             })) => {
-                let (when, fact) = (check::When::Strong, Fact::Hold { id, stage: None });
+                let (when, fact) =
+                    (check::When::Strong, Fact::UnknownHold { id, account: account.0 });
                 Some(Op::Seen { when, timestamp: timestamp.0, fact })
             }
             Ok(receipt) => receipt.map(|it| Op::Act { id, act, legs, answer: Ok(outcome(&it)) }),
@@ -135,6 +146,29 @@ impl AccountOp {
     }
 }
 
+/// Each hold that is listed must be in force, and together they must be all that are.
+async fn open_holds<C: Cluster>(account: AccountId, client: &Client<C>) -> Result<Vec<Op>, Error> {
+    let read = client.open_holds(account, MAX_PAGE_OF_HOLDS, None).await?;
+    let Some(page) = read.value else {
+        return Ok(vec![absent(account, When::Now, read.timestamp)]);
+    };
+    let (mut facts, mut held) = (Vec::new(), 0);
+    let own = |legs: &[Leg]| -> i128 {
+        legs.iter().filter(|leg| leg.account == account).map(|leg| i128::from(leg.amount)).sum()
+    };
+    for found in &page.holds {
+        let transfer = found.placed.hold.transfer();
+        let id = identity(transfer.payer(), transfer.id());
+        facts.push(Fact::Hold { id, stage: Some(Stage::Held) });
+        held += own(&found.captured()) - own(transfer.legs());
+    }
+    if page.next.is_none() {
+        facts.push(Fact::OpenHolds { account: account.0, count: page.holds.len() as u32, held });
+    }
+    let seen = |fact| Op::Seen { when: check::When::Strong, timestamp: read.timestamp.0, fact };
+    Ok(facts.into_iter().map(seen).collect())
+}
+
 /// "No such account" is judged as a read that found no balance.
 fn absent(account: AccountId, when: When, at: Timestamp) -> Op {
     super::read(when, at, [(account, None)])
@@ -179,7 +213,8 @@ impl AccountOpGenerator {
             (40..60, Some((_, held))) => AccountOp::Void(held.payer(), held.id().clone()),
             (60..65, Some((hold, _))) => AccountOp::Hold(hold.clone()),
             (65..85, Some((_, held))) => AccountOp::FindHold(held.payer(), held.id().clone(), when),
-            (85..110, Some((_, held))) => AccountOp::Balance(held.payer(), when),
+            (85..90, Some((_, held))) => AccountOp::OpenHolds(last_debited(held)),
+            (90..110, Some((_, held))) => AccountOp::Balance(held.payer(), when),
             (110..115, _) => AccountOp::Balance(account, when),
             (115..119, _) => AccountOp::Metadata(account, when),
             (119..122, _) => change(Change::Freeze),

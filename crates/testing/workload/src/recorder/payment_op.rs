@@ -13,7 +13,7 @@ use tally_client::{
 use super::{
     AccountOp, AccountOpResult,
     account_op::{HOLD_DURATIONS_MS, digest},
-    entry, failure, identity, legs, outcome,
+    debited, entry, failure, identity, last_debited, legs, outcome, payer_behind,
 };
 
 /// How many of each kind of thing are kept for later operations to meet.
@@ -45,7 +45,7 @@ pub enum PaymentOp {
     Capture(Transfer, TransferKey, bool),
     /// Captures all that is left of this hold, under this id, and perhaps ends the hold.
     CaptureRest(Transfer, TransferId, bool),
-    /// Looks up a transfer that is no capture.
+    /// Looks up a transfer that is no capture, under any account.
     Find(TransferKey),
     /// Looks up a hold's captures.
     Captures(TransferKey),
@@ -64,7 +64,12 @@ impl From<Transfer> for Draft {
 impl Draft {
     async fn resolve<C: Cluster>(&self, client: &Client<C>) -> Result<Transfer, Error> {
         match &self.reverses {
-            Some(original) => client.reversal(self.transfer.clone(), original).await,
+            Some(original) => {
+                // Whatever a reversal credits, its original debited.
+                let payer = self.transfer.legs().last().expect("it has legs").account;
+                let original = TransferKey { payer, id: original.id.clone() };
+                client.reversal(self.transfer.clone(), &original).await
+            }
             None => Ok(self.transfer.clone()),
         }
     }
@@ -115,7 +120,7 @@ impl PaymentOp {
                 let capture =
                     Capture::new(Some(part.id().clone()), *is_final).expect("it has an id");
                 let portion = Portion::Legs(part.legs().to_vec());
-                (request, client.capture_as(hold.payer, &hold.id, capture, &portion).await)
+                (request, client.capture_as(part.payer(), &hold.id, capture, &portion).await)
             }
             Self::CaptureRest(held, id, is_final) => {
                 let (payer, captures) = (held.payer(), Some((key(&held.key()), *is_final)));
@@ -123,7 +128,12 @@ impl PaymentOp {
                 let request =
                     Request { id: identity(payer, id), act: Act::Pay, legs: legs(held), links };
                 let capture = Capture::new(Some(id.clone()), *is_final).expect("it has an id");
-                (request, client.capture_as(payer, held.id(), capture, &Portion::Whole).await)
+                (
+                    request,
+                    client
+                        .capture_as(last_debited(held), held.id(), capture, &Portion::Whole)
+                        .await,
+                )
             }
             _ => {
                 let seen = self.look(client).await;
@@ -137,11 +147,11 @@ impl PaymentOp {
             (
                 Ok(Receipt {
                     timestamp,
-                    status: Status::Declined { reason: Reason::UnknownHold, .. },
+                    status: Status::Declined { reason: Reason::UnknownHold, account },
                     ..
                 }),
                 Some((id, _)),
-            ) => seen(timestamp.0, Fact::Hold { id, stage: None }),
+            ) => seen(timestamp.0, Fact::UnknownHold { id, account: account.0 }),
             _ => sent(request, &result),
         };
         AccountOpResult { ops: vec![op], result: result.map(Some) }
@@ -151,7 +161,8 @@ impl PaymentOp {
         Ok(match self {
             Self::Find(sought) => match client.find_transfer(sought.payer, &sought.id).await? {
                 Some((found, receipt)) => {
-                    let request = Box::new(request(&found, Act::Pay));
+                    let mut request = Box::new(request(&found, Act::Pay));
+                    request.id = identity(payer_behind(sought.payer, &found), &sought.id);
                     Op::Find { request, answer: Some(outcome(&receipt)) }
                 }
                 None => super::lookup(sought.payer, &sought.id, None),
@@ -251,6 +262,8 @@ pub struct PaymentOpGenerator {
     holds: Vec<Transfer>,
     /// Transfers that may be looked up, sent again, and put in other batches.
     shared: Vec<Draft>,
+    /// Transfers whose ids are sent again with other payers.
+    contested: Vec<Transfer>,
     /// Writes that may be repeated.
     sent: Vec<PaymentOp>,
 }
@@ -322,6 +335,10 @@ impl PaymentOpGenerator {
                 }
                 PaymentOp::Atomic(drafts, true)
             }
+            (80..87, ..) => match self.rival(fresh, rng) {
+                PaymentOp::Find(sought) => return AccountOp::Payment(PaymentOp::Find(sought)),
+                write => write,
+            },
             _ => {
                 let draft = self.draft(first, rng);
                 remember(&mut self.shared, &draft);
@@ -330,6 +347,33 @@ impl PaymentOpGenerator {
         };
         remember(&mut self.sent, &write);
         AccountOp::Payment(write)
+    }
+
+    /// A request under an id that others contest, most of which share a debited account but not their payer.
+    fn rival(
+        &mut self,
+        [first, second, ..]: [Transfer; Self::FRESH],
+        rng: &mut impl Rng,
+    ) -> PaymentOp {
+        let earlier = recall(&self.contested, rng).filter(|_| rng.random_bool(0.7));
+        let named = earlier.as_ref().unwrap_or(&first);
+        let (id, shared) = (named.id().clone(), last_debited(named));
+        // A look-up of a transfer finds no hold, so each id is for look-ups or else for holds.
+        let is_for_holds = id.as_bytes().last().is_some_and(|last| last % 4 == 0);
+        if earlier.is_some() && !is_for_holds && rng.random_bool(0.3) {
+            let payer = *debited(named).choose(rng).expect("a transfer has a debit");
+            return PaymentOp::Find(TransferKey { payer, id });
+        }
+        let transfer = also_debiting(shared, id, &first);
+        remember(&mut self.contested, &transfer);
+        match rng.random_range(0..4) {
+            0 => PaymentOp::Atomic(vec![second.into(), transfer.into()], true),
+            1 if is_for_holds => {
+                let lasts = Duration::from_millis(HOLD_DURATIONS_MS[4]);
+                PaymentOp::Hold(Hold::new(transfer, lasts).expect("a valid duration"))
+            }
+            _ => PaymentOp::Send(transfer.into()),
+        }
     }
 
     /// Two or more transfers, of which some give back what the one before paid.
@@ -347,8 +391,11 @@ impl PaymentOpGenerator {
     fn draft(&mut self, fresh: Transfer, rng: &mut impl Rng) -> Draft {
         let original = self.originals.choose(rng).filter(|_| rng.random_bool(0.5));
         let reverses = original.map(Transfer::key);
-        let transfer =
-            original.map_or(fresh.clone(), |original| part_of(original, &fresh, -1, rng));
+        let transfer = original.map_or(fresh.clone(), |original| {
+            // This pays back any one debit, and not always the payer's.
+            let debited = share_of(original, &fresh, rng);
+            part_of(&debited, &fresh, -1, rng)
+        });
         if reverses.is_none() && rng.random_bool(0.3) {
             remember(&mut self.originals, &transfer);
         }
@@ -380,6 +427,19 @@ fn part_of(whole: &Transfer, named: &Transfer, sign: i64, rng: &mut impl Rng) ->
     let amount = sign * (credit.amount.min(-debit.amount) / rng.random_range(1..=4)).max(1);
     let legs = [Leg { amount: -amount, ..debit }, Leg { amount, ..credit }];
     Transfer::new(named.id().clone(), legs).expect("a valid transfer")
+}
+
+/// A transfer with this `id`, in which `shared` pays along with the payer of `like`, and one of its payees
+/// is paid.
+fn also_debiting(shared: AccountId, id: TransferId, like: &Transfer) -> Transfer {
+    let (debit, credit) = (like.legs()[0], *like.legs().last().expect("it has legs"));
+    let mut legs =
+        vec![Leg { amount: -1, ..debit }, Leg { amount: 1, account: credit.account, ..debit }];
+    if legs.iter().all(|leg| leg.account != shared) {
+        legs[1].amount = 2;
+        legs.push(Leg { account: shared, amount: -1, ..debit });
+    }
+    Transfer::new(id, legs).expect("a valid transfer")
 }
 
 /// A transfer with the id of `named`, which takes as much as it can of any one of the `held` debits.

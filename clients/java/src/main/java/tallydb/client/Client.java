@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import tallydb.client.Retries.Effect;
@@ -29,8 +30,10 @@ import tallydb.v1.GetBalancesRequest;
 import tallydb.v1.GetHoldRequest;
 import tallydb.v1.GetTransferRequest;
 import tallydb.v1.Hold;
+import tallydb.v1.HoldPage;
 import tallydb.v1.ListChangesRequest;
 import tallydb.v1.ListEntriesRequest;
+import tallydb.v1.ListHoldsRequest;
 import tallydb.v1.Statement;
 import tallydb.v1.StreamAnswer;
 import tallydb.v1.StreamRequest;
@@ -196,7 +199,10 @@ public final class Client implements AutoCloseable {
             results -> results.stream().map(it -> Messages.fromReceipt(it.getReceipt())).toList());
   }
 
-  /** Looks a transfer up. If it is not found, it has no outcome yet, but may still get one. */
+  /**
+   * Looks a transfer up under any account that it debits. If it is not found, it has no outcome
+   * yet, but may still get one.
+   */
   public CompletableFuture<RecordedTransfer> findTransfer(long payer, String id) {
     return readTransfer(
         request().setGetTransfer(GetTransferRequest.newBuilder().setPayer(payer).setId(id)));
@@ -208,14 +214,17 @@ public final class Client implements AutoCloseable {
         request().setFindTransfer(FindRequest.newBuilder().setReference(reference)));
   }
 
-  /** Sets a transfer's debits aside until it is captured or voided, or its lifetime is over. */
+  /**
+   * Sets a transfer's debits aside until it is captured or voided, or its lifetime is over. Placing
+   * a hold again does not extend it: the receipt's {@code expiresAt} stays as it was.
+   */
   public CompletableFuture<Receipt> placeHold(Transfer hold, Duration lifetime) {
     if (hold.reverses() != null || hold.effectiveAt() != null) {
       String detail = "a hold reverses nothing, and has no effective date";
       return CompletableFuture.failedFuture(new TallyException(Code.INVALID, detail));
     }
     var message = Hold.newBuilder().setId(hold.id()).addAllLegs(Messages.toLegs(hold.legs()));
-    message.setExpiresInMs(lifetime.toMillis());
+    message.setExpiresInMs(TimeUnit.MILLISECONDS.convert(lifetime));
     set(message::setMetadata, hold.metadata());
     set(message::setReference, hold.reference());
     return ask(WRITE, request().setPlaceHold(message))
@@ -235,7 +244,7 @@ public final class Client implements AutoCloseable {
     return write(request().setVoidHold(VoidHoldRequest.newBuilder().setPayer(payer).setId(hold)));
   }
 
-  /** Looks a hold up. */
+  /** Looks a hold up under any account that it debits. */
   public CompletableFuture<RecordedHold> findHold(long payer, String hold) {
     return readHold(request().setGetHold(GetHoldRequest.newBuilder().setPayer(payer).setId(hold)));
   }
@@ -243,6 +252,23 @@ public final class Client implements AutoCloseable {
   /** Finds the hold that was placed with this reference. */
   public CompletableFuture<RecordedHold> findHoldByReference(String reference) {
     return readHold(request().setFindHold(FindRequest.newBuilder().setReference(reference)));
+  }
+
+  /**
+   * Goes through the holds that are in force against an account, newest first. It blocks and throws
+   * as {@link #statement} does.
+   */
+  public Stream<RecordedHold> holds(long account) {
+    var message = ListHoldsRequest.newBuilder().setAccount(account);
+    return Stream.iterate(
+            holdPage(message),
+            Objects::nonNull,
+            page -> page.hasNext() ? holdPage(message.setCursor(page.getNext())) : null)
+        .flatMap(page -> page.getHoldsList().stream().map(Messages::fromRecordedHold));
+  }
+
+  private HoldPage holdPage(ListHoldsRequest.Builder message) {
+    return await(ask(READ, request().setListHolds(message))).getHolds();
   }
 
   private ChangePage poll(FeedQuery query, Instant after) {

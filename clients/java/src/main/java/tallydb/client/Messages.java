@@ -96,7 +96,8 @@ final class Messages {
   }
 
   static Receipt fromHoldReceipt(tallydb.v1.HoldReceipt it) {
-    return receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
+    var receipt = receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
+    return expiring(receipt, it.getExpiresAt());
   }
 
   static RecordedTransfer fromRecordedTransfer(tallydb.v1.RecordedTransfer it) {
@@ -114,10 +115,11 @@ final class Messages {
 
   static RecordedHold fromRecordedHold(tallydb.v1.RecordedHold it) {
     var legs = fromLegs(it.getLegsList());
+    var receipt = receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
     return new RecordedHold(
         new Transfer(
             it.getId(), legs, orNull(it.getMetadata()), orNull(it.getReference()), null, null),
-        receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount()),
+        expiring(receipt, it.getExpiresAt()),
         named(it.getStatus(), RecordedHold.State.OTHER),
         fromLegs(it.getCapturedList()),
         it.getCapturesList().stream().map(Messages::fromCapture).toList());
@@ -173,6 +175,12 @@ final class Messages {
         Optional.ofNullable(orNull(reason))
             .map(name -> new Decline(named(name, Decline.Reason.OTHER), account));
     return new Receipt(payer, fromTimestamp(timestamp), decline);
+  }
+
+  private static Receipt expiring(Receipt hold, long expiresAt) {
+    if (hold.decline().isPresent()) return hold;
+    var expiry = Optional.of(fromTimestamp(expiresAt));
+    return new Receipt(hold.payer(), hold.time(), hold.decline(), expiry);
   }
 
   private static Change fromChange(tallydb.v1.Change it) {

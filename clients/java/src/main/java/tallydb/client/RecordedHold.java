@@ -1,6 +1,8 @@
 package tallydb.client;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A hold, the outcome of placing it, and what has become of it.
@@ -13,6 +15,11 @@ public record RecordedHold(
     State state,
     List<Leg> captured,
     List<RecordedCapture> captures) {
+  /** As in its receipt. */
+  public Optional<Instant> expiresAt() {
+    return receipt.expiresAt();
+  }
+
   public enum State {
     HELD,
     CAPTURED,

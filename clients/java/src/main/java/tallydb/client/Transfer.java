@@ -4,8 +4,8 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * A movement of money. Its id and its payer, the debited account with the lowest number, identify
- * it. All that follows the legs may be null.
+ * A movement of money. Each account can be debited once under its id. All that follows the legs may
+ * be null.
  *
  * @param id 1 to 128 bytes. See {@link Client#newId}.
  * @param legs on distinct accounts, and summing to zero in each currency
@@ -14,7 +14,8 @@ import java.util.List;
  *     transfer.
  * @param reverses the transfer that this one refunds. All its reversals together can never exceed
  *     it.
- * @param effectiveAt the business date. It is only kept, and never changes the receipt's time.
+ * @param effectiveAt the business date, from 1971 on. It is only kept, and never changes the
+ *     receipt's time.
  */
 public record Transfer(
     String id,
@@ -23,7 +24,7 @@ public record Transfer(
     String reference,
     Key reverses,
     Instant effectiveAt) {
-  /** The identity of a transfer. */
+  /** The identity of a transfer. In a request, any account that it debits will do as the payer. */
   public record Key(long payer, String id) {}
 
   public Transfer {

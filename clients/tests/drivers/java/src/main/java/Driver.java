@@ -128,6 +128,7 @@ public class Driver {
       }
       case "voidHold" -> client.voidHold(r.payer, r.hold);
       case "findHold" -> client.findHold(r.payer, r.hold);
+      case "holds" -> client.holds(r.account).toList();
       case "keepPaying" -> keepPaying(client, r);
       default -> throw new IllegalArgumentException(r.call);
     };

@@ -1,0 +1,96 @@
+//! Lists the holds that are in force against an account.
+//!
+//! There is no index of them. The account's row has a reservation for each, with the timestamp of its
+//! placing. The row's version at that timestamp names the hold as its cause, whichever account is the payer.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_ledger::{AccountId, AsOf, Error, FoundHold, HoldState, keys};
+use tally_types::{DataRequest, Response, Timestamp, When};
+
+use crate::{Client, Cluster, statements::check_limit};
+
+/// A page ends once its holds take this much memory.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// How many of a page's holds are looked up at once.
+const LOOKUP_WINDOW: usize = 16;
+
+/// One page of the holds that are in force against an account.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HoldPage {
+    /// Newest first.
+    pub holds: Vec<FoundHold>,
+    /// The cursor of the next page, if there is one. It is a timestamp, so other holds do not shift it.
+    pub next: Option<Timestamp>,
+}
+
+impl<C: Cluster> Client<C> {
+    /// Reads up to `limit` of the holds that debit an account and are in force now, newest first, from the
+    /// `cursor` that an earlier page gave. `None` if there is no such account.
+    pub async fn open_holds(
+        &self,
+        account: AccountId,
+        limit: u32,
+        cursor: Option<Timestamp>,
+    ) -> Result<AsOf<Option<HoldPage>>, Error> {
+        check_limit(limit)?;
+        if let Some(cursor) = cursor {
+            self.check_moment("cursor", cursor).await?;
+        }
+        let read = DataRequest::Read { key: keys::account(account), when: When::Now };
+        let Response::Row { at, head } = self.call(read).await? else {
+            return Err(Error::Unintelligible);
+        };
+        let Some(row) = head.row else { return Ok(AsOf { timestamp: at, value: None }) };
+        let placings = row.reserved.in_force(at).map(|(reservation, _)| reservation.since);
+        let mut placings: Vec<_> =
+            placings.filter(|since| cursor.is_none_or(|cursor| *since <= cursor)).collect();
+        placings.reverse();
+        placings.dedup();
+
+        let wanted = placings.len().min(limit as usize);
+        let lookups = (0..wanted).map(|i| self.placed_at(account, placings[i], at));
+        let mut lookups = stream::iter(lookups).buffered(LOOKUP_WINDOW);
+        let (mut holds, mut done, mut bytes) = (Vec::new(), 0, 0);
+        while bytes < MAX_PAGE_BYTES
+            && let Some(found) = lookups.try_next().await?
+        {
+            bytes += found.iter().map(size_in_memory).sum::<usize>();
+            holds.extend(found);
+            done += 1;
+        }
+        let page = HoldPage { holds, next: placings.get(done).copied() };
+        Ok(AsOf { timestamp: at, value: Some(page) })
+    }
+
+    /// The hold that was placed against `account` at `since`, as of `at`. There are several only if their
+    /// commits [tied](tally_types::Version::tied), and some of those may have ended.
+    async fn placed_at(
+        &self,
+        account: AccountId,
+        since: Timestamp,
+        at: Timestamp,
+    ) -> Result<Vec<FoundHold>, Error> {
+        let (key, when) = (keys::account(account), When::At(since));
+        let listed = self.call(DataRequest::History { key, when, limit: 1 }).await;
+        let Response::History { versions, .. } = listed.map_err(Error::at_picked_timestamp)? else {
+            return Err(Error::Unintelligible);
+        };
+        let placing = versions.first().ok_or(Error::Unintelligible)?;
+        let causes = placing.writes().filter_map(|(_, cause)| keys::parse_transfer(cause?));
+        let causes: Vec<_> = causes.collect();
+        let mut holds = Vec::new();
+        for (payer, id) in causes {
+            let Some(placed) = self.placed(payer, &id).await? else { continue };
+            let found = self.hold_as_of(placed, account, at).await?;
+            holds.extend(found.filter(|found| found.state == HoldState::Held));
+        }
+        Ok(holds)
+    }
+}
+
+/// Each capture repeats the hold's metadata.
+fn size_in_memory(found: &FoundHold) -> usize {
+    let captures = found.captures.iter().map(|(capture, _)| capture);
+    let all = captures.chain([found.placed.hold.transfer()]);
+    all.map(|it| size_of_val(it) + it.metadata().len() + size_of_val(it.legs())).sum()
+}
