@@ -121,4 +121,4 @@ class Lab:
             channel = grpc.insecure_channel(address)
         with channel:
             stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(f"/tallydb.v1.Keys/{method}")
-            return stub(request, metadata=tuple(metadata))
+            return bytes(stub(request, metadata=tuple(metadata)))
