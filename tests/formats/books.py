@@ -152,9 +152,9 @@ class Books:
 
     def is_evicted(self) -> bool:
         """Whether every node reads its archive for its checksums."""
-        before = self.lab.archive_reads()
+        before = self.lab.metric("tallydb_archive_reads_total")
         self.lab.ask("POST", "/v1/admin/checksums", {})
-        return all(old < new for old, new in zip(before, self.lab.archive_reads(), strict=True))
+        return all(old < new for old, new in zip(before, self.lab.metric("tallydb_archive_reads_total"), strict=True))
 
     def answers(self, stopped_at: int, is_backup: bool) -> list[Json]:
         """Asks about the past, repeats every write, makes new ones, and asks about the present."""

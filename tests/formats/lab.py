@@ -101,13 +101,13 @@ class Lab:
             time.sleep(0.2)
         return answer[0], json.loads(answer[1])
 
-    def archive_reads(self) -> list[float]:
-        """How often each node has read from the archive."""
+    def metric(self, name: str) -> list[float]:
+        """Each node's value."""
         counts = []
         for node in self.manifest()["nodes"]:
             with urllib.request.urlopen(f"http://{node['http']}/metrics") as page:
                 lines = page.read().decode().splitlines()
-            counts.append(sum(float(it.split()[-1]) for it in lines if it.startswith("tallydb_archive_reads_total")))
+            counts.append(sum(float(it.split()[-1]) for it in lines if it.startswith(f"{name} ")))
         return counts
 
     def call(self, method: str, request: bytes) -> bytes:

@@ -72,10 +72,13 @@ def merging(lab: Lab) -> Books:
             lab.ask("POST", "/v1/admin/split", {"account": account})
     lab.run("lab", "up", "--zone-rtt", "120ms")
     ranges = [lab.ask("GET", f"/v1/ranges?account={start}")[1]["ranges"][0]["id"] for start in starts]
-    merges = []
+    time.sleep(5)
+    merges, replicas = [], lab.metric("tallydb_replicas")[0]
     for range_id in ranges:
         merges.append(lab.spawn("range", "merge", str(range_id)))
-        time.sleep(0.12)
+        time.sleep(0.08)
+    while min(lab.metric("tallydb_replicas")) > replicas - 3:
+        time.sleep(0.01)
     lab.kill()
     for merge in merges:
         merge.kill()
