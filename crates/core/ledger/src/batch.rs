@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo,
-    pointer,
+    metadata, pointer,
 };
 
 /// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.
@@ -60,9 +60,9 @@ pub struct AtomicBatch {
     /// Its digest in stored format 6. Another batch can be crafted to share that.
     old_digest: [u8; 16],
     transaction: Arc<Transaction>,
-    /// Set if two of its transfers have one id, and share a debited account but not their payer. Such a
-    /// batch cannot run. It can only be the retry of one that was stored without pointers.
-    clash: Option<Invalid>,
+    /// Set if two of its transfers have one id, and share a debited account but not their payer, or if one
+    /// has unreadable metadata. Such a batch cannot run. It can only be the retry of one that is stored.
+    obstacle: Option<Invalid>,
 }
 
 /// One of a transfer's own operations.
@@ -97,8 +97,8 @@ impl AtomicBatch {
         ops.extend(records.map(claim));
         ops.extend(transfers.iter().flat_map(Transfer::claims));
         let transaction = Arc::new(Transaction { id, memo, ops, scanned: None });
-        let clash = clash(&transfers);
-        Ok(Self { transfers, digest, old_digest, transaction, clash })
+        let obstacle = clash(&transfers).or_else(|| unreadable(&transfers));
+        Ok(Self { transfers, digest, old_digest, transaction, obstacle })
     }
 
     /// The batch that `transaction` stands for, if its memos are to be believed.
@@ -108,7 +108,7 @@ impl AtomicBatch {
             Transfer::from_memo(id, memo)
         };
         let batch = Self::new(records(transaction).map(read).collect::<Result<_, _>>()?)?;
-        batch.clash.clone().map_or(Ok(batch), Err)
+        clash(&batch.transfers).map_or(Ok(batch), Err)
     }
 
     /// Its transfers, in order.
@@ -116,13 +116,14 @@ impl AtomicBatch {
         &self.transfers
     }
 
-    pub(crate) fn transaction(&self) -> &Transaction {
+    /// The transaction that it stands for, whatever its metadata.
+    pub fn transaction(&self) -> &Transaction {
         &self.transaction
     }
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        match self.clash {
+        match self.obstacle {
             None => DataRequest::Commit(self.transaction.clone()).into(),
             Some(_) => DataRequest::Find(self.transaction.id.clone()).into(),
         }
@@ -132,9 +133,9 @@ impl AtomicBatch {
     /// format 6. Each transfer's [outcome](Self::decline) must then be looked up. It is a conflict if any transfer has an
     /// outcome that is not this batch's.
     pub fn receipts(&self, response: Response) -> Result<Option<Vec<Receipt>>, Error> {
-        let record = match (response, &self.clash) {
+        let record = match (response, &self.obstacle) {
             (Response::Record(Some(record)), _) => record,
-            (Response::Record(None), Some(clash)) => return Err(clash.clone().into()),
+            (Response::Record(None), Some(obstacle)) => return Err(obstacle.clone().into()),
             (Response::IdTaken(_), _) => return Err(Error::IdConflict(Difference::Batch)),
             _ => return Err(Error::Unintelligible),
         };
@@ -203,6 +204,14 @@ fn check(transfers: &[Transfer]) -> Result<(), Invalid> {
         return Err(Invalid::new(format!("transfers[{place}].id"), "is in the batch twice"));
     };
     Err(Invalid::new("transfers", problem))
+}
+
+/// Blames the first transfer whose metadata some reader could not read.
+fn unreadable(transfers: &[Transfer]) -> Option<Invalid> {
+    transfers.iter().enumerate().find_map(|(place, transfer)| {
+        let problem = metadata::check(transfer.metadata()).err()?.problem;
+        Some(Invalid::new(format!("transfers[{place}].metadata"), problem))
+    })
 }
 
 /// Blames the first transfer that debits an account under an id that an earlier one has taken there.

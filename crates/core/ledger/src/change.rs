@@ -18,7 +18,7 @@ use crate::{
     check_metadata, hold,
     keys::{self, Step},
     memo::{self, Special},
-    row_value,
+    metadata, row_value,
 };
 
 /// What to do to an account. Nothing can be done to a closed account.
@@ -128,7 +128,8 @@ impl Amendment {
         Some(states.map(|state| row_value(self.currency, state)))
     }
 
-    pub(crate) fn transaction(&self) -> Transaction {
+    /// The transaction that it stands for, whatever its metadata.
+    pub fn transaction(&self) -> Transaction {
         let on_account = |expect, action| Op { key: keys::account(self.account), expect, action };
         let unclosed = Expect::OtherThan(row_value(self.currency, State::Closed));
         let ops = match (&self.change, self.states()) {
@@ -157,11 +158,16 @@ impl Amendment {
 
     /// The request that makes it.
     pub fn request(&self) -> Request {
-        DataRequest::Commit(Arc::new(self.transaction())).into()
+        metadata::request(Arc::new(self.transaction()), self.new_metadata())
+    }
+
+    fn new_metadata(&self) -> &str {
+        if let Change::Metadata(text) = &self.change { text } else { "" }
     }
 
     /// Reads the answer to [`Self::request`]. To find the account in the state wanted is success.
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
+        metadata::refuse_if_new(&response, self.new_metadata())?;
         let record = hold::record(response)?.ok_or(Error::Unintelligible)?;
         let first = Self::from_memo(self.account, self.id.clone(), &record.memo);
         match (&record.outcome, self.states()) {

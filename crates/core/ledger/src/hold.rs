@@ -8,13 +8,13 @@ mod ending;
 
 use std::{sync::Arc, time::Duration};
 
-use tally_types::{Action, DataRequest, Map, Record, Request, Response, Timestamp, Transaction};
+use tally_types::{Action, Map, Record, Request, Response, Timestamp, Transaction};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::ending::{Capture, HoldEnding, MAX_CAPTURES, Portion};
 use crate::{
     Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId, keys,
-    memo::Special, pointer,
+    memo::Special, metadata, pointer,
 };
 
 /// The longest that a hold can last.
@@ -59,7 +59,8 @@ impl Hold {
         xxh3_64(&keys::transfer(self.transfer.payer(), self.transfer.id()))
     }
 
-    pub(crate) fn transaction(&self) -> Transaction {
+    /// The transaction that it stands for, whatever its metadata.
+    pub fn transaction(&self) -> Transaction {
         let Self { transfer, lasts } = self;
         let owner = self.owner();
         let mut ops = transfer.ops(|leg| match leg.amount {
@@ -82,11 +83,12 @@ impl Hold {
 
     /// The request that places it.
     pub fn request(&self) -> Request {
-        DataRequest::Commit(Arc::new(self.transaction())).into()
+        metadata::request(Arc::new(self.transaction()), self.transfer.metadata())
     }
 
     /// Reads the answer to [`Self::request`].
     pub fn placed(&self, response: Response) -> Result<Placed, Error> {
+        metadata::refuse_if_new(&response, self.transfer.metadata())?;
         let record = pointer::own_record(self.transfer.payer(), response)?;
         let placed = Placed::found(self.transfer.id(), Response::Record(Some(record)))?;
         let placed = placed.ok_or(Error::IdConflict(Difference::Kind))?;

@@ -111,6 +111,7 @@ pub mod feed;
 mod hold;
 pub mod keys;
 mod memo;
+pub mod metadata;
 pub mod pointer;
 mod premise;
 mod receipt;

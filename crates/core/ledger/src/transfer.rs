@@ -13,7 +13,7 @@ use crate::{
     batch::Membership,
     extras::Extras,
     keys::{self, Step},
-    memo, pointer,
+    memo, metadata, pointer,
     receipt::Blame,
     row_value,
 };
@@ -206,7 +206,8 @@ impl Transfer {
         pointer::claims(&self.id, &self.legs)
     }
 
-    pub(crate) fn transaction(&self) -> Transaction {
+    /// The transaction that it stands for, whatever its metadata.
+    pub fn transaction(&self) -> Transaction {
         let mut ops = self.ops(Leg::op);
         ops.extend(self.claims());
         let id = keys::transfer(self.payer(), &self.id);
@@ -215,11 +216,12 @@ impl Transfer {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        DataRequest::Commit(Arc::new(self.transaction())).into()
+        metadata::request(Arc::new(self.transaction()), &self.metadata)
     }
 
     /// Reads the answer to [`Self::request`].
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
+        metadata::refuse_if_new(&response, &self.metadata)?;
         let record = pointer::own_record(self.payer(), response)?;
         if memo::is_special(&record.memo) {
             return Err(Error::IdConflict(Difference::Kind));

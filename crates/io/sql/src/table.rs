@@ -28,7 +28,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tally_client::{AccountId, Client, Error, Timestamp};
-use tally_ledger::{actions, keys};
+use tally_ledger::{actions, keys, metadata};
 use tally_types::{ScanKind, Scanned, Span};
 
 use crate::{bounds, error::from_scan, session::Snapshot};
@@ -48,6 +48,8 @@ pub enum Column<T> {
     Numbers(fn(&T) -> Vec<u64>),
     Text(fn(&T) -> &str),
     MaybeText(fn(&T) -> Option<&str>),
+    /// Null if it is empty.
+    Metadata(fn(&T) -> &str),
     Flag(fn(&T) -> bool),
     Time(fn(&T) -> Timestamp),
     MaybeTime(fn(&T) -> Option<Timestamp>),
@@ -72,6 +74,9 @@ impl<T> Column<T> {
             )),
             Self::Text(get) => Arc::new(StringArray::from_iter_values(rows.map(get))),
             Self::MaybeText(get) => Arc::new(StringArray::from_iter(rows.map(get))),
+            Self::Metadata(get) => Arc::new(StringArray::from_iter(
+                rows.map(get).map(|text| (!text.is_empty()).then(|| metadata::searchable(text))),
+            )),
             Self::Flag(get) => Arc::new(BooleanArray::from_iter(rows.map(|it| Some(get(it))))),
             Self::MaybeTime(get) => {
                 let times = rows.map(|it| get(it).map(|time| number(time.0 / 1000)));
@@ -87,7 +92,11 @@ impl<T> Column<T> {
     fn field(&self, name: &str) -> Field {
         let nullable = matches!(
             self,
-            Self::MaybeId(_) | Self::MaybeNumber(_) | Self::MaybeText(_) | Self::MaybeTime(_)
+            Self::MaybeId(_)
+                | Self::MaybeNumber(_)
+                | Self::MaybeText(_)
+                | Self::Metadata(_)
+                | Self::MaybeTime(_)
         );
         Field::new(name, self.array(&[]).data_type().clone(), nullable)
     }

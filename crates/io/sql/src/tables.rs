@@ -13,7 +13,8 @@ use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Ti
 
 use crate::table::{
     Column::{
-        Amount, Flag, Id, MaybeId, MaybeNumber, MaybeText, MaybeTime, Number, Numbers, Text, Time,
+        Amount, Flag, Id, MaybeId, MaybeNumber, MaybeText, MaybeTime, Metadata, Number, Numbers,
+        Text, Time,
     },
     Source, Table,
 };
@@ -102,7 +103,7 @@ const TRANSFERS: Table<(Transfer, Receipt)> = Table {
         ("currency", Text(|(it, _)| it.payers_leg().currency.as_str())),
         ("amount", Id(|(it, _)| it.payers_leg().amount.unsigned_abs())),
         ("legs", Number(|(it, _)| it.legs().len() as u64)),
-        ("metadata", MaybeText(|(it, _)| metadata(it))),
+        ("metadata", Metadata(|(it, _)| it.metadata())),
         ("timestamp", Number(|(_, it)| it.timestamp.0)),
         ("time", Time(|(_, it)| it.timestamp)),
         ("declined_account", MaybeId(|(_, it)| declined_account(it))),
@@ -119,10 +120,6 @@ const TRANSFERS: Table<(Transfer, Receipt)> = Table {
         read: |page, _| records(page, |key, record| Transfer::from_record(&key, &record)),
     },
 };
-
-fn metadata(transfer: &Transfer) -> Option<&str> {
-    Some(transfer.metadata()).filter(|text| !text.is_empty())
-}
 
 fn reason(receipt: &Receipt) -> Option<&'static str> {
     match receipt.status {
@@ -176,7 +173,7 @@ const PLACED: Table<(Placed, HoldState)> = Table {
         ("currency", Text(|(it, _)| it.hold.transfer().legs()[0].currency.as_str())),
         ("amount", Id(|(it, _)| it.hold.transfer().legs()[0].amount.unsigned_abs())),
         ("legs", Number(|(it, _)| it.hold.transfer().legs().len() as u64)),
-        ("metadata", MaybeText(|(it, _)| metadata(it.hold.transfer()))),
+        ("metadata", Metadata(|(it, _)| it.hold.transfer().metadata())),
         ("timestamp", Number(|(it, _)| it.receipt.timestamp.0)),
         ("time", Time(|(it, _)| it.receipt.timestamp)),
         ("expires", Time(|(it, _)| it.expires())),

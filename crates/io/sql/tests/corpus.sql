@@ -250,6 +250,9 @@ SELECT j::jsonb #> '{a,b}', j::jsonb #>> '{a,b,1}', j::jsonb #> '{0}', j::jsonb 
 SELECT j::jsonb ? 'a', j::jsonb ? '1', j::jsonb @> '1.0', j::jsonb @> '"a"', j::jsonb @> '{}', j::jsonb @> '[]', j::jsonb @> '[[2]]', j::jsonb @> '[2]', j::jsonb @> '{"a": {"b": [2]}}', j::jsonb @> '{"a": {"b": 2}}', j::jsonb @> '[{}]' FROM documents ORDER BY k
 SELECT a.j::jsonb @> b.j::jsonb, a.j::jsonb <@ b.j::jsonb FROM documents a, documents b ORDER BY a.k, b.k
 SELECT json_array_length('[1, [2, 3]]'::json), jsonb_array_length('[]'::jsonb), coalesce(NULL::jsonb, '{"b":1,"a":2}'), '{"a": null}'::jsonb -> 'a' IS NULL, '{"a": null}'::jsonb ->> 'a' IS NULL, '{"a": "b"}'::jsonb ->> 'a' || 'c' = 'bc'
+SELECT '[1e400, -1.5E+308, 5e-324, 0e9, -0.00, 1.50e1, 12e-1]'::jsonb, '[1e400]'::jsonb @> '10e399', '550e8400'::jsonb ->> 'a'
+? => SELECT '1e131072'::jsonb
+? => SELECT '1e-16384'::jsonb
 ? => SELECT 'rent'::jsonb
 ? => SELECT '{"a": 1,}'::json
 ? => SELECT '01'::jsonb

@@ -14,6 +14,7 @@ mod holds;
 mod http;
 mod keys;
 mod leg_order;
+mod metadata;
 mod moments;
 mod neighbours;
 mod outages;

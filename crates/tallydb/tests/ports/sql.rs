@@ -45,7 +45,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn sql(&self, sql: &str) -> String {
+    pub(crate) fn sql(&self, sql: &str) -> String {
         psql(&dsn(&self.node(1)), sql).unwrap_or_else(|error| panic!("{sql}: {error}"))
     }
 

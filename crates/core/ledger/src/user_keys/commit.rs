@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Error, Invalid, Receipt, Status, Transfer};
+use crate::{Error, Invalid, Receipt, Status, Transfer, metadata};
 use tally_types::{
     Action, DataRequest, Expect, Head, Op, Outcome, Record, Request, Response, ScannedSpans,
     Timestamp, Transaction, Value, When, wire,
@@ -49,11 +49,8 @@ impl Commit {
         ops: Vec<Op>,
         scanned: Option<Box<ScannedSpans>>,
     ) -> Result<Self, Invalid> {
-        let mut transaction = match transfer.as_ref().map(Transfer::request) {
-            Some(Request::Data(DataRequest::Commit(transaction))) => {
-                Arc::unwrap_or_clone(transaction)
-            }
-            Some(other) => unreachable!("a transfer is sent as {other:?}"),
+        let mut transaction = match transfer.as_ref().map(Transfer::transaction) {
+            Some(transaction) => transaction,
             None => {
                 let (memo, ops) = Default::default();
                 Transaction { id: keys::record(id)?, memo, ops, scanned: None }
@@ -82,7 +79,11 @@ impl Commit {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        DataRequest::Commit(self.transaction.clone()).into()
+        metadata::request(self.transaction.clone(), self.metadata())
+    }
+
+    fn metadata(&self) -> &str {
+        self.transfer.as_ref().map_or("", |transfer| transfer.metadata())
     }
 
     fn user_ops(&self) -> impl Iterator<Item = &Op> {
@@ -103,6 +104,7 @@ impl Commit {
     /// Reads the answer to [`Self::request`]. After [`Error::Unverifiable`], the
     /// [evidence](Self::evidence) may still tell.
     pub fn ending(&self, response: Response) -> Result<Ending, Error> {
+        metadata::refuse_if_new(&response, self.metadata())?;
         let record = &match (response, &self.transfer) {
             (Response::Conflict, _) => return Ok(Ending::Conflict),
             (response, Some(transfer)) => pointer::own_record(transfer.payer(), response)?,

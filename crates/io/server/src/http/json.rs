@@ -260,14 +260,16 @@ pub mod date {
     }
 }
 
-/// Any JSON value, kept as its text. Text that came by gRPC and is not JSON is shown as a string.
+/// Any JSON value, kept as its text, and shown [so that every reader takes it](tally_ledger::metadata).
+/// Text that came by gRPC and is not JSON is shown as a string.
 pub mod verbatim {
     use serde_json::value::RawValue;
 
     use super::*;
 
     pub fn serialize<S: Serializer>(text: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
-        match text.as_deref().map(serde_json::from_str::<&RawValue>) {
+        let json = text.as_deref().and_then(tally_ledger::metadata::readable);
+        match json.as_deref().map(serde_json::from_str::<&RawValue>) {
             Some(Ok(json)) => json.serialize(to),
             _ => text.serialize(to),
         }

@@ -5,20 +5,23 @@
 
 use std::collections::BTreeMap;
 
-use bigdecimal::BigDecimal;
+use bigdecimal::{BigDecimal, Zero};
 use datafusion::common::Result;
 use serde_json::value::RawValue;
+use tally_ledger::metadata::MAX_DEPTH;
 
 use super::{
     cast,
     function::{Overload, overload, partial_overload},
-    invalid, number, unsupported,
+    invalid, out_of_range, unsupported,
     value::{Type, Type::*, Value},
 };
 
 /// The first byte of a `jsonb` in the protocol's binary format.
 pub const JSONB_VERSION: u8 = 1;
-const MAX_DEPTH: usize = 100;
+/// How many digits PostgreSQL's `numeric` may have before the point, and after it.
+const MAX_WHOLE_DIGITS: i64 = 131_072;
+const MAX_SCALE: i64 = 16_383;
 
 /// The outermost level of a value. What is inside it is still text.
 enum Node<'a> {
@@ -40,7 +43,7 @@ impl<'a> Node<'a> {
             b'"' => Self::String(serde_json::from_str(text).map_err(malformed)?),
             b't' | b'f' => Self::Boolean(text == "true"),
             b'n' => Self::Null,
-            _ => Self::Number(number::parse(text)?),
+            _ => Self::Number(parse_number(text)?),
         })
     }
 
@@ -58,6 +61,21 @@ impl<'a> Node<'a> {
             Self::Null => "null",
         }
     }
+}
+
+/// Nothing is computed with a number in JSON, so it may be as large as in PostgreSQL.
+fn parse_number(text: &str) -> Result<BigDecimal> {
+    let fits = |it: &BigDecimal| {
+        let scale = it.fractional_digit_count();
+        scale <= MAX_SCALE && (it.digits() as i64).saturating_sub(scale) <= MAX_WHOLE_DIGITS
+    };
+    let number = text.parse().ok().filter(fits).ok_or_else(|| out_of_range("numeric"))?;
+    // A zero with an exponent would be printed as several.
+    Ok(if number.is_zero() {
+        number.with_scale(number.fractional_digit_count().max(0))
+    } else {
+        number
+    })
 }
 
 /// Checks that the text is JSON, and returns it as a `jsonb`.

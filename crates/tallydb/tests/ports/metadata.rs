@@ -1,0 +1,195 @@
+//! Metadata that a reader could not read is refused, and what 0.1.0 stored of it stops no reader.
+
+use std::{process::Command, sync::Arc, time::Duration};
+
+use serde_json::{Value, json};
+use tally_client::{
+    AccountId, AtomicBatch, Change, Client, Cluster as _, Error, Hold, Leg, TransactionBuilder,
+    Transfer, TransferId, Via, When,
+};
+use tally_ledger::Amendment;
+use tally_types::{DataRequest, Transaction};
+use tokio::runtime::Runtime;
+
+use crate::{Cluster, transfer};
+
+/// Each with a word of its refusal. All but the last two are JSON by the grammar.
+fn unreadable() -> Vec<(String, &'static str)> {
+    let object = |value: &str| format!(r#"{{"order": 8, "memo": {value}}}"#);
+    vec![
+        (object(r#""pizza \ud83c""#), "surrogate"),
+        (r#"{"\udf55": 1}"#.into(), "surrogate"),
+        (r#""\ud83c""#.into(), "surrogate"),
+        (object(r#""a\u0000b""#), r"\u0000"),
+        (object("1e400"), "number"),
+        (object("1e-99999999999999999999"), "number"),
+        (object(&"9".repeat(5000)), "number"),
+        (object(&("[".repeat(5000) + &"]".repeat(5000))), "deep"),
+        (object(r#"1, "memo": 2"#), "twice"),
+        (r#"{"order": 8, "memo": "cut"#.into(), "not JSON"),
+        ("{\"memo\": \"a\0b\"}".into(), "not JSON"),
+    ]
+}
+
+fn payment(id: &str, metadata: &str) -> Transfer {
+    let legs = [Leg::new(AccountId(2), -1), Leg::new(AccountId(300), 1)];
+    Transfer::new(TransferId::new(id).unwrap(), legs).unwrap().with_metadata(metadata).unwrap()
+}
+
+fn hold(id: &str, metadata: &str) -> Hold {
+    Hold::new(payment(id, metadata), Duration::from_secs(3600)).unwrap()
+}
+
+fn batch(id: &str, metadata: &str) -> AtomicBatch {
+    AtomicBatch::new(vec![payment(&format!("{id}-first"), ""), payment(id, metadata)]).unwrap()
+}
+
+fn connect(cluster: &Cluster) -> (Runtime, Client) {
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(Client::connect([cluster.node(1).grpc.to_string()])).unwrap();
+    (runtime, client.with_timeout(Duration::from_secs(60)))
+}
+
+/// `body` with this text, exactly, as its metadata.
+fn with_metadata(mut body: Value, text: &str) -> String {
+    body["metadata"] = "here".into();
+    body.to_string().replace(r#""here""#, text)
+}
+
+#[test]
+fn metadata_that_a_reader_could_not_read_is_refused_wherever_it_is_sent() {
+    let cluster = Cluster::start(1);
+    let (runtime, client) = connect(&cluster);
+    let before = cluster.get("/v1/changes").ok()["changes"].take();
+    for (text, word) in unreadable() {
+        let mut general = TransactionBuilder::default();
+        general.write(b"key", Some(b"value")).unwrap();
+        general.transfer = Some(payment("a", &text));
+        let general = general.finish(b"").unwrap().unwrap();
+        let (id, change) = (TransferId::new("a").unwrap(), Change::Metadata(text.clone()));
+        let errors = runtime.block_on(async {
+            [
+                client.transfer(&payment("a", &text)).await.err(),
+                client.hold(&hold("a", &text)).await.err(),
+                client.transfer_atomically(&batch("a", &text)).await.err(),
+                client.commit(&general).await.err(),
+                client.change_account(AccountId(2), &id, change).await.err(),
+            ]
+        });
+        for error in errors {
+            let Some(Error::Invalid(invalid)) = error else { panic!("{text}: {error:?}") };
+            assert!(
+                invalid.field.ends_with("metadata") && invalid.problem.contains(word),
+                "{invalid}"
+            );
+        }
+        if word == "not JSON" {
+            continue;
+        }
+        let mut held = transfer("a", 2, 300, 1);
+        held["expires_in_ms"] = 1000.into();
+        let paid = with_metadata(transfer("a", 2, 300, 1), &text);
+        let atomic =
+            format!(r#"{{"mode": "atomic", "transfers": [{}, {paid}]}}"#, transfer("b", 2, 300, 1));
+        for (path, body, field) in [
+            ("transfers", paid.clone(), "metadata"),
+            ("holds", with_metadata(held, &text), "metadata"),
+            ("accounts/2/metadata", with_metadata(json!({"id": "a"}), &text), "metadata"),
+            ("transfers/batch", atomic, "transfers[1].metadata"),
+        ] {
+            assert_eq!(
+                cluster.send("POST", &format!("/v1/{path}"), &body).problem(400, "invalid"),
+                field
+            );
+        }
+        for mode in ["independent", "ordered"] {
+            let body = format!(r#"{{"mode": "{mode}", "transfers": [{paid}]}}"#);
+            assert_eq!(
+                cluster.send("POST", "/v1/transfers/batch", &body).ok()["results"][0]["field"],
+                "metadata"
+            );
+        }
+    }
+    assert_eq!(cluster.get("/v1/changes").ok()["changes"], before);
+}
+
+#[test]
+fn such_metadata_that_is_stored_already_stops_no_reader_and_no_retry() {
+    let cluster = Cluster::start(1);
+    let (runtime, client) = connect(&cluster);
+    // These are the transactions that 0.1.0 committed.
+    let store = |transaction: Transaction| {
+        let commit = DataRequest::Commit(Arc::new(transaction)).into();
+        runtime.block_on(client.cluster().call(commit, Via::Route)).unwrap()
+    };
+    let account = runtime.block_on(client.balance(AccountId(2), When::Now)).unwrap().value.unwrap();
+    for (number, (text, _)) in unreadable().iter().enumerate() {
+        let [paid, held, batched] = ["paid", "held", "batched"].map(|it| format!("{it}-{number}"));
+        let first =
+            payment(&paid, text).receipt(store(payment(&paid, text).transaction())).unwrap();
+        store(hold(&held, text).transaction());
+        store(batch(&batched, text).transaction().clone());
+        let (id, change) = (TransferId::new(&paid).unwrap(), Change::Metadata(text.clone()));
+        store(Amendment::new(&account, id.clone(), change.clone()).unwrap().transaction());
+
+        runtime.block_on(async {
+            assert_eq!(client.transfer(&payment(&paid, text)).await, Ok(first));
+            client.hold(&hold(&held, text)).await.unwrap();
+            client.transfer_atomically(&batch(&batched, text)).await.unwrap();
+            client.change_account(AccountId(2), &id, change).await.unwrap();
+            let (found, _) = client.find_transfer(AccountId(2), &id).await.unwrap().unwrap();
+            assert_eq!(found.metadata(), text);
+        });
+        cluster.post(&format!("/v1/accounts/2/holds/{held}/capture"), json!({})).ok();
+        for path in [format!("transfers/{paid}"), format!("holds/{held}"), "metadata".into()] {
+            assert!(
+                !cluster.get(&format!("/v1/accounts/2/{path}")).ok()["metadata"].is_null(),
+                "{text}"
+            );
+        }
+    }
+    let retry = with_metadata(transfer("paid-0", 2, 300, 1), &unreadable()[0].0);
+    assert_eq!(cluster.send("POST", "/v1/transfers", &retry).ok()["status"], "committed");
+    runtime
+        .block_on(client.transfer(&payment("good", r#"{"order": 7, "shop": 7, "n": 5e-324}"#)))
+        .unwrap();
+    runtime.block_on(client.transfer(&payment("prose", "550e8400"))).unwrap();
+
+    // Our own parser is a strict one, and gives null for an answer that it cannot read.
+    let count = unreadable().len();
+    let changes = cluster.get("/v1/changes").ok()["changes"].take();
+    assert_eq!(changes.as_array().unwrap().len(), 6 + 6 * count);
+    assert_eq!(changes[4]["metadata"], json!({"order": 8, "memo": "pizza \u{FFFD}"}));
+    let entries = cluster.get("/v1/accounts/300/entries?details=true").ok()["entries"].take();
+    assert_eq!(entries.as_array().unwrap().len(), 2 + 4 * count);
+    assert_eq!(cluster.run("statement 300 --details --limit 100").unwrap()["entries"], entries);
+    let mut feed = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+    let lines = feed.args(["feed", "--once", "--dir"]).arg(cluster.dir.path()).output().unwrap();
+    let lines = serde_json::Deserializer::from_slice(&lines.stdout).into_iter::<Value>();
+    assert_eq!(Value::from_iter(lines.map(Result::unwrap)), changes);
+
+    #[cfg(feature = "sql")]
+    for kind in ["json", "jsonb"] {
+        for metadata in [
+            format!("metadata::{kind}"),
+            format!("CASE WHEN metadata LIKE '{{%' THEN metadata::{kind} END"),
+        ] {
+            let search = |table, order| {
+                cluster.sql(&format!(
+                    "SELECT count(*) FROM {table} WHERE ({metadata}) ->> 'order' = '{order}'"
+                ))
+            };
+            assert_eq!(
+                [search("transfers", 7), search("transfers", 8), search("holds", 8)],
+                ["1", "21", "7"]
+            );
+        }
+    }
+    #[cfg(feature = "sql")]
+    {
+        let guide = include_str!("../../../../docs/developers/sql.md");
+        let search = guide[guide.find("WITH paid").unwrap()..].split(';').next().unwrap();
+        runtime.block_on(client.transfer(&payment("rent", "rent"))).unwrap();
+        assert_eq!(cluster.sql(search), "7|1");
+    }
+}
