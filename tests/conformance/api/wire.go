@@ -24,7 +24,7 @@ type Transfer struct {
 	Legs []Leg  `json:"legs"`
 }
 
-// Identity is what makes two requests the same transfer.
+// An Identity is an id under one debited account. No two transfers have the same.
 type Identity struct {
 	Payer uint64 `json:"payer,string"`
 	ID    string `json:"id"`
@@ -32,6 +32,16 @@ type Identity struct {
 
 // Identity names the payer, which is the debited account with the lowest number.
 func (t Transfer) Identity() Identity { return Identity{Canonical(t.Legs)[0].Account, t.ID} }
+
+// Names are the transfer's id under each account that it debits, its Identity first. It takes them all.
+func (t Transfer) Names() (names []Identity) {
+	for _, leg := range Canonical(t.Legs) {
+		if leg.Amount < 0 {
+			names = append(names, Identity{leg.Account, t.ID})
+		}
+	}
+	return names
+}
 
 // Canonical is the legs as answers list them: the debits and then the credits, each by account.
 func Canonical(legs []Leg) []Leg {

@@ -26,7 +26,7 @@ func newBooks(ops []history.Op, fates fates, found *Violations) books {
 	b := books{accounts: map[uint64]*account{}, found: found}
 	b.open(ops)
 	var commits []*fate
-	for _, f := range fates {
+	for _, f := range fates.all {
 		if f.Committed() {
 			commits = append(commits, f)
 		}
@@ -117,7 +117,7 @@ func (a *account) at(timestamp int64) api.Entry {
 func (a *account) foreign() bool { return a.Currency != "" && a.Currency != "USD" }
 
 func (b books) checkDecisions(fates fates) {
-	for _, f := range fates {
+	for _, f := range fates.all {
 		if !f.Committed() && !b.justifies(f) {
 			b.found.Add(Decisions, "%v: the reason is not true at that timestamp", f)
 		}

@@ -115,7 +115,7 @@ func Losses(ops []history.Op) (losses Violations) {
 const lastLease = 3 * time.Second
 
 func checkOutage(outage history.Op, ops []history.Op, fates fates, found *Violations) {
-	for _, f := range fates {
+	for _, f := range fates.all {
 		if f.began > outage.Call && f.shown < outage.Return {
 			found.Add(NoGuessing, "%v was decided with %s", f, outage.Detail)
 		}
@@ -153,7 +153,10 @@ func Unexercised(ops []history.Op, swamped bool) (found Violations) {
 		"lack of funds": func(op history.Op) bool {
 			return op.Kind == history.Transfer && op.Receipt.Reason == "insufficient_funds"
 		},
-		"conflict of ids":    func(op history.Op) bool { return op.Result == history.Conflict },
+		"conflict of ids": func(op history.Op) bool { return op.Result == history.Conflict },
+		"look-up under a second debited account": func(op history.Op) bool {
+			return op.Kind == history.Lookup && op.Result == history.Answered && len(op.Legs) > 0 && op.Legs[0].Account != op.Identity.Payer
+		},
 		"read of the past":   func(op history.Op) bool { return op.Kind == history.Balances && op.At != 0 },
 		"audit of the past":  func(op history.Op) bool { return op.Kind == history.Audit && op.At != 0 },
 		"stale read":         func(op history.Op) bool { return op.Staleness != 0 },

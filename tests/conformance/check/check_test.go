@@ -22,6 +22,13 @@ func transfer(id string, from, to uint64, amount, timestamp int64, reason string
 	return &Op{Kind: Transfer, Result: Answered, Identity: &api.Identity{Payer: from, ID: id}, Legs: legs, Receipt: receipt}
 }
 
+// pooled debits accounts 1 and 2.
+func pooled(id string, timestamp int64) *Op {
+	op := transfer(id, 1, 4, 2, timestamp, "")
+	op.Legs = []api.Leg{{Account: 1, Amount: -1}, {Account: 2, Amount: -1}, {Account: 4, Amount: 2}}
+	return op
+}
+
 func read(timestamp int64, balances ...int64) *Op {
 	op := &Op{Kind: Balances, Result: Answered, Accounts: group[:len(balances)], Snapshot: &api.Snapshot{Timestamp: timestamp}}
 	for i := range balances {
@@ -84,6 +91,18 @@ func TestASoundHistoryPassesBothChecks(t *testing.T) {
 	}
 }
 
+func TestAnIDBelongsToTheDebitedAccountsOnly(t *testing.T) {
+	s := sound()
+	s.put("pooled", 120, pooled("pooled", 1200))
+	s.put("second name", 130, as(Lookup, Answered, pooled("pooled", 1200)))
+	s["second name"].Identity.Payer = 2
+	s.put("clash", 140, as(Transfer, Conflict, transfer("pooled", 2, 3, 1, 0, "")))
+	s.put("namesake", 150, transfer("pooled", 4, 3, 1, 1500, ""))
+	if found := append(Replay(s.ops()), linearize(s)...); len(found) > 0 {
+		t.Fatal(found)
+	}
+}
+
 var anomalies = []struct {
 	name      string
 	breaks    Promise
@@ -113,6 +132,15 @@ var anomalies = []struct {
 	{"a second timestamp", Once, false, func(s story) { s["lookup"].Receipt.Timestamp++ }},
 	{"a shared timestamp", Unique, false, func(s story) { s.put("extra", 40, transfer("extra", 1, 4, 1, 300, "")) }},
 	{"a conflict with itself", Once, false, func(s story) { s["retry"].Result = Conflict }},
+	{"an id used twice under a second debited account", Once, false, func(s story) {
+		s.put("pooled", 120, pooled("spend", 1200))
+	}},
+	{"a record that a second debited account lacks", Durable, false, func(s story) {
+		s.put("pooled", 120, pooled("pooled", 1200))
+		s.put("extra", 130, as(Lookup, Missing, transfer("pooled", 2, 3, 1, 0, "")))
+	}},
+	{"a record under a credited account", Once, false, func(s story) { s["lookup"].Identity.Payer = 3 }},
+	{"a conflict under no shared account", Once, false, func(s story) { s.put("extra", 120, as(Transfer, Conflict, transfer("spend", 1, 4, 1, 0, ""))) }},
 	{"a forgotten record", Durable, false, func(s story) { s["lookup"].Result = Missing }},
 	{"a vanished account", Snapshots, true, func(s story) { s["late read"].Snapshot.Balances[2].Balance = nil }},
 	{"a read too stale", RealTime, false, func(s story) {
@@ -186,6 +214,8 @@ func TestAHistoryThatLacksAKindOfAnswerIsNotAPass(t *testing.T) {
 	s := sound()
 	s["conflict"] = as(Transfer, Conflict, transfer("fund", 1, 2, 11, 0, ""))
 	s["past"], s["stale"], s["sequel"] = read(1), read(1), as(Statement, Answered, read(1))
+	s["second name"] = as(Lookup, Answered, pooled("pooled", 1200))
+	s["second name"].Identity.Payer = 2
 	s["past"].At, s["audit"].At, s["stale"].Staleness, s["sequel"].Before = 1, 900, 1, 1
 	if found := Unexercised(s.ops(), false); len(found) > 0 {
 		t.Fatal(found)
@@ -193,7 +223,7 @@ func TestAHistoryThatLacksAKindOfAnswerIsNotAPass(t *testing.T) {
 	if !Unexercised(s.ops(), true).Has(Exercised) {
 		t.Error("nothing was refused as overloaded")
 	}
-	for _, name := range []string{"decline", "conflict", "past", "audit", "stale", "sequel"} {
+	for _, name := range []string{"decline", "conflict", "past", "audit", "stale", "sequel", "second name"} {
 		was := s[name].Result
 		if s[name].Result = Refused; !Unexercised(s.ops(), false).Has(Exercised) {
 			t.Errorf("it passed with the %s refused", name)

@@ -7,7 +7,7 @@ import (
 
 // Commits lists the load's transfers that committed.
 func Commits(ops []history.Op) (commits []history.Commit) {
-	for _, f := range findFates(ops, new(Violations)) {
+	for _, f := range findFates(ops, new(Violations)).all {
 		if f.Committed() {
 			change := history.Change{Kind: "transfer", Timestamp: f.Timestamp, Payer: f.Payer, ID: f.ID, Legs: api.Canonical(f.legs)}
 			commits = append(commits, history.Commit{Change: change, Shown: f.shown})

@@ -49,7 +49,7 @@ func (g Group) operations(ops []history.Op, fates fates) (transfers, reads []por
 		return porcupine.Operation{Input: s, Call: int64(call), Return: int64(done)}
 	}
 	var own []*fate
-	for _, f := range fates {
+	for _, f := range fates.all {
 		if g.index(f.Payer) >= 0 {
 			own = append(own, f)
 		}

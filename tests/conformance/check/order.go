@@ -32,7 +32,7 @@ func Read(a history.Attempt, shows, timestamp int64, strong bool, what any) Mome
 
 // Order checks moments against each other, and against the load's transfers, clocks and outages.
 func Order(moments []Moment, ops []history.Op) (found Violations) {
-	for _, f := range findFates(ops, new(Violations)) {
+	for _, f := range findFates(ops, new(Violations)).all {
 		moments = append(moments, Decided(f.began, f.shown, f.Timestamp, f))
 	}
 	for i, op := range ops {

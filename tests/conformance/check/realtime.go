@@ -65,8 +65,8 @@ func (b books) revealed(op history.Op) (latest int64) {
 // reach is the latest timestamp that an answer claiming to be current can stand for.
 func (b books) reach(op history.Op, fates fates) int64 {
 	switch {
-	case op.Kind == history.Lookup && op.Result == history.Missing && fates[*op.Identity] != nil:
-		return fates[*op.Identity].Timestamp - 1
+	case op.Kind == history.Lookup && op.Result == history.Missing && fates.named[*op.Identity] != nil:
+		return fates.named[*op.Identity].Timestamp - 1
 	case op.Result != history.Answered || op.At != 0 || op.Before != 0:
 	case op.Kind == history.Balances:
 		return op.Snapshot.Timestamp
@@ -83,7 +83,7 @@ func (b books) reach(op history.Op, fates fates) int64 {
 // checkRealTime wants whatever starts after an answer to come after it in timestamp order too.
 func checkRealTime(ops []history.Op, fates fates, b books, found *Violations) {
 	past := newPast(ops, b)
-	for _, f := range fates {
+	for _, f := range fates.all {
 		if p := past.before(f.began); f.Timestamp <= p.timestamp {
 			found.Add(RealTime, "%v is stamped no later than %d, known from %.600v", f, p.timestamp, p.by)
 		}

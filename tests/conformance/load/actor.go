@@ -28,8 +28,13 @@ func (a *actor) inGroup(group check.Group) {
 	case roll < 47:
 		a.transfer(a.sent[a.Intn(len(a.sent))])
 	case roll < 52:
-		a.lookup(a.sent[a.Intn(len(a.sent))].Identity())
-	case roll < 65:
+		names := a.sent[a.Intn(len(a.sent))].Names()
+		a.lookup(names[a.Intn(len(names))])
+	case roll < 55:
+		a.reuse(a.sent[a.Intn(len(a.sent))].ID, group)
+	case roll < 58:
+		a.shareID(group)
+	case roll < 69:
 		a.account(group[a.Intn(len(group))])
 	default:
 		accounts := append([]uint64(nil), group[:]...)
@@ -110,6 +115,20 @@ func (a *actor) race(transfer api.Transfer) {
 	rival.Legs[len(rival.Legs)-1].Amount += extra
 	a.spawn(a.elsewhere().node, func(other *actor) { other.deliver(rival) })
 	a.deliver(transfer)
+}
+
+// reuse sends any transfer of the group under an id that is in use. It clashes only if it debits an account that has the id.
+func (a *actor) reuse(id string, group check.Group) {
+	a.deliver(api.Transfer{ID: id, Legs: a.groupTransfer(group).Legs})
+}
+
+// shareID has three nodes take one id at once, each for a transfer of its own. Their payers often differ.
+func (a *actor) shareID(group check.Group) {
+	id := a.newID()
+	for i := 0; i < 2; i++ {
+		a.spawn(a.elsewhere().node, func(other *actor) { other.reuse(id, group) })
+	}
+	a.reuse(id, group)
 }
 
 // trade sends a batch, and never retries it.

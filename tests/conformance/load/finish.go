@@ -39,12 +39,15 @@ func (l *Load) Finish() {
 	}
 }
 
+// survey lists the transfers that have no outcome yet and may get one, and every name that any transfer was sent under.
 func (l *Load) survey() (doubtful []api.Transfer, identities []api.Identity) {
 	ops := l.History.Ops()
 	answered := map[api.Identity]bool{}
 	for _, op := range ops {
 		if op.Kind == history.Transfer {
-			answered[*op.Identity] = answered[*op.Identity] || op.Result == history.Answered
+			for _, name := range (api.Transfer{ID: op.Identity.ID, Legs: op.Legs}).Names() {
+				answered[name] = answered[name] || op.Result == history.Answered
+			}
 		}
 	}
 	for _, op := range ops {

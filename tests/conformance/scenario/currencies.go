@@ -67,53 +67,63 @@ func newExchange(random *rand.Rand, id string) exchange {
 	return e
 }
 
+// amidFaults has eight clients act again and again. Meanwhile the leaders of four accounts are killed, paused, emptied,
+// and killed with every other node, in that order.
+func (r *run) amidFaults(accounts []uint64, act func(*rand.Rand)) {
+	var (
+		failures history.Log[error]
+		over     atomic.Bool
+		clients  sync.WaitGroup
+	)
+	for i := 0; i < 8; i++ {
+		clients.Add(1)
+		go func(random *rand.Rand) {
+			defer clients.Done()
+			failures.Add(lab.Catch(func() {
+				for !over.Load() {
+					act(random)
+				}
+			}))
+		}(rand.New(rand.NewSource(r.Int63())))
+	}
+	failures.Add(lab.Catch(func() {
+		for i, upset := range []func(*run, int){killOne, pauseOne, emptyOne, func(r *run, _ int) { killAll(r) }} {
+			r.sleep(1000, 2000)
+			upset(r, r.rangeOf(accounts[i]).Leader)
+			r.lab.AwaitReady()
+		}
+	}))
+	over.Store(true)
+	clients.Wait()
+	for _, err := range failures.Ops() {
+		lab.Must(err)
+	}
+}
+
 // exchangeThroughFaults trades and reads, while the leaders of those accounts fail.
 func exchangeThroughFaults(r *run) {
 	var (
 		exchanges history.Log[exchange]
 		snapshots history.Log[api.Snapshot]
-		failures  history.Log[error]
-		over      atomic.Bool
-		traders   sync.WaitGroup
 		accounts  []uint64
 	)
 	for i := 0; i < branches*len(currencies); i++ {
 		accounts = append(accounts, foreignAccount(i%branches, i/branches))
 	}
-	trade := func(random *rand.Rand) {
+	leaders := []uint64{foreignAccount(0, 0), foreignAccount(1, 0), foreignAccount(2, 0), foreignAccount(3, 0)}
+	r.amidFaults(leaders, func(random *rand.Rand) {
 		anyAddress := func() api.Node { return r.lab.Node(1 + random.Intn(len(r.lab.Nodes()))).HTTP }
-		for !over.Load() {
-			e := newExchange(random, fmt.Sprint(random.Int63()))
-			reply := settleAt(anyAddress, "/v1/transfers", e)
-			if e.status = reply.Status; e.status != http.StatusBadRequest {
-				lab.Must(json.Unmarshal(reply.Body, &e.receipt))
-			}
-			exchanges.Add(e)
-			var snapshot api.Snapshot
-			if anyAddress().Post("/v1/balances", body{"accounts": accounts}).Into(&snapshot) == nil {
-				snapshots.Add(snapshot)
-			}
+		e := newExchange(random, fmt.Sprint(random.Int63()))
+		reply := settleAt(anyAddress, "/v1/transfers", e)
+		if e.status = reply.Status; e.status != http.StatusBadRequest {
+			lab.Must(json.Unmarshal(reply.Body, &e.receipt))
 		}
-	}
-	for i := 0; i < 8; i++ {
-		traders.Add(1)
-		go func(random *rand.Rand) {
-			defer traders.Done()
-			failures.Add(lab.Catch(func() { trade(random) }))
-		}(rand.New(rand.NewSource(r.Int63())))
-	}
-	failures.Add(lab.Catch(func() {
-		for branch, upset := range [branches]func(*run, int){killOne, pauseOne, emptyOne, func(r *run, _ int) { killAll(r) }} {
-			r.sleep(1000, 2000)
-			upset(r, r.rangeOf(foreignAccount(branch, 0)).Leader)
-			r.lab.AwaitReady()
+		exchanges.Add(e)
+		var snapshot api.Snapshot
+		if anyAddress().Post("/v1/balances", body{"accounts": accounts}).Into(&snapshot) == nil {
+			snapshots.Add(snapshot)
 		}
-	}))
-	over.Store(true)
-	traders.Wait()
-	for _, err := range failures.Ops() {
-		lab.Must(err)
-	}
+	})
 	var last api.Snapshot
 	lab.Must(r.settle("/v1/balances", body{"accounts": accounts}).Into(&last))
 	snapshots.Add(last)

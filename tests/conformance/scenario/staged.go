@@ -60,6 +60,7 @@ var WithStage = []Staged{
 	{"silent-node", plain(10), repairSilentNode},
 	{"hopeless-merge", twoCells, mergeIntoDeadNeighbour},
 	{"reused-ids", withSale, reuseIDs},
+	{"shared-ids", withPools, chargeThroughFaults},
 	{"trespass", withSale, trespass},
 	{"other-formats", plain(5), otherFormats},
 	{"currencies", withCurrencies, exchangeThroughFaults},

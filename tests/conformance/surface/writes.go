@@ -162,3 +162,30 @@ func batches(s *session) {
 	}
 	s.holds(65, 10)
 }
+
+// changes wants each change to an account to have an id, so that no retry can undo a later change.
+func changes(s *session) {
+	s.open(8_000_000, 8_000_001)
+	const path = "/v1/accounts/8000001/"
+	for verb, fields := range map[string]string{
+		"freeze": `{}`, "unfreeze": `{}`, "close": `{}`, "credit_limit": `{"credit_limit":1}`, "metadata": `{"metadata":1}`,
+	} {
+		s.post(path+verb, "%s", fields).rejects("id")
+	}
+	at := s.post(path+"unfreeze", `{"id":"thaw"}`).commits().timestamp()
+	s.post(path+"freeze", `{"id":"chill"}`).commits()
+	s.post(path+"unfreeze", `{"id":"thaw"}`).gives(200, `{"timestamp":"%d"}`, at)
+	s.post(path+"freeze", `{"id":"thaw"}`).fails(409)
+	s.get("/v1/accounts/8000001").gives(200, `{"state":"frozen"}`)
+}
+
+// dates wants a business date in another notation or unit to be refused, and its id to stay free.
+func dates(s *session) {
+	s.open(8_000_010, 8_000_011)
+	const dated = `{"id":"dated","effective_at":%s,"legs":[{"account":8000010,"amount":-1},{"account":8000011,"amount":1}]}`
+	for _, date := range []string{`"20261231"`, `20261231`, `1798675200`, `"1798675200000"`, `"1798675200000000"`} {
+		s.post("/v1/transfers", dated, date).rejects("effective_at")
+	}
+	s.post("/v1/transfers", dated, `"2026-12-31T00:00:00Z"`).commits()
+	s.get("/v1/accounts/8000010/transfers/dated").gives(200, `{"effective_at":"1798675200000000000"}`)
+}

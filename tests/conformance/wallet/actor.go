@@ -115,6 +115,11 @@ func less(legs []api.Leg, cents int64) []api.Leg {
 	return legs
 }
 
+func (a actor) anyDebited(w Write) uint64 {
+	names := api.Transfer{Legs: w.Legs}.Names()
+	return names[a.Intn(len(names))].Payer
+}
+
 func (a actor) ending(hold Write) Write {
 	if a.Intn(3) == 0 {
 		return Write{Verb: Void, Account: hold.Account, ID: hold.ID}
@@ -152,7 +157,9 @@ func (a actor) hold() {
 	}
 	switch a.Intn(3) {
 	case 0:
-		a.meanwhile(a.ending(hold))
+		rival := a.ending(hold)
+		rival.Under = a.anyDebited(hold)
+		a.meanwhile(rival)
 		a.deliver(a.ending(hold))
 	case 1:
 		a.load.Go(func(r *rand.Rand) {
@@ -181,15 +188,27 @@ func (a actor) manage() {
 		time.Sleep(time.Duration(a.Intn(40)) * time.Millisecond)
 		a.deliver(a.change(Unfreeze, account, 0))
 		a.write(freeze) // a late copy
+	case roll < 3:
+		a.deliver(a.change(Unfreeze, account, 0))
 	case roll < 4:
+		a.outdate(a.change(Unfreeze, account, 0), a.change(Freeze, account, 0))
 		a.deliver(a.change(Unfreeze, account, 0))
 	case roll < 6:
-		a.deliver(a.change(Limit, account, a.Int63n(3)*a.Int63n(60)))
+		a.outdate(a.change(Limit, account, a.Int63n(3)*a.Int63n(60)), a.change(Limit, account, a.Int63n(3)*a.Int63n(60)))
 	case roll < 7:
-		a.deliver(a.change(Label, account, 1+a.Int63n(1e9)))
+		a.outdate(a.change(Label, account, 1+a.Int63n(1e9)), a.change(Label, account, 1+a.Int63n(1e9)))
 	default:
 		a.dismiss(company[len(company)-1])
 	}
+}
+
+// outdate makes two changes, and then sends the first again through another node. The second has to stand.
+func (a actor) outdate(first, second Write) {
+	a.deliver(first)
+	a.deliver(second)
+	a.elsewhere(a.Rand).deliver(first)
+	a.read(Read{Subject: OfAccount, Account: first.Account})
+	a.read(Read{Subject: OfMetadata, Account: first.Account})
 }
 
 // dismiss brings the guest's balance to zero, and tries to close it before anyone pays it again.
@@ -234,9 +253,9 @@ func (a actor) look() {
 	case roll < 5:
 		a.read(Read{Subject: OfMetadata, Account: a.anyone(), At: at})
 	case roll < 7:
-		a.read(Read{Subject: OfHold, Account: hold.Account, ID: hold.ID, At: at})
+		a.read(Read{Subject: OfHold, Account: hold.Account, Under: a.anyDebited(hold), ID: hold.ID, At: at})
 	case roll < 8:
-		a.read(Read{Subject: OfTransfer, Account: hold.Account, ID: hold.ID})
+		a.read(Read{Subject: OfTransfer, Account: hold.Account, Under: a.anyDebited(hold), ID: hold.ID})
 	default:
 		if after, _ := recent(a, &a.moments, 300); after != 0 && after < at {
 			a.period(Read{Account: a.anyone(), After: after - a.Int63n(2), At: at}, 1+a.Intn(20))

@@ -36,7 +36,8 @@ func (w Write) request() (path string, fields, forGRPC body) {
 		} else if !w.Whole && len(w.Legs) > 2 {
 			fields["legs"] = api.Shuffled(w.Legs)
 		}
-		return fmt.Sprintf("/v1/accounts/%d/holds/%s/%s", w.Account, w.ID, w.Verb), fields, body{"payer": w.Account, "id": w.ID}
+		account := either(w.Account, w.Under)
+		return fmt.Sprintf("/v1/accounts/%d/holds/%s/%s", account, w.ID, w.Verb), fields, body{"payer": account, "id": w.ID}
 	}
 	fields, forGRPC = body{"id": w.ID}, body{"account": w.Account}
 	if w.Verb == Limit || w.Verb == Label {
@@ -69,7 +70,7 @@ func (c client) write(w Write) Op {
 
 func (c client) read(r Read) Op {
 	op := Op{Read: &r, View: new(View)}
-	path := fmt.Sprint("/v1/accounts/", r.Account) + map[Subject]string{
+	path := fmt.Sprint("/v1/accounts/", either(r.Account, r.Under)) + map[Subject]string{
 		OfMetadata: "/metadata", OfHold: "/holds/" + r.ID, OfTransfer: "/transfers/" + r.ID,
 	}[r.Subject]
 	if r.At != 0 {

@@ -34,6 +34,7 @@ type Write struct {
 	Legs    []api.Leg `json:",omitempty"` // for a capture, what it moves
 	Whole   bool      `json:",omitempty"` // whether that is all of the hold
 	Value   int64     `json:",omitempty"` // a hold's milliseconds, a limit, or metadata
+	Under   uint64    `json:",omitempty"` // another debited account, by which an ending names its hold
 }
 
 // A key is what makes two writes the same one.
@@ -53,7 +54,18 @@ func (w Write) key() key {
 	return key{Label, w.Account, w.ID}
 }
 
-func (w Write) same(other Write) bool { return fmt.Sprint(w) == fmt.Sprint(other) }
+func (w Write) same(other Write) bool {
+	w.Under = other.Under
+	return fmt.Sprint(w) == fmt.Sprint(other)
+}
+
+// either is the account that a request names: the other one, if it has one.
+func either(account, other uint64) uint64 {
+	if other != 0 {
+		return other
+	}
+	return account
+}
 
 type Receipt struct {
 	api.Receipt
@@ -81,6 +93,7 @@ const (
 type Read struct {
 	Subject  Subject
 	Account  uint64
+	Under    uint64   `json:",omitempty"` // another debited account, under which to look for the payer's transfer or hold
 	ID       string   `json:",omitempty"`
 	At       int64    `json:",omitempty"` // or a period's end
 	After    int64    `json:",omitempty"`
