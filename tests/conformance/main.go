@@ -31,7 +31,7 @@ func main() {
 	for _, s := range scenario.All {
 		names = append(names, s.Name)
 	}
-	for _, s := range append(scenario.All, scenario.Controls...) {
+	for _, s := range scenario.All {
 		s := s
 		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
 	}
@@ -39,6 +39,8 @@ func main() {
 	runs["lying-clock"] = func(cluster *lab.Lab) check.Violations { return scenario.LyingClock(cluster, *seed, *duration) }
 	names = append(names, "composed-lying-clock")
 	runs["composed-lying-clock"] = func(cluster *lab.Lab) check.Violations { return scenario.ComposedLyingClock(cluster, *seed, *duration) }
+	names = append(names, "forged-tokens")
+	runs["forged-tokens"] = func(cluster *lab.Lab) check.Violations { return scenario.ForgedTokens(cluster, *seed) }
 	for _, s := range scenario.WithFeatures {
 		s := s
 		names = append(names, s.Name)

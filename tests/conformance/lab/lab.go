@@ -24,6 +24,7 @@ const WaitTimeout = 90 * time.Second
 type Node struct {
 	ID, Zone, PID  int
 	DataDir        string `json:"data_dir"`
+	BootToken      string `json:"boot_token"`
 	HTTP           api.Node
 	GRPC, Peer, PG string
 }

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -45,6 +46,18 @@ func (l *Lab) setFlags(flags []string) {
 	text, err = json.Marshal(fields)
 	Must(err)
 	Must(os.WriteFile(path, text, 0o644))
+}
+
+// StartInVain starts a dead node with an HTTP port that is taken, so that it has to exit. It returns what the node logged.
+func (l *Lab) StartInVain(id int) string {
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	Must(err)
+	defer taken.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), WaitTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, l.Binary, "start", "--config", l.config(id), "--http-listen", taken.Addr().String()).CombinedOutput()
+	Must(ctx.Err())
+	return fmt.Sprintf("%v: %s", err, output)
 }
 
 // Replace starts a second process under a node's id, on an empty data dir and other ports. It has to be killed.

@@ -35,6 +35,13 @@ func (s Snapshot) RollBack() {
 	})
 }
 
+// SaveToken wants the node frozen or dead. The result wants it dead, and puts its boot token back as it was.
+func (n Node) SaveToken() (forge func()) {
+	token, err := os.ReadFile(n.BootToken)
+	Must(err)
+	return func() { Must(os.WriteFile(n.BootToken, token, 0o600)) }
+}
+
 func eachFile(dir string, visit func(name string)) {
 	Must(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {

@@ -185,6 +185,26 @@ func (l *Load) Steady(duration time.Duration) (attempts []history.Op) {
 	return attempts
 }
 
+// Hammer pays from one account to another through a node, some 10,000 times a second, and returns at the end.
+func (l *Load) Hammer(node int, pair []uint64, end time.Time) {
+	var running sync.WaitGroup
+	for i := 0; i < 10; i++ {
+		running.Add(1)
+		l.spawn(node, func(a *actor) {
+			defer running.Done()
+			for time.Now().Before(end) {
+				pace, batch := time.After(40*time.Millisecond), make([]api.Transfer, 40)
+				for j := range batch {
+					batch[j] = l.Payment(pair[0], pair[1], 1)
+				}
+				a.batch(batch)
+				<-pace
+			}
+		})
+	}
+	running.Wait()
+}
+
 // WatchRanges lists the ranges through every node that there is or will be, until Stop.
 func (l *Load) WatchRanges() {
 	for i := 0; i < 8; i++ {

@@ -19,6 +19,11 @@ func (l *Load) Ask(node int, identity api.Identity) history.Op {
 	return client{l, node}.lookup(identity)
 }
 
+// AwaitAnswer looks a transfer up until it is found, or said not to exist.
+func (l *Load) AwaitAnswer(node int, identity api.Identity) history.Op {
+	return client{l, node}.insist(func() history.Op { return l.Ask(node, identity) })
+}
+
 // Payment makes up a transfer between two accounts.
 func (l *Load) Payment(from, to uint64, amount int64) api.Transfer {
 	return api.Transfer{ID: l.newID(), Legs: api.Canonical([]api.Leg{{Account: from, Amount: -amount}, {Account: to, Amount: amount}})}

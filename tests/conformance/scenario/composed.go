@@ -43,6 +43,8 @@ var WithComposition = []Composed{
 	composing("composed-clock", 5, skew(250*time.Millisecond), skew(40*time.Millisecond), skewed(handOver)),
 	composing("composed-crash", 5, killLeader, killKeeper, killMajority, killAll, pauseLeader, pauseKeeper, pauseSlowLeader, isolateLeader, shatter),
 	composing("composed-disk", 5, oldDisk(frozenCopy), allRestartOneOld, wipeInTurn, loneWitness(noCopy, false), inPlace(turncoat)),
+	composing("composed-reboot", 5, rebootMinority, rebootInTurn, blackout, blackoutWithStandIns(2), threeOfFiveRestart,
+		unnoticed(rebooted(rolledBack))),
 	composing("composed-reshape", 7, skewed(split), skewed(handOver), skewed(move), moveKeys, mergeBack, mergeWhileKilling,
 		skew(250*time.Millisecond), reshapeWhileKilling, outdated),
 	composing("composed-storm", 5, storm, skewed(storm)),

@@ -191,22 +191,6 @@ func (r *run) threeCommitAlone() {
 	r.kill(1, 2, 3)
 }
 
-// restored has --restored on for every node that starts from now on, which is said to be safe.
-func restored(inner fault) fault {
-	return func(r *run) {
-		r.command("up", "--", "--restored")
-		inner(r)
-	}
-}
-
-// trusted has --trust-disk on for every node that starts from now on, which is said to be unsafe.
-func trusted(inner fault) fault {
-	return func(r *run) {
-		r.command("up", "--", "--trust-disk")
-		inner(r)
-	}
-}
-
 func hungDisk(r *run) {
 	nodes := r.shuffled()
 	r.command("disk", nodes[0], "--delay", "8s")

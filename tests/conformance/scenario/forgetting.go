@@ -13,6 +13,8 @@ import (
 // An amnesia is prepared while its node runs. The result is called once the node is dead, and makes it forget.
 type amnesia func(r *run, node int) (strike func())
 
+func remembered(*run, int) func() { return func() {} }
+
 func emptied(r *run, node int) func() { return func() { r.replaceDisk(node, "") } }
 
 func copiedBack(r *run, node int) func() {
@@ -33,10 +35,14 @@ func initialised(r *run, node int) func() {
 	}
 }
 
-func rolledBack(r *run, node int) func() {
+func rolledBack(r *run, node int) func() { return rolledBackAnd(r, node, func() {}) }
+
+// rolledBackAnd has more saved at the instant of the volume's snapshot.
+func rolledBackAnd(r *run, node int, save func()) func() {
 	r.signal(syscall.SIGSTOP, node)
 	defer r.signal(syscall.SIGCONT, node)
 	r.sleep(100, 100)
+	save()
 	snapshot := r.lab.Node(node).SnapshotVolume()
 	return func() {
 		r.note("roll back the volume of %d", node)

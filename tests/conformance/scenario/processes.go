@@ -21,6 +21,9 @@ func (r *run) kill(nodes ...int) {
 	for _, id := range nodes {
 		r.lab.Node(id).AwaitExit()
 	}
+	if r.reboots {
+		r.dropTokens(nodes...)
+	}
 }
 
 func (r *run) start(nodes ...int) {

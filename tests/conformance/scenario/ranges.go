@@ -233,9 +233,9 @@ func (r *run) compareReplicas(via api.Node) error {
 	return nil
 }
 
-func contains(nodes []int, wanted int) bool {
-	for _, node := range nodes {
-		if node == wanted {
+func contains[T comparable](items []T, wanted T) bool {
+	for _, item := range items {
+		if item == wanted {
 			return true
 		}
 	}

@@ -68,7 +68,13 @@ var All = []Scenario{
 	{"join", 5, []fault{join}},
 	{"decommission", 7, []fault{decommission}},
 	{"moved-back", 5, []fault{oldDisk(setAside), loneWitness(setAside, false), loneWitness(setAside, true)}},
-	{"restored", 5, []fault{restored(twoForget(setAside, setAside)), restored(twoForget(setAside, noCopy)), restored(killAll)}},
+	{"rebooted", 5, []fault{rebooting(twoForget(setAside, setAside)), rebooting(twoForget(setAside, noCopy)), blackout}},
+	{"restart", 5, restarts},
+	{"reboot", 5, reboots},
+	{"blackout", 5, []fault{blackoutWithStandIns(1), blackoutWithStandIns(2)}},
+	{"forgetful-storm", 5, []fault{forgetfulStorm, skewed(forgetfulStorm)}},
+	{"forgetful-churn", 7, []fault{watched(churning(forgetfulStorm))}},
+	{"churn-and-blackouts", 7, []fault{watched(churning(repeated(4, blackout))), watched(churning(repeated(4, skewed(blackout))))}},
 	{"damage", 5, []fault{damageDead(flip, tables), damageDead(cutShort, tables), damageDead(flip, logs), damageDead(cutShort, logs),
 		damageDead(flip, manifest), damageDead(cutShort, manifest), damageDead(behead, manifest), damageDead(flip, bookkeeping), damageLiving}},
 	{"two-damaged-disks", 5, []fault{twoDamaged(flip, logs, logs), twoDamaged(cutShort, logs, logs), twoDamaged(flip, tables, logs),
@@ -77,11 +83,6 @@ var All = []Scenario{
 	{"directory-moved-back", 5, []fault{watched(strandHolders(killed, setAside))}},
 	{"churn", 7, []fault{watched(churning(replaceInTurn(noCopy))), watched(churning(replaceInTurn(frozenCopy)))}},
 	{"rolling-restart", 5, []fault{watched(rollingRestart)}},
-}
-
-// Controls go beyond what is promised, and should fail. They show that the checks bite.
-var Controls = []Scenario{
-	{"trusted-old-disks", 5, []fault{trusted(forget(copiedBack, copiedBack))}},
 }
 
 // LyingClock is a control whose verdict is exact: it passes only if the right checks fail, and no others.
@@ -99,10 +100,12 @@ type run struct {
 	spoiled  []int                // the nodes whose disks were replaced or damaged
 	watching bool                 // whether the lists of ranges are being recorded
 	inPlace  bool                 // how old disks are brought back
+	reboots  bool                 // whether every kill is a loss of power
 	swamped  bool                 // whether some transfers should have been refused as overloaded
 	kept     string               // a disk from before the load
 	evicted  bool                 // whether all replicas have had time to drop some history
 	lied     bool                 // whether every clock told one lie, which may cost real-time order
+	pairs    int                  // how many openPair has opened
 	features *features            // nil if there is only the load
 }
 

@@ -27,6 +27,13 @@ var WithStage = []Staged{
 	{"lost-log-and-engine", plain(5), forget(lostPart("store/log"), lostPart("store/engine"))},
 	{"two-rolled-back", plain(5), forget(rolledBack, rolledBack)},
 	{"rolled-back-and-empty", plain(5), forget(rolledBack, emptied)},
+	{"unnoticed-rollbacks", plain(5), unnoticed(rebooted(rolledBack))},
+	{"rollbacks-without-reboot", plain(5), unnoticed(withFailedStart(rolledBack))},
+	{"rollbacks-in-blackout", plain(5), unnoticedInBlackout},
+	{"blackout-of-two-cells", twoCells, blackoutOfTwoCells},
+	{"stamps-after-reboot", plain(5), stampTwice(remembered)},
+	{"stamps-after-rollback", plain(5), stampTwice(rolledBack)},
+	{"stamps-after-unseen-rollback", twoCells, stampTwiceUnseen},
 	{"three-old-disks", plain(5), forget(copiedBack, copiedBack, copiedBack)},
 	{"two-empty-one-old", plain(5), forget(emptied, emptied, copiedBack)},
 	{"init-again", plain(5), forget(initialised, initialised)},
@@ -73,7 +80,18 @@ func (s Staged) Run(cluster *lab.Lab, seed int64) check.Violations {
 	return Scenario{Name: s.Name, faults: []fault{s.fault}}.play(r, 0, func() {
 		s.found(r)
 		r.load.Start()
-		time.Sleep(5 * time.Second) // for every kind of answer to occur
+		time.Sleep(5 * time.Second)
+		r.awaitExercised()
+	})
+}
+
+// awaitExercised waits for every kind of answer to occur, however slow the machine is.
+func (r *run) awaitExercised() {
+	lab.Await("every kind of answer", func() error {
+		if lacking := check.Unexercised(r.load.History.Ops(), false); len(lacking) > 0 {
+			return errors.New(lacking[0].Detail)
+		}
+		return nil
 	})
 }
 
