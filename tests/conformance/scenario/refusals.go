@@ -29,9 +29,14 @@ import (
 // settle repeats a write until its answer is final.
 func (r *run) settle(path string, fields body) api.Reply { return settleAt(r.anyAddress, path, fields) }
 
-func settleAt(anyAddress func() api.Node, path string, fields any) (reply api.Reply) {
-	lab.Await(path, func() error {
-		if reply = anyAddress().Post(path, fields); reply.Err != nil || reply.Status >= 500 || reply.Status == http.StatusTooManyRequests {
+func settleAt(anyAddress func() api.Node, path string, fields any) api.Reply {
+	return untilFinal(path, func() api.Reply { return anyAddress().Post(path, fields) })
+}
+
+// untilFinal repeats a request for as long as its answer may change.
+func untilFinal(what string, send func() api.Reply) (reply api.Reply) {
+	lab.Await(what, func() error {
+		if reply = send(); reply.Err != nil || reply.Status >= 500 || reply.Status == http.StatusTooManyRequests {
 			return fmt.Errorf("%v", reply)
 		}
 		return nil
