@@ -23,15 +23,16 @@ A strong read waits for the clock to reach the floor that the tenure inherited. 
 log is further ahead than honest clocks allow.
 
 A node claims its timestamps in *blocks* (`node/src/node/timestamps.rs`), which ride on the marks that its log already gets. Log entries leave the node only
-once the blocks of all its timestamps are synced. A later incarnation stamps nothing in those blocks. A new store takes no writes until a roll call has told it the highest
-timestamp in any range's log, and it has caught up in its own ranges. The directory has timestamps of its own, since that roll call needs its writes.
+once the blocks of all its timestamps are synced. A later incarnation stamps nothing in those blocks.
 
-That wait has no limit, with `--trust-disk` or without. A store that a peer shows to have been rolled back waits in the same way, even if it has caught up and keeps its id.
+A store that may have forgotten its blocks stamps in [another lane](timestamp-lanes.md), and [every reboot](boot-tokens.md) makes such a store. In 0.1.0 a timestamp named its node, and a new store took no writes until a
+roll call had told it the highest timestamp in any range's log. The sections below, from "Cost" on, are about that release.
 
-## Still open
+## What stayed open in 0.1.0
 
-A node can repeat a timestamp if its whole volume is rolled back, no node that could show that has reached it since ([8](bug-08-rolled-back-volumes.md)), *and* its clock is
-behind timestamps that it gave out. A new lane after [every reboot](boot-tokens.md) closes that: `a_rollback_that_no_peer_can_show_repeats_no_timestamp`.
+A node could repeat a timestamp if its whole volume was rolled back, no node that could show that had reached it since ([8](bug-08-rolled-back-volumes.md)), *and* its clock was
+behind timestamps that it gave out. `a_rollback_that_no_peer_can_show_repeats_no_timestamp` was expected to fail, and now passes. Lanes give up one premise of the proof below: after a loss of power,
+X must reach the directory once before S can commit.
 
 No check can close this while timestamps are divided among nodes, and a range goes on without the others. Let node X vote in ranges R and S, which have no other voter in
 common. Let X have the only clock in either that is certain enough to lead. Take two executions that are the same up to a moment s, at which X is cut off from all but R's voters.

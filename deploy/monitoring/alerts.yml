@@ -94,6 +94,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not serve, because its clock cannot be trusted."
+      - alert: TallyDBLanesRunningOut
+        expr: min by (job) (tallydb_free_timestamp_lanes) < count by (job) (tallydb_free_timestamp_lanes)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "There are too few free lanes of timestamps for every node to reboot."
       - alert: TallyDBClocksNearLimit
         expr: |
           quantile by (job) (0.5, clamp_max(tallydb_clock_epsilon_seconds / tallydb_clock_epsilon_limit_seconds, 1)) > 0.4

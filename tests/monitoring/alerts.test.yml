@@ -175,6 +175,19 @@ tests:
           - exp_labels: {severity: page, job: tallydb, instance: a}
             exp_annotations: {summary: "a does not serve, because its clock cannot be trusted."}
 
+  - name: two lanes are enough for two nodes, and one is not
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_free_timestamp_lanes{job="tallydb", instance="a"}', values: 2x14 1x15}
+      - {series: 'tallydb_free_timestamp_lanes{job="tallydb", instance="b"}', values: 2x30}
+    alert_rule_test:
+      - {alertname: TallyDBLanesRunningOut, eval_time: 14m, exp_alerts: []}
+      - alertname: TallyDBLanesRunningOut
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb}
+            exp_annotations: {summary: "There are too few free lanes of timestamps for every node to reboot."}
+
   - name: one bad clock is not enough, but then b follows
     interval: 1m
     input_series:

@@ -345,11 +345,15 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
         && shut == 0
         && hazards.is_empty();
     let advice = advice::on_lost_majority(nodes, ranges);
+    let free_lanes = advice::free_lanes(nodes);
     let (rows, nodes) = describe_nodes(nodes);
     let mut text = format!(
         "{rows}\n\n{} ranges: {leaderless} without a leader, {degraded} with a silent replica.",
         ranges.len()
     );
+    if let Some(free) = free_lanes {
+        text += &format!("\n{free} lanes of timestamps are free.");
+    }
     if shut > 0 {
         text += &format!(
             "\nA restore is unfinished, and keeps {shut} of them closed. If it is no longer \
@@ -372,7 +376,7 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
         "total": ranges.len(), "leaderless": leaderless, "degraded": degraded,
         "stalled": stalled, "stuck_merges": merging, "restoring": shut,
     });
-    let json = json!({ "well": well, "nodes": nodes, "ranges": counts, "broken_links": broken_links, "hazards": hazards, "advice": advice });
+    let json = json!({ "well": well, "nodes": nodes, "ranges": counts, "free_timestamp_lanes": free_lanes, "broken_links": broken_links, "hazards": hazards, "advice": advice });
     Summary { well, text, json }
 }
 

@@ -17,8 +17,7 @@
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    LaneGrant, LaneRequest, LaneResponse, NodeId, Timestamp, TimestampLane,
-    testhooks::{Bug, planted, reached},
+    LaneGrant, LaneRequest, LaneResponse, NodeId, Timestamp, TimestampLane, testhooks::reached,
 };
 
 /// A node whose stores hold this many lanes gets more only while over half of all are free. So a
@@ -140,8 +139,7 @@ impl LaneTable {
     }
 
     fn free_earlier_lanes(&mut self, node: NodeId, request: &LaneRequest) {
-        let unbounded = planted(Bug::LaneFreedWithNoBound).then_some(Timestamp::ZERO);
-        let Some(bound) = unbounded.or(request.earlier_stores_reached) else { return };
+        let Some(bound) = request.earlier_stores_reached else { return };
         for lane in self.used.iter_mut().filter(|lane| lane.is_held_before(node, request)) {
             reached("lane freed");
             *lane = Lane { holder: None, above: lane.above.max(bound) };

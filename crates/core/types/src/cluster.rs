@@ -80,8 +80,8 @@ pub struct Health {
     pub engine_stuck: bool,
     /// Its clock is too uncertain to serve with, or is in quarantine.
     pub clock_failed: bool,
-    /// It takes no writes until it is granted a lane of timestamps.
-    pub lacks_lane: bool,
+    /// It has long asked for a lane of timestamps, and takes no writes until it has one.
+    pub is_denied_lane: bool,
     /// How many lanes the directory last told it were free.
     pub free_lanes: Option<u16>,
 }

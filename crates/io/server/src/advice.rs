@@ -123,7 +123,12 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
     let reported = nodes.iter().filter_map(|node| node.health.as_ref()?.hazard.clone());
     let reported = reported.chain(next_to_empty(nodes, ranges));
     let disks = nodes.iter().filter_map(disk_trouble);
-    reported.chain(first).chain(disks).chain(nodes.iter().filter_map(clock_trouble)).collect()
+    reported
+        .chain(first)
+        .chain(disks)
+        .chain(nodes.iter().filter_map(clock_trouble))
+        .chain(lane_trouble(nodes))
+        .collect()
 }
 
 /// The nodes that keep strays may hold every replica of a sound range. So only one is named, and only
@@ -147,6 +152,23 @@ fn clock_trouble(node: &NodeStatus) -> Option<String> {
     let id = node.member.id;
     (node.health.as_ref()?.clock_failed && node.replicas > 0).then(|| {
         format!("Node {id}'s clock is too uncertain, or in quarantine. Count the node as down.")
+    })
+}
+
+/// How many lanes of timestamps are free, by the least that any node has heard.
+pub fn free_lanes(nodes: &[NodeStatus]) -> Option<u16> {
+    nodes.iter().filter_map(|node| node.health.as_ref()?.free_lanes).min()
+}
+
+fn lane_trouble(nodes: &[NodeStatus]) -> Option<String> {
+    let lacks_lane = |node: &&NodeStatus| node.health.as_ref().is_some_and(|it| it.is_denied_lane);
+    let waiting = Vec::from_iter(nodes.iter().filter(lacks_lane).map(|node| node.member.id));
+    (!waiting.is_empty()).then(|| {
+        format!(
+            "No writes are taken by {}, for lack of a lane of timestamps. Bring back every \
+             range that has no leaseholder, which frees the lanes of earlier boots.",
+            name(&waiting)
+        )
     })
 }
 

@@ -104,6 +104,7 @@ impl Metrics {
         // Zeros from a node that is too busy to answer would look like a restart.
         if let Some(status) = &status {
             quarantine(&mut page, status);
+            lanes(&mut page, status);
             calls(&mut page, status);
             ranges(&mut page, status);
             disk(&mut page, status);
@@ -132,6 +133,13 @@ fn quarantine(page: &mut Page, status: &Status) {
         quarantined,
     );
     page.counter("clock_steps", "Steps of its time sources.", status.counters.clock_steps);
+}
+
+fn lanes(page: &mut Page, status: &Status) {
+    let free = status.free_lanes.map_or(f64::NAN, f64::from);
+    page.gauge("free_timestamp_lanes", "Lanes of timestamps that no store holds.", free);
+    let lacks = status.lacks_lane.into();
+    page.gauge("awaiting_timestamp_lane", "Whether it takes no writes, for lack of a lane.", lacks);
 }
 
 fn calls(page: &mut Page, Status { counters, timings, in_commit_wait, .. }: &Status) {

@@ -3,7 +3,7 @@
 //! The simulator runs the real code through a sample of schedules. A model is a summary of the
 //! code, and the [`stateright`] checker runs it through *every* schedule, at a size where that is
 //! possible. This is what TLC does for TLA+, but the models are Rust, and
-//! `cargo test -p tally-model-check` checks them. There are three:
+//! `cargo test -p tally-model-check` checks them. There are four:
 //!
 //! - [`lease`] has replicas, terms, lease promises and uncertain clocks. It shows that a *tenure*,
 //!   one unbroken spell of holding a range's lease, has stopped acting before the next begins. It
@@ -15,6 +15,8 @@
 //!   promise but the one about reads still holds.
 //! - [`disks`] has a Raft log, boot tokens, the quorum rule, and the successors of replaced stores. It
 //!   shows that no committed entry is lost while only a minority has forgotten.
+//! - [`lanes`] has the directory's real table of lanes of timestamps, stores that are replaced and run
+//!   on, and requests that come at any time. It shows that no timestamp commits twice.
 //!
 //! The properties are safety invariants, and a few rare states that the search must reach. Each
 //! model has *flaws* that can be switched on, to show that its properties can fail and that each
@@ -27,4 +29,5 @@
 
 pub mod commit;
 pub mod disks;
+pub mod lanes;
 pub mod lease;

@@ -8,6 +8,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 use tally_model_check::{
     commit::{self, Clocks, Commit},
     disks::{self, Disks},
+    lanes::{self, Lanes},
     lease::{self, Leases},
 };
 
@@ -27,6 +28,7 @@ const FIVE_DISKS: Disks = Disks { voters: 5, terms: 2, losses: 2, at_once: 2, ..
 const REPLACED: Disks = Disks { losses: 0, replacements: 2, reboots: false, ..FIVE_DISKS };
 const REPLACED_AND_LOST: Disks =
     Disks { terms: 2, writes: 1, replacements: 1, reboots: false, ..THREE_DISKS };
+const LANES: Lanes = Lanes { lanes: 2, slots: 2, reboots: 2, flaw: None };
 const COMMIT: Commit = Commit {
     clocks: Clocks::Honest,
     payee_apart: true,
@@ -67,6 +69,7 @@ trait Checkable:
 impl Checkable for Leases {}
 impl Checkable for Commit {}
 impl Checkable for Disks {}
+impl Checkable for Lanes {}
 
 /// The checker finds that `flaw` breaks `property`. So do the steps in `story`, which without the
 /// flaw are impossible or harmless.
@@ -457,4 +460,19 @@ fn two_replaced_processes_elect_a_node_that_lags_unless_they_tell_it_of_each_oth
 #[test]
 fn a_new_store_that_is_not_told_of_a_replacement_votes_with_the_replaced_process() {
     with(disks::Flaw::NewStoresHearNothing, REPLACED_AND_LOST).breaks(disks::DURABLE);
+}
+
+#[test]
+fn lanes_keep_timestamps_unique_whether_or_not_one_is_spare() {
+    LANES.holds();
+    Lanes { lanes: 3, reboots: 1, ..LANES }.holds();
+}
+
+#[test]
+fn each_rule_for_lanes_is_needed() {
+    use lanes::Flaw::*;
+    for flaw in [KeepsLane, BoundBeforeAdmission, NoRollCall, FreesLaterStores] {
+        Lanes { flaw: Some(flaw), ..LANES }.breaks(lanes::UNIQUE);
+    }
+    Lanes { flaw: Some(BoundBeforeAdmission), ..LANES }.breaks(lanes::ONE_HOLDER);
 }

@@ -1,11 +1,14 @@
 //! The invariants that are checked after every step of every node, with a view that no client has.
 
+mod lanes;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use tally_node::Output;
 use tally_range::{Replica, branch_of};
 use tally_types::{Descriptor, Map, NodeId, RangeId, Response, Timestamp};
 
+use self::lanes::LaneInvariants;
 use crate::{World, world::index};
 
 /// One tenure, as last seen.
@@ -46,6 +49,7 @@ pub(crate) struct Invariants {
     /// the count of locks.
     entries: Map<(RangeId, u64, u64), (u64, usize)>,
     descriptors: Map<(RangeId, u64, u64), Arc<Descriptor>>,
+    lanes: LaneInvariants,
 }
 
 impl World {
@@ -53,6 +57,7 @@ impl World {
     /// do. Its log may then differ from what it was. Leases still may not overlap.
     pub fn forget_logs(&mut self) {
         self.invariants.allows_branches = true;
+        self.invariants.lanes = LaneInvariants::default();
         self.invariants.entries.clear();
         self.invariants.descriptors.clear();
     }
@@ -78,8 +83,12 @@ impl World {
         for response in replies.filter_map(|reply| reply.result.as_ref().ok()) {
             let has_passed = revealed(response) < time || !invariants.trusts_clocks;
             assert!(has_passed, "node {id} revealed the future: {response:?}");
+            invariants.lanes.note_response(response);
         }
         let node = machine.node().expect("it has just taken a step");
+        if !invariants.allows_branches {
+            invariants.lanes.note_holder((id, machine.incarnation), node.lane());
+        }
         invariants.release(id, machine.incarnation, |range| node.replica(range));
         for replica in node.replicas() {
             invariants.agreement(id, replica, &mut news);

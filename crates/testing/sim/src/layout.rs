@@ -120,6 +120,9 @@ impl Layout {
         layout.limits.sizes = rng.pick(&[Self::TINY, Self::SMALL, Sizes::USUAL, Sizes::USUAL]);
         // The workload's largest transaction must fit.
         layout.limits.lock_bytes = rng.pick(&[30_000, layout.limits.lock_bytes]);
+        // So few that a blackout or two has lanes granted again.
+        let scarce = 2 * (layout.voters + layout.spares);
+        layout.limits.timestamp_lanes = rng.pick(&[scarce, layout.limits.timestamp_lanes]);
         layout
     }
 

@@ -16,6 +16,7 @@ mod floods;
 mod fuzz;
 mod holds;
 mod identities;
+mod lanes;
 mod late_founders;
 mod late_rescue;
 mod lone_founders;

@@ -5,7 +5,10 @@
 
 use tally_client::{AccountId, NewAccount};
 use tally_sim::{Disk, Layout, Scene, ms};
-use tally_types::{NodeId, RangeId, testhooks};
+use tally_types::{
+    NodeId, RangeId,
+    testhooks::{self, Bug},
+};
 
 const ALICE: u64 = 10;
 const CAROL: u64 = 11;
@@ -116,7 +119,7 @@ fn a_timestamp_does_not_commit_before_its_block_is_synced() {
     assert_both_paid_at_different_timestamps(scene);
 }
 
-/// The directory waits for its own last write to pass, so no roll call ends meanwhile.
+/// The directory waits for its own last write to pass, so no roll call ends meanwhile. A grant needs none.
 #[test]
 fn a_node_that_lost_its_disk_repeats_no_timestamp() {
     let mut scene = books_with_a_commit_in_the_future();
@@ -127,6 +130,32 @@ fn a_node_that_lost_its_disk_repeats_no_timestamp() {
     scene.heal_clocks();
     scene.verify();
     assert_eq!(scene.balance(CAROL), 1);
+}
+
+/// The stamper can have no lane but the one that it had before, and the bound on that is in the future.
+fn pay_on_a_new_disk_with_no_lane_spare(bug: Option<Bug>) {
+    let mut layout = Layout::plain(5);
+    layout.limits.timestamp_lanes = 5;
+    let mut scene = commit_in_the_future(books(&layout));
+    pay_at_the_stamper(&mut scene, ALICE, CAROL);
+    bug.into_iter().for_each(|bug| scene.plant(bug));
+    scene.swap_disk(STAMPER, Disk::default());
+    restart(&mut scene, &[STAMPER], 0);
+    pay_dave_with_no_other_leader(&mut scene);
+    scene.heal_clocks();
+    scene.verify();
+    assert_eq!(scene.balance(CAROL), 1);
+}
+
+#[test]
+fn a_node_that_gets_its_old_lane_again_repeats_no_timestamp() {
+    pay_on_a_new_disk_with_no_lane_spare(None);
+}
+
+#[test]
+#[should_panic(expected = "two commits share a timestamp")]
+fn a_lane_that_is_freed_with_no_bound_is_caught() {
+    pay_on_a_new_disk_with_no_lane_spare(Some(Bug::LaneFreedWithNoBound));
 }
 
 /// The stamper pays, and then goes back to a copy of its disk, which the operator trusts. No roll call

@@ -61,7 +61,7 @@ impl Node {
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
-                lacks_lane: self.lacks_lane(),
+                is_denied_lane: self.is_denied_lane(),
                 free_lanes: self.lanes.free(),
             },
             leases,

@@ -12,16 +12,22 @@
 //! A store asks for neither until a leader has vouched for it. Before that its generation can rise, and
 //! nothing would stop a process that it replaced.
 
+use std::time::Duration;
+
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 use tally_range::{LaneChange, Replica};
 use tally_txn::TimestampBlocks;
 use tally_types::{
-    Contents, LaneGrant, LaneRequest, LaneResponse, NodeId, RangeId, Span, Timestamp,
+    Contents, LaneGrant, LaneRequest, LaneResponse, NodeId, RangeId, Span, Timestamp, Uptime,
+    testhooks::{Bug, planted},
 };
 
 use super::Node;
 use crate::rejoin::lacking::LackingRanges;
+
+/// The operator is told of a store that has asked for a lane for this long.
+const GRANT_WARNING: Duration = Duration::from_secs(3);
 
 /// What the log records about the timestamps of one store.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,8 +49,8 @@ impl TimestampRecord {
 /// One incarnation's dealings with the directory over lanes.
 #[derive(Debug, Default)]
 pub(super) struct LaneKeeper {
-    /// A report has had a request.
-    has_asked: bool,
+    /// When a report first had a request.
+    asked_at: Option<Uptime>,
     /// The directory's last word.
     response: LaneResponse,
     /// The ranges in which an earlier store might still commit.
@@ -85,16 +91,26 @@ impl Node {
 
     /// Whether the node's first request for a lane is due.
     pub(super) fn should_ask_for_lane(&self) -> bool {
-        !self.lanes.has_asked && self.lacks_lane() && self.identity.is_vouched()
+        self.lanes.asked_at.is_none() && self.lacks_lane() && self.identity.is_vouched()
+    }
+
+    /// Whether the node has waited for its lane for longer than a grant takes.
+    pub(super) fn is_denied_lane(&self) -> bool {
+        self.lacks_lane()
+            && self.lanes.asked_at.is_some_and(|at| self.host.uptime - at > GRANT_WARNING)
     }
 
     /// The request for the next report.
     pub(super) fn take_lane_request(&mut self) -> Option<LaneRequest> {
-        self.lanes.has_asked = self.identity.is_vouched();
-        self.identity.is_vouched().then(|| LaneRequest {
+        let unbounded = planted(Bug::LaneFreedWithNoBound).then_some(Timestamp::ZERO);
+        if !self.identity.is_vouched() {
+            return None;
+        }
+        self.lanes.asked_at.get_or_insert(self.host.uptime);
+        Some(LaneRequest {
             ticket: self.identity.timestamps().ticket,
             generation: self.identity.mark().generation,
-            earlier_stores_reached: self.lanes.earlier_stores_reached,
+            earlier_stores_reached: unbounded.or(self.lanes.earlier_stores_reached),
         })
     }
 
@@ -106,6 +122,7 @@ impl Node {
         let Some(grant) = response.grant.filter(is_news) else { return };
         record.grant = Some(grant);
         self.host.timestamps.enter(grant);
+        self.reporter.report_soon();
         self.identity.save_in_log(&mut self.host.out.log);
     }
 
