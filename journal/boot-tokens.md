@@ -73,3 +73,25 @@ A store that has only rebooted keeps its readiness: `a_rebooted_node_is_ready_th
 
 Two empty stand-ins beside one rollback that nobody can show are a majority that has forgotten, and look like a sound blackout. No rule that lets two stand in can tell.
 `two_empty_nodes_and_a_rollback_that_nobody_can_show_are_outside_the_fault_model` shows the loss, and the runbook says to keep the old disks.
+
+## What was checked
+
+The model is `crates/testing/model-check/src/disks.rs`. It leaves out messages, marks and changes of members: a joint configuration would break the symmetry that keeps it small, so only the simulator has those.
+
+| Voters | Terms | Further writes | Reboots | Lost disks | Replaced machines | States | In `make test` |
+|---|---|---|---|---|---|---|---|
+| 3 | 3 | 0 | Any | 1 | 0 | 52,670 | Yes |
+| 3 | 2 | 1 | Any | 2 in turn | 0 | 326,515 | Yes |
+| 3 | 2 | 1 | None | 1 | 1 | 120,435 | Yes |
+| 5 | 2 | 0 | None | 2 | 0 | 51,705 | Yes |
+| 3 | 3 | 1 | Any | 2 in turn | 0 | 3,902,370 | No |
+| 3 | 2 | 1 | Any | 1 | 1 | 5,212,867 | No |
+| 5 | 2 | 0 | Any | 2 | 0 | 3,799,652 | No |
+| 5 | 2 | 0 | None | 0 | 2 | 2,836,812 | No |
+
+On commit e08bd61d no seed failed of 900 plain ones, 500 with `--stores`, and 500 with only faults of stores, crashes, partitions and reshaping. The power-loss test held through 20 cuts, and 12 more with snapshots.
+
+Each of these changes fails a scenario in `crates/testing/sim/tests/boots.rs`: a token that always matches, one whose count is ignored, votes that pass on no generations, a generation that does not rise at a reboot,
+an address that is not compared, and a reboot that loses its readiness.
+
+One mistake reached main. `status` names the missing node of any range that has no leaseholder, and the console shares that code. But the console asks no leaseholder, so with one node down it said that no range could serve.

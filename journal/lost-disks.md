@@ -2,7 +2,7 @@
 
 **Decision.** Every replica is doubted after a restart, and a quorum that counts on a doubted replica needs one more member.
 
-**Status.** In use, without the timeouts described here: see [rejoin-without-clocks.md](rejoin-without-clocks.md). The seal of a whole node has given way to [store identities](store-identities.md). [The current rules](../docs/contributors/lost-disks.md) are on one page.
+**Status.** The extra member has given way to [boot tokens](boot-tokens.md), and the timeouts to [nonces](rejoin-without-clocks.md). The seal of a whole node has given way to [store identities](store-identities.md). [The current rules](../docs/contributors/lost-disks.md) are on one page.
 
 **Prior art.** Liskov and Cowling, "Viewstamped Replication Revisited" (2012); Chandra, Griesemer and Redstone, "Paxos Made Live" (2007), where a replica that lost its disk does not vote until it has caught up.
 

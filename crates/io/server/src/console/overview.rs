@@ -9,6 +9,9 @@ use tally_types::{Duty, Health, Histogram, NodeId, NodeStatus, Position, RangeId
 
 use crate::advice;
 
+/// Leaseholders report every second, so a lease that seems to have ended this long ago has not been renewed.
+const LEASE_REPORTED_WITHIN: Duration = Duration::from_secs(3);
+
 #[derive(Default, Serialize)]
 pub struct Overview {
     pub cluster: String,
@@ -82,12 +85,17 @@ impl Overview {
     pub fn of(at: Timestamp, nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Self {
         let silent = nodes.iter().filter(|node| node.health.is_none());
         let silent: Set<_> = silent.map(|node| node.member.id).collect();
+        // No leaseholder was asked, so only its reports show that a range has one.
+        let judge = |range: &RangeInfo| RangeInfo {
+            fresh: range.lease_expires + LEASE_REPORTED_WITHIN > at,
+            ..range.clone()
+        };
         Self {
             at: millis(at - Timestamp::ZERO),
             bounds: Histogram::bounds().map(millis).collect(),
             nodes: nodes.iter().map(node).collect(),
             ranges: ranges.iter().map(|it| range(it, &silent)).collect(),
-            advice: advice::on_lost_majority(nodes, ranges),
+            advice: advice::on_lost_majority(nodes, &Vec::from_iter(ranges.iter().map(judge))),
             ..Self::default()
         }
     }
