@@ -196,6 +196,8 @@ impl Fixture {
 
     fn check(&self) {
         let manifest = self.lab.manifest().unwrap();
+        // These come first, so that they meet the backfill if it is still running.
+        shared_ids().iter().for_each(|exchange| exchange.check(&manifest));
         for exchange in &self.answers.exchanges {
             match exchange {
                 Exchange::Http(exchange) => exchange.check(&manifest),
@@ -244,6 +246,29 @@ impl HttpExchange {
         let mut response = agent.run(request).unwrap();
         (response.status().as_u16(), response.body_mut().read_json().unwrap())
     }
+}
+
+/// Format 9 took an id only under the payer. Now it must be taken, and found, under each debited account.
+fn shared_ids() -> Vec<HttpExchange> {
+    let exchange = |method: &str, path: &str, body: String, status, answer| {
+        let (method, path) = (method.into(), path.into());
+        HttpExchange { method, path, body, token: None, status, answer }
+    };
+    let find = |path, payer| exchange("GET", path, String::new(), 200, json!({"payer": payer}));
+    let conflict = |id, debited: &[u64]| {
+        let debits = debited.iter().map(|account| json!({"account": account, "amount": -1}));
+        let legs = Vec::from_iter(debits.chain([json!({"account": 300, "amount": debited.len()})]));
+        let body = json!({"id": id, "legs": legs}).to_string();
+        exchange("POST", "/v1/transfers", body, 409, json!({"code": "id_conflict"}))
+    };
+    vec![
+        conflict("two debits", &[4, 120]),
+        conflict("two debits", &[120]),
+        conflict("pooled", &[1, 120]),
+        conflict("two", &[3, 120]),
+        find("/v1/accounts/20/transfers/conversion", "2"),
+        find("/v1/accounts/120/holds/two", "40"),
+    ]
 }
 
 /// Whether `found` is `expected`, but for fields that have been added since.

@@ -10,7 +10,7 @@
 //! batch must also add up to the batch's digest, since one of them can vanish with all its rows.
 //!
 //! The [pointers](crate::pointer) of a timestamp must be just those that its records claimed. If there are
-//! none at all, the records may be older than pointers are, and nothing is missed.
+//! none at all, the records may be of format 9, whose pointers come later and are not checked.
 //!
 //! History is taken one *window* of time after another. As in the [feed](crate::feed), a window that
 //! outgrows its memory is shortened in mid-scan. Nothing here sends anything.
@@ -174,6 +174,9 @@ impl CrossCheck {
 
     /// Takes a record. Each must come once in its window.
     pub fn add_record(&mut self, key: &Key, record: &Record) -> Result<(), Error> {
+        if pointer::backfill::is_backfilled(&record.memo) {
+            return Ok(());
+        }
         if pointer::target(&record.memo).is_some() {
             let found = pointer_hash(key, &record.memo);
             self.change(record.timestamp, |parts| {

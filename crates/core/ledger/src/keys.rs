@@ -8,6 +8,7 @@
 //! 01 | account, big-endian | 00 | id | ff 02    that of a change to the account
 //! 01 | account, big-endian | 01                 the account's row, and behind it its history
 //! 02 | account, big-endian                      a row with its metadata
+//! 03                                            a row that says how far the backfill of pointers has got
 //! 03 | reference                                a row that names the transfer or hold that has it
 //! 04 | payer, big-endian | 00 | id | ff | leg   an allowance: what is reversed of a transfer's leg
 //! 04 | payer, big-endian | 01 | id | ff | leg   what is captured of a hold's credit
@@ -82,6 +83,11 @@ pub(crate) fn step(account: AccountId, id: &TransferId, step: Step) -> Key {
 /// The key of an account's metadata.
 pub fn metadata(account: AccountId) -> Key {
     Key::concat(&[&[METADATA_PREFIX], &account.0.to_be_bytes()])
+}
+
+/// No reference is empty, so this is the key of none.
+pub(crate) fn backfill() -> Key {
+    Key::new(&[REFERENCE_PREFIX])
 }
 
 pub(crate) fn reference(reference: &Reference) -> Key {

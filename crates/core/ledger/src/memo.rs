@@ -115,7 +115,7 @@ pub(crate) enum Special {
     Hold { lasts: Duration, transfer: Value },
     Ending(EndingMemo),
     Change { currency: String, change: Change },
-    Pointer { payer: u64 },
+    Pointer { payer: u64, is_backfilled: bool },
 }
 
 /// The memo of a capture or a void.

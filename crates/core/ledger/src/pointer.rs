@@ -12,7 +12,10 @@
 //!
 //! A request that meets a pointer under its own payer, or any record under another of its debited
 //! accounts, is an id conflict and leaves nothing behind. A look-up follows the pointer. Whatever counts
-//! records skips it. A transfer with one debit claims nothing.
+//! records skips it. A transfer with one debit claims nothing. What format 9 stored gets its pointers from a
+//! [`backfill`].
+
+pub mod backfill;
 
 use tally_types::{Action, Expect, Op, Record, Response};
 
@@ -23,7 +26,9 @@ pub(crate) fn claims<'a>(id: &'a TransferId, legs: &'a [Leg]) -> impl Iterator<I
     other_debited(legs).map(move |account| Op {
         key: keys::transfer(account, id),
         expect: Expect::Anything,
-        action: Action::ClaimId(Special::Pointer { payer: legs[0].account.0 }.encode()),
+        action: Action::ClaimId(
+            Special::Pointer { payer: legs[0].account.0, is_backfilled: false }.encode(),
+        ),
     })
 }
 
@@ -35,7 +40,7 @@ pub(crate) fn other_debited(legs: &[Leg]) -> impl Iterator<Item = AccountId> {
 /// The payer that a record with this memo points to, if the record is a pointer.
 pub fn target(memo: &[u8]) -> Option<AccountId> {
     match Special::decode(memo)? {
-        Special::Pointer { payer } => Some(AccountId(payer)),
+        Special::Pointer { payer, .. } => Some(AccountId(payer)),
         _ => None,
     }
 }

@@ -5,7 +5,7 @@ use std::{
     fmt, mem,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use tally_routing::{Counters, RELAY_ABOVE, Relays, Router};
 use tally_types::{Call, Failure, Map, NodeId, Reply, Request, Response, Uptime};
 use tokio::{
+    runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep_until},
 };
@@ -86,7 +87,7 @@ impl Drop for Untaken {
 }
 
 impl Completion {
-    fn complete(self, result: Result<Response, Failure>, untaken: Option<Untaken>) {
+    pub fn complete(self, result: Result<Response, Failure>, untaken: Option<Untaken>) {
         match self {
             Self::Wake(sender) => drop(sender.send((result, untaken))),
             Self::Call(callback) => callback(result),
@@ -135,6 +136,9 @@ struct Shared {
     max_in_flight: usize,
     on_overload: fn(),
     beginning: AtomicU64,
+    /// Whether the backfill of pointers has been seen to be done.
+    has_all_pointers: AtomicBool,
+    runtime: Handle,
     credentials: Option<Credentials>,
 }
 
@@ -179,6 +183,15 @@ impl Lane {
 
     pub fn cached_beginning(&self) -> &AtomicU64 {
         &self.shared.beginning
+    }
+
+    pub fn has_all_pointers(&self) -> &AtomicBool {
+        &self.shared.has_all_pointers
+    }
+
+    /// The runtime of the pool's task. Requests may come from threads that have none.
+    pub fn runtime(&self) -> &Handle {
+        &self.shared.runtime
     }
 
     pub fn sibling(&self) -> Self {
@@ -232,6 +245,8 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         max_in_flight,
         on_overload: settings.on_overload,
         beginning: u64::MAX.into(),
+        has_all_pointers: false.into(),
+        runtime: Handle::current(),
         credentials,
     });
     let lane = Lane::open(shared.clone());

@@ -1,13 +1,20 @@
 //! The client of real programs: a handle on a router that a tokio task drives.
 
+mod backfill;
+
 use std::{
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
+use tally_ledger::{
+    Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer, pointer,
+};
 use tally_routing::Counters;
 use tally_types::{Failure, NodeId, Request, Response, When};
 use tokio::{sync::Semaphore, time::Instant};
@@ -73,6 +80,17 @@ impl Session {
     }
 
     fn submit(&self, request: Request, via: Via, completion: Completion) {
+        let is_backfilled = self.lane.has_all_pointers().load(Relaxed);
+        let accounts =
+            if is_backfilled { Vec::new() } else { pointer::backfill::needed_by(&request) };
+        if accounts.is_empty() {
+            self.submit_at_once(request, via, completion);
+        } else {
+            self.submit_after_backfill(request, via, accounts, completion);
+        }
+    }
+
+    fn submit_at_once(&self, request: Request, via: Via, completion: Completion) {
         let timeout = match (self.timeout, via) {
             (None, _) => via.timeout(),
             (Some(timeout), Via::RouteBriefly) => via.timeout().min(timeout / 2),

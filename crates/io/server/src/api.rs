@@ -73,6 +73,7 @@ impl Api {
     ) -> Self {
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
+        tokio::spawn(backfill_pointers(gateway.clone()));
         let feeds = changes::Feeds::new(for_feeds.with_timeout(timeout), config.feed_bytes());
         let batches = batch::windows(config.weight_under_way());
         let streams = stream::windows(config.weight_under_way());
@@ -120,4 +121,11 @@ impl Api {
         let timeout = LONG_TIMEOUT_FACTOR * self.timeout;
         self.gateway.with_timeout(timeout).with_deadline(Instant::now() + timeout)
     }
+}
+
+async fn backfill_pointers(gateway: Client) {
+    let warn = |error: &Error| {
+        tracing::warn!(%error, "ids are not yet indexed by account, so transfers with several debits wait");
+    };
+    gateway.backfill_pointers(warn).await;
 }
