@@ -13,6 +13,7 @@
 #
 # TALLYDB names the binary, LOGS the directory for logs, and UNCERTAINTY the least that a relay
 # claims. Nodes add their distance from the relays to it: 1 ms, if zones are 2 ms apart.
+# With no CLUSTER, `node` founds a cluster and prints its name. Set CLUSTER to that for every later start.
 # A node takes three ports from PORT [7400]. Founders use the default.
 set -euo pipefail
 
@@ -60,7 +61,7 @@ for index in "${!founders[@]}"; do
     relays+=,${founders[index]}:7403
 done
 settings=(
-    --cluster test --id "$id" --zone "$zone" --data-dir "$dir/node"
+    --id "$id" --zone "$zone" --data-dir "$dir/node"
     --seeds "${seeds#,}" --time-servers "${RELAYS:-${relays#,}}"
     --peer-listen "0.0.0.0:$port" --peer-advertise "$name:$port"
     --grpc-listen "0.0.0.0:$((port + 1))" --grpc-advertise "$name:$((port + 1))"
@@ -71,9 +72,9 @@ if ((id <= ${#founders[@]})); then
     # RELAYS gains founders that serve no time, a gain that was not measured. It is off because it
     # needs more machines. Set it in a large cluster. No journal entry covers it.
     [[ -n ${RELAYS:-} ]] || relay "$reference"
-    # A founder that has lost its disk must join like any other node: set JOIN for it.
-    # That keeps it from founding again; there is nothing to measure. It is off because a first
-    # start must found. See journal/bug-07-second-init.md.
-    [[ -e $dir/node || -n ${JOIN:-} ]] || "$tallydb" init "${settings[@]}"
 fi
-launch node "$tallydb" start "${settings[@]}"
+if [[ -z ${CLUSTER:-} ]]; then
+    CLUSTER=$("$tallydb" init --name test "${settings[@]}" | cut -d '"' -f 2)
+    echo "CLUSTER=$CLUSTER"
+fi
+launch node "$tallydb" start --cluster "$CLUSTER" "${settings[@]}"

@@ -2,6 +2,13 @@
 
 Found by: the audit of 4ba760e.
 
+**Fixed** by [one name, one history](one-name-one-history.md). A cluster of one never grows, and no other cluster has a range of one voter. The proof below rejects that way only because growth was promised.
+A recovery moves such a cluster to more nodes under a new name, so the old volume is not of the new cluster. Put back with its old file, it is the old cluster, and answers no request that names the new history.
+A volume that is left from a cluster which grew in release 0.1.0 refuses to start if its `seeds` name another node.
+Tests: `a_cluster_of_one_never_grows`, `no_range_falls_below_three_voters` and `a_cluster_of_one_grows_and_its_old_volume_is_no_part_of_it`.
+
+The rest of this entry is from before that. The tests that it names went with the mechanisms.
+
 ## How it showed
 
 A cluster grew from one node, which was then put back from a copy made while it was alone. It served beside the real
@@ -12,7 +19,7 @@ cluster, and the same money was spent twice.
 In the copy's state the node was the only voter, and raft-rs elects a lone voter without any vote being counted, so the
 quorum rule was never asked.
 
-## Fix
+## The first fix
 
 A lone voter campaigns only on a store that its range has admitted, or with `--trust-disk`. A rolled-back or moved-back
 volume passes for that store, so it is [told by its peers](bug-08-rolled-back-volumes.md). It may have served by then,
@@ -33,7 +40,7 @@ A cluster of one node needs `--trust-disk` once after its files are copied, and 
 `tallydb dev` can still be copied. A lone founder that is restarted with new `seeds` serves nothing until they have answered. One that is restarted while its cluster
 grows waits in the same way for the nodes that are joining it.
 
-## Still open
+## What that left open
 
 A lone founder's *volume* that is rolled back without `--restored` to before any other node had a replica, whose `seeds` name no other node, and that no peer reaches, still serves.
 `known_issue_01_a_lone_founders_volume_that_is_rolled_back_leads_nothing_while_it_is_cut_off` is expected to fail.

@@ -2,6 +2,11 @@
 
 Found by: the audit of 4ba760e.
 
+**Fixed** by [one name, one history](one-name-one-history.md). `init` draws the name, and refuses a file that has one. So the two executions of the proof below no longer have the same configurations.
+Tests: `a_second_init_founds_nothing_though_every_disk_is_empty` and `a_second_init_draws_another_name_whose_store_never_starts_in_the_first_cluster`.
+
+The rest of this entry is from before that. The tests that it names went with the mechanisms.
+
 ## How it showed
 
 Two of five disks were replaced, and `tallydb init` was run on them. They passed for the founders' own stores, and
@@ -11,7 +16,7 @@ elected a leader with two nodes that lagged.
 
 Every founder has the same store id, and nothing told a second `init` from the first.
 
-## Fix
+## The first fix
 
 A store from `init` has no [cluster id](bug-06-name-used-twice.md), so no founded node takes its Raft messages. It may
 take the id, and keep its founder's place, only if every other founder has told it that there was no cluster yet. Otherwise it
@@ -34,7 +39,7 @@ Every founder must be up, once, before a new cluster serves. A cluster that take
 At first four founders of five were enough, and a founder kept its place only if a peer held one of its marks. Then four that were initialised again founded a second cluster while
 the fifth was down, and a founder that was merely late counted as a lost disk ([bug 113](bug-113-late-founder.md)).
 
-## Still open
+## What that left open
 
 If every founder has lost its disk, `init` is run again, and no other node reaches them, they found a second cluster. The first loses nothing,
 but a client of the second finds empty books, and what it commits there is not in the first.

@@ -2,6 +2,11 @@
 
 Found by: a reading of the code.
 
+**Fixed** by [one name, one history](one-name-one-history.md). No two clusters that `init` founds have one name, so none needs to stop another, and the rule that did so is gone. Two namesakes from release 0.1.0 still refuse each other by their ids.
+Test: `a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it`.
+
+The rest of this entry is from before that. The tests that it names went with the mechanisms.
+
 ## How it showed
 
 By reading, and then in the simulator: a lone founder was initialised again on a clock that was an hour slow, and its new cluster got a lower id than the first.
@@ -11,7 +16,7 @@ The handshake stopped only the cluster with the higher id, so the second would h
 
 A cluster's id is the time of its founding, by its own clocks, and the handshake took that for its age.
 
-## Fix
+## The first fix
 
 A node that is serving now exits when another cluster of its name calls on it with a quorum, whichever id is lower. That also stops a node of an earlier cluster of one, which
 serves by itself, at an address that a new cluster counts on.
@@ -38,12 +43,12 @@ For a while, a serving node ignored a younger cluster that called on it only by 
 on a slow clock, at a new address behind its seed's name. It is called in just that way, and it [served empty books](bug-07-second-init.md) for good, in three runs of three. That is worse, so the change was undone.
 `a_second_cluster_that_serves_stops_though_it_was_founded_on_slow_clocks` dials by a seed's address, and fails with that change.
 
-## Still open
+## What that left open
 
 A second cluster of the same name, whose `seeds` name a node of the first, stops that node if it calls on it. The node keeps its data.
 `known_issue_139_a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it` and `known_issue_139_a_second_cluster_with_slow_clocks_and_wrong_seeds_stops_nobody` are expected to fail.
 
-No fix is possible that also keeps [a second cluster from serving for good](bug-07-second-init.md#still-open). Take two executions, with clusters X and Y of one name.
+No fix is possible that also keeps [a second cluster from serving for good](bug-07-second-init.md#what-that-left-open). Take two executions, with clusters X and Y of one name.
 
 | | X must not stop | X must stop |
 |---|---|---|

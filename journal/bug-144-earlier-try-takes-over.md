@@ -2,6 +2,12 @@
 
 Found by: a run of the simulator.
 
+**Fixed** by [one name, one history](one-name-one-history.md). Copies of a cluster's files are blank, so a rehearsal must run `recover`, and its disks then have a name of their own. Version vectors and ancestry are gone.
+Eras stay, for volumes that were cloned block by block and booted at the same addresses, which the fault model leaves out. They compare the replicas of one range, and no longer reach across splits and merges.
+Tests: `no_disk_of_a_rehearsal_harms_the_real_cluster`, and `crates/testing/sim/tests/copies.rs` for eras.
+
+The rest of this entry is from before that. The tests that it names went with the mechanisms.
+
 ## How it showed
 
 In the simulator, a cluster went on from its survivors. The recovery was then done again, from copies of the survivors' disks. Later, one node was put back
@@ -12,7 +18,7 @@ on its disk from the first try. In 4 of 14 runs every replica took that disk's h
 Both tries gave the range the same generation, since both counted on from the same disks. A replica takes a snapshot from a branch with a higher number, unless its
 own descriptor is newer. [Branch numbers](bug-119-two-histories-mix.md) tell two tries apart, but do not say which came first.
 
-## Fix
+## The first fix
 
 The high half of a resumed range's generation is at least the time, in seconds, at which the directory leader began. So the later try has the newer descriptor.
 Its replicas refuse the other's snapshot, and the replica that was left over gives way.
@@ -25,7 +31,7 @@ from a replica that has none (`node/install.rs`). A leader needs a majority of t
 `a_disk_from_an_earlier_try_at_a_recovery_never_replaces_the_history_that_serves`, in `crates/testing/sim/tests/survivors.rs`. With the fix, the second try's history stayed in all of 40 random runs.
 `a_disk_from_a_rehearsed_recovery_never_replaces_the_real_history` fails without the second rule.
 
-## Still open
+## What that left open
 
 Each case has an expected failure, in `crates/testing/sim/tests/survivors/rehearsals.rs` unless another file is named. The first gives wrong balances, and the second loses acknowledged transfers.
 Leftovers that have a quorum of their own always serve the copy's balances, since no real node need be up.

@@ -2,6 +2,12 @@
 
 Found by: the audit of 4ba760e.
 
+**Fixed** by [one name, one history](one-name-one-history.md), which takes the first way out of the proof below: no range goes on from its survivors within a cluster. A recovery makes a new cluster, whose plan gives each key one range.
+Nodes that were named as lost, and are only cut off, go on as the old cluster. They exchange no frame with the new one, and answer no request that names its history.
+Tests: `nodes_that_were_declared_lost_never_serve_in_the_new_cluster`, and the rest of `crates/testing/sim/tests/recoveries`.
+
+The rest of this entry is from before that. The tests that it names went with the mechanisms.
+
 ## How it showed
 
 Two survivors had missed a split, and its right half had moved to another cell. With `--trust-disk`
@@ -12,7 +18,7 @@ they brought the range back with its old bounds. An account's money was paid onc
 
 A range's own log was the only authority on its bounds, and the operator had made that log go back.
 
-## Fix
+## The first fix
 
 A leader that was elected only thanks to `--trust-disk` on a store that the range has not admitted logs
 `Revive`. The range then opens no tenure until it has applied `Resume`. The directory allows that after
@@ -28,7 +34,7 @@ call asks. So it now waits for the range's own members too, and for a node that 
 Every node also lists its replicas when it starts, and is told of any revived range that has taken their keys back. A range
 that is superseded like that logs `Revive` in place of opening a tenure, and stays closed, with its data.
 
-## Still open
+## What that left open
 
 An operator can declare a node's disk gone, by decommissioning the node or replacing it, and later go on from that disk after all. It
 then serves beside the nodes that joined meanwhile, until they reach its directory. Or the operator can decommission a silent node that the roll call

@@ -13,8 +13,7 @@ def settled_status():
 
 
 with Rig(5, None) as rig:
-    for node in rig.all:
-        node.init()
+    rig.init()
     for node in rig.all[:4]:
         node.start()
     if not rig.ready(60, rig.all[:4]):

@@ -53,6 +53,6 @@ with Rig() as rig:
         holds("no payment was lost")
     if (found := until(balance, 15)) is not None:
         broken(f"a balance of {found} was served by stores that have forgotten")
-    if not until(lambda: "--trust-disk" in str(rig[1].call("/readyz")[1]), 60):
+    if not until(lambda: "A lost majority" in str(rig[1].call("/readyz")[1]), 60):
         broken(f"it does not say why: {rig[1].call('/readyz')}")
     holds("the cluster refuses, and says why")

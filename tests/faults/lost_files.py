@@ -78,7 +78,7 @@ with Lab("--memory-mib", "512") as lab:
         time.sleep(15)
         if (found := balance()) is not None:
             broken(f"a balance of {found} was served by stores that have forgotten")
-        if "--trust-disk" not in str(lab.call("/readyz")[1]):
+        if "A lost majority" not in str(lab.call("/readyz")[1]):
             broken(f"it does not say why: {lab.call('/readyz')}")
         if not all(os.listdir(f"{lab.dir}/data/node{node}/damaged-1") == [PART.replace("end", "log")] for node in HURT):
             broken("more was set aside than was damaged")

@@ -126,9 +126,6 @@ class Node:
         self.process = self.rig.spawn([verb, "--config", self.file, *flags], self.log_file, self.points.env)
         return self.process
 
-    def init(self):
-        return self.spawn("init").wait()
-
     def start(self, *flags):
         self.spawn("start", *flags)
 
@@ -195,7 +192,7 @@ class Rig:
             sh("cc", "-O1", "-shared", "-fPIC", "-o", self.shim, f"{HERE}/points.c", "-ldl")
         clock = f"127.0.0.1:{free_port()}"
         self.clock = self.spawn(["time-server", "--source", "reference", "--listen", clock], f"{self.dir}/time.log")
-        self.settings = {"cluster": f"c{random.getrandbits(32):x}", "time_servers": [clock], "memory_mib": 64, "cores": 2, **self.more}
+        self.settings = {"time_servers": [clock], "memory_mib": 64, "cores": 2, **self.more}
         for id in range(1, self.count + 1):
             self.add(id)
         self.settings["seeds"] = [f"{node.id}={node.peer}" for node in self.all]
@@ -237,10 +234,15 @@ class Rig:
     def all(self):
         return list(self.nodes.values())
 
+    def init(self):
+        """Founds a cluster on the first node, and gives every node its name."""
+        founder = self.all[0]
+        if founder.spawn("init", "--name", "rig").wait():
+            undecided(f"init failed: {founder.log[-300:]}")
+        self.settings["cluster"] = re.findall(r'^cluster = "(.*)"$', founder.log, re.MULTILINE)[-1]
+
     def found(self):
-        for node in self.all:
-            if node.init():
-                undecided(f"init failed: {node.log[-300:]}")
+        self.init()
         for node in self.all:
             node.start()
         if not self.ready(60):

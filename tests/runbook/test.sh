@@ -57,7 +57,10 @@ install() {
         -e "s/db([0-9]).example.com/127.0.74.\1/; s/0\.0\.0\.0/$(host "$1")/; s/49152/256/" \
         -e "s|/etc/tallydb|db$1|; s|/var/lib/tallydb|db$1/disk|; s/\"0{64}\"/$(jq .hash root.json)/" \
         "$deploy/tallydb.toml" >"db$1/tallydb.toml"
+    if [[ -s cluster.toml ]]; then put_name "$1"; fi
 }
+
+put_name() { sed -i -E "s/^(# )?cluster = .*/$(<cluster.toml)/" "db$1/tallydb.toml"; }
 
 load() { "$tallydb" bench --accounts 1000 --rate 200 --seconds "$1" --quiet --json 2>bench.log | tail -n 1; }
 report() { jq -ec '{committed, failed, verified} | select(.verified)'; }
@@ -79,9 +82,9 @@ set_up() {
         install $n $n
         start_chrony "db$n" "port 0" "server 127.0.74.100 port 7404 iburst minpoll 0 maxpoll 0" "maxslewrate 100"
         start_time $n
-        "$tallydb" init --config "db$n/tallydb.toml"
-        start $n
     done
+    "$tallydb" init --config db1/tallydb.toml --name payments >cluster.toml
+    for n in 1 2 3 4 5; do put_name $n; start $n; done
     cp "$authority/ca.pem" trusted.pem
     export TALLYDB_CA=trusted.pem TALLYDB_ADDRESS=$(host 2):7401,$(host 4):7401,$(host 5):7401
     for n in 1 2 3 4 5; do await ready $n; done

@@ -392,7 +392,7 @@ fn broken_links(nodes: &[NodeStatus]) -> BTreeSet<[NodeId; 2]> {
 #[cfg(test)]
 mod tests {
     use tally_types::{
-        Ancestry, Descriptor, Health, Member, Position, RangeStatus, Route, Span, Timestamp,
+        AdoptionStage, Descriptor, Health, Member, Position, RangeStatus, Route, Span, Timestamp,
     };
 
     use super::*;
@@ -450,7 +450,10 @@ mod tests {
             outgoing: outgoing.iter().copied().map(NodeId).collect(),
             learners: Vec::new(),
             pinned: true,
-            ancestry: Ancestry::NONE,
+            retired: RangeId::FIRST_DATA,
+            standing: AdoptionStage::Adopted,
+            gaps: Vec::new(),
+            lost_after: None,
         };
         let route = Route { descriptor: descriptor.into(), term: 1, leader: None };
         let status = RangeStatus {
@@ -489,18 +492,6 @@ mod tests {
         let held =
             status_with(Health { hazard: Some("Range 7 waits.".into()), ..Health::default() });
         assert!(!held.well && held.text.contains("Range 7 waits."));
-    }
-
-    #[test]
-    fn status_names_one_node_to_empty_and_only_while_every_range_is_sound() {
-        let (mut nodes, mut range) = cluster(&[1, 2, 3], &[1, 2, 3], &[]);
-        nodes[1..].iter_mut().for_each(|it| it.health.as_mut().unwrap().keeps_strays = true);
-        let text = summarise(&nodes, &[range.clone()]).text;
-        assert!(text.contains("empty node 2,") && !text.contains("empty node 3"));
-        range.fresh = false;
-        assert!(!summarise(&nodes, &[range.clone()]).text.contains("empty node"));
-        (range.fresh, nodes[0].health) = (true, None);
-        assert!(!summarise(&nodes, &[range]).text.contains("empty node"));
     }
 
     #[test]

@@ -22,6 +22,8 @@ use tally_types::NodeId;
 
 /// The node's data dir, within `--dir`.
 const DATA: &str = "dev-node";
+/// The file in the data dir that has the cluster's name.
+const NAME: &str = "cluster";
 const USUAL_PG: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7432);
 
 #[derive(Debug, clap::Args)]
@@ -62,10 +64,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(!is_lab, "{} holds a lab", dir.display());
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
 
-    let config = args.config(data_dir, start_time_server()?)?;
+    let mut config = args.config(data_dir, start_time_server()?)?;
     if is_new {
         found(&dir, &config)?;
     }
+    config.cluster = name_in(&config.data_dir)?;
     let announced = config.clone();
     thread::spawn(move || {
         if let Err(error) = announce(&dir, &announced) {
@@ -75,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tally_server::run(config)
 }
 
-/// Founds the cluster under another name, so that a data dir which exists is a whole one.
+/// Founds the cluster in another directory, so that a data dir which exists is a whole one.
 fn found(dir: &Path, config: &Config) -> anyhow::Result<()> {
     let lock = fs::File::open(dir)?;
     lock.lock()?;
@@ -86,8 +89,18 @@ fn found(dir: &Path, config: &Config) -> anyhow::Result<()> {
     if draft.exists() {
         fs::remove_dir_all(&draft)?;
     }
-    tally_server::init(Config { data_dir: draft.clone(), ..config.clone() })?;
+    let name = tally_server::init("dev", Config { data_dir: draft.clone(), ..config.clone() })?;
+    fs::write(draft.join(NAME), name)?;
+    fs::File::open(draft.join(NAME))?.sync_all()?;
     Ok(fs::rename(draft, &config.data_dir)?)
+}
+
+fn name_in(data_dir: &Path) -> io::Result<String> {
+    match fs::read_to_string(data_dir.join(NAME)) {
+        // Release 0.1.0 gave every such cluster one name.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok("dev".into()),
+        result => result,
+    }
 }
 
 impl Args {
@@ -107,7 +120,6 @@ impl Args {
         let [http, grpc, pg, peer] = listeners.each_ref().map(TcpListener::local_addr);
         let (http, grpc, pg, peer) = (http?, grpc?, pg?, peer?);
         Ok(Config {
-            cluster: "dev".into(),
             id: 1,
             data_dir,
             http_listen: http,

@@ -17,6 +17,7 @@ mod dev;
 mod exit;
 mod feed;
 mod holds;
+mod init;
 mod lab;
 mod memory;
 mod outage;
@@ -53,11 +54,12 @@ enum Command {
     Dev(dev::Args),
     /// Run a node until SIGTERM, on which it first hands its leases away
     Start(ConfigArgs),
-    /// Prepare a founder of a new cluster: once on each of the --seeds, before they first start
+    /// Found a new cluster: once, on one of its --seeds, before any of them starts
     ///
-    /// The --cluster name must never have been used. Nodes of an earlier cluster with that name would
-    /// join this one, and serve their old data beside its own.
-    Init(ConfigArgs),
+    /// It prints the line `cluster = "NAME-..."`, which every node's file then needs. The other nodes
+    /// start empty, and the cluster serves once every seed is up. It has one seed, and then never
+    /// grows, or else three or more.
+    Init(init::Args),
     /// Serve time, with an error bound, to nodes
     TimeServer(time_server::Args),
     /// Make the certificates of a secure cluster
@@ -115,11 +117,6 @@ enum Command {
     Check(tally_checker::Args),
 }
 
-/// `init` cannot tell a founder from a replacement, since it talks to no other node.
-const INIT_NOTICE: &str = "This node will found a new cluster, unless it first hears from a cluster \
-    of this name, which it then joins. If it is meant to replace a node that has ever served, empty \
-    its `data_dir`, and start it without `init`.";
-
 fn release() -> &'static str {
     format!("{} ({})", env!("CARGO_PKG_VERSION"), tally_types::describe_formats()).leak()
 }
@@ -141,9 +138,7 @@ impl Command {
                 tally_server::outlive_hangups()?;
                 tally_server::run(config)
             }
-            Self::Init(ConfigArgs(config)) => {
-                tally_server::init(config).inspect(|()| eprintln!("{INIT_NOTICE}"))
-            }
+            Self::Init(args) => init::run(args),
             Self::TimeServer(args) => {
                 tally_server::outlive_hangups()?;
                 time_server::run(args)

@@ -6,19 +6,17 @@ mod changes;
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Duty, Failure, LogPoint, NodeId, Order, Overload, RangeId, Rejection, Report,
+    DirectoryRequest, Duty, Failure, NodeId, Order, Overload, RangeId, Rejection, Report,
     ReportResponse, Request, Response, RollCall, Route, Timestamp, Uptime,
 };
 
 use crate::{
     Policy,
     ids::Ids,
-    joins::JoinTracker,
     node_table::{NodeTable, REPORT_TTL},
     orders::Orders,
     placement::ChangeKind,
     range_table::RangeTable,
-    revivals::Revivals,
     store::{Fact, Loader, Slot, Store},
 };
 
@@ -67,10 +65,6 @@ pub struct DirectoryLeader<C> {
     roll_call: RollCall,
     /// The highest timestamp that any node has reported from its logs.
     highest_logged: Timestamp,
-    revivals: Revivals,
-    joins: JoinTracker,
-    /// When `joins.rs` last kept placement from a move.
-    held_back: Option<Uptime>,
     /// The ranges that an operator has placed, and until when placement leaves each alone.
     manual_until: BTreeMap<RangeId, Uptime>,
 
@@ -109,9 +103,6 @@ impl<C: Copy> DirectoryLeader<C> {
             node_table: NodeTable::default(),
             roll_call: RollCall { directory_leader: tenure, number: 0 },
             highest_logged: Timestamp::ZERO,
-            revivals: Revivals::default(),
-            joins: JoinTracker::default(),
-            held_back: None,
             manual_until: BTreeMap::new(),
             loader: Loader::new(written),
             store: Store::default(),
@@ -181,20 +172,9 @@ impl<C: Copy> DirectoryLeader<C> {
         self.sync_rows(now);
     }
 
-    /// Takes how far the directory's own replica has applied its log. Call it before each tick and report.
-    pub fn note_applied(&mut self, applied: LogPoint) {
-        self.joins.applied = applied;
-    }
-
     /// Lets time pass. Call it every 10 ms or so.
     pub fn tick(&mut self, now: Uptime) {
         self.expire(now);
-        if let Some(own) = self.range_table.get(RangeId::DIRECTORY)
-            && self.loader.is_done()
-        {
-            self.joins.review(own.descriptor(), &self.node_table, &mut self.store);
-            self.note_drained(now);
-        }
         self.run_orders(now);
         self.place(now);
         self.sync_rows(now);
@@ -214,8 +194,7 @@ impl<C: Copy> DirectoryLeader<C> {
     }
 
     /// The nodes to tell where the directory is. A node that does not report may be up, and know of no
-    /// node that knows that: its seeds may all have restarted with it. Or it may report to a directory
-    /// that went back in time.
+    /// node that knows that: its seeds may all have restarted with it.
     pub fn take_greetings(&mut self, now: Uptime) -> Vec<NodeId> {
         if now < self.greet_at {
             return Vec::new();
@@ -254,7 +233,6 @@ impl<C: Copy> DirectoryLeader<C> {
                     self.node_table.describe(&member);
                 }
             }
-            Fact::Joins(joins) => self.joins.stored = joins,
             Fact::Route(descriptor) => {
                 let id = descriptor.id;
                 self.range_table
@@ -277,7 +255,6 @@ impl<C: Copy> DirectoryLeader<C> {
             self.store.remove(Slot::ManualPlacement(range));
         }
         self.backoffs.retain(|_, until| now < *until);
-        self.revivals.expire(now);
     }
 
     /// Reads the rows if that is still to do, and otherwise writes those that have changed.

@@ -63,12 +63,6 @@
 //! The answers also bound the timestamps that have committed, which lets a lane of timestamps be granted
 //! again. The grants themselves are in the state of the directory's range (`tally_range::LaneTable`).
 //!
-//! # Revivals
-//!
-//! A range that an operator has made go on without its majority may have gone back in time. It
-//! serves only once every node has said, after a roll call, that it has nothing newer in the
-//! range's way. See `revivals.rs`.
-//!
 //! # Left out
 //!
 //! A decommissioned node stays on the list of members. The directory's range never splits: it holds
@@ -80,13 +74,12 @@
 
 mod directory_leader;
 mod ids;
-mod joins;
+mod leaderless;
 mod node_table;
 mod orders;
 pub mod placement;
 mod policy;
 mod range_table;
-mod revivals;
 mod store;
 
 pub use directory_leader::{DirectoryLeader, Task};

@@ -1,8 +1,8 @@
 //! The node table: who the nodes are, what is wanted of them, and when they last reported.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use tally_types::{Descriptor, Duty, Health, LogPoint, Member, NodeId, RangeStatus, Uptime, wire};
+use tally_types::{Duty, Health, Member, NodeId, RangeStatus, Uptime, wire};
 
 /// Nodes report every second. A report older than this no longer says how things are.
 pub const REPORT_TTL: Duration = Duration::from_secs(3);
@@ -22,13 +22,6 @@ pub struct Node {
     /// The node's last incarnation that said it was recovering, and the number of the roll call
     /// that was begun for that incarnation.
     pub recovery: Option<(u64, u64)>,
-    /// The node's replicas, if its last report listed them, after the number of the roll call that
-    /// the report answered.
-    pub replicas: Option<(u64, Vec<Arc<Descriptor>>)>,
-    /// See [`Report::directory`](tally_types::Report::directory).
-    pub directory: Option<LogPoint>,
-    /// The strays in its last report.
-    pub strays: Vec<Arc<Descriptor>>,
     /// Whether its last report said that it was recovering.
     pub is_recovering: bool,
 }

@@ -10,9 +10,7 @@ use std::{
     time::Duration,
 };
 
-use tally_types::{
-    Descriptor, Key, Map, Position, RangeId, RangeStatus, Route, Span, Timestamp, Uptime,
-};
+use tally_types::{Descriptor, Key, Map, Position, RangeId, RangeStatus, Route, Timestamp, Uptime};
 
 use crate::placement::Usage;
 
@@ -48,9 +46,6 @@ impl RangeEntry {
     fn set_descriptor(&mut self, now: Uptime, new: Arc<Descriptor>) {
         let old = std::mem::replace(&mut self.status.route.descriptor, new.clone());
         (self.reported, self.roll_call) = (None, 0);
-        if new.revivals() != old.revivals() {
-            (self.status.route.term, self.status.route.leader) = (0, None);
-        }
         if new.voters != old.voters {
             self.moved_at = Some(now);
         }
@@ -80,9 +75,7 @@ impl RangeEntry {
 
     fn set_leader(&mut self, now: Uptime, new: &Route) {
         let old = &mut self.status.route;
-        if (new.term, new.leader.is_some()) > (old.term, old.leader.is_some())
-            && new.descriptor.revivals() == old.descriptor.revivals()
-        {
+        if (new.term, new.leader.is_some()) > (old.term, old.leader.is_some()) {
             if old.leader.is_some() && old.leader != new.leader {
                 self.lease_moved_at = Some(now);
             }
@@ -131,12 +124,6 @@ impl RangeTable {
     pub fn ending_at(&self, position: &Position) -> Option<&RangeEntry> {
         let (_, entry) = self.entries.range(..position).next_back()?;
         (entry.descriptor().span.end == *position).then_some(entry)
-    }
-
-    /// The ranges that hold any of `span`, as far as is known, in key order.
-    pub fn overlapping(&self, span: &Span) -> impl Iterator<Item = &RangeEntry> {
-        let first = self.find(&span.start).map_or(&span.start, |it| &it.descriptor().span.start);
-        self.entries.range(first..&span.end).map(|(_, entry)| entry)
     }
 
     /// Up to `limit` routes, from the one that holds `position` on.

@@ -13,8 +13,8 @@ use tally_types::{
     TOKENS_KEY, Timestamp, Value, format9, versioned,
 };
 
-use crate::joins::Joins;
-
+/// The kind of a row that format 9 wrote, and that nothing reads.
+const FORMAT_9_JOINS: u8 = b'e';
 const PAGE_ROWS: u32 = 1024;
 const MAX_WRITES_IN_FLIGHT: usize = 64;
 
@@ -26,7 +26,6 @@ pub enum Slot {
     ManualPlacement(RangeId),
     Member(NodeId),
     Route(RangeId),
-    Joins,
 }
 
 impl Slot {
@@ -37,8 +36,11 @@ impl Slot {
             Self::ManualPlacement(range) => (b'h', range.0),
             Self::Member(node) => (b'm', node.0.into()),
             Self::Route(range) => (b'r', range.0),
-            Self::Joins => (b'e', 0),
         };
+        Self::key_of(kind, number)
+    }
+
+    fn key_of(kind: u8, number: u64) -> Key {
         Key::concat(&[&[DIRECTORY_PREFIX, kind], &u64::to_be_bytes(number)])
     }
 }
@@ -51,7 +53,6 @@ pub enum Fact {
     ManualPlacement(RangeId),
     Member(Member),
     Route(Descriptor),
-    Joins(Joins),
 }
 
 impl Fact {
@@ -61,7 +62,6 @@ impl Fact {
             Self::ManualPlacement(range) => Slot::ManualPlacement(*range),
             Self::Member(member) => Slot::Member(member.id),
             Self::Route(descriptor) => Slot::Route(descriptor.id),
-            Self::Joins(_) => Slot::Joins,
         }
     }
 }
@@ -79,7 +79,7 @@ impl From<format9::Stored> for Stored {
             format9::Fact::ManualPlacement(range) => Fact::ManualPlacement(range),
             format9::Fact::Member(member) => Fact::Member(member),
             format9::Fact::Route(descriptor) => Fact::Route(descriptor.into()),
-            format9::Fact::Joins(joins) => Fact::Joins(format9::unchanged(joins)),
+            format9::Fact::Joins(_) => unreachable!("the loader skips that row"),
         };
         Self { revision: old.revision, fact }
     }
@@ -169,7 +169,8 @@ impl Loader {
                     self.written = at;
                 }
                 self.cursor = next.map(|next| (at, *next));
-                let rows = rows.into_iter().filter(|(key, _)| *key != Slot::Counter.key());
+                let skipped = [Slot::Counter.key(), Slot::key_of(FORMAT_9_JOINS, 0)];
+                let rows = rows.into_iter().filter(|(key, _)| !skipped.contains(key));
                 rows.filter_map(|(_, head)| head.row).map(|row| store.found(&row.value)).collect()
             }
             // The timestamp may have come from a poor clock, so start again with another.

@@ -26,6 +26,10 @@ const MAX_KEY_BYTES: usize = 19 + MAX_ID_BYTES;
 pub fn admit(request: &Request) -> Result<(), Invalid> {
     match request {
         Request::Data(request) => admit_data(request),
+        Request::Salvage(request) => {
+            require(!request.is_write(), "request", "is not a read")?;
+            admit_data(request)
+        }
         Request::Range(request) => admit_range(request),
         Request::Directory(request) => admit_directory(request),
         Request::Ping | Request::Name => Ok(()),
@@ -69,6 +73,7 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
     match request {
         RangeRequest::Describe(position)
         | RangeRequest::Clock(position)
+        | RangeRequest::Resume(position, _)
         | RangeRequest::Beginning(position) => admit_position(position),
         // Only an admin may send a restore, and only a range that was blank will take one.
         RangeRequest::Restore(_) | RangeRequest::Backup(_) | RangeRequest::Archived(_) => {

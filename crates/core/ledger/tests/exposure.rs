@@ -3,23 +3,15 @@
 use std::time::Duration;
 
 use tally_ledger::cross_check::Exposure;
-use tally_types::{Ancestry, Descriptor, RangeId, Span, Timestamp};
+use tally_types::{Descriptor, RangeId, Span, Timestamp};
 
 fn second(seconds: u64) -> Timestamp {
     Timestamp::ZERO + Duration::from_secs(seconds)
 }
 
 fn range(intact_through: Option<Timestamp>) -> Descriptor {
-    Descriptor {
-        id: RangeId::FIRST_DATA,
-        generation: 1,
-        span: Span::of_schemas(),
-        voters: Vec::new(),
-        outgoing: Vec::new(),
-        learners: Vec::new(),
-        pinned: false,
-        ancestry: Ancestry { intact_through, ..Ancestry::NONE },
-    }
+    let range = Descriptor::new(RangeId::FIRST_DATA, Span::of_schemas(), Vec::new());
+    Descriptor { lost_after: intact_through, ..range }
 }
 
 #[test]

@@ -38,13 +38,6 @@ pub struct Config {
     /// A [`Node::synced_count`](crate::Node::synced_count) that was kept outside the log and the
     /// engine, or zero. A log that has not got so far is an old one.
     pub sealed: u64,
-    /// Counts this node's votes in full, though no leader has confirmed its disk. It brings a
-    /// range back with a bare majority, and can lose commits if the disk is an old copy.
-    // Off by default: likewise the server's `trust_disk`. See journal/lost-disks.md.
-    pub trust_disk: bool,
-    /// The cluster will never have another node, so its replicas campaign at once.
-    // Off by default: likewise the server's `is_alone`. See journal/the-way-in.md.
-    pub is_alone: bool,
     /// How long rows that are garbage-collected keep their old versions.
     pub retention: Duration,
     /// If set, the ranges that this node leads move history of this age to the archive.
@@ -77,8 +70,6 @@ impl Config {
             is_copy: false,
             has_moved: false,
             sealed: 0,
-            trust_disk: false,
-            is_alone: false,
             retention: Duration::from_secs(3600),
             archive_after: None,
             send_every,

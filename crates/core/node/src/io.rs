@@ -113,13 +113,8 @@ pub struct Output {
 /// have [`Config::is_copy`](crate::Config::is_copy) set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Halt {
-    /// The store was initialised for a cluster that has been founded without it. Start again.
-    Late,
     /// A peer has heard from the node since the moment that its store is from. Start again.
     Forgotten,
-    /// The same, but the store is a range's only voter, and so may have gone on by itself with a
-    /// history that is not the cluster's. Start again on an empty store.
-    Forked,
     /// Another process has taken the node's place while this one ran. Do not start again.
     Replaced,
     /// The node had gone on with another store before it was started on this one. Start again.
@@ -133,8 +128,8 @@ pub struct Status {
     pub ready: bool,
     /// It has no replica, and no directory has answered it since it started.
     pub seeks_cluster: bool,
-    /// The seeds that have yet to answer, as they must before it founds a cluster, or serves as its only voter.
-    pub awaited_seeds: Vec<NodeId>,
+    /// The voters of a new cluster's first ranges that it has not heard from. Those ranges need them all.
+    pub awaited_voters: Vec<NodeId>,
     /// Whether it would take a lease.
     pub fit: bool,
     /// It takes no writes until the directory has granted its store a lane of timestamps.
@@ -155,8 +150,8 @@ pub struct Status {
     pub leaderless: usize,
     /// The voters of those ranges that it has not heard from for a while.
     pub silent_voters: Vec<NodeId>,
-    /// It keeps a replica that a newer range has left out.
-    pub keeps_strays: bool,
+    /// It has a replica of a recovered range, which waits to be verified.
+    pub is_unverified: bool,
     /// It has a replica with another history than its leader's.
     pub has_diverged: bool,
     /// Replicas that have a leader, and entries that have long waited with none committing.

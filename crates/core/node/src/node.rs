@@ -26,13 +26,12 @@ use std::{mem, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
 use tally_range::{
-    Fitness, Host, Incarnation, RaftMessage, RangeState, Replica, ReplicaTrust, Sender, TenureId,
-    timing,
+    Fitness, Host, Incarnation, RaftMessage, Replica, ReplicaTrust, Sender, TenureId, timing,
 };
 use tally_routing::Router;
-use tally_storage::{Engine, Log, Write};
+use tally_storage::{Engine, Log};
 use tally_txn::Caller;
-use tally_types::{NodeId, Now, RangeId, Uptime, testhooks::reached};
+use tally_types::{Now, RangeId, Uptime, testhooks::reached};
 
 use self::{
     admission::Admission,
@@ -45,7 +44,7 @@ use self::{
     timestamps::BlockKeeper,
 };
 use crate::{
-    ClusterId, Config, Counters, Executor, Frame, Halt, Input, Output, Serial,
+    Config, Counters, Executor, Frame, Halt, Input, Output, Serial,
     admission::limits::BACKLOG_STOPS_ENTRIES,
     cadence::Cadence,
     health::{HealthMonitor, quarantine::Release},
@@ -57,10 +56,9 @@ use crate::{
         splitter::Reassembly,
     },
     rejoin::{
-        identity::{Contents, EngineRecord, Identity},
+        identity::{Contents, Identity},
         recovery::Recovery,
         rounds::HeartbeatRounds,
-        seeds::Seeds,
     },
     renewals::Renewals,
     replicas::{
@@ -76,34 +74,6 @@ use crate::{
     },
     timers::Timers,
 };
-
-/// Bootstraps a new cluster, by writing its first ranges to `engine`. Do it once, on each of
-/// `voters`.
-pub fn found(me: NodeId, voters: &[NodeId], engine: &dyn Engine) -> tally_storage::Result<()> {
-    assert!(voters.contains(&me), "only a voter founds a cluster");
-    write_founding_states(RangeState::founding(voters), None, engine)
-}
-
-/// Like [`found`], for a cluster that begins with any ranges, and is given its id. `states` are
-/// those that the node votes in.
-pub fn found_with(
-    states: impl IntoIterator<Item = RangeState>,
-    cluster: ClusterId,
-    engine: &dyn Engine,
-) -> tally_storage::Result<()> {
-    write_founding_states(states, Some(cluster), engine)
-}
-
-fn write_founding_states(
-    states: impl IntoIterator<Item = RangeState>,
-    cluster: Option<ClusterId>,
-    engine: &dyn Engine,
-) -> tally_storage::Result<()> {
-    let save = |state: RangeState| Write::State(state.descriptor.id, Some(state.encode()));
-    let writes = states.into_iter().map(save).chain([EngineRecord::founding(cluster).save()]);
-    engine.write(&writes.collect::<Vec<_>>())?;
-    engine.flush()
-}
 
 /// One node. See the [crate] documentation.
 pub struct Node {
@@ -124,7 +94,6 @@ pub struct Node {
     has_uncertain_start: bool,
     recovery: Recovery,
     identity: Identity,
-    seeds: Seeds,
     blocks: BlockKeeper,
     lanes: LaneKeeper,
     /// When [`Self::review_mark`] last made a mark.
@@ -179,18 +148,14 @@ impl Node {
         let run = rng.clone().random();
         let (identity, Contents { states, logs }) =
             Identity::open(&*log, engine, &config, (run, latest), &mut rng)?;
-        // An empty disk has forgotten its votes, whatever the operator believes.
-        let trust_disk = config.trust_disk && !states.is_empty();
+        let is_alone = identity::is_alone(id, &states);
         let sizes = config.limits.sizes;
         assert!(sizes.is_consistent(), "{sizes:?} do not fit together");
         let incarnation = Incarnation {
             started: latest,
             store: identity.mark().store,
             was_ready: identity.was_ready,
-            is_founded: identity.cluster().is_some(),
-            awaits_seeds: true,
-            trust_disk,
-            is_alone: config.is_alone,
+            is_alone,
             retention: config.retention,
             sizes,
             lock_bytes: config.limits.lock_bytes,
@@ -204,7 +169,6 @@ impl Node {
             blocks: BlockKeeper::default(),
             lanes: LaneKeeper::default(),
             identity,
-            seeds: Seeds::default(),
             marked_at: now.uptime,
             halt: None,
             replicas: ReplicaTable::default(),
@@ -242,12 +206,11 @@ impl Node {
         node.set_time(now);
         for state in states {
             let range = state.descriptor.id;
-            let (log, trust) = (node.stopped.take(range), ReplicaTrust::on_opening(&node.host));
+            let (log, trust) = (node.stopped.take(range), ReplicaTrust::Doubted);
             let replica = Replica::open(state, log, trust, &mut node.host);
             node.replicas.insert(replica);
         }
         node.replicas.lay_out();
-        node.await_new_seeds();
         Ok(node)
     }
 
@@ -602,9 +565,7 @@ impl Node {
             let more = replica.advance(&mut self.host, |state| {
                 let right = &state.descriptor;
                 let mut here = layout.overlapping(right).chain(stopped.installing_in(&right.span));
-                here.all(|here| {
-                    here.generation <= right.generation && !layout.is_ahead(here.id, &state.writes)
-                })
+                here.all(|here| here.generation <= right.generation)
             });
             if replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo()) {
                 self.proposals.add(range);
@@ -620,7 +581,6 @@ impl Node {
                 self.replicas.touch(range);
             }
             self.handle_events(range, events);
-            self.review_founding();
             self.drain_effects();
         }
     }

@@ -8,7 +8,6 @@
 //! - [`boot_token`] is that proof, which lasts until the machine reboots.
 //! - [`identity`] gives a new id to a store that may have forgotten something.
 //! - [`witness`] lets peers show a disk that it has forgotten, and keeps clusters apart.
-//! - [`seeds`] keeps a founder from starting a cluster that another seed could rule out.
 //! - [`recovery`] decides when the node has got back all the replicas that it should have.
 //! - [`directory_membership`] covers the one range that the directory cannot vouch for: its own.
 //! - [`rounds`] proves that a leader's word is newer than a restart, without trusting any clock.
@@ -22,5 +21,4 @@ pub(crate) mod identity;
 pub(crate) mod lacking;
 pub(crate) mod recovery;
 pub(crate) mod rounds;
-pub(crate) mod seeds;
 pub(crate) mod witness;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Member, NodeId, RangeId, RangeStatus, Timestamp, Uptime};
+use tally_types::{Member, RangeId, RangeStatus, Timestamp, Uptime};
 
 pub(crate) const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The least time between reports, when ranges are changing.
@@ -30,10 +30,6 @@ pub(crate) struct Reporter {
     pub members_digest: u64,
     /// A new list, until the driver is given it.
     pub members: Option<Vec<Member>>,
-    /// See [`ReportResponse::wants_replicas`](tally_types::ReportResponse::wants_replicas).
-    pub wants_replicas: bool,
-    /// What the last response showed that only an operator can settle.
-    pub dispute: Option<Dispute>,
     pub obstruction: Obstruction,
 }
 
@@ -62,45 +58,11 @@ impl Obstruction {
     }
 }
 
-/// A replica and the rest of the cluster may be of different histories.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Dispute {
-    /// A newer route may lack what the node's replica of this range has.
-    LeftOut(RangeId),
-    /// That replica has been through a recovery that the directory does not know.
-    UnknownRevival(RangeId),
-    /// The leader of that replica's keys has another history.
-    Diverged(RangeId),
-}
-
-impl Dispute {
-    /// What to tell the operator.
-    pub fn advice(self, node: NodeId) -> String {
-        let advice = match self {
-            Self::LeftOut(range) => format!(
-                "Node {node} keeps a replica of range {range} that may have commits which the newer \
-                 range lacks. If any disks are left from a rehearsal, empty those"
-            ),
-            Self::UnknownRevival(range) => format!(
-                "Node {node} has a replica of range {range} from a recovery that the directory does \
-                 not know. If that was a rehearsal, empty node {node}. Otherwise, if the range gets \
-                 no leader, restart that node with `--trust-disk`"
-            ),
-            Self::Diverged(range) => format!(
-                "Node {node} has a replica of range {range} with another history than its leader's. If \
-                 node {node}'s disk is left from a rehearsal or a copy of the cluster, empty it. \
-                 Otherwise copy that disk first, since it may have commits that the range has lost"
-            ),
-        };
-        format!("{advice}: see \"A lost majority\" in the runbook.")
-    }
-}
-
 impl Reporter {
     /// Editions and nonces count up from `incarnation`, so that those from before a restart do not
     /// match.
     pub fn new(incarnation: u64) -> Self {
-        Self { edition: incarnation, nonce: incarnation, wants_replicas: true, ..Self::default() }
+        Self { edition: incarnation, nonce: incarnation, ..Self::default() }
     }
 
     pub fn nonce(&self) -> u64 {

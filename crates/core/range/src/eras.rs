@@ -29,11 +29,6 @@ pub(crate) struct Era {
 }
 
 impl Era {
-    /// Enough of its name to tell it from a few others.
-    pub fn short_name(self) -> u32 {
-        (self.name ^ (self.name >> 32)) as u32
-    }
-
     pub fn begins_after(self, index: u64) -> bool {
         self.start > index
     }
@@ -57,6 +52,11 @@ pub(crate) struct Eras(Vec<Era>);
 impl Eras {
     pub fn founding() -> Self {
         Self(vec![Era::default()])
+    }
+
+    /// For a recovered range, whose log begins anew at `start`. No older replica can be judged.
+    pub fn beginning_at(start: u64) -> Self {
+        Self(vec![Era { start, ..Era::default() }])
     }
 
     /// For the right half of a split, whose log begins anew.

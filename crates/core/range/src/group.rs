@@ -8,7 +8,6 @@
 //! heartbeats are turned into Raft's ([`Group::follow`]). Votes reach Raft only once they form a
 //! safe quorum (see `quorum.rs`).
 
-mod branch;
 mod election;
 mod fetch;
 mod log;
@@ -16,10 +15,7 @@ mod progress;
 mod reorder;
 mod trust;
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use protobuf::Message as _;
@@ -29,15 +25,15 @@ use raft::{
 };
 use tally_storage::{Entry, LogPoint, StoredLog};
 use tally_types::{
-    Descriptor, NodeId, RangeId, Uptime,
+    AdoptionStage, Descriptor, NodeId, RangeId, Uptime,
     testhooks::{Bug, planted, reached},
 };
 
 pub(crate) use self::progress::MemberChange;
-pub use self::{branch::branch_of, fetch::Fetch, trust::ReplicaTrust};
 use self::{election::Election, log::RangeLog, reorder::ReorderBuffer};
+pub use self::{fetch::Fetch, trust::ReplicaTrust};
 use crate::{
-    Command, Disk, Fitness, Heartbeat, Host, Incarnation, RaftMessage, RangeState,
+    Command, Disk, Fitness, Heartbeat, Host, RaftMessage, RangeState,
     eras::Era,
     fragment,
     message::{VoteCheck, node_id},
@@ -64,11 +60,7 @@ pub(crate) struct Group {
     pub era: Era,
     /// The replica has had a tenure since it opened, and so has begun an era.
     pub has_served: bool,
-    /// The replica has seen some leader's tenure since it opened, so its own is no cold start.
-    pub has_seen_tenure: bool,
     election: Election,
-    /// The later branches of the log in which the replica knows that it has voted. See `branch.rs`.
-    voted_in: BTreeSet<u64>,
     early_appends: ReorderBuffer,
     unsynced: VecDeque<Unsynced>,
     entry_bytes: usize,
@@ -100,22 +92,18 @@ impl Group {
         let election = Election::new(eager, host.uptime);
         host.meetings.is_doubted |= !trust.is_confirmed();
 
-        let mut group = Self {
+        Self {
             range: state.descriptor.id,
             node,
             trust,
             disk: state.stores.disk(host),
             era: state.eras.current(),
             has_served: false,
-            has_seen_tenure: false,
             election,
-            voted_in: BTreeSet::new(),
             early_appends: ReorderBuffer::default(),
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,
-        };
-        group.note_vote();
-        group
+        }
     }
 
     pub fn term(&self) -> u64 {
@@ -128,12 +116,6 @@ impl Group {
 
     pub fn is_leader(&self) -> bool {
         self.node.raft.state == StateRole::Leader
-    }
-
-    /// Whether this leader was elected only because an operator trusted a disk that the range has
-    /// not admitted. It may then lack committed entries.
-    pub fn was_elected_by_override(&self) -> bool {
-        self.election.was_overridden
     }
 
     pub fn last_index(&self) -> u64 {
@@ -157,9 +139,6 @@ impl Group {
 
     /// Whether the log already reaches `point`, so that a snapshot taken there would lose entries.
     pub fn holds(&self, point: LogPoint) -> bool {
-        if branch_of(point.term) != self.branch() {
-            return branch_of(point.term) < self.branch();
-        }
         let log = &self.node.raft.raft_log;
         point.index <= log.committed || log.match_term(point.index, point.term)
     }
@@ -200,10 +179,7 @@ impl Group {
             _ => None,
         };
         match message.msg_type {
-            MessageType::MsgAppend | MessageType::MsgTimeoutNow
-                if !self.trust.is_vouched() || !self.shares_history_with(from, message.term) => {}
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if !self.may_vote_for(branch_of(message.log_term)) => {}
+            MessageType::MsgAppend | MessageType::MsgTimeoutNow if !self.trust.is_vouched() => {}
             MessageType::MsgAppend => {
                 if let Some(append) =
                     self.early_appends.pass(message, self.last_index(), host.uptime)
@@ -277,7 +253,6 @@ impl Group {
             if self.election.is_unknown_to_voters(applied, electorate) {
                 return reached("candidate has applied what no voter has");
             }
-            self.choose_branch(self.election.needs_override(own, electorate), host);
             let term = self.term() + 1;
             for pre_vote in self.election.take_pre_votes() {
                 self.step(Message { term, ..pre_vote }, host);
@@ -315,9 +290,7 @@ impl Group {
                 let own = (host.id, self.trust.vote_trust(self.disk));
                 let electorate = Electorate::new(descriptor, host);
                 let (voter, number) = ((from, vote_trust), number as usize);
-                let may_override = self.is_branching();
-                for vote in self.election.vote_stands(voter, number, own, may_override, electorate)
-                {
+                for vote in self.election.vote_stands(voter, number, own, electorate) {
                     self.step(vote, host);
                 }
             }
@@ -379,7 +352,6 @@ impl Group {
     }
 
     fn changed_role(&mut self, host: &mut Host) {
-        self.note_vote();
         match self.node.raft.state {
             StateRole::PreCandidate => self.election.begin_round(false, host),
             StateRole::Candidate => self.election.begin_round(true, host),
@@ -399,12 +371,6 @@ impl Group {
         } else if self.election.is_due(descriptor, host) {
             let settled = self.unsynced.is_empty() && !self.node.has_ready();
             if settled && self.node.raft.promotable() {
-                // A lone voter wins at once, with no votes to count.
-                self.election.was_overridden =
-                    self.trust.vote_trust(self.disk) == VoteTrust::Overridden;
-                if is_lone(descriptor, host) {
-                    self.choose_branch(self.election.was_overridden, host);
-                }
                 self.node.campaign().expect("a voter can campaign");
                 self.changed_role(host);
             }
@@ -412,14 +378,11 @@ impl Group {
     }
 
     fn may_campaign(&self, descriptor: &Descriptor, host: &Host) -> bool {
-        // raft-rs elects a lone voter without a vote being counted. A blank voter may not know
-        // that others have joined it.
-        let is_lone = is_lone(descriptor, host);
-        let Incarnation { is_founded, awaits_seeds, .. } = host.incarnation;
+        // raft-rs elects a lone voter without a vote being counted, so the quorum rule is applied here.
+        let is_lone = descriptor.voters == [host.id] && !descriptor.is_joint();
         !self.log().is_unreadable()
-            && (is_founded || self.range == RangeId::DIRECTORY)
-            && (!awaits_seeds || (is_founded && !is_lone))
-            && (!is_lone || self.disk != Disk::Blank || self.trust.is_confirmed())
+            && descriptor.standing != AdoptionStage::Outdated
+            && (!is_lone || (host.incarnation.is_alone && self.disk != Disk::Blank))
     }
 
     /// Stops leading. `term` is a newer term that the replica has heard of, or zero if there is
@@ -528,10 +491,7 @@ impl Group {
     fn send(&self, messages: Vec<Message>, host: &mut Host) {
         let vote_trust = self.trust.vote_trust(self.disk);
         let pack = |mut message: Message| {
-            // A disk that only an operator trusts proves nothing by what it lacks.
-            if message.msg_type == MessageType::MsgRequestPreVoteResponse
-                && !host.incarnation.trust_disk
-            {
+            if message.msg_type == MessageType::MsgRequestPreVoteResponse {
                 let log = &self.node.raft.raft_log;
                 (message.log_term, message.index) = (log.last_term(), log.last_index());
             }
@@ -551,8 +511,4 @@ impl Group {
         let wanted_from = self.wanted_in_memory();
         self.log_mut().evict(index.min(wanted_from));
     }
-}
-
-fn is_lone(descriptor: &Descriptor, host: &Host) -> bool {
-    descriptor.voters == [host.id] && !descriptor.is_joint()
 }

@@ -47,8 +47,6 @@ pub struct Host {
     pub directory_timestamps: TimestampAllocator,
     /// For jitter.
     pub rng: SmallRng,
-    /// Revived ranges that, the directory says, hold keys of one of the node's replicas.
-    pub revived: BTreeMap<RangeId, Arc<Descriptor>>,
     /// The generations of replicas here that are in a joint configuration which, the directory says, has ended.
     pub ended_joints: BTreeMap<RangeId, u64>,
     /// Who has met whom, for the quorums that count on doubted replicas.
@@ -96,7 +94,6 @@ impl Host {
                 stamped,
             ),
             rng,
-            revived: BTreeMap::new(),
             ended_joints: BTreeMap::new(),
             meetings: Meetings::default(),
             out: Actions::default(),
@@ -154,12 +151,6 @@ pub struct Incarnation {
     pub store: StoreId,
     /// Whether the node has ever been ready on that store.
     pub was_ready: bool,
-    /// Whether the store knows its cluster's id. Until then only the directory elects a leader.
-    pub is_founded: bool,
-    /// Some seed has yet to answer that might know of a cluster, or of voters, that the store does not.
-    pub awaits_seeds: bool,
-    /// An operator vouches for the disk.
-    pub trust_disk: bool,
     /// The cluster will never have another node, so there is no leader to wait for.
     pub is_alone: bool,
     /// How long garbage collection keeps old MVCC versions, in the rows that it collects.
@@ -338,9 +329,6 @@ mod tests {
             started: Timestamp::ZERO,
             store: StoreId::FOUNDING,
             was_ready: true,
-            is_founded: true,
-            awaits_seeds: false,
-            trust_disk: false,
             is_alone: false,
             retention: Duration::ZERO,
             sizes: Sizes::USUAL,

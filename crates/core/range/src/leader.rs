@@ -39,7 +39,7 @@ use crate::{
     quorum::Electorate,
     replica::Comparison,
     safe_time::SafePoint,
-    timing::{LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION},
+    timing::{CLOSED_TIMESTAMP_INTERVAL, LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION},
 };
 
 /// Backpressure: the range takes no new work while more entries than this are unapplied. Followers
@@ -108,6 +108,8 @@ pub(crate) struct Leader {
     promotion_marks: BTreeMap<NodeId, u64>,
     /// The index of the last `Admit` that this leader logged.
     last_admission: u64,
+    /// When this leader last logged a closed timestamp, or else was elected.
+    closed_at: Uptime,
 }
 
 impl Leader {
@@ -133,6 +135,7 @@ impl Leader {
             learners_wanted: now,
             promotion_marks: BTreeMap::new(),
             last_admission: 0,
+            closed_at: now,
         }
     }
 
@@ -197,8 +200,7 @@ impl Leader {
     /// `written`.
     pub fn open(&mut self, written: u64, ctx: &mut LeaderContext) {
         let applied = ctx.state.applied.index;
-        let is_held = ctx.state.subsumed
-            || (ctx.state.revived && ctx.state.descriptor.id != RangeId::DIRECTORY);
+        let is_held = ctx.state.subsumed || !self.is_adopted(ctx);
         match self.phase {
             Phase::TransferringLease(since) if ctx.host.uptime - since > LEASE_TRANSFER_TIMEOUT => {
                 reached("lease transfer timed out");
@@ -207,11 +209,7 @@ impl Leader {
             }
             Phase::Closed if applied == ctx.group.last_index() && !is_held => {
                 if let (Some(floor), Some(clock)) = (self.initial_floor(ctx), ctx.host.clock) {
-                    let open = match (ctx.group.has_served, ctx.group.has_seen_tenure) {
-                        (true, _) => Command::Open,
-                        (false, true) => Command::OpenEra,
-                        (false, false) => Command::OpenCold,
-                    };
+                    let open = if ctx.group.has_served { Command::Open } else { Command::OpenEra };
                     self.phase = Phase::Opening(ctx.group.propose(&open(clock.earliest)), floor);
                     ctx.host.out.engine.hurry(ctx.state.descriptor.id);
                 }
@@ -289,21 +287,6 @@ impl Leader {
         }
     }
 
-    /// Ends the tenure, if there is one, and logs `command`. Returns false if it is too busy to.
-    pub fn close_to_log(&mut self, command: &Command, ctx: &mut LeaderContext) -> bool {
-        let is_busy = match self.phase {
-            Phase::Opening(..) | Phase::Serving(..) => false,
-            // An entry that is yet to be applied may be this one, and be followed by anything.
-            Phase::Closed => ctx.state.applied.index < ctx.group.last_index(),
-            _ => true,
-        };
-        if !is_busy {
-            self.close(ctx);
-            ctx.group.propose(command);
-        }
-        !is_busy
-    }
-
     fn transfer_lease(&mut self, successor: NodeId, ctx: &mut LeaderContext) {
         reached("lease transferred");
         self.close(ctx);
@@ -320,6 +303,20 @@ impl Leader {
         }
         let last = group.propose(&Command::Redo { opened: *opened, redo });
         tenure.skip_to(last + 1);
+    }
+
+    /// Now and then logs the closed timestamp, if it has moved. A tenure must be running.
+    ///
+    /// The safe time rests on leases, and so on clocks. But no later tenure stamps at or below both it
+    /// and what the applied log covers.
+    pub fn log_closed_timestamp(&mut self, safe_time: Timestamp, ctx: &mut LeaderContext) {
+        let closed = safe_time.min(ctx.state.covered());
+        let is_due = ctx.host.uptime - self.closed_at >= CLOSED_TIMESTAMP_INTERVAL;
+        // A recovery keeps nothing of the directory.
+        if is_due && closed > ctx.state.closed && self.range != RangeId::DIRECTORY {
+            self.closed_at = ctx.host.uptime;
+            self.log_within_tenure(ctx, |group| _ = group.propose(&Command::Closed(closed)));
+        }
     }
 
     /// Passes the tenure's effects on, or sets them aside until their entries commit.

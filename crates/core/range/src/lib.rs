@@ -107,6 +107,7 @@
 //! [spanner]: https://www.usenix.org/conference/osdi12/technical-sessions/presentation/corbett
 //! [amnesia]: https://doi.org/10.4230/LIPIcs.DISC.2017.36
 
+mod adoption;
 mod archive;
 mod deferred;
 mod eras;
@@ -128,8 +129,9 @@ mod store_table;
 pub mod timing;
 mod writes;
 
+pub use adoption::Adoption;
 pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, FilePoll, PollResult, end_of_period};
-pub use group::{Fetch, ReplicaTrust, branch_of};
+pub use group::{Fetch, ReplicaTrust};
 pub use host::{
     Actions, Event, Fitness, Host, Incarnation, LogBatch, LogPressure, RangeEffect, Stores,
     TenureId,

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
-use tally_types::{Descriptor, NodeId};
+use tally_types::{AdoptionStage, Descriptor, NodeId};
 
 use crate::{Host, Meetings};
 
@@ -32,19 +32,12 @@ pub(crate) enum VoteTrust {
     Trusted,
     /// The member has restarted on this kind of disk, and no leader has caught it up since.
     Doubted(Disk),
-    /// An operator has it count as trusted, though the range has not admitted its store.
-    Overridden,
 }
 
 impl VoteTrust {
     /// For a vote whose caster has a longer log than the candidate, but only from an entry on that it
     /// cannot read. Like a blank disk, it counts only as present.
     pub(crate) const YIELDED: Self = Self::Doubted(Disk::Blank);
-
-    /// The same, from a store that an operator trusts and the receiver's store table does not name.
-    pub(crate) fn overridden(self) -> Self {
-        if self == Self::Trusted { Self::Overridden } else { self }
-    }
 
     /// The lower of this and what a doubted replica on such a `disk` is worth.
     pub(crate) fn at_most(self, disk: Disk) -> Self {
@@ -83,6 +76,8 @@ impl<'a> Electorate<'a> {
 ///
 /// A restored voter counts as blank until it has met every other (see `meetings.rs`).
 ///
+/// A new cluster's range has a licence for every voter with one that is not blank (see `adoption.rs`).
+///
 /// Once the end of a joint configuration is committed, the new voters alone have every commit, and a
 /// voter that has left may be gone for good. The old voters then need only be enough for Raft.
 pub(crate) fn is_safe_quorum(
@@ -91,6 +86,12 @@ pub(crate) fn is_safe_quorum(
 ) -> bool {
     let Descriptor { voters, outgoing, .. } = descriptor;
     let is_safe = |voters: &[NodeId]| is_safe_among(voters, meetings, &vote_trust);
+    if descriptor.standing == AdoptionStage::Licensed {
+        let is_whole = |voter: &NodeId| vote_trust(*voter) != Some(VoteTrust::Doubted(Disk::Blank));
+        if voters.iter().all(|voter| vote_trust(*voter).is_some()) && voters.iter().any(is_whole) {
+            return true;
+        }
+    }
     if has_joint_ended {
         let present = outgoing.iter().filter(|voter| vote_trust(**voter).is_some()).count();
         return is_safe(voters) && present > outgoing.len() / 2;
@@ -113,7 +114,7 @@ fn is_safe_among(
     };
     let count =
         |counts: fn(&VoteTrust) -> bool| voters.iter().filter_map(worth).filter(counts).count();
-    let admitted = count(|it| matches!(it, Trusted | Overridden | Doubted(Own)));
+    let admitted = count(|it| matches!(it, Trusted | Doubted(Own)));
     admitted >= majority
         || (count(|_| true) == voters.len() && count(|it| *it != Doubted(Blank)) >= majority)
 }
@@ -161,7 +162,16 @@ mod tests {
 
     fn five() -> Descriptor {
         let [state, _] = RangeState::founding(&[1, 2, 3, 4, 5].map(NodeId));
-        (*state.descriptor).clone()
+        Descriptor { standing: AdoptionStage::Adopted, ..(*state.descriptor).clone() }
+    }
+
+    #[test]
+    fn a_licence_needs_every_voter_and_one_that_is_not_blank() {
+        let licensed = Descriptor { standing: AdoptionStage::Licensed, ..five() };
+        assert!(is_safe(&licensed, "rbbbb"));
+        assert!(!is_safe(&licensed, "rbbb-"));
+        assert!(!is_safe(&licensed, "bbbbb"));
+        assert!(!is_safe(&five(), "rbbbb"));
     }
 
     #[test]

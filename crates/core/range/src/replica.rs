@@ -1,6 +1,5 @@
 //! A replica: its parts, and the order in which they get to act.
 
-mod ancestry;
 mod apply;
 mod archive;
 mod damage;
@@ -8,7 +7,6 @@ mod divergence;
 mod follower_reads;
 mod heartbeats;
 mod merge;
-mod revival;
 mod serve;
 mod strong_reads;
 
@@ -22,7 +20,7 @@ use tally_types::{
 pub(crate) use self::divergence::Comparison;
 use self::serve::Queued;
 use crate::{
-    Child, Command, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, StoreId, TenureId,
+    Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, StoreId, TenureId,
     deferred::Deferred,
     fragment::Fragments,
     group::{Group, ReplicaTrust},
@@ -83,11 +81,9 @@ impl Replica {
     /// Opens the right half of a split. It has a log already if the split is being applied again.
     pub fn from_split(child: Child, log: StoredLog, host: &mut Host) -> Self {
         // A parent that is not confirmed may be applying the split for the second time.
-        let trust =
-            if child.confirmed { ReplicaTrust::Confirmed } else { ReplicaTrust::on_opening(host) };
+        let trust = if child.confirmed { ReplicaTrust::Confirmed } else { ReplicaTrust::Doubted };
         let group = Group::open(&child.state, log, trust, child.leader == Some(host.id), host);
         let mut replica = Self::new(child.state, group, child.safe_time, host);
-        replica.group.has_seen_tenure = child.has_seen_tenure;
         // The range was closed to split, so its log has every timestamp that was read.
         replica.promises.forgotten = child.confirmed.then_some(Timestamp::ZERO);
         replica.tick(host);
@@ -147,7 +143,7 @@ impl Replica {
     /// Where the replica believes that requests should go.
     pub fn route(&self) -> Route {
         let descriptor = self.descriptor().clone();
-        Route { descriptor, term: self.group.term_in_branch(), leader: self.group.leader() }
+        Route { descriptor, term: self.group.term(), leader: self.group.leader() }
     }
 
     /// The range's status for the directory, if the replica is serving.
@@ -203,6 +199,11 @@ impl Replica {
     /// Whether the store table names `store` as that of `node`.
     pub fn has_admitted(&self, node: NodeId, store: StoreId) -> bool {
         self.state.stores.disk_of(node, store) == Some(Disk::Own)
+    }
+
+    /// Whether the range knows this store's lineage. Any other store may be a copy.
+    pub fn is_of_known_lineage(&self) -> bool {
+        self.disk() != Disk::Blank
     }
 
     /// Whether the range has admitted this node's store, and a restart would still find it so.
@@ -272,8 +273,6 @@ impl Replica {
                 return reached("acknowledgement of a replaced store dropped");
             }
             message.vote_trust = message.vote_trust.at_most(disk);
-        } else if self.state.stores.is_overridden_by(from) {
-            message.vote_trust = message.vote_trust.overridden();
         }
         if let Some(check) = message.leader_check() {
             return self.take_leader_check((from.node, message.vote_trust), check, host);
@@ -358,11 +357,8 @@ impl Replica {
         }
         let opening = self.leads() && self.tenure().is_none();
         let written = opening.then(|| self.written(host));
-        let is_superseded = self.is_superseded(host);
         self.lead(host, |leader, ctx| {
-            if is_superseded && leader.close_to_log(&Command::Revive, ctx) {
-                reached("superseded range closed");
-            } else if let Some(written) = written {
+            if let Some(written) = written {
                 leader.open(written, ctx);
             }
             leader.run_admin_requests(ctx);
@@ -385,7 +381,7 @@ impl Replica {
     pub fn save(&mut self, batch: u64, host: &Host) -> Option<Write> {
         self.is_unsaved().then(|| {
             self.saves.add(batch, &self.state, host);
-            Write::State(self.state.descriptor.id, Some(self.state.encode()))
+            self.state.save()
         })
     }
 
@@ -419,7 +415,6 @@ impl Replica {
             self.leader = Some(Box::new(Leader::new(self.state.descriptor.id, term, host.uptime)));
             self.events.push(Event::Elected);
             self.diverged_in = None;
-            self.revive_if_overridden(host);
         }
     }
 

@@ -1,19 +1,21 @@
 //! The replicated state of a range, and the commands that change it.
 
 mod conversion;
+mod revival;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
-use tally_storage::LogPoint;
+use tally_storage::{LogPoint, Write};
 use tally_txn::{Locks, Redo};
 use tally_types::{
-    Ancestry, Contents, DIRECTORY_PREFIX, Descriptor, NodeId, Position, RangeId, Resumption, Span,
-    Timestamp, VersionVector, format9, versioned, wire,
+    AdoptionStage, Contents, DIRECTORY_PREFIX, Descriptor, LOG_DISORDER, NodeId, Position, RangeId,
+    Span, Timestamp, format9, versioned, wire,
 };
 
+use self::revival::Revival;
 use crate::{
     Admission, ArchiveState, ArchiveStep, LaneChange, LaneTable, eras::Eras, message::node_id,
     store_table::StoreTable, timing::CEILING_AHEAD,
@@ -68,28 +70,23 @@ pub enum Command {
     Admit(Admission),
     /// Some history is on its way to the archive.
     Archive(ArchiveStep),
-    /// This leader may lack committed entries. See `replica/revival.rs`.
-    Revive,
-    /// The directory has found nothing newer in the revived range's way. This timestamp had yet to
-    /// pass when the command was proposed.
-    Resume(Resumption, Timestamp),
     /// The tenure may serve reads up to this timestamp. See `leader/ceiling.rs`.
     Ceiling(Timestamp),
     /// As `Open`, from a replica that has not served since it opened. See `eras.rs`.
     OpenEra(Timestamp),
-    /// As `OpenEra`, from a replica that has seen no tenure since it opened. See [`VersionVector`].
-    OpenCold(Timestamp),
     /// The directory grants or frees lanes of timestamps.
     Lanes(LaneChange),
+    /// The log before this entry has every commit at or below this timestamp.
+    Closed(Timestamp),
+    /// The range gives up its licence. See `adoption.rs`.
+    Adopt,
+    /// A recovered range has been verified, and its gap ends at this timestamp.
+    Resume(Timestamp),
+    /// Only logs of format 9 have this.
+    Revival(Revival),
 }
 
 impl Command {
-    /// Whether it shows that its leader has opened a tenure.
-    pub(crate) fn is_of_tenure(&self) -> bool {
-        use Command::*;
-        matches!(self, Open(_) | OpenEra(_) | OpenCold(_) | Redo { .. } | Close(_))
-    }
-
     /// The data of its log entry.
     pub fn encode(&self) -> Vec<u8> {
         let body = if let Self::Redo { redo, .. } = self { &redo.body[..] } else { &[] };
@@ -127,7 +124,6 @@ pub struct Child {
     pub state: RangeState,
     pub(crate) safe_time: Timestamp,
     pub(crate) confirmed: bool,
-    pub(crate) has_seen_tenure: bool,
     pub(crate) leader: Option<NodeId>,
 }
 
@@ -148,7 +144,7 @@ pub struct RangeState {
     pub offered: bool,
     /// The garbage collection threshold: collected rows can be read at this timestamp and above.
     pub horizon: Timestamp,
-    /// When the first tenure opened after the last restore or revival, or the last timestamp until it
+    /// When the first tenure opened after the last restore or recovery, or the last timestamp until it
     /// has. A read below this may be of another history.
     pub(crate) continuous_since: Timestamp,
     /// Which of its history is in the archive.
@@ -171,16 +167,15 @@ pub struct RangeState {
     /// or zero. Like `end_since`, this belongs to the boundary, and goes to whichever range ends
     /// there.
     pub(crate) refused: u64,
-    /// The range may have gone back in time, and waits for the directory's leave to serve.
-    pub(crate) revived: bool,
+    /// The range has yet to open its first tenure in this cluster. See `adoption.rs`.
+    pub awaits_voters: bool,
+    /// The *closed timestamp*: the log has every commit at or below it, whatever any clock said. So
+    /// a replica that survives its range's majority has lost nothing up to here.
+    pub(crate) closed: Timestamp,
     /// No row has been read above both this and `high`.
     pub(crate) ceiling: Timestamp,
     /// What tells this log from that of a copy of the cluster.
     pub(crate) eras: Eras,
-    /// The name of the last cold start, under which `writes` counts.
-    pub(crate) cold_start: u32,
-    /// Which writes the range and its ancestors have applied.
-    pub writes: VersionVector,
     /// Who holds each lane of timestamps. Only the directory's range grants any.
     pub lanes: LaneTable,
 }
@@ -196,15 +191,11 @@ impl RangeState {
             (RangeId::FIRST_DATA, divide, Position::last()),
         ];
         ranges.map(|(id, start, end)| {
+            let descriptor = Descriptor::new(id, Span { start, end }, voters.clone());
             Self::first(Descriptor {
-                id,
-                generation: 1,
-                span: Span { start, end },
-                voters: voters.clone(),
-                outgoing: Vec::new(),
-                learners: Vec::new(),
                 pinned: true,
-                ancestry: Ancestry::NONE,
+                standing: AdoptionStage::Licensed,
+                ..descriptor
             })
         })
     }
@@ -228,11 +219,10 @@ impl RangeState {
             promised: Timestamp::ZERO,
             end_since: 1,
             refused: 0,
-            revived: false,
+            awaits_voters: true,
+            closed: Timestamp::ZERO,
             ceiling: Timestamp::ZERO,
             eras: Eras::founding(),
-            cold_start: 0,
-            writes: VersionVector::EMPTY,
             lanes: LaneTable::default(),
         }
     }
@@ -247,6 +237,11 @@ impl RangeState {
         versioned::decode::<Self, format9::RangeState>(bytes)
     }
 
+    /// The write that saves the state in the engine.
+    pub fn save(&self) -> Write {
+        Write::State(self.descriptor.id, Some(self.encode()))
+    }
+
     /// When the books began. Splits and merges keep it, so all data ranges agree.
     pub(crate) fn beginning(&self) -> Timestamp {
         match self.contents {
@@ -256,7 +251,7 @@ impl RangeState {
     }
 
     pub(crate) fn open(&mut self, proposed: Timestamp) {
-        self.opened = Some(self.applied.index);
+        (self.opened, self.awaits_voters) = (Some(self.applied.index), false);
         // Nothing may be stamped below the beginning, even if it was read from a fast clock.
         self.high = self.high.max(*self.founded.get_or_insert(proposed));
         if self.continuous_since == Timestamp::MAX {
@@ -275,6 +270,17 @@ impl RangeState {
         self.ceiling = Timestamp::ZERO;
     }
 
+    /// The log has every commit at or below this. If it has no closed timestamp, as in format 9, this is
+    /// an estimate.
+    pub fn intact_through(&self) -> Timestamp {
+        if self.closed > Timestamp::ZERO { self.closed } else { self.reached() - LOG_DISORDER }
+    }
+
+    /// About when the log was last written to.
+    fn reached(&self) -> Timestamp {
+        self.high.max(self.ceiling - CEILING_AHEAD)
+    }
+
     /// The timestamp up to which the log lets rows be read.
     pub(crate) fn covered(&self) -> Timestamp {
         self.high.max(self.ceiling)
@@ -288,7 +294,8 @@ impl RangeState {
         assert!(self.opened.is_none(), "only a closed range is shut or restored");
         // Reads that are under way see the new generation, and start again.
         self.next_descriptor();
-        self.contents = contents;
+        // A restore writes into the past.
+        (self.contents, self.closed) = (contents, Timestamp::ZERO);
         if let Contents::Restored { backup, .. } = contents {
             // A backup has no old versions of the rows that lose them.
             self.horizon = self.horizon.max(backup);
@@ -307,7 +314,7 @@ impl RangeState {
         let locks = self.locks.split_off(&descriptor.span);
         let stores = self.stores.clone();
         let archive = self.archive.split(&self.descriptor.span, &descriptor.span);
-        let (applied, eras, writes) = (FIRST, self.eras.split(), self.writes.clone());
+        let (applied, eras) = (FIRST, self.eras.split());
         Self {
             descriptor,
             stores,
@@ -317,46 +324,16 @@ impl RangeState {
             end_since,
             refused,
             eras,
-            writes,
             lanes: LaneTable::default(),
             ..*self
         }
     }
 
-    /// The range may have forgotten tenures, so the next waits out their leases as if the last had
-    /// never closed. It may have forgotten grants of lanes too.
-    pub(crate) fn revive(&mut self) {
-        (self.revived, self.lanes) = (true, LaneTable::default());
-        self.opened = Some(self.applied.index);
-    }
-
-    /// Whether the range could take a [`Resumption`]. A subsumed one must first end its merge.
-    pub(crate) fn awaits_resumption(&self) -> bool {
-        self.revived && !self.subsumed
-    }
-
-    /// Returns the span that the range has given up, if any.
-    pub(crate) fn resume(&mut self, resumption: &Resumption, at: Timestamp) -> Option<Span> {
-        (self.revived, self.continuous_since) = (false, Timestamp::MAX);
-        let descriptor = Arc::make_mut(&mut self.descriptor);
-        descriptor.ancestry.revived_from = descriptor.generation;
-        let reached = self.high.max(self.ceiling - CEILING_AHEAD);
-        let intact_through = descriptor.ancestry.intact_through.get_or_insert(reached);
-        *intact_through = reached.min(*intact_through);
-        descriptor.ancestry.resumed = descriptor.ancestry.resumed.max(at);
-        descriptor.generation = resumption.generation;
-        (descriptor.ancestry.high, descriptor.ancestry.revivals) =
-            (self.high, descriptor.revivals());
-        descriptor.ancestry.writes = self.writes.clone();
-        let neighbour = resumption.neighbour.as_ref()?;
-        let start = neighbour.span.start.clone();
-        assert!(descriptor.span.start < start && start < descriptor.span.end);
-        let end = std::mem::replace(&mut descriptor.span.end, start.clone());
-        let given_up = Span { start, end };
-        self.locks.split_off(&given_up);
-        self.archive.split(&descriptor.span, &given_up);
-        (self.end_since, self.refused) = (neighbour.generation, 0);
-        Some(given_up)
+    /// Gives up the keys outside `span`, which other ranges have.
+    pub(crate) fn trim(&mut self, span: Span) {
+        self.locks = self.locks.split_off(&span);
+        self.archive = self.archive.split(&span, &span);
+        Arc::make_mut(&mut self.descriptor).span = span;
     }
 
     /// Whether `right` is the range that now starts where this one ends.
@@ -386,11 +363,12 @@ impl RangeState {
         assert!(self.opened.is_none() && !self.subsumed && right.subsumed);
         assert!(self.borders(&right.descriptor) && !self.refuses(&right.descriptor));
         self.high = self.high.max(right.high);
-        self.writes.merge(&right.writes);
+        self.closed = self.closed.min(right.closed);
         let merged = self.next_descriptor();
         merged.generation = merged.generation.max(right.descriptor.generation + 1);
         merged.span.end = right.descriptor.span.end.clone();
-        merged.ancestry.absorb(&right.descriptor);
+        merged.retired = merged.retired.max(right.descriptor.retired).max(right.descriptor.id);
+        merged.inherit_gaps(&right.descriptor.gaps, right.descriptor.lost_after);
         self.locks.absorb(right.locks);
         self.archive.absorb(right.archive, &right.descriptor.span);
         self.horizon = self.horizon.max(right.horizon);
@@ -423,11 +401,9 @@ impl RangeState {
         }
     }
 
-    fn next_descriptor(&mut self) -> &mut Descriptor {
+    pub(crate) fn next_descriptor(&mut self) -> &mut Descriptor {
         let descriptor = Arc::make_mut(&mut self.descriptor);
         descriptor.generation += 1;
-        descriptor.ancestry.high = self.high;
-        descriptor.ancestry.writes = self.writes.clone();
         descriptor
     }
 }

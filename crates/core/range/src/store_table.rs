@@ -35,8 +35,7 @@ pub struct StoreId {
 }
 
 impl StoreId {
-    /// The store of every founder. Each founder is initialised alone, and all must write the same
-    /// first state. A node lets only a true founder into its cluster under this id.
+    /// A store as `init` or `recover` leaves it. At its first start it keeps only the lineage.
     pub const FOUNDING: Self = Self { lineage: 0, copy: 0 };
 
     /// The id of a store that is empty, or has forgotten something.
@@ -62,8 +61,6 @@ pub struct Sender {
     pub node: NodeId,
     /// The store that it runs on.
     pub store: StoreId,
-    /// An operator has ordered that this store count in full, whatever the ranges have admitted.
-    pub is_trusted_by_operator: bool,
     /// It has held a mark of the receiver that the receiver never made, and leaders have yet to confirm
     /// it since. Either the receiver was once rolled back, or the sender has run with a copy of it.
     pub knows_another_past: bool,
@@ -79,7 +76,7 @@ pub struct Admission {
 }
 
 /// The store of each member that has been admitted. A new learner has none at first.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoreTable(Vec<(NodeId, StoreId)>);
 
 impl StoreTable {
@@ -108,13 +105,7 @@ impl StoreTable {
     /// What a sender's store is to the range, if the table names another in its place.
     pub fn objection_to(&self, sender: Sender) -> Option<Disk> {
         let disk = self.disk_of(sender.node, sender.store)?;
-        (disk != Disk::Own && !sender.is_trusted_by_operator).then_some(disk)
-    }
-
-    /// Whether only an operator's word stands between a sender and an objection.
-    pub fn is_overridden_by(&self, sender: Sender) -> bool {
-        let untrusted = Sender { is_trusted_by_operator: false, ..sender };
-        sender.is_trusted_by_operator && self.objection_to(untrusted).is_some()
+        (disk != Disk::Own).then_some(disk)
     }
 
     /// The change that would admit this node's store, unless it is admitted already.

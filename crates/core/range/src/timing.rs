@@ -115,3 +115,6 @@ const _: () = assert!(
     MAX_ELECTION_TIMEOUT.as_millis() + SPLIT_CAMPAIGN_WINDOW.as_millis()
         < CAMPAIGN_BACKOFF.as_millis()
 );
+
+/// A busy range logs its closed timestamp this often, and an idle one logs none.
+pub const CLOSED_TIMESTAMP_INTERVAL: Duration = Duration::from_secs(1);

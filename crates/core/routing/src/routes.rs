@@ -153,9 +153,6 @@ impl Routes {
 
 /// Gives `route` the leader of `other`, a route of the same range, if `other` knows better.
 fn take_leader(route: &mut Route, other: &Route) -> bool {
-    if route.descriptor.revivals() != other.descriptor.revivals() {
-        return false;
-    }
     let leader = other.leader.filter(|leader| route.descriptor.members().any(|n| n == *leader));
     let better = (other.term, leader.is_some()) > (route.term, route.leader.is_some());
     if better {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, Descriptor, LaneRequest, LaneResponse, LogPoint, Position, RangeId, RangeStatus,
-    Resumption, Route, Span, Timestamp, TimestampLane,
+    Route, Span, Timestamp, TimestampLane,
 };
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
@@ -69,11 +69,9 @@ pub struct Health {
     pub activity: Activity,
     /// The first of its ranges whose data it cannot all read.
     pub damaged: Option<RangeId>,
-    /// What is wrong with one of the ranges that it leads or keeps, after a lost majority. The
-    /// directory adds to this, and puts what concerns no leader on the first node that reports.
+    /// What is wrong with one of its replicas, if only an operator can mend that. The directory puts
+    /// what concerns no node on the first that reports.
     pub hazard: Option<String>,
-    /// Whether it keeps a replica that a newer range has left out, and so waits for an operator.
-    pub keeps_strays: bool,
     /// Whether its disk hangs, so that its replicas are of no use.
     pub disk_hangs: bool,
     /// Its engine has left a read or a write unfinished for seconds.
@@ -115,16 +113,10 @@ pub struct Report {
     pub recovering: Option<u64>,
     /// The digest from the last [`ReportResponse`], or zero.
     pub members_digest: u64,
-    /// The ranges that it leads, and that wait for a [`Resumption`]. These terms include the branch.
-    pub revived: Vec<Route>,
-    /// All its replicas, if the last [`ReportResponse`] asked for them, or there has been none.
-    pub replicas: Option<Vec<Arc<Descriptor>>>,
     /// A bound on the timestamps that have committed in its replicas, but for the directory's own.
     pub highest_logged: Timestamp,
     /// Its store's request for a lane of timestamps, once a leader has vouched for the store.
     pub lane: Option<LaneRequest>,
-    /// How far it has applied the directory's log. `None` if its disk has no replica of that range.
-    pub directory: Option<LogPoint>,
 }
 
 /// The directory's answer to a [`Report`].
@@ -147,21 +139,12 @@ pub struct ReportResponse {
     /// Set if the node is not a member of the directory's own range, to the entry of that range's
     /// log as of which this is true.
     pub outside_at: Option<LogPoint>,
-    /// The newest known route for the start of each stray, and of each range in `abandoned`.
+    /// The newest known route for the start of each stray.
     pub routes: Vec<Route>,
-    /// Whether the next report should list all of the node's replicas.
-    pub wants_replicas: bool,
-    /// For those of the node's revived ranges that may serve.
-    pub resumptions: Vec<Resumption>,
-    /// The revived ranges that [supersede](Descriptor::supersedes) one of the node's replicas.
-    pub superseding: Vec<Arc<Descriptor>>,
     /// With `expected`, a bound on the timestamps that the node had committed before it started.
     pub stamped: Timestamp,
     /// The answer to [`Report::lane`].
     pub lane: LaneResponse,
-    /// Revived ranges whose keys are all served by newer ones, each with a term of the branch of its
-    /// log that is to be dropped.
-    pub abandoned: Vec<(RangeId, u64)>,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that

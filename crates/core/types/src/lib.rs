@@ -50,6 +50,7 @@ mod cluster;
 mod committed;
 mod format;
 pub mod format9;
+mod history;
 mod key;
 mod lane;
 pub mod limits;
@@ -66,7 +67,6 @@ pub mod testhooks;
 mod time;
 mod timings;
 mod transaction;
-mod version_vector;
 pub mod versioned;
 pub mod wire;
 
@@ -76,6 +76,7 @@ pub use cluster::*;
 pub use committed::*;
 pub use foldhash::fast::FixedState;
 pub use format::*;
+pub use history::*;
 pub use key::*;
 pub use lane::*;
 pub use overload::*;
@@ -90,10 +91,15 @@ pub use slab_map::*;
 pub use time::*;
 pub use timings::*;
 pub use transaction::*;
-pub use version_vector::VersionVector;
 
 /// A hash map whose iteration order is the same in every run, so that simulations replay.
 pub type Map<K, V> = std::collections::HashMap<K, V, FixedState>;
 
 /// A hash set whose iteration order is the same in every run.
 pub type Set<K> = std::collections::HashSet<K, FixedState>;
+
+/// A hash that is the same in every release (FNV-1a), and so can be stored.
+pub fn stable_hash(text: &str) -> u64 {
+    let step = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    text.bytes().fold(0xcbf2_9ce4_8422_2325, step)
+}

@@ -109,6 +109,7 @@ impl Request {
                 kind: ScanKind::Versions(_) | ScanKind::Records(_) | ScanKind::Commits(_),
                 ..
             }) => page(MAX_WEIGHED_ITEMS),
+            Self::Salvage(_) => page(MAX_WEIGHED_ITEMS),
             Self::Range(RangeRequest::Restore(step)) => wire::size::<Restore>(step),
             _ => 0,
         };

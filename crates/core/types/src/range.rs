@@ -1,10 +1,10 @@
 //! What a range is, where it lives, and how it can be told to change.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, NodeId, Position, Span, Timestamp, Value, VersionVector, format9};
+use crate::{CursorMark, Gap, Key, NodeId, Position, Span, Timestamp, Value, format9};
 
 /// Names a range. A range keeps its id and its start for life, and ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct Descriptor {
     /// The range.
     pub id: RangeId,
     /// Rises with every change. Of two descriptors that overlap, the higher is the newer, even
-    /// when they describe different ranges. Its high bits order [revivals](Self::revivals).
+    /// when they describe different ranges.
     pub generation: u64,
     /// The positions that the range holds.
     pub span: Span,
@@ -42,93 +42,50 @@ pub struct Descriptor {
     /// An operator asked for a range to start here, so the range merges only on an operator's
     /// order.
     pub pinned: bool,
-    /// What the range had inherited when it got this generation.
-    pub ancestry: Ancestry,
-}
-
-/// A summary of all the earlier descriptors that held a range's keys, and of their logs. A replica that
-/// does not fit it is of another history, however low its generation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ancestry {
-    /// The highest timestamp that any had logged.
-    pub high: Timestamp,
-    /// The highest id of any that was absorbed.
+    /// The highest id of any range that this one, or one that it split from, has absorbed.
     pub retired: RangeId,
-    /// The [revivals](Descriptor::revivals) that all of the keys have been through. A generation has
-    /// those of either half of a merge.
-    pub revivals: u64,
-    /// The generation that the survivors had before the last of those revivals. Zero if unknown.
-    pub revived_from: u64,
-    /// If any of the keys were ever revived, the earliest moment at which the survivors' log ended.
-    /// Writes from about then on may be lost.
-    pub intact_through: Option<Timestamp>,
-    /// When the last of those ranges resumed, or zero. Nothing later was lost.
-    pub resumed: Timestamp,
-    /// The writes that they had applied.
-    pub writes: VersionVector,
+    /// Whether the range has become part of its cluster.
+    pub standing: AdoptionStage,
+    /// What recoveries may have lost of these keys' history, oldest first.
+    pub gaps: Vec<Gap>,
+    /// If the range lost its majority, and has not been verified since, it may lack commits above this.
+    pub lost_after: Option<Timestamp>,
 }
 
-impl Ancestry {
-    /// That of a range that a cluster is founded with.
-    pub const NONE: Self = Self {
-        high: Timestamp::ZERO,
-        retired: RangeId::FIRST_DATA,
-        revivals: 0,
-        revived_from: 0,
-        intact_through: None,
-        resumed: Timestamp::ZERO,
-        writes: VersionVector::EMPTY,
-    };
-
-    /// Whether the survivors had gone past `older`, a descriptor of some of the keys, before their revival.
-    pub fn had_survivors_passed(&self, older: &Descriptor) -> bool {
-        older.revivals() == self.survivors_revivals() && older.generation < self.revived_from
-    }
-
-    /// Takes in the ancestry of the range `right`, which this one's absorbs.
-    pub fn absorb(&mut self, right: &Descriptor) {
-        let theirs = &right.ancestry;
-        self.retired = self.retired.max(theirs.retired).max(right.id);
-        self.revivals = self.revivals.min(theirs.revivals);
-        self.resumed = self.resumed.max(theirs.resumed);
-        self.intact_through = self.intact_through.into_iter().chain(theirs.intact_through).min();
-        let are_comparable = self.survivors_revivals() == theirs.survivors_revivals();
-        self.revived_from =
-            if are_comparable { self.revived_from.min(theirs.revived_from) } else { 0 };
-    }
-
-    fn survivors_revivals(&self) -> u64 {
-        self.revived_from / Descriptor::GENERATIONS_PER_REVIVAL
-    }
+/// How far a range has come in joining its cluster. `init` and `recover` write a cluster's first
+/// ranges to a few disks, and the other voters then copy them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdoptionStage {
+    /// The replica is from before a recovery that chose another. It only waits to be replaced.
+    Outdated,
+    /// The range has yet to admit every voter's store. Until then an election in which every voter
+    /// takes part may have a blank majority.
+    Licensed,
+    /// The range has given that licence up for good.
+    Adopted,
 }
 
 impl Descriptor {
-    /// A revival raises the generation to a multiple of this, and so above any that was lost.
-    const GENERATIONS_PER_REVIVAL: u64 = 1 << 32;
-    const START_OF_2025: u64 = 1_735_689_600;
-
-    /// Rises when these keys go on from the survivors of a lost majority. The range may then have
-    /// forgotten generations and terms, so terms from before and after cannot be compared.
-    pub fn revivals(&self) -> u64 {
-        self.generation / Self::GENERATIONS_PER_REVIVAL
+    /// A range that has no past.
+    pub fn new(id: RangeId, span: Span, voters: Vec<NodeId>) -> Self {
+        Self {
+            id,
+            generation: 1,
+            span,
+            voters,
+            outgoing: Vec::new(),
+            learners: Vec::new(),
+            pinned: false,
+            retired: RangeId::FIRST_DATA,
+            standing: AdoptionStage::Adopted,
+            gaps: Vec::new(),
+            lost_after: None,
+        }
     }
 
-    /// Whether this range holds some keys of `other`, and has been revived since `other` was.
-    pub fn supersedes(&self, other: &Self) -> bool {
-        self.revivals() > other.revivals() && self.span.overlaps(&other.span)
-    }
-
-    /// The least generation that a revival would give the range.
-    pub fn generation_after_revival(&self) -> u64 {
-        (self.revivals() + 1) * Self::GENERATIONS_PER_REVIVAL
-    }
-
-    /// The least generation of any range that is revived at `time`. The survivors' disks may have been
-    /// copied, and revived before. Nothing on them shows that, so only time can tell the two apart.
-    pub fn generation_of_revival_at(time: Timestamp) -> u64 {
-        // Seconds from the start of 2025, as far as a signed 64-bit generation can hold them.
-        let seconds = (time - Timestamp::ZERO).as_secs().saturating_sub(Self::START_OF_2025);
-        seconds.min(i32::MAX as u64) * Self::GENERATIONS_PER_REVIVAL
+    /// Whether the range was recovered, and takes no client's reads or writes until it is resumed.
+    pub fn is_unverified(&self) -> bool {
+        self.gaps.last().is_some_and(|gap| gap.resumed == Timestamp::MAX)
     }
 
     /// Whether the range is in joint consensus, between two sets of voters.
@@ -141,14 +98,6 @@ impl Descriptor {
         let leaving = self.outgoing.iter().filter(|node| !self.voters.contains(node));
         self.voters.iter().chain(leaving).chain(&self.learners).copied()
     }
-}
-
-/// The high half of a Raft term numbers a *branch*: one history of a range's log.
-pub const TERMS_PER_BRANCH: u64 = 1 << 32;
-
-/// The branch of a range's log that a term belongs to. It is zero until `--trust-disk` is needed.
-pub fn branch_of(term: u64) -> u64 {
-    term / TERMS_PER_BRANCH
 }
 
 /// Where to send a range's requests. Only ever a hint: the range checks for itself.
@@ -255,18 +204,11 @@ pub enum Reshape {
     },
 }
 
-/// The directory's leave for a *revived* range to serve: one that elected a leader only because an
-/// operator trusted a disk that it had not admitted, and that may have gone back in time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Resumption {
-    /// The range, as the directory judged it.
-    pub range: Arc<Descriptor>,
-    /// Its generation from now on.
-    pub generation: u64,
-    /// A newer range, which starts inside this one because of a split that this one has forgotten.
-    /// This one gives up its keys from there on.
-    pub neighbour: Option<Arc<Descriptor>>,
-}
+/// No range has fewer voters than this, except in a cluster of one node, which never grows.
+pub const MIN_VOTERS: usize = 3;
+
+/// How far a log with no closed timestamp is taken to be out of the order of its timestamps.
+pub const LOG_DISORDER: Duration = Duration::from_secs(1);
 
 /// The largest range, in bytes, that agrees to merge into its neighbour.
 pub const MERGE_LIMIT: u64 = 4 << 20;
@@ -282,18 +224,38 @@ pub struct LogPoint {
 
 impl From<format9::Descriptor> for Descriptor {
     fn from(old: format9::Descriptor) -> Self {
-        let format9::Descriptor {
-            id, generation, span, voters, outgoing, learners, pinned, ..
-        } = old;
-        let ancestry = format9::unchanged(old.ancestry);
-        Self { id, generation, span, voters, outgoing, learners, pinned, ancestry }
+        let format9::Ancestry { retired, intact_through, resumed, .. } = old.ancestry;
+        let mut descriptor = Self {
+            generation: old.generation,
+            outgoing: old.outgoing,
+            learners: old.learners,
+            pinned: old.pinned,
+            retired,
+            ..Self::new(old.id, old.span, old.voters)
+        };
+        if let Some(reached) = intact_through {
+            descriptor.note_revival(reached, resumed);
+        }
+        descriptor
     }
 }
 
-impl From<format9::Resumption> for Resumption {
-    fn from(old: format9::Resumption) -> Self {
-        let convert = |old: format9::Descriptor| Arc::new(old.into());
-        let (range, neighbour) = (convert(old.range), old.neighbour.map(convert));
-        Self { range, generation: old.generation, neighbour }
+impl Descriptor {
+    /// Notes that in format 9 the range went on, at `resumed`, from survivors whose log had `reached`
+    /// this timestamp. That format has one gap for all such revivals, and verifies none for good.
+    pub fn note_revival(&mut self, reached: Timestamp, resumed: Timestamp) {
+        let intact_through = reached - LOG_DISORDER;
+        let gap = Gap { intact_through, resumed, parent: CursorMark::of("") };
+        self.inherit_gaps(&[gap], Some(intact_through));
+    }
+
+    /// Widens the range's gaps to cover those of other keys in the same cluster, and its `lost_after`.
+    pub fn inherit_gaps(&mut self, gaps: &[Gap], lost_after: Option<Timestamp>) {
+        for (own, other) in self.gaps.iter_mut().zip(gaps) {
+            own.intact_through = own.intact_through.min(other.intact_through);
+            own.resumed = own.resumed.max(other.resumed);
+        }
+        self.gaps.extend(gaps.iter().skip(self.gaps.len()));
+        self.lost_after = self.lost_after.into_iter().chain(lost_after).min();
     }
 }

@@ -165,6 +165,9 @@ pub enum Request {
     /// From a leaseholder to each voter: an encoded description of a file of the archive, which
     /// the voter is to read whole from its own store. Answered with `Published`.
     VerifyFile(Arc<[u8]>),
+    /// From a client: a read that a range serves although it is
+    /// [unverified](crate::Descriptor::is_unverified), and so may have parts of torn transactions.
+    Salvage(Box<DataRequest>),
 }
 
 /// A read or a write of rows and records.
@@ -206,6 +209,9 @@ pub enum RangeRequest {
     Backup(Position),
     /// Asks how much of the range's history is in the archive. Answered with `Archived`.
     Archived(Position),
+    /// Opens an [unverified](crate::Descriptor::is_unverified) range, and ends its gap at this
+    /// timestamp. Answered with `Routes`, once the range is open.
+    Resume(Position, Timestamp),
 }
 
 /// A step of the commit protocol, between a transaction's coordinator and one of its rows.
@@ -236,6 +242,7 @@ impl Request {
     pub fn target(&self) -> (&[u8], Timestamp) {
         let position = match self {
             Self::Data(request) => return request.target(),
+            Self::Salvage(request) => return request.target(),
             Self::Protocol(request) => return (request.key(), Timestamp::MAX),
             Self::Directory(_)
             | Self::Report(_)
@@ -253,8 +260,9 @@ impl Request {
     /// Whether a lost answer leaves the sender unsure that nothing changed.
     pub fn may_write(&self) -> bool {
         match self {
-            Self::Data(it) => matches!(it, DataRequest::Commit(_) | DataRequest::Write(_)),
-            Self::Range(it) => matches!(it, RangeRequest::Restore(_)),
+            Self::Data(it) => it.is_write(),
+            Self::Salvage(it) => it.is_write(),
+            Self::Range(it) => matches!(it, RangeRequest::Restore(_) | RangeRequest::Resume(..)),
             Self::Directory(it) => matches!(**it, DirectoryRequest::Order(_)),
             Self::Protocol(it) => matches!(it, ProtocolRequest::Prepare { .. }),
             Self::Reshape { .. } => true,
@@ -305,6 +313,11 @@ impl DataRequest {
         }
     }
 
+    /// Whether it may change anything.
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Commit(_) | Self::Write(_))
+    }
+
     /// Which moment it reads. Unless that is [`When::Now`], a replica without the lease may be able
     /// to answer.
     pub fn when(&self) -> When {
@@ -347,6 +360,7 @@ impl RangeRequest {
             | Self::Clock(position)
             | Self::Beginning(position)
             | Self::Archived(position)
+            | Self::Resume(position, _)
             | Self::Backup(position) => position,
             Self::Restore(step) => step.position(),
         }

@@ -8,8 +8,8 @@ use futures::future::join_all;
 use tally_client::{AccountId, Client, Inbox, NodeId, RangeId, Settings, Transport, When};
 use tally_ledger::keys;
 use tally_types::{
-    Ancestry, Call, Descriptor, Head, Position, RangeRequest, Rejection, Reply, Request, Response,
-    Route, Span, Timestamp,
+    AdoptionStage, Call, Descriptor, Head, Position, RangeRequest, Rejection, Reply, Request,
+    Response, Route, Span, Timestamp,
 };
 use tokio::sync::mpsc;
 
@@ -48,7 +48,10 @@ fn route(index: u64) -> Route {
         outgoing: Vec::new(),
         learners: Vec::new(),
         pinned: false,
-        ancestry: Ancestry::NONE,
+        retired: RangeId::FIRST_DATA,
+        standing: AdoptionStage::Adopted,
+        gaps: Vec::new(),
+        lost_after: None,
     };
     Route { descriptor: descriptor.into(), term: 1, leader: Some(NodeId(1 + index as u16 % 5)) }
 }

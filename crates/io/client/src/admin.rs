@@ -61,9 +61,9 @@ impl RangeInfo {
         }
     }
 
-    /// Whether it has ever gone on without its majority, or comes from a range that has.
+    /// Whether it has gone on without its majority, and has not been verified since.
     pub fn was_revived(&self) -> bool {
-        self.status.route.descriptor.revivals() > 0
+        self.status.route.descriptor.lost_after.is_some()
     }
 
     /// Its exact bounds.

@@ -58,7 +58,7 @@ impl<C: Cluster> Client<C> {
         let mut position = span.start.clone();
         while position < span.end {
             let range = self.describe(position, Via::RouteWithRetries).await?;
-            if range.status.route.descriptor.ancestry.resumed > at {
+            if range.status.route.descriptor.gaps.iter().any(|gap| gap.resumed > at) {
                 let problem = "is from before a recovery from survivors; begin a new transaction";
                 return Err(Invalid::new("at", problem).into());
             }
@@ -72,7 +72,7 @@ impl<C: Cluster> Client<C> {
         while position < piece.end {
             let range = self.describe(position.clone(), Via::RouteWithRetries).await?;
             let descriptor = &range.status.route.descriptor;
-            found.push((position, descriptor.revivals()));
+            found.push((position, descriptor.gaps.len() as u64));
             position = descriptor.span.end.clone();
         }
         Ok(found)

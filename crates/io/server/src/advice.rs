@@ -9,15 +9,13 @@ use tally_types::{Descriptor, Duty, NodeId, NodeStatus};
 
 /// For a node with an empty store that no directory has answered.
 pub(crate) const NO_CLUSTER: &str = "the node has no data, and has found no cluster to join. If the \
-    cluster is new, its seeds need `tallydb init`: stop each, empty its `data_dir`, run `init`, and \
-    start it again. If the cluster has ever served, never run `init`, but check `seeds` and bring \
-    the other nodes up";
+    cluster is new, run `tallydb init` on one seed, put the name that it prints in every node's \
+    file, and start every seed. Otherwise check `cluster` and `seeds`, and bring the other nodes up";
 
 /// For a node whose store is new or has forgotten something, while its ranges have no leader.
 pub(crate) const UNADMITTED: &str = "the node's store is new, restored or incomplete, so it \
     cannot make a majority until a leader has caught it up. Start the other nodes on their own \
-    disks, or mend the network. If no better disks exist, see \"A lost majority\" in the runbook: \
-    restore a backup, or accept the loss with `--trust-disk`";
+    disks, or mend the network. If no better disks exist, see \"A lost majority\" in the runbook";
 
 /// For whoever gives `--restored`.
 pub(crate) const RESTORED: &str = "there is no `restored` setting: a node takes its disk for an old \
@@ -28,45 +26,37 @@ pub(crate) fn on_silent_voters(voters: &[NodeId]) -> String {
     format!("the node's ranges have no leader, and wait for {}. {LOST_MAJORITY}", name(voters))
 }
 
-/// For a node that keeps a replica which a newer range has left out.
-pub(crate) const KEEPS_STRAYS: &str = "the node keeps a replica that may have commits which the \
-    newer range lacks. Its other replicas may be needed, so run `tallydb status` before you empty it";
+/// For a node of a recovered cluster that has yet to open.
+pub(crate) const UNVERIFIED: &str = "the cluster was recovered, and serves no client until `tallydb \
+    recover verify` has passed";
 
 /// For a node with a replica that has another history than its leader's.
 pub(crate) const DIVERGED: &str = "the node has a replica with another history than its leader's. If \
-    its disk is left from a rehearsal or a copy of the cluster, empty it. Otherwise copy that disk \
+    its disk is from a clone of the cluster, empty it. Otherwise copy that disk \
     first, and see \"A lost majority\" in the runbook";
 
-/// For a node that another cluster of the same name calls on.
-pub(crate) const SECOND_CLUSTER: &str = "another cluster of this name is serving, and counts on \
-    a node at this address, so this node's cluster was probably founded by a second `init`. Keep \
-    this `data_dir` if clients have written to it, and start the node on an empty one, without \
-    `init`. If it is the other cluster that is not wanted, stop its nodes first";
+/// For a cluster of one that is given other seeds, and for a node that tries to join it.
+pub(crate) const NEVER_GROWS: &str = "a cluster of one node never grows. To move its books to more \
+    nodes, use `tallydb recover`: see \"Growing a cluster of one\" in the runbook";
 
-/// For a founder that has yet to hear from some of its seeds.
-pub(crate) fn on_awaited_seeds(seeds: &[NodeId]) -> String {
+/// For a node of a new cluster that has yet to hear from some of its first voters.
+pub(crate) fn on_awaited_voters(voters: &[NodeId]) -> String {
     format!(
-        "the node waits for {}, to rule out a cluster that its store knows nothing of. Start every \
-         node that it waits for, or mend the network. If one has left the cluster, take it out of `seeds`",
-        name(seeds)
+        "the node waits for {}. A new or recovered cluster serves only once all of its first voters \
+         have a copy. Start each with this node's `cluster`, or mend the network",
+        name(voters)
     )
 }
 
 /// For a node that has halted.
 pub(crate) fn on_halt(halt: Halt) -> &'static str {
     match halt {
-        Halt::Late => {
-            "the cluster was founded without this store, so the node joins it with an empty one"
-        }
         Halt::Forgotten => {
             "a peer has heard from this node since the moment that its store is from, so the disk \
              was rolled back or moved back"
         }
         Halt::Superseded => {
             "this node has had another store since this one, so the disk was rolled back or moved back"
-        }
-        Halt::Forked => {
-            "the store is from when this node was the only voter, and the cluster has gone on since"
         }
         Halt::Replaced => {
             "another process has replaced this one under its node id. Leave this machine off, or \
@@ -121,7 +111,6 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
         more => format!("{first} Ranges that are as badly spread: {more} more."),
     });
     let reported = nodes.iter().filter_map(|node| node.health.as_ref()?.hazard.clone());
-    let reported = reported.chain(next_to_empty(nodes, ranges));
     let disks = nodes.iter().filter_map(disk_trouble);
     reported
         .chain(first)
@@ -129,23 +118,6 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
         .chain(nodes.iter().filter_map(clock_trouble))
         .chain(lane_trouble(nodes))
         .collect()
-}
-
-/// The nodes that keep strays may hold every replica of a sound range. So only one is named, and only
-/// while every range can spare a replica.
-fn next_to_empty(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Option<String> {
-    let keeps_strays = |node: &&NodeStatus| node.health.as_ref().is_some_and(|it| it.keeps_strays);
-    let id = nodes.iter().find(keeps_strays)?.member.id;
-    let is_up = |id: &NodeId| nodes.iter().any(|it| it.member.id == *id && it.health.is_some());
-    let is_sound = |range: &RangeInfo| range.fresh && range.replicas.iter().all(is_up);
-    if ranges.is_empty() || !ranges.iter().all(is_sound) {
-        let wait = "Empty no node for keeping a replica until every range has a leader, and no silent replica.";
-        return Some(wait.into());
-    }
-    Some(format!(
-        "If no disks are left from a rehearsal, empty node {id}, but only once every node that you \
-         have emptied before answers `/readyz`. Never empty two at a time."
-    ))
 }
 
 fn clock_trouble(node: &NodeStatus) -> Option<String> {

@@ -17,7 +17,7 @@ use crate::{Faults, LogFormat, inbox::MAX_WAITING_CALLS};
 #[command(about = None, long_about = None)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The cluster's name. Nodes refuse peers and data that have another.
+    /// The cluster's name, as `init` or `recover` printed it. Nodes refuse peers and data that have another.
     #[arg(long, env = "TALLYDB_CLUSTER", default_value = "", hide_default_value = true)]
     pub cluster: String,
     /// This node's id, from 1 to 1023. It stays the same when the disk is replaced.
@@ -157,13 +157,9 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub send_every: Duration,
-    /// Count this node's votes in full before a leader has confirmed its disk. This brings a range
-    /// back with a bare majority, and can lose commits if the disk is an old copy.
-    // Gains service when only a bare majority is left, a gain that was not measured. Off because a
-    // node cannot tell a sound disk from an old copy, which would lose commits. Turn it on only
-    // where docs/operators/runbook.md or `status` says to, and take it away afterwards. See
-    // journal/lost-disks.md and journal/bug-17-two-ranges-serve-one-account.md.
-    #[arg(long, env = "TALLYDB_TRUST_DISK")]
+    /// Refused, with a pointer to the runbook.
+    #[arg(long, env = "TALLYDB_TRUST_DISK", hide = true)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub trust_disk: bool,
 
     /// Only there to be refused, with a pointer to the runbook.
@@ -188,11 +184,10 @@ pub struct Config {
     /// The faults that a lab's node starts with. Only in the file.
     #[arg(skip)]
     pub faults: Faults,
-    /// The cluster will never have another node, as in `tallydb dev`. So the node waits for none,
-    /// when it starts or when it stops.
-    // Gains a quick start: `tallydb dev` serves in 0.6 s, or 1.5 s when it resumes. The time
-    // without it is not recorded. Off because the waits that it skips protect a node that has
-    // peers. Only `tallydb dev` should turn it on. See journal/the-way-in.md.
+    /// The node is that of `tallydb dev`. It serves from a copy of its files, and stops at once.
+    // Gains fixtures that tests can copy; there is nothing to measure. Off because a copy that serves
+    // is a second history under one name. Only `tallydb dev` should turn it on. See
+    // journal/the-way-in.md.
     #[arg(skip)]
     #[serde(skip)]
     pub is_alone: bool,
@@ -225,6 +220,11 @@ impl Config {
             missing.is_empty(),
             "missing settings: {}. Give them as flags or in a --config file, or try `tallydb dev`",
             missing.join(", ")
+        );
+        ensure!(
+            !self.trust_disk,
+            "no flag lets a cluster go on without a majority of its disks. Take `trust_disk` away, \
+             and see \"A lost majority\" in the runbook"
         );
         let ids = 1..NodeId::LIMIT;
         ensure!(
@@ -399,8 +399,6 @@ impl Config {
         node.epsilon_limit = self.epsilon_limit;
         node.retention = self.retention;
         node.archive_after = self.archive.is_some().then_some(self.archive_after);
-        node.trust_disk = self.trust_disk;
-        node.is_alone = self.is_alone;
         node.send_every = self.send_every;
         node.policy = self.policy.clone();
         // Replicas are given the same writes, and a limit of their own keeps them from all flushing

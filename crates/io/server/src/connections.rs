@@ -58,14 +58,14 @@ pub struct Connection {
     pub number: u64,
     pub reader: Arc<Reader>,
     all: Arc<Connections>,
-    standing: Mutex<Standing>,
+    standing: Mutex<AdoptionStage>,
     /// Whether a request has the room that comes with the connection.
     is_busy: AtomicBool,
     /// The operators' tasks that have been logged, each with its token.
     logged_tasks: Mutex<BTreeSet<(Owner, &'static str)>>,
 }
 
-enum Standing {
+enum AdoptionStage {
     Stranger { _permit: OwnedSemaphorePermit },
     Known { owner: Owner, _slot: Slot },
 }
@@ -103,7 +103,7 @@ impl Connections {
         };
         let (number, reader) = (self.next_number.fetch_add(1, Relaxed), self.answers.reader());
         self.strangers.lock().insert(number, (Instant::now(), reader.clone()));
-        let standing = Mutex::new(Standing::Stranger { _permit: permit });
+        let standing = Mutex::new(AdoptionStage::Stranger { _permit: permit });
         Arc::new(Connection {
             number,
             reader,
@@ -128,12 +128,12 @@ impl Connection {
     /// no room for another connection, and this one is still a stranger.
     pub fn identify(&self, owner: Owner) -> bool {
         let mut standing = self.standing.lock();
-        if matches!(*standing, Standing::Stranger { .. }) {
+        if matches!(*standing, AdoptionStage::Stranger { .. }) {
             let Some(slot) = self.all.budget.take_many(owner.clone(), CONNECTION_BYTES) else {
                 return false;
             };
             self.all.strangers.lock().remove(&self.number);
-            *standing = Standing::Known { owner, _slot: slot };
+            *standing = AdoptionStage::Known { owner, _slot: slot };
             self.reader.know();
         }
         true
@@ -150,8 +150,12 @@ impl Connection {
         if self.is_busy.swap(true, Relaxed) {
             let bytes = REQUEST_BYTES + HEAD_COPIES * head_bytes(request);
             slot = Some(match &*self.standing.lock() {
-                Standing::Stranger { .. } => self.all.strangers_budget.take_many(None, bytes)?,
-                Standing::Known { owner, .. } => self.all.budget.take_many(owner.clone(), bytes)?,
+                AdoptionStage::Stranger { .. } => {
+                    self.all.strangers_budget.take_many(None, bytes)?
+                }
+                AdoptionStage::Known { owner, .. } => {
+                    self.all.budget.take_many(owner.clone(), bytes)?
+                }
             });
         }
         Some(OpenRequest { connection: self.clone(), slot })

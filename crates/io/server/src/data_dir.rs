@@ -8,7 +8,7 @@
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
-//! | `corrupt` | Says why the store cannot be trusted. The next start sets the store aside. |
+//! | `corrupt` | Says why release 0.1.0 did not trust the store. The next start sets the store aside. |
 //! | `suspect` | Says what damage stopped the last process. |
 //! | `damaged-N/` | A store, a log or an engine that was set aside. Only an operator deletes it. |
 //! | `salvaged-N/` | A log whose copy has taken its place, with every vote. Likewise. |
@@ -116,9 +116,9 @@ impl DataDir {
         self.path.join("store")
     }
 
-    /// Whether a store has ever been here.
-    pub fn was_used(&self) -> bool {
-        self.store().exists() || self.path.join("damaged-1").exists()
+    /// Whether `path` holds nothing of any node's.
+    pub fn is_unused(path: &Path) -> bool {
+        ["identity", "identity.copy", "store", "damaged-1"].iter().all(|it| !path.join(it).exists())
     }
 
     /// Records that the store, as it is now, has forgotten nothing since it got its id.
@@ -162,11 +162,6 @@ impl DataDir {
 
     pub fn write_addresses(&self, nodes: &[Seed]) -> io::Result<()> {
         self.write("addresses", &nodes.iter().map(|node| format!("{node}\n")).collect::<String>())
-    }
-
-    /// Has the next start set the store aside.
-    pub fn mark_corrupt(&self, reason: &str) -> io::Result<()> {
-        self.write("corrupt", reason)
     }
 
     /// Notes that this process stops for damage which it cannot repair.
@@ -473,7 +468,7 @@ mod tests {
     #[test]
     fn a_corrupt_store_is_set_aside_once_and_kept() {
         let root = used();
-        start(root.path(), "east", 1).unwrap().mark_corrupt("a bad block").unwrap();
+        fs::write(root.path().join("corrupt"), "a bad block").unwrap();
         let store = start(root.path(), "east", 1).unwrap().store();
         assert!(!store.exists() && root.path().join("damaged-1/books").exists());
         fs::create_dir(&store).unwrap();

@@ -131,8 +131,9 @@ impl Driver {
         let seal = self.dir.seal().map_err(io_error)?;
         let is_guarded = self.dir.copy_guard_matches().map_err(io_error)?;
         // A cluster that never has a second node is wherever its user has copied it.
-        let is_copy = !is_guarded && !config.is_alone;
-        config.has_moved = seal.address.is_some_and(|it| it != self.address()) && !config.is_alone;
+        let is_copy = !is_guarded && !self.config.is_alone;
+        config.has_moved =
+            seal.address.is_some_and(|it| it != self.address()) && !self.config.is_alone;
         (config.is_copy, config.sealed) = (is_copy, seal.synced);
         if let Some(file) = self.boot_token.as_ref().filter(|_| is_guarded) {
             config.boot_token = file.read().map_err(io_error)?;
@@ -198,10 +199,7 @@ impl Driver {
     /// Does what a node that has halted asks for.
     fn halt(&self, halt: Halt) -> ! {
         let reason = advice::on_halt(halt);
-        let noted = match halt {
-            Halt::Forked => self.dir.mark_corrupt(reason),
-            _ => self.dir.break_copy_guard(),
-        };
+        let noted = self.dir.break_copy_guard();
         match (noted, halt) {
             (Err(error), _) => tracing::error!(%error, "stopping: {reason}"),
             (Ok(()), Halt::Replaced) => tracing::error!("stopping: {reason}"),
@@ -214,6 +212,20 @@ impl Driver {
     }
 
     fn run(mut self, mut node: Node, store: Arc<Store>) {
+        if node.cluster().is_some_and(|id| !id.fits(&self.config.cluster)) {
+            tracing::error!(
+                "stopping: the folder `store` is another cluster's than its data directory"
+            );
+            process::exit(1);
+        }
+        if node.is_alone() {
+            // The store may be an old volume, of a cluster that grew in an earlier release.
+            if self.config.seeds.iter().any(|seed| seed.id.0 != self.config.id) {
+                tracing::error!("stopping: `seeds` names other nodes, but {}", advice::NEVER_GROWS);
+                process::exit(1);
+            }
+            self.peers.stay_alone();
+        }
         let seal = Seal { synced: node.synced_count(), address: Some(self.address()) };
         let seal = copy_guard::keep_renewing(&self.dir, seal);
         self.peers.join(node.cluster());
@@ -236,8 +248,6 @@ impl Driver {
             if began - offset_noted_at > MAX_SLEEP {
                 offset_noted_at = began;
                 node.note_clock_offset(tally_clock::offset(now).unwrap_or(0));
-                self.peers.note_quorum(node.hears_a_quorum());
-                self.peers.note_leader(node.has_a_leader());
             }
             let inputs = self.inbox.take_session_changes().chain(batch.inputs.drain(..));
             timed("inputs", || inputs.for_each(|input| node.handle(now, input)));

@@ -64,8 +64,8 @@ impl Health {
     pub async fn lack_of_cluster(&self) -> Option<String> {
         match self.inbox.status().await? {
             Status { seeks_cluster: true, .. } => Some(advice::NO_CLUSTER.into()),
-            Status { awaited_seeds: seeds, .. } => {
-                (!seeds.is_empty()).then(|| advice::on_awaited_seeds(&seeds))
+            Status { awaited_voters: voters, .. } => {
+                (!voters.is_empty()).then(|| advice::on_awaited_voters(&voters))
             }
         }
     }
@@ -105,10 +105,10 @@ impl Health {
             Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",
             Some(Status { engine_stuck: true, .. }) => "the node's disk is not answering",
             Some(Status { seeks_cluster: true, .. }) => advice::NO_CLUSTER,
-            Some(Status { awaited_seeds: seeds, .. }) if !seeds.is_empty() => {
-                &advice::on_awaited_seeds(seeds)
+            Some(Status { awaited_voters: voters, .. }) if !voters.is_empty() => {
+                &advice::on_awaited_voters(voters)
             }
-            Some(Status { keeps_strays: true, .. }) => advice::KEEPS_STRAYS,
+            Some(Status { is_unverified: true, .. }) => advice::UNVERIFIED,
             Some(Status { has_diverged: true, .. }) => advice::DIVERGED,
             Some(Status { silent_voters: voters, .. }) if !voters.is_empty() => {
                 &advice::on_silent_voters(voters)

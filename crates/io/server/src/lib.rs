@@ -92,4 +92,4 @@ pub use faults::{DiskFaults, Faults, NetworkFaults};
 pub use lab::{Act, Acts, RunningAct};
 pub use logging::LogFormat;
 pub use process::outlive_hangups;
-pub use server::{init, run};
+pub use server::{init, mint, run};

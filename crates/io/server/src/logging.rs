@@ -56,8 +56,8 @@ pub(crate) async fn log_status_changes(inbox: Arc<Inbox>) {
             if now.seeks_cluster && second % 60 == 5 {
                 tracing::warn!("{}", advice::NO_CLUSTER);
             }
-            if !now.awaited_seeds.is_empty() && second % 60 == 5 {
-                tracing::warn!("{}", advice::on_awaited_seeds(&now.awaited_seeds));
+            if !now.awaited_voters.is_empty() && second % 60 == 5 {
+                tracing::warn!("{}", advice::on_awaited_voters(&now.awaited_voters));
             }
             if !now.silent_voters.is_empty() && second % 60 == 5 {
                 tracing::warn!("{}", advice::on_silent_voters(&now.silent_voters));

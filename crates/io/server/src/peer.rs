@@ -75,9 +75,8 @@ pub struct Peers {
     /// Names this process in its hellos.
     process: u64,
     refusals: Refusals,
-    hears_a_quorum: AtomicBool,
-    has_a_leader: AtomicBool,
-    overruled: Notify,
+    is_alone: AtomicBool,
+    met_cluster_of_one: Notify,
     identity: Option<Identity>,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
@@ -113,9 +112,8 @@ impl Peers {
             me: config.member(),
             process: rand::random(),
             refusals: Refusals::new(Instant::now()),
-            hears_a_quorum: AtomicBool::new(false),
-            has_a_leader: AtomicBool::new(false),
-            overruled: Notify::new(),
+            is_alone: AtomicBool::new(false),
+            met_cluster_of_one: Notify::new(),
             identity,
             inbox,
             sessions,
@@ -140,19 +138,14 @@ impl Peers {
         self.refusals.prove_duplicate().await;
     }
 
-    /// Waits until another cluster of this name, which is serving, overrules this node.
-    pub async fn prove_second_cluster(&self) {
-        self.overruled.notified().await;
+    /// Waits until the node, which is empty, turns out to be joining a cluster of one.
+    pub async fn prove_unwanted(&self) {
+        self.met_cluster_of_one.notified().await;
     }
 
-    /// Takes the news of [`tally_node::Node::hears_a_quorum`].
-    pub fn note_quorum(&self, hears_a_quorum: bool) {
-        self.hears_a_quorum.store(hears_a_quorum, Ordering::Relaxed);
-    }
-
-    /// Takes the news of [`tally_node::Node::has_a_leader`].
-    pub fn note_leader(&self, has_a_leader: bool) {
-        self.has_a_leader.store(has_a_leader, Ordering::Relaxed);
+    /// Refuses every peer from now on. See [`tally_node::Node::is_alone`].
+    pub fn stay_alone(&self) {
+        self.is_alone.store(true, Ordering::Relaxed);
     }
 
     /// Takes the id of the node's cluster, if it has one. Other clusters' nodes are then refused.

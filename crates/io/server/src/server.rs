@@ -46,25 +46,42 @@ const LEASE_TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The node then stays this long, to vote for its successors and to redirect clients to them.
 const LINGER: Duration = Duration::from_millis(200);
 
-/// Prepares the empty data dir of one of a new cluster's founders, which are its `seeds`. Call this
-/// once on each founder, with the same seeds, before its first [`run`].
-pub fn init(config: Config) -> anyhow::Result<()> {
-    config.validate()?;
-    let (me, mut founders) = (NodeId(config.id), config.seed_ids());
-    founders.sort();
-    ensure!(founders.contains(&me), "node {me} is not a seed, so it should simply be started");
-    let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
+/// The most that an operator may choose of a name, which has 128 bytes at most.
+const MAX_LABEL_BYTES: usize = 64;
+
+/// Draws the name of a new cluster that its operator calls `label`.
+pub fn mint(label: &str) -> anyhow::Result<String> {
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
     ensure!(
-        !dir.was_used(),
-        "{} already holds a node's data. If this cluster has never served, because its nodes were \
-         started before `init`, empty that directory and run `init` again. Otherwise just start the node",
+        (1..=MAX_LABEL_BYTES).contains(&label.len()) && label.chars().all(is_plain),
+        "a cluster's name needs 1 to {MAX_LABEL_BYTES} letters, digits, `-` or `_`"
+    );
+    Ok(tally_node::mint(label, rand::random()))
+}
+
+/// Founds a cluster on this node's empty data dir, with its `seeds` as voters, and returns the cluster's
+/// name. Every node, this one included, is then [`run`] with that as its `cluster`.
+pub fn init(label: &str, config: Config) -> anyhow::Result<String> {
+    ensure!(
+        config.cluster.is_empty(),
+        "`cluster` is set, so this node belongs to a cluster already, and should simply be started. \
+         To found a new one, take `cluster` out: `init` prints the new name"
+    );
+    let config = Config { cluster: mint(label)?, ..config };
+    config.validate()?;
+    let (me, voters) = (NodeId(config.id), config.seed_ids());
+    ensure!(voters.contains(&me), "node {me} is not a seed, so it should simply be started");
+    ensure!(
+        DataDir::is_unused(&config.data_dir),
+        "{} belongs to a cluster already. If that has never served, empty the directory and run \
+         `init` again. Otherwise just start the node",
         config.data_dir.display()
     );
+    let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
     let store = Store::open(dir.clone(), &config, DiskHealth::new(config.faults.disk))?;
-    tally_node::found(me, &founders, store.engine())?;
-    // Every founder's store has one id, so the token of an earlier cluster here could be taken for its own.
-    drop(std::fs::remove_file(config.boot_token_path()?));
-    Ok(dir.renew_copy_guard(&Seal::default())?)
+    tally_node::found(&config.cluster, &voters, &store, store.engine())?;
+    dir.renew_copy_guard(&Seal { synced: 0, address: Some(config.member().peer) })?;
+    Ok(config.cluster)
 }
 
 /// Runs a node. On an empty data dir the node joins the seeds' cluster.
@@ -217,7 +234,7 @@ impl Server {
         tokio::select! {
             ended = &mut ports => return Ok(ended.map(drop)?),
             () = peers.prove_duplicate() => bail!("another process is running with this node's id"),
-            () = peers.prove_second_cluster() => bail!(advice::SECOND_CLUSTER),
+            () = peers.prove_unwanted() => bail!(advice::NEVER_GROWS),
             () = self.signals.next() => tracing::info!("handing leases away"),
         }
         let leave = async {

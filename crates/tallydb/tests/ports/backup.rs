@@ -409,9 +409,10 @@ fn a_damaged_backup_or_a_used_cluster_is_refused_before_anything_changes() {
 }
 
 #[test]
-fn a_cluster_founded_again_under_its_old_name_is_refused() {
-    let (cluster, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
+fn a_backup_is_refused_under_its_own_name_which_no_cluster_that_is_founded_again_has() {
+    let (cluster, archive) = (Cluster::empty(1, Options::default()), tempfile::tempdir().unwrap());
     cluster.back_up(&[], archive.path());
+    cluster.refuses_restore(archive.path(), "under a new name");
     cluster.lab.down().unwrap();
     fs::remove_dir_all(cluster.dir.path().join("data")).unwrap();
     let manifest = cluster.dir.path().join("lab.json");
@@ -420,7 +421,7 @@ fn a_cluster_founded_again_under_its_old_name_is_refused() {
     fs::write(manifest, settings.to_string()).unwrap();
     cluster.lab.up(Options::default()).unwrap();
 
-    cluster.refuses_restore(archive.path(), "under a new name");
+    assert_ne!(cluster.lab.manifest().unwrap().cluster, settings["cluster"]);
     assert_eq!(cluster.post("/v1/audits", json!({})).ok()["accounts"], 0);
 }
 

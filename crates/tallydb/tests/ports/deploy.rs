@@ -12,7 +12,8 @@ fn example(name: &str) -> String {
 
 #[test]
 fn the_example_configuration_is_valid_and_secure() {
-    let config: Config = toml::from_str(&example("tallydb.toml")).unwrap();
+    let named = example("tallydb.toml").replace("# cluster = ", "cluster = ");
+    let config: Config = toml::from_str(&named).unwrap();
     config.validate().unwrap();
     assert!(config.certs.is_some() && !config.insecure && !config.lab);
 }

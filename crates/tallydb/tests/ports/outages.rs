@@ -1,5 +1,7 @@
 //! What an operator is told when something is wrong.
 
+use std::path::PathBuf;
+
 use std::{
     io::{BufRead, BufReader},
     process::{Command, Stdio},
@@ -93,32 +95,69 @@ fn nodes_that_were_started_without_init_say_so() {
     std::fs::remove_dir_all(&data_dir).unwrap();
     cluster.lab.start(NodeId(1)).unwrap();
 
-    let says_so = |text: String| text.contains("its seeds need `tallydb init`").then_some(());
+    let says_so = |text: String| text.contains("run `tallydb init` on one seed").then_some(());
     eventually(|| says_so(send_once(&cluster.node(1), "GET", "/readyz", "").text));
     eventually(|| says_so(cluster.tallydb("status").1));
     eventually(|| says_so(cluster.logs()));
 
     cluster.lab.kill(NodeId(1)).unwrap();
-    let init = format!("init --config {}", cluster.dir.path().join("config/node1.toml").display());
-    let (code, said) = tallydb(&init);
-    assert!(code != 0 && said.contains("empty that directory and run `init` again"), "{said}");
+    let (code, said) = init(&cluster, 1);
+    assert!(code != 0 && said.contains("`cluster` is set"), "{said}");
+    set_name(&cluster, 1, "");
+    let (code, said) = init(&cluster, 1);
+    assert!(code != 0 && said.contains("empty the directory and run `init` again"), "{said}");
     std::fs::remove_dir_all(&data_dir).unwrap();
-    let (code, said) = tallydb(&init);
-    assert!(code == 0 && said.contains("If it is meant to replace a node"), "{said}");
-    cluster.lab.start(NodeId(1)).unwrap();
-    cluster.get("/readyz").ok();
+    let (code, said) = init(&cluster, 1);
+    assert_eq!(code, 0, "{said}");
+    let file = file_of(&cluster, 1);
+    set_name(&cluster, 1, name_in(&said));
+    let flags = format!("start --config {} --trust-disk", file.display());
+    let (code, said) = tallydb(&flags);
+    assert!(code != 0 && said.contains("\"A lost majority\" in the runbook"), "{said}");
+    let flags = format!("start --config {} --seeds 1=127.0.0.1:1,2=127.0.0.1:2", file.display());
+    let (code, said) = tallydb(&flags);
+    assert!(code != 0 && said.contains("never grows"), "{said}");
 }
 
+fn file_of(cluster: &Cluster, node: u16) -> PathBuf {
+    cluster.dir.path().join(format!("config/node{node}.toml"))
+}
+
+fn init(cluster: &Cluster, node: u16) -> (i32, String) {
+    tallydb(&format!("init --name payments --config {}", file_of(cluster, node).display()))
+}
+
+fn name_in(text: &str) -> &str {
+    text.lines().find(|line| line.starts_with("cluster = ")).unwrap()
+}
+
+/// Puts `line` in place of the one that names the cluster.
+fn set_name(cluster: &Cluster, node: u16, line: &str) {
+    let text = std::fs::read_to_string(file_of(cluster, node)).unwrap();
+    let others = text.lines().filter(|it| !it.starts_with("cluster = "));
+    let lines = Vec::from_iter([line].into_iter().chain(others));
+    std::fs::write(file_of(cluster, node), lines.join("\n")).unwrap();
+}
+
+/// Bug 7.
 #[test]
-fn a_founder_that_is_initialised_again_restarts_itself_and_is_caught_up() {
+fn a_second_init_draws_another_name_whose_store_never_starts_in_the_first_cluster() {
     let cluster = Cluster::start(3);
+    let data_dir = cluster.node(1).data_dir;
     cluster.lab.kill(NodeId(1)).unwrap();
-    std::fs::remove_dir_all(cluster.node(1).data_dir).unwrap();
-    let config = cluster.dir.path().join("config/node1.toml");
-    assert_eq!(tallydb(&format!("init --config {}", config.display())).0, 0);
+    let names = [(); 2].map(|()| {
+        std::fs::remove_dir_all(&data_dir).unwrap();
+        set_name(&cluster, 1, "");
+        name_in(&init(&cluster, 1).1).to_owned()
+    });
+    assert_ne!(names[0], names[1]);
+    // The lab writes the first cluster's name into the file again.
+    cluster.lab.start(NodeId(1)).unwrap_err();
+    assert!(cluster.logs().contains("cannot use the data directory"));
+
+    std::fs::remove_dir_all(&data_dir).unwrap();
     cluster.lab.start(NodeId(1)).unwrap();
     eventually(|| cluster.node(1).is_ready().then_some(()));
-    assert!(cluster.logs().contains("the cluster was founded without this store"));
     assert_eq!(cluster.balance(2), "1000");
 }
 

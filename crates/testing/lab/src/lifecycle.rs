@@ -11,7 +11,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use tally_clock::Reference;
 use tally_security::Subject;
-use tally_types::NodeId;
+use tally_server::Config;
+use tally_types::{MIN_VOTERS, NodeId};
 
 use crate::{
     Lab, Manifest, Options, Process, State, TimeServer, holds_files, in_parallel,
@@ -63,6 +64,10 @@ impl Lab {
     pub fn add(&self, zone: Option<u16>) -> anyhow::Result<NodeId> {
         let (lock, mut manifest) = self.lock()?;
         ensure!(manifest.nodes.len() < MAX_NODES.into(), "a lab has {MAX_NODES} nodes at most");
+        ensure!(
+            manifest.nodes.len() > 1,
+            "a cluster of one node never grows; `tallydb recover` moves its books to more nodes"
+        );
         let zones = 1..=manifest.zones;
         ensure!(zone.is_none_or(|it| zones.contains(&it)), "the zones are 1 to {}", zones.end());
         let id = manifest.push_node(zone);
@@ -176,14 +181,15 @@ impl Lab {
 
 impl Manifest {
     fn found(&mut self) -> anyhow::Result<()> {
-        let founders = &self.nodes[..self.founders().into()];
-        in_parallel(founders, |node| {
-            // No node has ever run, so this can only be left from a founding that was cut short.
-            if node.data_dir.exists() {
-                fs::remove_dir_all(&node.data_dir)?;
-            }
-            tally_server::init(self.config(node, founders))
-        })?;
+        // One voter would be a cluster of one, which never grows.
+        let voters = usize::from(self.founders()).max(MIN_VOTERS).min(self.nodes.len());
+        let founders = &self.nodes[..voters];
+        // No node has ever run, so this can only be left from a founding that was cut short.
+        if founders[0].data_dir.exists() {
+            fs::remove_dir_all(&founders[0].data_dir)?;
+        }
+        let config = Config { cluster: String::new(), ..self.config(&founders[0], founders) };
+        self.cluster = tally_server::init("lab", config)?;
         self.founded = true;
         self.save()
     }

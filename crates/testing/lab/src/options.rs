@@ -89,7 +89,7 @@ impl Manifest {
             security: None,
             flags: Vec::new(),
             time_servers: (1..=zones.min(REPLICAS)).map(time_server).collect(),
-            cluster: format!("lab-{:016x}", rand::random::<u64>()),
+            cluster: String::new(),
             zones,
             zone_rtt: Duration::from_millis(2),
             uncertainty: Duration::from_millis(4),
@@ -134,7 +134,8 @@ impl Manifest {
         for node in &mut self.nodes {
             (node.clock, node.disk) = (Fault::none(self.uncertainty), DiskFaults::default());
         }
-        self.config(&self.nodes[0], &self.nodes).validate()
+        tally_server::Config { cluster: "lab".into(), ..self.config(&self.nodes[0], &self.nodes) }
+            .validate()
     }
 
     fn set_archive(&mut self, url: Option<String>, after: Option<Duration>) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 //! The simulator runs the real code through a sample of schedules. A model is a summary of the
 //! code, and the [`stateright`] checker runs it through *every* schedule, at a size where that is
 //! possible. This is what TLC does for TLA+, but the models are Rust, and
-//! `cargo test -p tally-model-check` checks them. There are four:
+//! `cargo test -p tally-model-check` checks them. There are five:
 //!
 //! - [`lease`] has replicas, terms, lease promises and uncertain clocks. It shows that a *tenure*,
 //!   one unbroken spell of holding a range's lease, has stopped acting before the next begins. It
@@ -17,6 +17,8 @@
 //!   shows that no committed entry is lost while only a minority has forgotten.
 //! - [`lanes`] has the directory's real table of lanes of timestamps, stores that are replaced and run
 //!   on, and requests that come at any time. It shows that no timestamp commits twice.
+//! - [`licence`] has a new cluster's range, whose voters start empty. It shows that the range cannot
+//!   begin again once it has served, and that no blackout stops its founding.
 //!
 //! The properties are safety invariants, and a few rare states that the search must reach. Each
 //! model has *flaws* that can be switched on, to show that its properties can fail and that each
@@ -31,3 +33,4 @@ pub mod commit;
 pub mod disks;
 pub mod lanes;
 pub mod lease;
+pub mod licence;

@@ -10,6 +10,7 @@ use tally_model_check::{
     disks::{self, Disks},
     lanes::{self, Lanes},
     lease::{self, Leases},
+    licence::{self, Licence},
 };
 
 const LEASES: Leases = Leases { terms: 2, restarts: 1, flaw: None };
@@ -70,6 +71,7 @@ impl Checkable for Leases {}
 impl Checkable for Commit {}
 impl Checkable for Disks {}
 impl Checkable for Lanes {}
+impl Checkable for Licence {}
 
 /// The checker finds that `flaw` breaks `property`. So do the steps in `story`, which without the
 /// flaw are impossible or harmless.
@@ -475,4 +477,19 @@ fn each_rule_for_lanes_is_needed() {
         Lanes { flaw: Some(flaw), ..LANES }.breaks(lanes::UNIQUE);
     }
     Lanes { flaw: Some(BoundBeforeAdmission), ..LANES }.breaks(lanes::ONE_HOLDER);
+}
+
+#[test]
+fn a_range_that_has_served_never_begins_again_and_no_blackout_stops_a_founding() {
+    [3, 5].into_iter().for_each(|voters| Licence { voters, flaw: None }.holds());
+}
+
+#[test]
+fn each_rule_of_the_licence_is_needed() {
+    use licence::{Flaw::*, NEVER_STUCK, ONE_HISTORY};
+    for (flaw, property) in
+        [(ServesAtOnce, ONE_HISTORY), (AdoptsAtOnce, NEVER_STUCK), (SomeVoters, ONE_HISTORY)]
+    {
+        Licence { voters: 3, flaw: Some(flaw) }.breaks(property);
+    }
 }

@@ -5,8 +5,8 @@ mod lanes;
 use std::{collections::BTreeMap, sync::Arc};
 
 use tally_node::Output;
-use tally_range::{Replica, branch_of};
-use tally_types::{Descriptor, Map, NodeId, RangeId, Response, Timestamp};
+use tally_range::Replica;
+use tally_types::{AdoptionStage, Descriptor, Map, NodeId, RangeId, Response, Timestamp};
 
 use self::lanes::LaneInvariants;
 use crate::{World, world::index};
@@ -35,37 +35,27 @@ pub(crate) struct Invariants {
     pub disabled: bool,
     /// Whether every clock has been honest. If not, leases may overlap and replies may come early.
     pub trusts_clocks: bool,
-    /// See [`World::forget_logs`].
-    allows_branches: bool,
-    /// See [`World::allow_two_directories`].
-    allows_two_directories: bool,
+    /// Whether a range of data has had a tenure, and the directory too.
+    pub has_served: bool,
     /// In the order in which they were first seen.
     leases: Vec<Lease>,
     /// Where in `leases` each node's running ones are.
     running: BTreeMap<(NodeId, RangeId), usize>,
     /// How far each replica had applied when last seen.
     applied: Map<(NodeId, RangeId), u64>,
-    /// What the first replica to get there had at each index of each branch of a log: the term, and
+    /// What the first replica to get there had at each index of a log: the term, and
     /// the count of locks.
-    entries: Map<(RangeId, u64, u64), (u64, usize)>,
-    descriptors: Map<(RangeId, u64, u64), Arc<Descriptor>>,
+    entries: Map<(RangeId, u64), (u64, usize)>,
+    descriptors: Map<(RangeId, u64), Arc<Descriptor>>,
     lanes: LaneInvariants,
 }
 
 impl World {
-    /// Lets every range go on from whichever of its replicas are left, as an operator may have it
-    /// do. Its log may then differ from what it was. Leases still may not overlap.
+    /// Forgets what the logs held, since another cluster takes over. Leases still may not overlap.
     pub fn forget_logs(&mut self) {
-        self.invariants.allows_branches = true;
         self.invariants.lanes = LaneInvariants::default();
         self.invariants.entries.clear();
         self.invariants.descriptors.clear();
-    }
-
-    /// Stops checking the leases of the directory's range, which holds no account. One that goes on
-    /// from its survivors must serve before it can find out that there is another.
-    pub fn allow_two_directories(&mut self) {
-        self.invariants.allows_two_directories = true;
     }
 
     /// Checks nothing inside the nodes from now on, so that a known issue fails in its own words.
@@ -76,6 +66,11 @@ impl World {
     pub(crate) fn check_invariants(&mut self, id: NodeId, output: &Output) {
         let (time, machine) = (self.time(), &self.machines[index(id)]);
         let (invariants, mut news) = (&mut self.invariants, Vec::new());
+        let node = machine.node().expect("it has just taken a step");
+        if !invariants.has_served {
+            let served = node.replicas().filter(|it| it.state().founded.is_some());
+            invariants.has_served = served.count() > 1;
+        }
         if invariants.disabled {
             return;
         }
@@ -85,15 +80,12 @@ impl World {
             assert!(has_passed, "node {id} revealed the future: {response:?}");
             invariants.lanes.note_response(response);
         }
-        let node = machine.node().expect("it has just taken a step");
-        if !invariants.allows_branches {
-            invariants.lanes.note_holder((id, machine.incarnation), node.lane());
-        }
+        invariants.lanes.note_holder((id, machine.incarnation), node.lane());
         invariants.release(id, machine.incarnation, |range| node.replica(range));
         for replica in node.replicas() {
             invariants.agreement(id, replica, &mut news);
-            let is_directory = replica.descriptor().id == RangeId::DIRECTORY;
-            if invariants.trusts_clocks && !(is_directory && invariants.allows_two_directories) {
+            // A shut range is above only what survived. Clients are let in above the rest too.
+            if invariants.trusts_clocks && !replica.descriptor().is_unverified() {
                 invariants.lease((id, machine.incarnation), replica, time, &mut news);
             }
         }
@@ -118,24 +110,18 @@ impl Invariants {
         let state = replica.state();
         let (descriptor, index) = (&state.descriptor, state.applied.index);
         let range = descriptor.id;
-        if self.applied.insert((node, range), index) == Some(index) {
+        let is_outdated = descriptor.standing == AdoptionStage::Outdated;
+        if self.applied.insert((node, range), index) == Some(index) || is_outdated {
             return;
         }
         let found = (state.applied.term, state.locks.count());
-        // Only a scenario that has forgotten the logs expects them to branch.
-        let branch = if self.allows_branches { branch_of(state.applied.term) } else { 0 };
-        let first = self.entries.entry((range, branch, index)).or_insert(found);
+        let first = self.entries.entry((range, index)).or_insert(found);
         assert_eq!(*first, found, "node {node} applied another entry {index} of range {range}");
-        let first =
-            self.descriptors.entry((range, branch, descriptor.generation)).or_insert_with(|| {
-                news.push(format!("node {node} makes {}", describe(descriptor)));
-                descriptor.clone()
-            });
-        // Copies of the disks can make the same change on the same branch, at other timestamps.
-        let ancestry =
-            if self.allows_branches { &first.ancestry } else { &descriptor.ancestry }.clone();
-        let descriptor = Descriptor { ancestry, ..(**descriptor).clone() };
-        assert_eq!(**first, descriptor, "a range has two descriptors of one generation");
+        let first = self.descriptors.entry((range, descriptor.generation)).or_insert_with(|| {
+            news.push(format!("node {node} makes {}", describe(descriptor)));
+            descriptor.clone()
+        });
+        assert_eq!(first, descriptor, "a range has two descriptors of one generation");
     }
 
     /// Notes the tenures that a node has ended. Those of a process that died run out by themselves.

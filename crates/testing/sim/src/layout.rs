@@ -37,6 +37,8 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// The name of the cluster that a world begins with.
+    pub const CLUSTER: &str = "first";
     /// Sizes that a few plain transfers exceed.
     pub const TINY: Sizes = Sizes { entry_bytes: 200, frame_bytes: 600 };
     /// Sizes that one fat transfer exceeds.
@@ -117,6 +119,10 @@ impl Layout {
             retention: ms(rng.pick(&[1000, 1000, 3000, 3_600_000])),
             archive_after: None,
         };
+        if layout.voters == 1 {
+            // A cluster of one never grows.
+            layout.spares = 0;
+        }
         layout.limits.sizes = rng.pick(&[Self::TINY, Self::SMALL, Sizes::USUAL, Sizes::USUAL]);
         // The workload's largest transaction must fit.
         layout.limits.lock_bytes = rng.pick(&[30_000, layout.limits.lock_bytes]);
@@ -151,8 +157,11 @@ impl Layout {
     pub(crate) fn config(&self, id: NodeId) -> Config {
         let (zone, [peer, grpc, http]) = (self.zone(id), Default::default());
         let member = Member { id, zone, cores: 1, peer, grpc, http };
-        let (limits, policy) = (self.limits, self.policy.clone());
+        // A test may add nodes to a layout that was drawn with few lanes.
+        let timestamp_lanes = self.limits.timestamp_lanes.max(self.voters + self.spares);
+        let (limits, policy) = (Limits { timestamp_lanes, ..self.limits }, self.policy.clone());
         Config {
+            cluster: Self::CLUSTER.into(),
             send_every: self.send_every,
             retention: self.retention,
             archive_after: self.archive_after,

@@ -113,27 +113,21 @@ fn a_disk_from_a_copy_of_the_cluster_wins_no_election() {
 /// The copy is made of running nodes, and Bob's real range logs nothing afterwards. So the copy's log only
 /// seems to go on from the real one. The nodes that are `down` meanwhile start on its disks, as do the `others`.
 fn assert_idle_range_is_kept(down: &[NodeId], others: &[NodeId]) {
-    let mut scene = join_idle_range(down, others, &[1, 2, 3, 4, 5].map(NodeId));
+    let mut scene = join_idle_range(down, others);
     // With two such disks, the real voters that are up are too few to serve.
     if down.len() + others.len() == 1 || scene.leaseholder(BOB).is_some() {
         assert_eq!(scene.balance(BOB), Scene::FUNDS, "the copy has taken the range over");
     }
 }
 
-/// The copy runs on the nodes `in_copy`. Node 1 of the real cluster is down in the end.
-fn join_idle_range(down: &[NodeId], others: &[NodeId], in_copy: &[NodeId]) -> Scene {
+/// Node 1 of the real cluster is down in the end.
+fn join_idle_range(down: &[NodeId], others: &[NodeId]) -> Scene {
     // The two worlds are alike, until one restarts.
     let [mut scene, mut copy] =
         [(); 2].map(|_| Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 1)]));
     copy.nodes().into_iter().for_each(|node| copy.kill(node));
-    if in_copy.len() == copy.nodes().len() {
-        in_copy.iter().for_each(|node| copy.start(*node));
-        serve(&mut copy, REAL, 1000);
-    } else {
-        in_copy.iter().for_each(|node| copy.machine(*node).config.trust_disk = true);
-        in_copy.iter().for_each(|node| copy.start(*node));
-        serve(&mut copy, (0, REAL.1), 1000);
-    }
+    copy.nodes().into_iter().for_each(|node| copy.start(node));
+    serve(&mut copy, REAL, 1000);
     down.iter().for_each(|node| scene.kill(*node));
     scene.run_for(ms(20_000));
     scene.ignore_invariants();
@@ -166,22 +160,13 @@ fn two_disks_from_a_copy_of_the_cluster_take_over_no_idle_range() {
 #[test]
 fn disks_from_a_copy_of_the_cluster_take_over_no_idle_range_after_a_blackout() {
     for (down, others) in [(&[NodeId(4), N5][..], &[][..]), (&[N5], &[]), (&[], &[N5])] {
-        let mut scene = join_idle_range(down, others, &[1, 2, 3, 4, 5].map(NodeId));
+        let mut scene = join_idle_range(down, others);
         (2..=5).for_each(|node| scene.kill(NodeId(node)));
         (2..=5).for_each(|node| scene.start(NodeId(node)));
         scene.run_for(ms(10_000));
         if scene.leaseholder(BOB).is_some() {
             assert_eq!(scene.balance(BOB), Scene::FUNDS, "the copy has taken the range over");
         }
-    }
-}
-
-/// Nodes 2 and 3 took no part in the copy, so to them it is the same as if they had been cut off.
-#[test]
-fn a_copy_of_three_nodes_takes_over_no_idle_range() {
-    let mut scene = join_idle_range(&[NodeId(4), N5], &[], &[N1, NodeId(4), N5]);
-    if scene.leaseholder(BOB).is_some() {
-        assert_eq!(scene.balance(BOB), Scene::FUNDS, "the copy has taken the range over");
     }
 }
 

@@ -1,13 +1,12 @@
 //! Stores that are not the ones that their ranges count on: old, torn, replaced, or another
 //! cluster's. See `docs/contributors/lost-disks.md`.
 
-use tally_client::NewAccount;
 use tally_node::Halt;
 use tally_range::ReplicaTrust;
-use tally_sim::{BANK, Disk, Layout, Rng, Scene, World, ms};
+use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, RangeId};
 
-use crate::outages::{Outage, assert_nobody_serves};
+use crate::outages::assert_nobody_serves;
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -53,66 +52,6 @@ fn assert_waits_for_node_3(scene: &mut Scene, mut spoil: impl FnMut(&mut Scene, 
 /// Images of the volumes of nodes 1 and 2, to be popped in that order.
 fn snapshots(scene: &mut Scene) -> Vec<Disk> {
     Vec::from([N2, N1].map(|node| scene.copy_disk(node)))
-}
-
-/// A cluster that has grown from one node to three, and an image of that node from when it was alone.
-fn grown() -> (Scene, Disk) {
-    let mut scene = lone_founder();
-    let image = scene.copy_disk(N1);
-    scene.run_for(ms(1000));
-    grow(&mut scene);
-    (scene, image)
-}
-
-fn lone_founder() -> Scene {
-    let mut layout = Layout { spares: 2, ..Layout::plain(1) };
-    layout.policy.automatic = true;
-    Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2, N3])
-}
-
-fn grow(scene: &mut Scene) {
-    [N2, N3].into_iter().for_each(|node| scene.start(node));
-    let ranges =
-        [RangeId::DIRECTORY, RangeId::FIRST_DATA, scene.range_of(ALICE), scene.range_of(BOB)];
-    let has_grown = |world: &mut World| {
-        let voters = |range| world.replica(N2, range).map(|it| it.descriptor().voters.len());
-        ranges.into_iter().all(|range| voters(range) == Some(3))
-    };
-    assert!(scene.run_until(ms(100), ms(120_000), has_grown));
-    scene.settle();
-    scene.pay(ALICE, BOB, 5).result.unwrap();
-}
-
-#[test]
-fn an_old_copy_of_a_lone_founder_leads_nothing_while_it_is_cut_off() {
-    for shows in [true, false] {
-        let (mut scene, mut copy) = grown();
-        copy.is_known_copy = shows;
-        scene.swap_disk(N1, copy);
-        scene.network.cut(&[N1], &[N2, N3]);
-        scene.start(N1);
-        scene.run_for(ms(10_000));
-        let status = scene.status(N1).unwrap();
-        assert!(status.leases == 0 && !status.ready, "{status:?}");
-        scene.network.heal();
-        scene.verify();
-    }
-}
-
-#[test]
-fn a_lone_founders_volume_that_is_rolled_back_or_moved_back_is_told_so() {
-    for was_replaced in [false, true] {
-        let (mut scene, image) = grown();
-        if was_replaced {
-            scene.swap_disk(N1, Disk::default());
-            scene.start(N1);
-            scene.settle();
-        }
-        scene.swap_disk(N1, image);
-        scene.start(N1);
-        scene.verify();
-        assert_eq!(scene.halts, [(N1, Halt::Forked)]);
-    }
 }
 
 #[test]
@@ -234,144 +173,10 @@ fn three_copies_make_no_majority_until_one_node_has_its_latest_disk_back() {
     scene.verify();
 }
 
+/// They have the licence of a new cluster's ranges.
 #[test]
-fn a_cluster_whose_every_disk_is_a_copy_serves_once_a_majority_of_them_is_trusted() {
-    for voters in [1, 5] {
-        let mut scene = Scene::new(&Layout::plain(voters), &[(ALICE, 1), (BOB, 1)]);
-        scene.pay(ALICE, BOB, 5).result.unwrap();
-        for node in scene.nodes() {
-            scene.kill(node);
-            let copy = known_copy(&mut scene, node);
-            scene.swap_disk(node, copy);
-        }
-        scene.nodes().into_iter().for_each(|node| scene.start(node));
-        assert_nobody_serves(&mut scene);
-        for node in scene.nodes().into_iter().take(usize::from(voters) / 2 + 1) {
-            scene.kill(node);
-            scene.machine(node).config.trust_disk = true;
-            scene.start(node);
-            scene.machine(node).config.trust_disk = false;
-        }
-        scene.settle();
-        scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
-        scene.nodes().into_iter().for_each(|node| scene.start(node));
-        scene.verify();
-    }
-}
-
-#[test]
-fn a_node_of_an_earlier_cluster_with_the_same_name_does_no_harm() {
-    for outage in Outage::BOTH {
-        [true, false].into_iter().for_each(|it| assert_a_leftover_does_no_harm(it, outage));
-    }
-}
-
-/// A cluster's id is the time of its founding, and both worlds start at the same time. So their
-/// networks decide which id is the lower, and keep the two from being equal.
-fn assert_a_leftover_does_no_harm(has_lower_id: bool, outage: Outage) {
-    let mut earlier = five_nodes();
-    for node in [earlier.nodes(), earlier.nodes()].concat() {
-        earlier.ask(async move |client| client.raw.move_lease(RangeId::FIRST_DATA, node).await);
-    }
-    let old = earlier.copy_disk(N5);
-
-    let mut world = World::new(&Layout::plain(5), Rng::for_scenario().fork());
-    let usual = world.network.latency;
-    world.network.latency = if has_lower_id { usual * 4 } else { usual / 4 };
-    world.settle();
-    world.network.latency = usual;
-    let id = |world: &mut World| world.machine(N1).node().unwrap().cluster().unwrap().0;
-    let (leftover, own) = (id(&mut earlier), id(&mut world));
-    assert!(if has_lower_id { leftover < own } else { own < leftover });
-    world.swap_disk(N5, old);
-    let client = world.client(None);
-    world.run_for(ms(5000));
-    let bank = NewAccount { allow_negative: true, ..NewAccount::new(BANK) };
-    world.finish(async move { client.open(bank).await }).unwrap();
-    outage.strike(&mut world, &[N1, N2, N3, N4, N5]);
-    // The leftover applies the other cluster's entries, under the same ids of ranges.
-    world.forget_logs();
-    world.start(N5);
-    world.run_for(ms(100));
-    world.forget_logs();
-    [N4, N3, N2, N1].into_iter().for_each(|node| world.start(node));
-    world.run_for(ms(10_000));
-    let status = world.status(N5).unwrap();
-    assert!(status.leaderless == status.replicas && !status.ready, "{status:?}");
-    // The leftover is not the fifth voter that a blackout needs.
-    let are_ready = [N1, N2, N3, N4].map(|node| world.status(node).unwrap().ready);
-    assert_eq!(are_ready, [outage == Outage::Kill; 4]);
-
-    world.swap_disk(N5, Disk::default());
-    world.start(N5);
-    world.verify();
-}
-
-/// To node 5 these are four of its own founders that were initialised again.
-#[test]
-fn a_node_of_an_earlier_cluster_that_is_there_from_the_start_prevents_a_founding() {
-    let old = five_nodes().copy_disk(N5);
-    let mut world = World::new(&Layout::plain(5), Rng::new(1));
-    world.swap_disk(N5, old);
-    world.start(N5);
-    assert_nobody_serves(&mut world);
-}
-
-#[test]
-fn two_disks_that_are_initialised_again_make_no_majority() {
-    assert_waits_for_node_3(&mut five_nodes(), |scene, node| scene.founders_disk(node));
-}
-
-#[test]
-fn a_lone_founder_that_is_initialised_again_joins_its_cluster() {
-    let (mut scene, _) = grown();
-    let disk = scene.founders_disk(N1);
-    scene.swap_disk(N1, disk);
-    scene.start(N1);
-    scene.verify();
-    assert_eq!(scene.halts, [(N1, Halt::Late)]);
-}
-
-#[test]
-fn a_founding_waits_for_every_founder() {
-    let mut world = World::new(&Layout::plain(5), Rng::new(0));
-    world.cut_power(N5);
-    assert_nobody_serves(&mut world);
-    assert_eq!(world.status(N1).unwrap().awaited_seeds, [N5]);
-    world.start(N5);
-    world.verify();
-    assert_eq!(world.halts, []);
-}
-
-#[test]
-fn four_founders_that_are_initialised_again_found_nothing_while_the_fifth_is_down() {
-    let mut scene = five_nodes();
-    scene.cut_power(N5);
-    for node in [N1, N2, N3, N4] {
-        let disk = scene.founders_disk(node);
-        scene.swap_disk(node, disk);
-    }
-    // Their last frames would tell the new stores of the cluster.
-    scene.run_for(ms(100));
-    [N1, N2, N3, N4].into_iter().for_each(|node| scene.start(node));
-    assert_nobody_serves(&mut scene);
-}
-
-/// Nodes 4 and 5 have enrolled, but never hear that the others have founded the cluster and served.
-#[test]
-fn three_founders_that_are_initialised_again_found_nothing_with_two_that_missed_the_founding() {
-    let mut world = World::new(&Layout::plain(5), Rng::new(0));
-    world.run_for(ms(500));
-    let images = [N4, N5].map(|node| (node, world.copy_disk(node)));
-    world.settle();
-    for node in [N1, N2, N3] {
-        let disk = world.founders_disk(node);
-        world.swap_disk(node, disk);
-    }
-    images.into_iter().for_each(|(node, image)| world.swap_disk(node, image));
-    world.run_for(ms(100));
-    world.nodes().into_iter().for_each(|node| world.start(node));
-    assert_nobody_serves(&mut world);
+fn two_disks_that_are_as_init_left_the_founders_make_no_majority() {
+    assert_waits_for_node_3(&mut five_nodes(), |scene, _| scene.founders_disk(Layout::CLUSTER));
 }
 
 #[test]
@@ -418,23 +223,6 @@ fn a_rolled_back_volume_that_has_caught_up_keeps_its_id_when_a_witness_comes_bac
     [N2, N4, N5].into_iter().for_each(|node| scene.start(node));
     scene.verify();
     assert_eq!(scene.halts, []);
-}
-
-#[test]
-fn a_founder_that_missed_the_founding_is_not_emptied_on_the_word_of_an_empty_node() {
-    let mut world = World::new(&Layout::plain(5), Rng::new(0));
-    world.run_for(ms(500));
-    world.cut_power(N1);
-    assert!(world.run_until(ms(100), ms(5000), |world| world.status(N2).unwrap().ready));
-    [N3, N5].into_iter().for_each(|node| world.swap_disk(node, Disk::default()));
-    [N3, N5].into_iter().for_each(|node| world.start(node));
-    world.run_for(ms(5000));
-    world.network.cut(&[N1], &[N2, N4]);
-    world.start(N1);
-    world.run_for(ms(200));
-    world.network.heal();
-    world.verify();
-    assert_eq!(world.halts, []);
 }
 
 #[test]
@@ -581,111 +369,4 @@ fn two_volumes_that_no_peer_can_contradict_make_no_majority() {
     scene.start(N3);
     scene.verify();
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
-}
-
-#[test]
-fn a_lone_founders_volume_that_is_rolled_back_waits_for_seeds_that_it_has_never_met() {
-    let (scene, image) = grown();
-    assert_founder_leads_nothing(scene, image);
-}
-
-#[test]
-fn a_lone_founders_volume_that_is_rolled_back_waits_though_it_is_no_longer_a_seed_itself() {
-    let (mut scene, image) = grown();
-    scene.machine(N1).config.seeds = vec![N2, N3];
-    assert_founder_leads_nothing(scene, image);
-}
-
-#[test]
-fn a_lone_founders_volume_from_the_middle_of_its_growth_waits_for_the_seed_that_it_has_met() {
-    let mut layout = Layout { spares: 1, ..Layout::plain(1) };
-    layout.policy.automatic = true;
-    let mut scene = Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2]);
-    scene.start(N2);
-    let has_met = |world: &mut World| {
-        world.machine(N2).node().unwrap().replicas().any(|it| it.trust() != ReplicaTrust::Doubted)
-    };
-    assert!(scene.run_until(ms(1), ms(120_000), has_met));
-    scene.run_for(ms(200));
-    let mut ranges = scene.machine(N1).node().unwrap().replicas();
-    assert!(ranges.any(|it| it.descriptor().voters == [N1]));
-    drop(ranges);
-    [N1, N2].into_iter().for_each(|node| scene.cut_power(node));
-    scene.run_for(ms(100));
-    scene.start(N1);
-    assert_nobody_serves(&mut scene);
-    scene.start(N2);
-    scene.verify();
-}
-
-#[test]
-fn a_lone_founders_volume_waits_for_its_seeds_though_its_store_began_as_a_copy() {
-    let mut scene = lone_founder();
-    let copy = known_copy(&mut scene, N1);
-    scene.swap_disk(N1, copy);
-    scene.machine(N1).config.trust_disk = true;
-    scene.start(N1);
-    scene.settle();
-    scene.machine(N1).config.trust_disk = false;
-    scene.flush_engines();
-    scene.run_for(ms(1000));
-    let image = scene.copy_disk(N1);
-    scene.run_for(ms(1000));
-    grow(&mut scene);
-    assert_founder_leads_nothing(scene, image);
-}
-
-/// The founder is its own only seed, but its snapshot shows that other nodes were joining it.
-#[test]
-fn a_lone_founders_volume_that_is_rolled_back_waits_for_the_other_members_of_its_ranges() {
-    let mut scene = lone_founder();
-    [N2, N3].into_iter().for_each(|node| scene.start(node));
-    let is_growing = |world: &mut World| {
-        world.flush_engines();
-        world.machine(N1).node().unwrap().replicas().any(|it| it.descriptor().voters.len() > 1)
-    };
-    assert!(scene.run_until(ms(1), ms(120_000), is_growing));
-    let image = scene.copy_disk(N1);
-    grow(&mut scene);
-    scene.machine(N1).config.seeds = vec![N1];
-    assert_founder_leads_nothing(scene, image);
-}
-
-#[test]
-fn a_lone_founder_that_is_given_new_seeds_serves_once_they_have_answered() {
-    let layout = Layout { spares: 2, ..Layout::plain(1) };
-    let mut scene = Scene::without(&layout, &[(ALICE, 1), (BOB, 1)], &[N2, N3]);
-    scene.cut_power(N1);
-    [N1, N2].into_iter().for_each(|node| scene.start(node));
-    assert_nobody_serves(&mut scene);
-    assert_eq!(scene.status(N1).unwrap().awaited_seeds, [N3]);
-    scene.start(N3);
-    scene.verify();
-}
-
-/// To a founder that is its own only seed, this is a restart of a cluster of one.
-#[test]
-#[should_panic(expected = "the old founder serves")]
-fn known_issue_01_a_lone_founders_volume_that_is_rolled_back_leads_nothing_while_it_is_cut_off() {
-    let (mut scene, image) = grown();
-    scene.machine(N1).config.seeds = vec![N1];
-    assert_founder_leads_nothing(scene, image);
-}
-
-/// To the founder this is the first start of a new cluster.
-#[test]
-#[should_panic(expected = "the old founder serves")]
-fn known_issue_07_a_founder_that_is_initialised_again_leads_nothing_while_it_is_cut_off() {
-    let (scene, _) = grown();
-    let disk = scene.founders_disk(N1);
-    assert_founder_leads_nothing(scene, disk);
-}
-
-fn assert_founder_leads_nothing(mut scene: Scene, disk: Disk) {
-    scene.swap_disk(N1, disk);
-    scene.network.cut(&[N1], &[N2, N3]);
-    scene.ignore_invariants();
-    scene.start(N1);
-    let serves = |world: &mut World| world.status(N1).unwrap().leases > 0;
-    assert!(!scene.run_until(ms(10), ms(10_000), serves), "the old founder serves");
 }

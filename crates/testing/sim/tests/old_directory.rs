@@ -48,7 +48,6 @@ fn assert_old_group_stays_dead(mut scene: Scene, informed: &[NodeId], disk_3: Di
     scene.start(N3);
     scene.run_for(ms(10_000));
     assert!(scene.status(N3).unwrap().ready && scene.replica(N3, RangeId::DIRECTORY).is_none());
-    scene.machine(N3).config.trust_disk = false;
 
     informed.iter().for_each(|node| scene.kill(*node));
     scene.swap_disk(N2, disk_2);
@@ -93,13 +92,6 @@ fn a_node_that_left_and_was_rolled_back_does_not_raise_the_old_directory() {
 #[test]
 fn a_node_that_left_and_was_restored_does_not_raise_the_old_directory() {
     let Moved { scene, informed, old_3, .. } = leave(cluster(5), &[N4, N5]);
-    assert_old_group_stays_dead(scene, &informed, restored(old_3), Disk::default());
-}
-
-#[test]
-fn a_restored_node_that_was_once_trusted_does_not_raise_the_old_directory() {
-    let Moved { mut scene, informed, old_3, .. } = leave(cluster(5), &[N4, N5]);
-    scene.machine(N3).config.trust_disk = true;
     assert_old_group_stays_dead(scene, &informed, restored(old_3), Disk::default());
 }
 

@@ -192,16 +192,6 @@ fn a_second_disk_lost_before_the_first_was_admitted_stops_a_range_of_three() {
     [N1, N2, N3].into_iter().for_each(|node| scene.start(node));
     scene.run_for(ms(20_000));
     assert_eq!(scene.leaseholder(ALICE), None);
-
-    // Nobody can tell that the two held nothing more than node 1 does. The operator must say so.
-    for node in [N1, N2, N3] {
-        scene.kill(node);
-        scene.machine(node).config.trust_disk = true;
-        scene.start(node);
-    }
-    scene.settle();
-    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
-    scene.verify();
 }
 
 #[test]
@@ -323,18 +313,19 @@ fn a_replica_that_a_merge_overtook_can_still_help_to_elect_a_leader() {
 
 #[test]
 fn a_node_that_has_just_left_a_range_gets_no_vote_before_it_has_a_new_replica() {
-    let mut scene = Scene::new(&Layout { latency: ms(10), ..Layout::plain(3) }, &[(BOB, 1)]);
+    let mut scene = Scene::new(&Layout { latency: ms(10), ..Layout::plain(4) }, &[(BOB, 1)]);
     let range = scene.range_of(BOB);
     let members = |scene: &Scene| scene.serving(BOB).unwrap().1.descriptor().members().count();
+    let snapshots = scene.status(N3).unwrap().counters.snapshots;
     reshape(&scene, Reshape::Move { range, from: Some(N3), to: None });
-    while members(&scene) == 3 {
+    while members(&scene) == 4 {
         scene.run_for(ms(1));
     }
     reshape(&scene, Reshape::Move { range, from: None, to: Some(N3) });
     while !scene.serving(BOB).unwrap().1.descriptor().voters.contains(&N3) {
         scene.run_for(ms(1));
     }
-    assert_eq!(scene.status(N3).unwrap().counters.snapshots, 1);
+    assert_eq!(scene.status(N3).unwrap().counters.snapshots, snapshots + 1);
     scene.verify();
 }
 

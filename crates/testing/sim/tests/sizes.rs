@@ -210,15 +210,16 @@ fn a_distant_follower_catches_up_at_more_than_two_appends_a_round_trip() {
     scene.verify();
 }
 
-/// Alice's range has one voter, which commits `payments` while a learner is cut off. Once the
+/// One of the three voters of Alice's range is down, and the others commit `payments` while a learner is cut off. Once the
 /// learner has been promoted, the next commit needs it.
 fn assert_promotion_stops_no_payment(layout: Layout, payments: usize, bandwidth: Option<u32>) {
     let mut scene = Scene::new(&Layout { spares: 1, latency: ms(10), ..layout }, &[(ALICE, 1)]);
     open(&mut scene, NEAR..NEAR + 1);
-    let (range, voter, learner) = (scene.range_of(ALICE), NodeId(1), NodeId(2));
+    let (range, voter, learner) = (scene.range_of(ALICE), NodeId(1), NodeId(4));
+    scene.kill(NodeId(2));
     let start_move = |scene: &Scene| {
         let client = scene.client.raw.clone();
-        let order = async move { client.move_replica(range, voter, learner).await };
+        let order = async move { client.move_replica(range, NodeId(3), learner).await };
         scene.client.runtime().detach(order);
     };
     start_move(&scene);
@@ -239,6 +240,7 @@ fn assert_promotion_stops_no_payment(layout: Layout, payments: usize, bandwidth:
     let paid = scene.pay(ALICE, NEAR, 1);
     paid.result.unwrap();
     assert!(paid.took < ms(1000), "the payment took {:?}", paid.took);
+    scene.start(NodeId(2));
     scene.verify();
 }
 
@@ -252,13 +254,13 @@ fn pay_fat(scene: &mut Scene, payments: usize) {
 #[test]
 fn a_promotion_stops_no_payment_though_appends_overtake_each_other() {
     let limits = Limits { sizes: Layout::TINY, ..Limits::default() };
-    let layout = Layout { limits, jitter: ms(3), ..Layout::plain(1) };
+    let layout = Layout { limits, jitter: ms(3), ..Layout::plain(3) };
     assert_promotion_stops_no_payment(layout, 20, None);
 }
 
 #[test]
 fn a_promotion_stops_no_payment_though_the_last_entries_are_large_and_the_link_is_slow() {
-    assert_promotion_stops_no_payment(Layout::plain(1), 300, Some(1_000_000));
+    assert_promotion_stops_no_payment(Layout::plain(3), 300, Some(1_000_000));
 }
 
 #[test]

@@ -86,32 +86,36 @@ fn slow_disks_everywhere_make_no_leader_step_down() {
     scene.verify();
 }
 
-/// A range with one voter, whose replica has begun to move to node 2.
-fn lone_voter_moving(log_bytes: u64) -> Scene {
-    let mut layout = Layout { spares: 1, latency: ms(10), ..Layout::plain(1) };
+const LEARNER: NodeId = NodeId(4);
+
+/// A range whose replica on node 3 has begun to move to node 4. Node 2 is down, so the new voters
+/// commit nothing without node 4.
+fn replica_moving(log_bytes: u64) -> Scene {
+    let mut layout = Layout { spares: 1, latency: ms(10), ..Layout::plain(3) };
     (layout.limits.sizes.entry_bytes, layout.limits.log_bytes) = (200, log_bytes);
     (layout.limits.flush_bytes, layout.limits.snapshot_rate) = (1, 50_000);
-    let scene = Scene::new(&layout, &[(ALICE, 1)]);
+    let mut scene = Scene::new(&layout, &[(ALICE, 1)]);
+    scene.kill(N2);
     let (range, client) = (scene.range_of(ALICE), scene.client.raw.clone());
-    let order = async move { client.move_replica(range, N1, N2).await };
+    let order = async move { client.move_replica(range, NodeId(3), LEARNER).await };
     scene.client.runtime().spawn(order).forget();
     scene
 }
 
 fn is_promoted(world: &mut World, range: RangeId) -> bool {
     let replica = world.machine(N1).node().and_then(|node| node.replica(range));
-    replica.is_some_and(|it| it.descriptor().voters.contains(&N2))
+    replica.is_some_and(|it| it.descriptor().voters.contains(&LEARNER))
 }
 
 /// Sends `count` large payments, which are in the leader's log but not committed when it finds that
-/// the learner has caught up. If it promotes the learner then, it commits them alone, and after that
+/// the learner has caught up. If it promotes the learner then, the old voters commit them, and after that
 /// nothing commits until the new voter has them. Returns just before they reach the leader.
 fn burst_before_a_promotion(log_bytes: u64, count: u32) -> Scene {
-    let mut rehearsal = lone_voter_moving(log_bytes);
+    let mut rehearsal = replica_moving(log_bytes);
     let (began, range) = (rehearsal.time(), rehearsal.range_of(ALICE));
     assert!(rehearsal.run_until(ms(1), ms(60_000), |world| is_promoted(world, range)));
 
-    let mut scene = lone_voter_moving(log_bytes);
+    let mut scene = replica_moving(log_bytes);
     scene.run_for(rehearsal.time() - began - ms(18));
     scene.machine(N1).disk_latency.log = ms(40);
     (0..count).for_each(|number| begin_large_payment(&scene, &format!("large{number}")).forget());
@@ -126,6 +130,7 @@ fn a_learner_is_not_promoted_while_it_lacks_a_long_uncommitted_log() {
     let sent = scene.time();
     scene.pay(ALICE, BANK.0, 1).result.unwrap();
     assert!(scene.time() - sent < ms(500));
+    scene.start(N2);
     scene.verify();
 }
 
@@ -133,14 +138,17 @@ fn a_learner_is_not_promoted_while_it_lacks_a_long_uncommitted_log() {
 fn a_full_log_keeps_the_entries_that_a_new_voter_needs_before_anything_can_commit() {
     let mut scene = burst_before_a_promotion(10_000, 2);
     let range = scene.range_of(ALICE);
-    scene.network.cut_one_way(&[N1], &[N2]);
+    scene.network.cut_one_way(&[N1], &[LEARNER]);
     scene.run_for(ms(500));
     assert!(is_promoted(&mut scene, range));
 
     testhooks::take_reached();
     scene.network.heal();
-    scene.verify();
+    scene.pay(ALICE, BANK.0, 1).result.unwrap();
+    scene.run_for(ms(5000));
     assert!(!testhooks::was_reached("snapshot replaced a replica"));
+    scene.start(N2);
+    scene.verify();
 }
 
 #[test]

@@ -122,7 +122,10 @@ fn a_cluster_whose_every_machine_has_rebooted_needs_all_five_and_then_no_more_th
 fn two_ids_are_enough_to_replace_a_machine_again_and_again() {
     let mut layout = Layout { spares: 1, ..Layout::plain(3) };
     layout.policy.automatic = true;
-    let mut scene = Scene::new(&layout, &[(ALICE, 2), (BOB, 3)]);
+    // Placement would otherwise move replicas to the spare while the scene is being set.
+    let mut scene = Scene::without(&layout, &[(ALICE, 2), (BOB, 3)], &[N4]);
+    scene.start(N4);
+    scene.settle();
     // Nodes 1 and 4 are in the same zone.
     for (old, new) in [(N1, N4), (N4, N1)].repeat(3) {
         scene.ask(async move |client| client.raw.recommission(new).await);

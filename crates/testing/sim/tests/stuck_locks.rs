@@ -61,17 +61,27 @@ fn declined_batches_end_although_the_power_is_cut_while_their_claims_pass_the_li
     }
 }
 
-/// Each range has one replica: Alice's on node 1, and Bob's on node 2.
+const ALICES_CELL: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const BOBS_CELL: [NodeId; 3] = [NodeId(4), NodeId(5), NodeId(6)];
+
+/// Alice's range and Bob's share no node.
 fn two_cells(lock_bytes: usize) -> Scene {
-    let mut layout = Layout { spares: 1, latency: ms(10), ..Layout::plain(1) };
-    layout.limits.lock_bytes = lock_bytes;
+    let layout = Layout { spares: 3, latency: ms(10), ..Layout::plain(3) };
     let mut scene = Scene::new(&layout, &[(ALICE, 1), (BOB, 1)]);
     for account in [ANN, AMY] {
         scene.ask(async move |client| client.open(NewAccount::new(AccountId(account))).await);
         scene.pay(ALICE, account, 1000).result.unwrap();
     }
     let range = scene.range_of(BOB);
-    scene.ask(async move |client| client.raw.move_replica(range, NodeId(1), NodeId(2)).await);
+    for (from, to) in ALICES_CELL.into_iter().zip(BOBS_CELL) {
+        scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
+    }
+    // Under the lowest limits, each step so far would have had to wait for the locks of the last.
+    for node in scene.nodes() {
+        scene.kill(node);
+        scene.machine(node).config.limits.lock_bytes = lock_bytes;
+        scene.start(node);
+    }
     scene.settle();
     scene.balance(BOB);
     scene
@@ -84,7 +94,12 @@ fn leave_a_credit_in_doubt(scene: &mut Scene) {
     while scene.serving(AMY).unwrap().1.state().locks.count() == 0 {
         scene.run_for(ms(1));
     }
-    scene.cut_power(NodeId(2));
+    BOBS_CELL.into_iter().for_each(|node| scene.cut_power(node));
+}
+
+fn restart_alices_cell(scene: &mut Scene) {
+    ALICES_CELL.into_iter().for_each(|node| scene.cut_power(node));
+    ALICES_CELL.into_iter().for_each(|node| scene.start(node));
 }
 
 fn begin_paying_bob(scene: &Scene, number: u32) {
@@ -127,14 +142,13 @@ fn one_lock_in_doubt_does_not_keep_its_range_shut_after_a_restart() {
             begin_paying_bob(&scene, number);
             scene.run_for(ms(20));
             if number == restart_after {
-                scene.cut_power(NodeId(1));
-                scene.start(NodeId(1));
+                restart_alices_cell(&mut scene);
             }
         }
         scene.run_for(ms(30_000));
         assert_eq!(scene.balance(ANN), 1000);
         assert_eq!(scene.pay(ANN, ALICE, 1).result.unwrap().status, Status::Committed);
-        scene.start(NodeId(2));
+        BOBS_CELL.into_iter().for_each(|node| scene.start(node));
         scene.run_for(ms(30_000));
         assert_eq!(scene.serving(ANN).unwrap().1.state().locks.count(), 0);
     }
@@ -143,7 +157,7 @@ fn one_lock_in_doubt_does_not_keep_its_range_shut_after_a_restart() {
 #[test]
 fn payrolls_in_doubt_stop_no_other_write_after_a_restart_although_they_are_sent_again() {
     let mut scene = two_cells(32 << 20);
-    scene.cut_power(NodeId(2));
+    BOBS_CELL.into_iter().for_each(|node| scene.cut_power(node));
     let send_payrolls = |scene: &Scene| {
         for number in 0..40 {
             let payees = (0..4000).map(|payee| Leg::new(AccountId(BOB + payee), 1));
@@ -156,8 +170,7 @@ fn payrolls_in_doubt_stop_no_other_write_after_a_restart_although_they_are_sent_
     };
     send_payrolls(&scene);
     scene.run_for(ms(500));
-    scene.cut_power(NodeId(1));
-    scene.start(NodeId(1));
+    restart_alices_cell(&mut scene);
     for _ in 0..2 {
         scene.run_for(ms(30_000));
         assert!(scene.serving(ANN).unwrap().1.state().locks.count() > 0);

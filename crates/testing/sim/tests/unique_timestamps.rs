@@ -158,40 +158,38 @@ fn a_lane_that_is_freed_with_no_bound_is_caught() {
     pay_on_a_new_disk_with_no_lane_spare(Some(Bug::LaneFreedWithNoBound));
 }
 
-/// The stamper pays, and then goes back to a copy of its disk, which the operator trusts. No roll call
+/// The stamper pays, and then goes back to a copy of its disk. No roll call
 /// ends, as above.
-fn books_with_a_trusted_copy() -> Scene {
+fn books_with_a_copy() -> Scene {
     let mut scene = books(&Layout::plain(5));
     let old = scene.copy_disk(STAMPER);
     let mut scene = commit_in_the_future(scene);
     pay_at_the_stamper(&mut scene, ALICE, CAROL);
     scene.swap_disk(STAMPER, old);
-    let config = &mut scene.machine(STAMPER).config;
-    (config.is_copy, config.trust_disk) = (true, true);
+    scene.machine(STAMPER).config.is_copy = true;
     scene
 }
 
 fn pay_again_and_compare(mut scene: Scene) {
     scene.run_for(ms(8000));
     pay_dave_with_no_other_leader(&mut scene);
-    let config = &mut scene.machine(STAMPER).config;
-    (config.is_copy, config.trust_disk) = (false, false);
+    scene.machine(STAMPER).config.is_copy = false;
     scene.heal_clocks();
     scene.verify();
     assert_eq!(scene.balance(CAROL), 1);
 }
 
 #[test]
-fn a_node_on_a_trusted_copy_repeats_no_timestamp() {
-    let mut scene = books_with_a_trusted_copy();
+fn a_node_on_a_copy_repeats_no_timestamp() {
+    let mut scene = books_with_a_copy();
     scene.start(STAMPER);
     pay_again_and_compare(scene);
 }
 
 /// No wait is long enough to show that its own replicas have all its timestamps.
 #[test]
-fn a_trusted_copy_that_starts_cut_off_repeats_no_timestamp() {
-    let mut scene = books_with_a_trusted_copy();
+fn a_copy_that_starts_cut_off_repeats_no_timestamp() {
+    let mut scene = books_with_a_copy();
     scene.network.cut(&[STAMPER], &[1, 3, 4, 5].map(NodeId));
     scene.start(STAMPER);
     scene.run_for(ms(8000));

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    Descriptor, DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeId, RangeStatus,
-    Rejection, Report, ReportResponse, Response, Resumption, Route, Timestamp, Uptime, branch_of,
+    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeStatus, Rejection, Report,
+    ReportResponse, Response, Timestamp, Uptime,
 };
 
 use super::DirectoryLeader;
-use crate::{node_table::REPORT_TTL, range_table::RangeEntry, revivals};
+use crate::{leaderless, node_table::REPORT_TTL, range_table::RangeEntry};
 
 /// How long a query waits for a report that would complete its answer.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -31,10 +31,7 @@ impl<C: Copy> DirectoryLeader<C> {
             roll_call,
             recovering,
             members_digest,
-            revived,
-            replicas,
             highest_logged,
-            directory,
             nonce: _,
             lane: _,
         } = report;
@@ -42,18 +39,15 @@ impl<C: Copy> DirectoryLeader<C> {
         if !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(Rejection::Invalid(format!("{} is not a valid node id", member.id)));
         }
-        // No range can count on a node that the directory has never stored, so none is asked. But a
-        // directory that went back may have forgotten the node, and the timestamps that it gave out.
-        let forgets_nothing = branch_of(self.joins.applied.term) == 0;
-        if self.loader.is_done() && forgets_nothing && self.node_table.get(node).is_none() {
+        // No range can count on a node that the directory has never stored, so none is asked.
+        if self.loader.is_done() && self.node_table.get(node).is_none() {
             self.node_table.get_or_insert(node).recovery = recovering.map(|it| (it, 0));
         }
         if !health.disk_hangs {
             self.node_table.get_or_insert(node).worked_at = Some(now);
         }
         let entry = self.node_table.get_or_insert(node);
-        (entry.heard, entry.directory) = (Some((now, health)), directory);
-        (entry.strays, entry.is_recovering) = (strays.clone(), recovering.is_some());
+        (entry.heard, entry.is_recovering) = (Some((now, health)), recovering.is_some());
         self.node_table.describe(&member);
         let known = &mut self.node_table.get_or_insert(node).leases;
         if renewed.is_none() {
@@ -75,13 +69,6 @@ impl<C: Copy> DirectoryLeader<C> {
                 RangeStatus { lease_expires, ..status.clone() },
             );
         }
-        let hazard = leases.iter().find_map(|it| revivals::clash(&it.route, &self.range_table));
-        let leased = leases.iter().map(|lease| &lease.route.descriptor);
-        let held = leased.chain(replicas.iter().flatten()).chain(&strays);
-        let superseding = held.flat_map(|range| revivals::superseding(range, &self.range_table));
-        let superseding = superseding.cloned().collect();
-        self.node_table.get_or_insert(node).replicas = replicas.map(|all| (answered, all));
-        let resumptions = self.judge_revived(now, node, &revived, hazard);
 
         let awaited = recovering.map(|incarnation| self.roll_call_for(node, incarnation));
         self.highest_logged = self.highest_logged.max(highest_logged);
@@ -95,10 +82,7 @@ impl<C: Copy> DirectoryLeader<C> {
         }
         // Until the rows are read the list lacks members, and the node's own list is better.
         let digest = if self.loader.is_done() { self.node_table.digest() } else { members_digest };
-        let abandoned: Vec<_> = self.revivals.abandoned(now, &self.range_table).collect();
-        let outdated =
-            strays.iter().map(|it| &**it).chain(abandoned.iter().map(|(range, _)| *range));
-        let routes = outdated.filter_map(|range| self.range_table.find(&range.span.start));
+        let routes = strays.iter().filter_map(|range| self.range_table.find(&range.span.start));
         let ranges = self.range_table.iter().map(|entry| entry.descriptor());
         let expected = ranges.filter(|range| range.members().any(|member| member == node));
         Ok(ReportResponse {
@@ -109,47 +93,9 @@ impl<C: Copy> DirectoryLeader<C> {
             members_digest: digest,
             members: (digest != members_digest).then(|| self.node_table.members()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
-            wants_replicas: self.revivals.are_waiting() || !self.loader.is_done(),
-            resumptions,
-            superseding,
             stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
-            abandoned: abandoned.iter().map(|(range, term)| (range.id, *term)).collect(),
             ..report_response
         })
-    }
-
-    /// Lets a node's revived ranges serve where that is safe, and notes in its health why not.
-    fn judge_revived(
-        &mut self,
-        now: Uptime,
-        node: NodeId,
-        revived: &[Route],
-        mut hazard: Option<String>,
-    ) -> Vec<Resumption> {
-        let mut resumptions = Vec::new();
-        let least = self.loader.read_at().map_or(0, Descriptor::generation_of_revival_at);
-        for route in revived.iter().filter(|_| self.loader.is_done()) {
-            // A revived directory serves, and so can move. A late report then shows its own past.
-            let is_own = route.descriptor.id == RangeId::DIRECTORY
-                && branch_of(route.term) == branch_of(self.joins.applied.term);
-            if !is_own && self.revivals.abandon(now, route, &self.range_table) {
-                continue;
-            }
-            let revival = self.revivals.hear(now, route, &mut self.roll_call);
-            let (nodes, gone) = (&self.node_table, &self.joins.stored.gone);
-            match revival.judge(now, &route.descriptor, (nodes, gone), &self.range_table) {
-                Ok(resumption) if self.revivals.is_turn_of(now, route) => {
-                    let generation = resumption.generation.max(least);
-                    resumptions.push(Resumption { generation, ..resumption });
-                }
-                Ok(_) => {}
-                Err(reason) => hazard = hazard.or(Some(reason)),
-            }
-        }
-        if let Some((_, health)) = &mut self.node_table.get_or_insert(node).heard {
-            health.hazard = hazard.or(health.hazard.take());
-        }
-        resumptions
     }
 
     /// The number of a roll call that began after this incarnation of a node did. Begins a roll
@@ -246,24 +192,7 @@ impl<C: Copy> DirectoryLeader<C> {
         if now - self.began <= 2 * REPORT_TTL {
             return None;
         }
-        let is_held_back = self.held_back.is_some_and(|at| now - at <= 4 * REPORT_TTL);
-        let obstacle = self.joins.obstacle(now, &self.node_table).filter(|_| is_held_back);
-        self.revivals.leaderless(now, &self.node_table, &self.range_table).or(obstacle)
-    }
-
-    /// Writes off the leaving nodes that no range has any longer.
-    pub(super) fn note_drained(&mut self, now: Uptime) {
-        let decommissioned = self.node_table.iter().filter(|(_, it)| it.duty == Duty::Decommission);
-        for (node, _) in decommissioned {
-            let has_it = |entry: &RangeEntry| entry.descriptor().members().any(|id| id == node);
-            if !self.joins.stored.gone.contains(&node)
-                && !self.range_table.iter().any(has_it)
-                && !self.is_moving_to(node)
-                && self.knows_every_range(now)
-            {
-                self.joins.write_off(node, &mut self.store);
-            }
-        }
+        leaderless::advice(now, &self.node_table, &self.range_table)
     }
 
     /// Whether every range is listed, and has been reported lately.

@@ -40,16 +40,12 @@ impl<C: Copy> DirectoryLeader<C> {
 
     fn record_duties(&mut self, now: Uptime) {
         for (node, duty) in self.orders.running_duties() {
-            if self.store.is_saved(Slot::Duty(node)) && self.store.is_saved(Slot::Joins) {
+            if self.store.is_saved(Slot::Duty(node)) {
                 self.orders.finished(now, &Order::Assign(node, duty), None);
             }
         }
         for (node, duty) in self.orders.due_duties(now, &self.node_table) {
-            let entry = self.node_table.get_or_insert(node);
-            entry.duty = duty;
-            if duty == Duty::Decommission && entry.health(now).is_none() {
-                self.joins.write_off(node, &mut self.store);
-            }
+            self.node_table.get_or_insert(node).duty = duty;
             self.store.force_put(Fact::Duty(node, duty));
             self.orders.started(&Order::Assign(node, duty));
         }
@@ -84,23 +80,6 @@ impl<C: Copy> DirectoryLeader<C> {
             return;
         }
         let Some(entry) = self.range_table.get(range) else { return };
-        if let ChangeKind::Grow(to) = kind
-            && !self.joins.allows(entry.descriptor(), None, &to)
-        {
-            return self.hold_back(now, range, order);
-        }
-        if let ChangeKind::Move { from, to } = kind {
-            if !self.joins.allows(entry.descriptor(), from, to.as_slice()) {
-                return self.hold_back(now, range, order);
-            }
-            let is_begun = to.is_some_and(|to| entry.descriptor().learners.contains(&to));
-            if order.is_none()
-                && !is_begun
-                && self.joins.is_hasty(now, (from, to), &self.node_table)
-            {
-                return;
-            }
-        }
         let start = entry.descriptor().span.start.clone();
         let (position, change) = match kind.clone() {
             // Each try has its own id, since an earlier one may have used its id after all.
@@ -124,20 +103,6 @@ impl<C: Copy> DirectoryLeader<C> {
             }
         }
         self.jobs.insert(range, Job { kind, order });
-    }
-
-    /// Takes a move that `joins.rs` does not allow. It waits, unless it would wait for a node that is down.
-    fn hold_back(&mut self, now: Uptime, range: RangeId, order: Option<Order>) {
-        let obstacle = self.joins.obstacle(now, &self.node_table);
-        let Some(reason) = obstacle.filter(|_| now - self.began > REPORT_TTL) else { return };
-        match order {
-            Some(order) => self.orders.finished(now, &order, Some(Failure::Invalid(reason))),
-            None => {
-                // Other ranges get their turn meanwhile.
-                self.backoffs.insert(range, now + REPORT_TTL);
-                self.held_back = Some(now);
-            }
-        }
     }
 
     pub(super) fn reshaped(&mut self, now: Uptime, id: RangeId, result: Result<Response, Failure>) {

@@ -1,6 +1,6 @@
 //! Look-ups, reports and orders, and what one directory leader leaves to the next.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use tally_directory::{DirectoryLeader, Policy};
 use tally_types::{
@@ -53,11 +53,8 @@ fn try_report(toy: &mut Toy, edit: impl FnOnce(&mut Report)) -> Result<Response,
         roll_call: None,
         recovering: None,
         members_digest: 0,
-        revived: Vec::new(),
-        replicas: None,
         highest_logged: Timestamp::ZERO,
         lane: None,
-        directory: Some(Default::default()),
     };
     edit(&mut report);
     toy.tell(report)
@@ -166,49 +163,12 @@ fn an_emptied_node_is_told_the_highest_timestamp_that_any_node_has_logged() {
 }
 
 #[test]
-fn only_a_directory_that_never_went_back_knows_that_a_node_is_new() {
-    for (term, needs_roll_call) in [(1, false), (1028 << 32, true)] {
-        let mut toy = manual(5);
-        toy.term = term;
-        toy.run(seconds(1));
-        let join =
-            |report: &mut Report| (report.member.id, report.recovering) = (NodeId(6), Some(1));
-        report(&mut toy, join);
-        toy.run(seconds(1));
-        assert_eq!(report(&mut toy, join).expected.is_none(), needs_roll_call);
-    }
-}
-
-/// What is abandoned once a range has moved, and its earlier state is then reported twice as revived in `term`.
-fn abandoned_after_a_move(toy: &mut Toy, range: RangeId, term: u64) -> Vec<(RangeId, u64)> {
-    let old = Route { term, ..toy.range(range).route.clone() };
-    toy.order(Order::Move { range, from: NodeId(2), to: NodeId(6) }).unwrap();
-    let roll_call = report(toy, |report| report.revived.push(old.clone())).roll_call;
-    response_after(toy, 1, Some(roll_call));
-    report(toy, |report| report.revived.push(old)).abandoned
-}
-
-/// A later revival of the range can have a branch of the same number, and the last copy of the data.
-#[test]
-fn a_branch_is_abandoned_only_while_a_newer_range_serves() {
-    let (mut toy, term) = (manual(6), 1028 << 32);
-    assert_eq!(abandoned_after_a_move(&mut toy, DATA, term), [(DATA, term)]);
-
-    // No leaseholder is heard from.
-    toy.now = toy.now + seconds(5);
-    assert_eq!(report(&mut toy, |_| ()).abandoned, []);
-}
-
-/// The reports are an earlier leader's, and have arrived late.
-#[test]
-fn a_directory_never_abandons_its_own_branch() {
-    let mut toy = manual(6);
-    let own = toy.applied().term;
-    assert_eq!(abandoned_after_a_move(&mut toy, RangeId::DIRECTORY, own), []);
-
-    let other = own + (1028 << 32);
-    let abandoned = abandoned_after_a_move(&mut manual(6), RangeId::DIRECTORY, other);
-    assert_eq!(abandoned, [(RangeId::DIRECTORY, other)]);
+fn a_node_that_is_new_needs_no_roll_call() {
+    let mut toy = manual(5);
+    let join = |report: &mut Report| (report.member.id, report.recovering) = (NodeId(6), Some(1));
+    report(&mut toy, join);
+    toy.run(seconds(1));
+    assert!(report(&mut toy, join).expected.is_some());
 }
 
 #[test]
@@ -463,69 +423,6 @@ fn a_directory_that_has_forgotten_its_rows_uses_no_id_twice() {
     toy.directory_leader = DirectoryLeader::new(policy, 1, Timestamp(toy.now.0), toy.now);
     toy.run(seconds(3));
     toy.order(Order::Split(at(30))).unwrap();
-}
-
-fn hazard_of_node_2(toy: &mut Toy) -> String {
-    nodes(toy)[1].health.clone().unwrap().hazard.unwrap()
-}
-
-#[test]
-fn a_revived_range_that_missed_a_merge_stays_closed() {
-    let mut toy = manual(5);
-    toy.order(Order::Split(at(10))).unwrap();
-    let old = toy.range(DATA).route.clone();
-    toy.order(Order::Merge(toy.ranges.find(&at(10)).descriptor().id)).unwrap();
-    (1..=5).for_each(|id| toy.node(id).up = false);
-    let mut response = ReportResponse::default();
-    for _ in 0..6 {
-        toy.run(seconds(1));
-        response = report(&mut toy, |report| {
-            (report.revived, report.roll_call) = (vec![old.clone()], Some(response.roll_call));
-            report.replicas = Some(vec![old.descriptor.clone()]);
-        });
-        assert_eq!(response.resumptions, []);
-    }
-    assert!(hazard_of_node_2(&mut toy).contains("has missed a merge"));
-}
-
-#[test]
-fn a_lease_on_keys_that_a_revived_range_took_back_is_a_hazard() {
-    let mut toy = manual(5);
-    let mut revived = toy.range(DATA).route.clone();
-    Arc::make_mut(&mut revived.descriptor).generation =
-        revived.descriptor.generation_after_revival();
-    toy.order(Order::Split(at(10))).unwrap();
-    toy.node(2).up = false;
-    for route in [revived, toy.ranges.find(&at(10)).route.clone()] {
-        let status = RangeStatus {
-            route,
-            lease_expires: Timestamp::MAX,
-            size: None,
-            load: None,
-            is_shut: false,
-        };
-        report(&mut toy, |report| report.leases.push(status));
-    }
-    assert!(hazard_of_node_2(&mut toy).contains("money can be spent twice"));
-}
-
-/// Its node keeps such a stray, which may yet win an election.
-#[test]
-fn a_stray_is_told_that_a_revived_range_took_its_keys_back() {
-    let mut toy = manual(5);
-    let mut route = toy.range(DATA).route.clone();
-    let stray = route.descriptor.clone();
-    Arc::make_mut(&mut route.descriptor).generation = stray.generation_after_revival();
-    let revived = route.descriptor.clone();
-    let status = RangeStatus {
-        route,
-        lease_expires: Timestamp::MAX,
-        size: None,
-        load: None,
-        is_shut: false,
-    };
-    report(&mut toy, |report| report.leases.push(status));
-    assert_eq!(report(&mut toy, |report| report.strays.push(stray)).superseding, [revived]);
 }
 
 #[test]

@@ -676,19 +676,12 @@ fn lose_a_node_and_then_a_zone(nodes: u16) {
 }
 
 #[test]
-fn nodes_that_a_dead_directory_replica_never_knew_get_no_majority_until_it_is_decommissioned() {
+fn nodes_that_join_while_another_is_down_fill_their_cell() {
     let mut toy = busy(5, 5);
     toy.node(5).up = false;
     (1..=5).for_each(|zone| toy.join(zone));
-    let most_new_voters = |toy: &Toy| {
-        let new = |range: &Range| range.descriptor().voters.iter().filter(|id| id.0 > 5).count();
-        toy.ranges.iter().map(new).max()
-    };
     toy.settle();
-    assert_eq!(most_new_voters(&toy), Some(2));
+    let new = |range: &Range| range.descriptor().voters.iter().filter(|id| id.0 > 5).count();
+    assert_eq!(toy.ranges.iter().map(new).max(), Some(5));
     assert!(toy.ranges.iter().all(|range| !range.descriptor().voters.contains(&NodeId(5))));
-
-    toy.order(Order::Assign(NodeId(5), Duty::Decommission)).unwrap();
-    toy.settle();
-    assert!(most_new_voters(&toy) > Some(2));
 }

@@ -6,7 +6,9 @@ use tally_directory::{
     Policy,
     placement::{ChangeKind, Freedom, NodeState, NodeView, RangeView, Usage, View, plan},
 };
-use tally_types::{Ancestry, Descriptor, NodeId, RangeId, RangeStatus, Route, Span, Timestamp};
+use tally_types::{
+    AdoptionStage, Descriptor, NodeId, RangeId, RangeStatus, Route, Span, Timestamp,
+};
 
 use crate::toy::at;
 
@@ -19,7 +21,10 @@ fn range(id: u64, voters: [u16; 5]) -> RangeStatus {
         outgoing: Vec::new(),
         learners: Vec::new(),
         pinned: true,
-        ancestry: Ancestry::NONE,
+        retired: RangeId::FIRST_DATA,
+        standing: AdoptionStage::Adopted,
+        gaps: Vec::new(),
+        lost_after: None,
     };
     let route = Route { descriptor: descriptor.into(), term: 1, leader: Some(NodeId(3)) };
     RangeStatus { route, lease_expires: Timestamp::MAX, size: None, load: None, is_shut: false }

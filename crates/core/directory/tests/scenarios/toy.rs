@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tally_directory::{DirectoryLeader, Policy, Task};
 use tally_types::{
-    DataRequest, DirectoryRequest, Failure, Health, LogPoint, Member, NodeId, Order, RangeId,
-    RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp, Uptime,
+    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, RangeId, RangeStatus,
+    Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp, Uptime,
 };
 
 pub use ranges::{Range, Ranges};
@@ -49,8 +49,6 @@ pub struct Toy {
     pub rows: Rows,
     pub traffic: Traffic,
     pub writes: Writes,
-    /// The Raft term of the directory's range.
-    pub term: u64,
     pub delayed: Vec<Request>,
     /// Every change that the directory leader has asked for.
     pub asked: Vec<Reshape>,
@@ -74,7 +72,6 @@ impl Toy {
             rows: Rows::default(),
             traffic: Traffic::default(),
             writes: Writes::Work,
-            term: 1,
             delayed: Vec::new(),
             asked: Vec::new(),
             directory_leader: DirectoryLeader::new(
@@ -109,11 +106,6 @@ impl Toy {
         let directory_leader =
             DirectoryLeader::new(self.policy.clone(), self.now.0, Timestamp::ZERO, self.now);
         std::mem::replace(&mut self.directory_leader, directory_leader).take_callers()
-    }
-
-    /// How far the directory's log has been applied, by every node that is up.
-    pub fn applied(&self) -> LogPoint {
-        LogPoint { index: self.now.0, term: self.term }
     }
 
     pub fn run(&mut self, span: Duration) {
@@ -185,7 +177,6 @@ impl Toy {
             }
         }
         self.report();
-        self.directory_leader.note_applied(self.applied());
         self.directory_leader.tick(now);
         for (task, request) in self.directory_leader.take_requests() {
             if let Request::Reshape { change, .. } = &request {
@@ -256,11 +247,8 @@ impl Toy {
                 roll_call: None,
                 recovering: None,
                 members_digest: 0,
-                revived: Vec::new(),
-                replicas: None,
                 highest_logged: Timestamp::ZERO,
                 lane: None,
-                directory: Some(self.applied()),
             };
             self.directory_leader.take_report(self.now, NOBODY, report, ReportResponse::default());
         }

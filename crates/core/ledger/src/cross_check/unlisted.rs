@@ -39,14 +39,15 @@ impl Exposure {
     pub fn new(ranges: &[&Descriptor], began: Timestamp) -> Self {
         let intact_through = |span: &Span| {
             let holders = ranges.iter().filter(|it| it.span.overlaps(span));
-            holders.filter_map(|it| it.ancestry.intact_through).min()
+            holders.filter_map(|it| it.lost_after).min()
         };
         let records = Span::of_prefix(user_keys::keys::RECORD_PREFIX);
         let of_general = [keys::span(), user_keys::keys::span(), records];
         let lowest = of_general.iter().filter_map(intact_through).min();
         let users = user_keys::keys::span();
         let holders = ranges.iter().filter(|it| it.span.overlaps(&users));
-        let resumed = holders.map(|it| it.ancestry.resumed).max();
+        let resumed =
+            holders.map(|it| it.gaps.last().map_or(Timestamp::ZERO, |gap| gap.resumed)).max();
         Self {
             lost_reads: intact_through(&users).map(|end| began.max(end - DISORDER)).zip(resumed),
             keys_after: lowest.map(|end| began.max(end - DISORDER)),

@@ -59,11 +59,13 @@ pub(super) enum RequestPurpose {
     Strays(TenureId, Box<Span>),
 }
 
-/// A read whose timestamp is ahead of the clock, or of the safe time that it needs.
+/// A client's read or write.
 #[derive(Debug)]
-struct Postponed {
+struct DataCall {
     caller: Caller,
     request: DataRequest,
+    /// It came as a [`Request::Salvage`].
+    is_salvage: bool,
     arrived: Uptime,
 }
 
@@ -73,7 +75,8 @@ pub(super) struct Calls {
     pub commit_wait: CommitWait<(Origin, Reply)>,
     /// The sum of [`sheddable_bytes`] over the replies in commit wait.
     bytes_in_commit_wait: usize,
-    postponed: BTreeMap<(Uptime, u64), Postponed>,
+    /// The reads whose timestamps are ahead of the clock, or of the safe time that they need.
+    postponed: BTreeMap<(Uptime, u64), DataCall>,
     postponements: u64,
     /// Calls from the node's router to the node itself.
     own: Vec<Call>,
@@ -166,7 +169,11 @@ impl Node {
             (Request::Directory(request), _) => self.ask_directory_leader(caller, request),
             (Request::Report(report), _) => self.tell_directory_leader(caller, report),
             (Request::Data(request), Some(range)) => {
-                self.serve_data(range, caller, request, arrived);
+                self.serve_data(range, DataCall { caller, request, is_salvage: false, arrived });
+            }
+            (Request::Salvage(request), Some(range)) => {
+                let (is_salvage, request) = (!request.is_write(), *request);
+                self.serve_data(range, DataCall { caller, request, is_salvage, arrived });
             }
             (Request::Protocol(request), Some(range)) => {
                 self.with(range, |replica, host| replica.serve_protocol(caller, request, host));
@@ -186,32 +193,28 @@ impl Node {
     ///
     /// A commit is stamped above the timestamp at which its transaction read. So it waits for that
     /// timestamp as a read would, and no client can push timestamps into the future.
-    fn serve_data(
-        &mut self,
-        range: RangeId,
-        caller: Caller,
-        request: DataRequest,
-        arrived: Uptime,
-    ) {
+    fn serve_data(&mut self, range: RangeId, call: DataCall) {
+        let DataCall { caller, ref request, is_salvage, arrived } = call;
+        let replica = self.replica(range).expect("the layout lists it");
+        if replica.descriptor().is_unverified() && range != RangeId::DIRECTORY && !is_salvage {
+            return self.reject(caller, Rejection::Unavailable);
+        }
         let moment = request.moment();
         if moment.is_some() || request.when() != When::Now {
-            let replica = self.replica(range).expect("the layout lists it");
-            if let Some((historical, needs)) = replica.safe_read(&request, &self.host) {
+            if let Some((historical, needs)) = replica.safe_read(request, &self.host) {
                 return self.read_historical(range, caller, historical, needs);
             }
             let is_early = request.awaits_safe_time()
-                && !replica.checks_restore(&request)
-                && !replica.awaits_fence(&request, &self.host)
+                && !replica.checks_restore(request)
+                && !replica.awaits_fence(request, &self.host)
                 && (replica.leads() || !request.prefers_leader());
             match self.delay(moment, is_early, arrived) {
                 Ok(None) => {}
-                Ok(Some(delay)) => {
-                    return self.postpone(delay, Postponed { caller, request, arrived });
-                }
+                Ok(Some(delay)) => return self.postpone(delay, call),
                 Err(rejection) => return self.reject(caller, rejection),
             }
         }
-        self.with(range, |replica, host| replica.serve_data(caller, request, host));
+        self.with(range, |replica, host| replica.serve_data(caller, call.request, host));
     }
 
     /// How long a read above the safe time must wait, if the leaseholder cannot take it as it is.
@@ -265,7 +268,7 @@ impl Node {
         Err(Rejection::TooFarAhead)
     }
 
-    fn postpone(&mut self, delay: Duration, call: Postponed) {
+    fn postpone(&mut self, delay: Duration, call: DataCall) {
         if self.calls.postponed.len() >= MAX_POSTPONED {
             return self.reject(call.caller, Rejection::Overloaded(Overload::EarlyReads));
         }
@@ -281,10 +284,11 @@ impl Node {
         while weight < MAX_WEIGHT_PER_TURN
             && let Some(due) = self.calls.postponed.first_entry().filter(|next| next.key().0 <= now)
         {
-            let Postponed { caller, request, arrived } = due.remove();
+            let DataCall { caller, request, is_salvage, arrived } = due.remove();
             // Scans have a queue of their own ahead of them.
-            let (is_scan, request) =
-                (matches!(request, DataRequest::Scan { .. }), Request::Data(request));
+            let is_scan = matches!(request, DataRequest::Scan { .. });
+            let request =
+                if is_salvage { Request::Salvage(Box::new(request)) } else { request.into() };
             weight += if is_scan { 1 } else { request.weight() };
             self.dispatch(caller, request, arrived);
         }

@@ -3,28 +3,27 @@
 //! A *stray* is a replica that has long heard from no leader. Either its range has moved on without
 //! it, and the node drops it, or its range lacks a quorum, and the node offers snapshots to the
 //! voters that have lost their replicas.
-//!
-//! If a newer route may not descend from a stray, the directory may be that of a rehearsed recovery, and
-//! the stray may hold the real history. The node then keeps all its strays, and tells the operator.
 
 use std::{sync::Arc, time::Duration};
 
-use tally_range::{Replica, branch_of};
+use tally_range::Replica;
 use tally_routing::Relays;
 use tally_types::{
-    Descriptor, Failure, Health, Interval, LogPoint, RangeId, Report, Request, Response, Route,
-    testhooks::reached,
+    AdoptionStage, Descriptor, Failure, Health, Interval, RangeId, Report, Request, Response,
+    Route, testhooks::reached,
 };
 
 use super::{Node, calls::RequestPurpose};
-use crate::{
-    Config,
-    rejoin::directory_membership::DirectoryMembership,
-    reporter::{Dispute, REPORT_EVERY},
-};
+use crate::{Config, rejoin::directory_membership::DirectoryMembership, reporter::REPORT_EVERY};
 
 /// A replica with no leader for this long asks whether its range has moved on without it.
 const STRAY_AFTER: Duration = Duration::from_secs(2);
+
+/// Whether the replica is of a new cluster's first range, which can have no leader until every voter
+/// has a replica.
+fn is_gathering(replica: &Replica) -> bool {
+    replica.descriptor().standing == AdoptionStage::Licensed && replica.leader().is_none()
+}
 
 impl Node {
     pub(super) fn tick_report(&mut self) {
@@ -41,7 +40,6 @@ impl Node {
             let mut serving = self.replicas.iter().filter(|replica| replica.tenure().is_some());
             serving.all(|replica| replica.has_led_since(*round))
         });
-        let replicas = self.replicas.iter().map(|replica| replica.descriptor().clone());
         let report = Report {
             member: self.config.member.clone(),
             health: Health {
@@ -52,12 +50,7 @@ impl Node {
                 broken_links: self.broken_links(),
                 activity: self.activity(),
                 damaged: self.damaged_ranges().min(),
-                hazard: self
-                    .reporter
-                    .dispute
-                    .or(self.divergence())
-                    .map(|it| it.advice(self.host.id)),
-                keeps_strays: self.keeps_strays(),
+                hazard: self.divergence().map(|range| self.advice_on_divergence(range)),
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
@@ -73,14 +66,8 @@ impl Node {
             recovering: (self.recovery.lacks_ranges() || self.lanes.wants_roll_call())
                 .then(|| self.outbox.incarnation()),
             members_digest: self.reporter.members_digest,
-            revived: self.replicas.iter().filter_map(Replica::revival).collect(),
-            replicas: self.reporter.wants_replicas.then(|| replicas.collect()),
             highest_logged: self.highest_logged(),
             lane,
-            directory: match self.replica(RangeId::DIRECTORY) {
-                Some(replica) => Some(replica.state().applied),
-                None => (!self.stopped.is_stable(RangeId::DIRECTORY)).then(LogPoint::default),
-            },
         };
         let purpose = RequestPurpose::Report(report.strays.iter().map(|stray| stray.id).collect());
         self.send(Request::Report(Box::new(report)), REPORT_EVERY, purpose);
@@ -97,7 +84,7 @@ impl Node {
         }
         let Ok(Response::ReportResponse(response)) = result else {
             // The directory cannot speak for its own range.
-            return self.rescue(RangeId::DIRECTORY, &[]);
+            return self.rescue(RangeId::DIRECTORY);
         };
         let response = *response;
         self.reporter.members_digest = response.members_digest;
@@ -116,32 +103,9 @@ impl Node {
             self.start_route_prefetch(&members);
             self.reporter.members = Some(members);
         }
-        if response.wants_replicas && !self.reporter.wants_replicas {
-            self.reporter.report_soon();
-        }
-        self.reporter.wants_replicas = response.wants_replicas;
-        for resumption in response.resumptions {
-            self.with(resumption.range.id, |replica, host| replica.resume(resumption, host));
-        }
-        self.host.revived.extend(response.superseding.into_iter().map(|range| (range.id, range)));
-        for (range, term) in response.abandoned {
-            // The directory may not know yet that the newer range has since been lost, and revived.
-            let is_older = |own: &Descriptor| {
-                let mut newer = response.routes.iter().map(|route| &route.descriptor);
-                newer.any(|it| it.span.contains(&own.span.start) && it.generation > own.generation)
-            };
-            if range == RangeId::DIRECTORY
-                || self.replica(range).is_some_and(|replica| is_older(replica.descriptor()))
-            {
-                self.abandon(range, branch_of(term));
-            }
-        }
-        self.reporter.dispute = response.routes.iter().find_map(|it| self.left_out_of(it));
         self.note_ended_joints(&response.routes);
         for route in &response.routes {
-            if !self.keeps_strays() {
-                self.drop_strays(route);
-            }
+            self.drop_strays(route);
             self.router.learn(route.clone());
         }
 
@@ -166,12 +130,7 @@ impl Node {
             &mut self.stopped,
             &mut self.host,
         );
-        // A stray that is obsolete, but kept, must raise no second Raft group.
-        let kept = response.routes.iter().flat_map(|it| self.left_behind(&it.descriptor));
-        let kept = Vec::from_iter(kept.map(|stray| stray.descriptor().id));
-        for range in strays.into_iter().filter(|range| !kept.contains(range)) {
-            self.rescue(range, &response.routes);
-        }
+        strays.into_iter().for_each(|range| self.rescue(range));
     }
 
     /// Keeps [`Host::ended_joints`](tally_range::Host::ended_joints) up to date. After a blackout such a
@@ -195,19 +154,15 @@ impl Node {
     /// Offers a snapshot of a stray to its other voters, in case they have no replica to vote with.
     /// Only those that still vote by the range's newest route get the offer. Otherwise a replica
     /// that was left behind could raise a second Raft group.
-    fn rescue(&mut self, range: RangeId, listed: &[Route]) {
-        let stray =
-            self.replica(range).filter(|it| self.is_stray(it) && it.diverged_in().is_none());
+    fn rescue(&mut self, range: RangeId) {
+        let may_rescue = |replica: &&Replica| match replica.descriptor().standing {
+            AdoptionStage::Outdated => false,
+            AdoptionStage::Licensed => replica.is_of_known_lineage(),
+            AdoptionStage::Adopted => replica.diverged_in().is_none(),
+        };
+        let stray = self.replica(range).filter(|it| self.is_stray(it)).filter(may_rescue);
         let Some(own) = stray.map(Replica::descriptor) else { return };
-        let cached = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
-        // A revival that the directory has not `listed` may have been a rehearsal, on copies of the disks.
-        let mut listed = listed.iter().map(|route| &route.descriptor);
-        let before_revival = listed.find(|it| own.supersedes(it));
-        if before_revival.is_some() && !self.host.incarnation.trust_disk {
-            self.reporter.dispute.get_or_insert(Dispute::UnknownRevival(range));
-            return;
-        }
-        let newest = before_revival.unwrap_or(cached);
+        let newest = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
         let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
         voters.retain(|node| newest.voters.contains(node) || newest.outgoing.contains(node));
         // The route is newer than the incarnations that this node has heard from, and the offer is
@@ -220,36 +175,18 @@ impl Node {
         }
     }
 
-    /// Drops a replica if it is on this branch of its range's log.
-    fn abandon(&mut self, range: RangeId, branch: u64) {
-        if branch > 0 && self.replica(range).is_some_and(|replica| replica.branch() == branch) {
-            reached("branch abandoned");
-            self.destroy(range);
-        }
-    }
-
-    /// Takes a leader's offer of a snapshot at `point`. If the node has a later branch that came to
-    /// nothing, it drops that, and can then take the next offer.
-    pub(super) fn give_way(&mut self, new: &Descriptor, point: LogPoint) {
-        let branch = branch_of(point.term);
-        if let Some(replica) = self.replica(new.id)
-            && replica.branch() > branch
-            && replica.descriptor().generation < new.generation
-            && self.is_stray(replica)
-            && !replica.has_outlived(new)
-        {
-            self.abandon(new.id, replica.branch());
-        }
-        self.stopped.forget_branches_after(new.id, branch, &mut self.host);
-    }
-
     pub(super) fn is_stray(&self, replica: &Replica) -> bool {
-        replica.leaderless_for(&self.host) > STRAY_AFTER
+        is_gathering(replica) || replica.leaderless_for(&self.host) > STRAY_AFTER
     }
 
-    /// Whether the directory's last response showed that it has another history than some stray.
-    pub(super) fn keeps_strays(&self) -> bool {
-        matches!(self.reporter.dispute, Some(Dispute::LeftOut(_)))
+    /// Hastens the rescues by which a new cluster's ranges reach their voters. Call it at each heartbeat.
+    pub(super) fn gather_voters(&mut self) {
+        if self.replica(RangeId::DIRECTORY).is_some_and(is_gathering) {
+            self.rescue(RangeId::DIRECTORY);
+        }
+        if self.replicas.iter().any(is_gathering) {
+            self.reporter.report_soon();
+        }
     }
 
     /// Takes a leader's offer of a snapshot, and notes whether a stray in its way is no older.
@@ -267,22 +204,25 @@ impl Node {
     }
 
     /// A replica that a leader has shown to be of another history. It takes no part until it is emptied.
-    pub(super) fn divergence(&self) -> Option<Dispute> {
+    pub(super) fn divergence(&self) -> Option<RangeId> {
         let diverged = self.replicas.iter().filter(|it| it.diverged_in().is_some());
         let range = diverged.map(|it| it.descriptor().id).min();
-        range.or(self.reporter.obstruction.lasting(self.host.uptime)).map(Dispute::Diverged)
+        range.or(self.reporter.obstruction.lasting(self.host.uptime))
     }
 
-    fn left_out_of(&self, Route { descriptor: newer, .. }: &Route) -> Option<Dispute> {
-        let stray = self.left_behind(newer).find(|stray| stray.is_left_out_of(newer))?;
-        reached("stray kept");
-        Some(Dispute::LeftOut(stray.descriptor().id))
+    fn advice_on_divergence(&self, range: RangeId) -> String {
+        let node = self.host.id;
+        format!(
+            "Node {node} has a replica of range {range} with another history than its leader's. If node \
+             {node}'s disk is from a clone of the cluster, empty it. Otherwise copy that disk first, \
+             since it may have commits that the range has lost: see \"A lost majority\" in the runbook."
+        )
     }
 
     /// The strays that a newer range shows to be obsolete. A range's start never changes. So
     /// if a newer range contains a stray's start, the stray's range has been absorbed. If the
     /// stray's own range is newer and does not list this node, the range has moved away. If it
-    /// does, a snapshot will come, unless the stray has outlived the range and so refuses it.
+    /// does, a snapshot will come.
     fn left_behind<'a>(&'a self, newer: &'a Descriptor) -> impl Iterator<Item = &'a Replica> {
         let is_member = newer.members().any(|member| member == self.host.id);
         let older = self.replicas.layout().overlapping(newer).filter(move |here| {
@@ -290,7 +230,7 @@ impl Node {
         });
         older.filter_map(|here| self.replica(here.id)).filter(move |here| {
             let is_listed = is_member && here.descriptor().id == newer.id;
-            self.is_stray(here) && (!is_listed || here.has_outlived(newer))
+            self.is_stray(here) && !is_listed
         })
     }
 

@@ -58,10 +58,8 @@ impl Node {
             outside_at: (!is_member).then_some(replica.state().applied),
             ..ReportResponse::default()
         };
-        let applied = replica.state().applied;
         response.lane = self.answer_lane_request(node, report.lane);
         let directory_leader = self.directory_leader().expect("there is a tenure");
-        directory_leader.note_applied(applied);
         directory_leader.take_report(now, caller, *report, response);
     }
 
@@ -78,9 +76,7 @@ impl Node {
 
     pub(super) fn tick_directory_leader(&mut self) {
         let now = self.host.uptime;
-        let applied = self.replica(RangeId::DIRECTORY).map(|replica| replica.state().applied);
         let Some(directory_leader) = self.directory_leader() else { return };
-        directory_leader.note_applied(applied.expect("there is a tenure"));
         directory_leader.tick(now);
         for node in directory_leader.take_greetings(now) {
             let route = self.replica(RangeId::DIRECTORY).expect("there is a tenure").route();

@@ -89,8 +89,7 @@ impl Node {
         self.cadence.review();
         self.review_recovery();
         self.review_mark();
-        self.replicas.note_unled();
-        self.ask_seeds();
+        self.gather_voters();
         // A node that refuses its calls reports little load, and would be given ever more leases.
         if self.engine.backlog() > BACKLOG_STOPS_LEASES
             || self.is_saturated()

@@ -2,20 +2,25 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tally_range::{Incarnation, Process, Replica, StoreId};
-use tally_types::{NodeId, Position, RangeId, testhooks::reached};
+use tally_range::{Process, RangeState, Replica};
+use tally_types::{AdoptionStage, NodeId, RangeId, testhooks::reached};
 
 use super::Node;
 use crate::{
     BootToken, ClusterId, Frame, Halt,
-    rejoin::{
-        seeds::Seeds,
-        witness::{Credentials, Successor},
-    },
+    rejoin::witness::{Credentials, Successor},
 };
 
 /// An idle store makes a mark this often. One that writes to its log makes one at each heartbeat.
 const IDLE_MARK_EVERY: Duration = Duration::from_millis(500);
+
+/// Whether a store with these replicas is all of a cluster of one, which never grows.
+pub(super) fn is_alone(me: NodeId, states: &[RangeState]) -> bool {
+    let current = || {
+        states.iter().map(|it| &it.descriptor).filter(|it| it.standing != AdoptionStage::Outdated)
+    };
+    current().any(|it| it.id == RangeId::DIRECTORY) && current().all(|it| it.members().eq([me]))
+}
 
 impl Node {
     /// Why the node has stopped for good, if it has. It then takes no input, and has no output.
@@ -28,9 +33,14 @@ impl Node {
         self.identity.loss
     }
 
-    /// The node's cluster, once it has heard that the cluster is founded.
+    /// The node's cluster. A store that began empty learns it from the first peer that knows.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.identity.cluster()
+    }
+
+    /// Whether the node is a cluster of one, and so takes no frames.
+    pub fn is_alone(&self) -> bool {
+        self.host.incarnation.is_alone
     }
 
     /// How far the log has got, for [`Config::sealed`](crate::Config::sealed).
@@ -50,22 +60,15 @@ impl Node {
     /// Reads the head of a frame, and returns it unless the frame is to be dropped.
     pub(super) fn check_credentials(&mut self, frame: &Frame) -> Option<Credentials> {
         let sender = frame.credentials.as_deref()?.clone();
-        let (has_heard_us, is_empty) =
-            (self.outbox.is_for_this_incarnation(frame), self.is_empty());
+        let has_heard_us = self.outbox.is_for_this_incarnation(frame);
         match (self.cluster(), sender.cluster) {
+            _ if self.is_alone() => return None,
             (Some(own), Some(theirs)) if own != theirs => {
                 reached("frame from another cluster");
                 return None;
             }
-            (None, _) if !is_empty && self.is_left_out_by(&sender) => {
-                reached("store took no part in the founding");
-                self.halt = Some(Halt::Late);
-                return None;
-            }
-            (None, Some(cluster)) => {
-                self.snapshots.receiver.drop_all();
-                self.join(cluster);
-            }
+            (None, Some(theirs)) if !theirs.fits(&self.config.cluster) => return None,
+            (None, Some(cluster)) => self.join(cluster),
             _ => {}
         }
         let mut has_changed = false;
@@ -89,19 +92,8 @@ impl Node {
             self.host.meetings.meet(Process::new(frame.from, frame.incarnation));
         }
         self.host.meetings.hear(frame.from, sender.met.as_deref());
-        let is_witness = match self.cluster() {
-            None => !is_empty,
-            Some(_) => sender.cluster.is_some() && frame.concerns_ranges(),
-        };
-        if is_witness {
+        if sender.cluster.is_some() && frame.concerns_ranges() {
             has_changed |= self.identity.witness(frame.from, &sender, has_heard_us);
-        }
-        if has_heard_us {
-            self.hear_seed(frame.from, &sender);
-        }
-        // Two nodes that wait for each other both ask at every heartbeat.
-        if sender.wants_answer && !self.seeds.awaited().contains(&frame.from) {
-            self.outbox.to(frame.from);
         }
         if has_changed {
             self.identity.save_in_log(&mut self.host.out.log);
@@ -109,110 +101,19 @@ impl Node {
         Some(sender)
     }
 
-    fn is_empty(&self) -> bool {
-        self.replicas.len() == 0 && !self.stopped.is_installing()
-    }
-
-    /// Whether the sender shows that a store with no cluster id is not the one that the other
-    /// founders counted on.
-    fn is_left_out_by(&self, sender: &Credentials) -> bool {
-        let is_founding = self.host.incarnation.store.is_of_lineage(StoreId::FOUNDING);
-        let is_impostor = is_founding && self.identity.is_disproved_by(sender);
-        match sender.cluster {
-            Some(_) => is_impostor || !self.identity.is_enrolled(),
-            // The others may have founded the cluster, and served, since the sender enrolled.
-            None => is_impostor && sender.is_enrolled,
-        }
-    }
-
-    fn hear_seed(&mut self, peer: NodeId, sender: &Credentials) {
-        if self.cluster().is_some() {
-            self.seeds.excuse(peer);
-        } else {
-            self.seeds.hear(peer, sender.is_enrolled);
-        }
-        self.review_seeds();
-    }
-
-    /// Has a range's only voter that has restarted wait for the other members of its ranges, and for its
-    /// seeds. A seed that it has met is spared if some range is elsewhere, since the store then knows of the growth.
-    pub(super) fn await_new_seeds(&mut self) {
-        let Incarnation { is_founded, trust_disk, .. } = self.host.incarnation;
-        let seeds = &self.config.seeds;
-        if is_founded && !trust_disk && self.votes_alone() {
-            let members = self.replicas.iter().flat_map(|it| it.descriptor().members());
-            let has_every_range = self.has_every_range();
-            let may_know = |it: &NodeId| has_every_range || self.identity.mark_of(*it).is_none();
-            let others = members
-                .chain(seeds.iter().copied().filter(may_know))
-                .filter(|node| *node != self.host.id);
-            self.seeds = Seeds::awaiting(Vec::from_iter(BTreeSet::from_iter(others)));
-        }
-        self.review_seeds();
-    }
-
-    fn has_every_range(&self) -> bool {
-        let spans = || self.replicas.iter().map(|it| &it.descriptor().span);
-        let starts = BTreeSet::from_iter(spans().map(|span| &span.start));
-        starts.contains(&Position::first())
-            && spans().all(|span| span.end == Position::last() || starts.contains(&span.end))
-    }
-
-    fn review_seeds(&mut self) {
-        if self.cluster().is_none()
-            && let Some(directory) = self.replica(RangeId::DIRECTORY)
-        {
-            let mut others = directory.descriptor().voters.clone();
-            others.retain(|founder| *founder != self.host.id);
-            // A lone founder has asked nobody, and is the first to know the id of a cluster of its own.
-            let has_met_all = self.seeds.await_founders(&others) && !others.is_empty();
-            if has_met_all && !self.identity.is_enrolled() {
-                self.identity.enrol(&mut self.host.out.log);
-            }
-        }
-        let is_blind = self.cluster().is_none() && self.replica(RangeId::DIRECTORY).is_none();
-        self.host.incarnation.awaits_seeds = is_blind || !self.seeds.awaited().is_empty();
-    }
-
-    /// Sends a frame to each seed that the node waits for. Call it at each heartbeat.
-    pub(super) fn ask_seeds(&mut self) {
-        self.review_seeds();
-        for seed in self.seeds.awaited() {
-            self.outbox.to(*seed);
-        }
-    }
-
-    pub(super) fn votes_alone(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.descriptor().voters == [self.host.id])
-    }
-
     /// Halts, since the store has turned out to be older than its node's past.
     pub(super) fn stop(&mut self, halt: Halt) {
         reached("store found out");
         self.halt = Some(match halt {
-            _ if self.votes_alone() && !self.config.trust_disk => Halt::Forked,
             // It was replaced before this process started, so the operator has chosen this disk.
             Halt::Replaced if !self.recovery.has_been_ready => Halt::Superseded,
             halt => halt,
         });
     }
 
-    /// Takes the cluster's id from the directory's replica, as soon as that has one.
-    pub(super) fn review_founding(&mut self) {
-        if self.cluster().is_none()
-            && let Some(directory) = self.replica(RangeId::DIRECTORY)
-            && let Some(cluster) = ClusterId::of(directory.state())
-        {
-            self.join(cluster);
-        }
-    }
-
     /// The log and the engine each get the id before anything that a client has written.
     fn join(&mut self, cluster: ClusterId) {
         self.identity.join(cluster);
-        self.host.incarnation.is_founded = true;
-        self.seeds = Seeds::default();
-        self.review_seeds();
         self.identity.save_in_log(&mut self.host.out.log);
         self.host.out.engine.push(self.identity.save_in_engine());
         self.engine.flush_wanted = true;
@@ -242,12 +143,8 @@ impl Node {
     }
 
     pub(super) fn add_credentials(&self, frames: &mut [(NodeId, Frame)]) {
-        // Once the node has been ready, its ranges have admitted it, and their word is better.
-        let is_trusted = self.host.incarnation.trust_disk && !self.recovery.has_been_ready;
         for (to, frame) in frames {
-            let mut credentials = self.identity.credentials(*to, is_trusted);
-            credentials.is_enrolled |= self.is_empty();
-            credentials.wants_answer = self.seeds.awaited().contains(to);
+            let mut credentials = self.identity.credentials(*to);
             credentials.met = self.host.meetings.report();
             credentials.newest = self.newest_beside_votes(frame, *to);
             frame.credentials = Some(Box::new(credentials));

@@ -33,9 +33,7 @@ impl Node {
     }
 
     pub(super) fn snapshot_step(&mut self, peer: NodeId, id: u64, step: SnapshotStep) {
-        if let SnapshotStep::Offer(new, applied) | SnapshotStep::DamagedOffer(new, applied) = &step
-        {
-            self.give_way(new, *applied);
+        if let SnapshotStep::Offer(new, _) | SnapshotStep::DamagedOffer(new, _) = &step {
             self.note_newer_strays(new);
         }
         let own = match &step {
@@ -119,10 +117,6 @@ impl Node {
         // The node may have changed while the chunks came.
         let old = self.replica(state.descriptor.id);
         let is_admission_lost = old.is_some_and(|old| old.would_lose_admission(&state, &self.host));
-        if old.is_some_and(|old| old.would_lose_writes(&state)) {
-            let (range, term) = (state.descriptor.id, state.applied.term);
-            self.with(range, |replica, host| replica.note_divergence(term, host));
-        }
         if self.can_install(&state.descriptor, state.applied, origin) && !is_admission_lost {
             self.install(state, area);
         } else {
@@ -133,7 +127,6 @@ impl Node {
     /// Whether the node needs the snapshot, and the snapshot would replace only obsolete replicas.
     fn can_install(&self, new: &Descriptor, applied: LogPoint, origin: Origin) -> bool {
         let needed = match self.replica(new.id) {
-            // The snapshot is of a range that went back in time, and this replica shows it.
             Some(replica) if replica.descriptor().generation > new.generation => false,
             Some(replica) if replica.diverged_in() == Some(applied.term) => false,
             Some(replica) => !replica.holds(applied) || replica.is_repaired_by(new, applied),
@@ -150,37 +143,20 @@ impl Node {
             && self.replicas.layout().overlapping(new).all(obsolete)
             && self.stopped.installing_in(&new.span).next().is_none()
             && match origin {
-                Origin::Leader => self.may_follow(new),
+                Origin::Leader => true,
                 Origin::Rescue { is_of_known_lineage } => {
-                    self.may_be_rescued(new, applied, is_of_known_lineage)
+                    self.may_be_rescued(new, is_of_known_lineage)
                 }
             }
     }
 
-    /// A range that moves here may be of another history than the replicas that it finds. It can
-    /// do without a learner, but may need each of its voters. So those refuse only if they
-    /// have writes that it lacks.
-    fn may_follow(&self, new: &Descriptor) -> bool {
-        let mut here = self.replicas.layout().overlapping(new).filter_map(|it| self.replica(it.id));
-        if new.learners.contains(&self.host.id) {
-            !self.keeps_strays() && !here.any(|it| it.is_left_out_of(new))
-        } else {
-            !here.any(|it| it.has_outlived(new))
-        }
-    }
-
-    /// A stray may be all that is left of a history that was given up, however new it looks. So it
-    /// takes no replica to another branch, and replaces only replicas that missed a merge. Those are
-    /// strays too, unless a majority missed it. They then have a leader, which waits for the decision.
-    fn may_be_rescued(&self, new: &Descriptor, applied: LogPoint, may_replace: bool) -> bool {
-        let has_missed_merge = |here: &Replica| {
-            may_replace
-                && (self.is_stray(here) || here.may_be_absorbed())
-                && !here.is_left_out_of(new)
-        };
+    /// A rescue replaces only replicas that missed a merge. Those are strays too, unless a majority
+    /// missed it. They then have a leader, which waits for the decision.
+    fn may_be_rescued(&self, new: &Descriptor, may_replace: bool) -> bool {
+        let has_missed_merge =
+            |here: &Replica| may_replace && (self.is_stray(here) || here.may_be_absorbed());
         let mut others = self.replicas.layout().overlapping(new).filter(|it| it.id != new.id);
         others.all(|it| self.replica(it.id).is_some_and(has_missed_merge))
-            && !self.stopped.is_on_other_branch(new.id, applied)
     }
 
     fn install(&mut self, state: RangeState, staged: Handle) {

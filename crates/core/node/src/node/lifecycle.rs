@@ -56,10 +56,6 @@ impl Node {
             self.replicas.lay_out();
             self.engine.flush_wanted = true;
             self.announce(range);
-            if self.counters.leases_opened == 0 && self.votes_alone() {
-                // The log has been replayed, and may name members that the engine did not.
-                self.await_new_seeds();
-            }
         }
     }
 

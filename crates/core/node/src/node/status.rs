@@ -26,10 +26,14 @@ impl Node {
                 && replica.leaderless_for(&self.host) >= timing::MAX_ELECTION_TIMEOUT
         };
         Status {
-            ready: caught_up && self.recovery.has_been_ready && !self.monitor.engine.is_stuck,
+            ready: caught_up
+                && self.recovery.has_been_ready
+                && !self.is_unverified()
+                && !self.monitor.engine.is_stuck,
             engine_stuck: self.monitor.engine.is_stuck,
             seeks_cluster: self.replicas.len() == 0 && self.reporter.members_digest == 0,
-            awaited_seeds: self.seeds.silent(),
+            awaited_voters: self.awaited_voters(),
+            is_unverified: self.is_unverified(),
             fit: self.host.fitness == Fitness::Fit,
             lacks_lane: self.lacks_lane(),
             free_lanes: self.lanes.free(),
@@ -39,7 +43,6 @@ impl Node {
             unadmitted: self.replicas.iter().filter(is_unadmitted).count(),
             leaderless,
             silent_voters: self.silent_voters(),
-            keeps_strays: self.keeps_strays(),
             has_diverged: self.divergence().is_some(),
             stalled: self.stalled_ranges().count(),
             stuck_merges: self.stuck_merges().count(),
@@ -70,15 +73,17 @@ impl Node {
         self.monitor.quarantine.is_active()
     }
 
-    /// Whether the node has caught up in a range that has other voters, and a leader at present.
-    pub fn hears_a_quorum(&self) -> bool {
-        let mut caught_up = self.led_replicas().filter(|it| it.is_caught_up());
-        caught_up.any(|it| it.route().leader.is_some() && it.descriptor().voters.len() > 1)
+    /// See [`Status::awaited_voters`].
+    fn awaited_voters(&self) -> Vec<NodeId> {
+        let first = self.replicas.iter().filter(|it| it.state().awaits_voters);
+        let voters = first.flat_map(|it| it.descriptor().voters.iter().copied());
+        let is_unmet =
+            |it: &NodeId| *it != self.host.id && self.rounds.after_meeting(*it).is_none();
+        Vec::from_iter(BTreeSet::from_iter(voters.filter(is_unmet)))
     }
 
-    /// Whether any range of the node's has a leader at present, even as its only voter.
-    pub fn has_a_leader(&self) -> bool {
-        self.led_replicas().any(|it| it.route().leader.is_some())
+    fn is_unverified(&self) -> bool {
+        self.replicas.iter().any(|it| it.descriptor().is_unverified())
     }
 
     /// See [`Status::broken_links`].
@@ -132,8 +137,6 @@ impl Node {
         let caught_up = self.monitor.fitness(now) != Fitness::Unable
             && (leaderless == 0 || leaderless < self.replicas.len())
             && unconfirmed == 0
-            // With the next disks that are rolled back, a stray could make an old majority.
-            && !self.keeps_strays()
             && self.replicas.iter().all(|it| it.diverged_in().is_none())
             // A rescue means that a range counts on a replica which the node lacks.
             && !self.snapshots.receiver.is_being_rescued()
@@ -153,7 +156,7 @@ impl Node {
         if self.recovery.has_been_ready
             || !self.readiness(now).caught_up
             || self.lacks_lane()
-            || self.replicas.iter().any(Replica::is_revived)
+            || self.replicas.iter().any(|it| it.state().awaits_voters)
         {
             return;
         }

@@ -57,7 +57,7 @@ impl Node {
                 let Some(ClusterId(cluster)) = self.cluster() else {
                     return self.end_archive_task(tenure, None);
                 };
-                let query = Query::ListFiles { cluster, pieces };
+                let query = Query::ListFiles { cluster: Timestamp(cluster), pieces };
                 self.ask_once_written(tenure.range, needs, query, Job::Survey(tenure));
             }
             Some(all) => self.ask_about_strays(tenure, all),

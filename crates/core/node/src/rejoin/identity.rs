@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use tally_range::{RangeState, StoreId};
 use tally_storage::{Engine, Entry, Error, Log, LogPoint, LogWrite, Result, StoredLog, Write};
 use tally_types::{
-    Map, NodeId, RangeId, Timestamp, format9,
+    Map, NodeId, RangeId, Timestamp, format9, stable_hash,
     testhooks::{Bug, planted, reached},
     versioned,
 };
@@ -47,15 +47,23 @@ pub const STORE_RECORD: RangeId = RangeId(0);
 /// A mark from before this many runs proves nothing. Runs that showed no mark do not count.
 const MAX_RUNS: usize = 32;
 
-/// Tells a cluster from any other of the same name. It is the timestamp at which the directory's
-/// first tenure opened, which the directory's log has agreed on, to the nanosecond.
+/// Tells a cluster's stores and frames from any other's. It is a hash of the cluster's name. The names
+/// of format 9 need not be unique, so such a cluster's id is the time of its founding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterId(pub Timestamp);
+pub struct ClusterId(pub u64);
 
 impl ClusterId {
-    /// The id that a range's state shows, if that is the directory and has served.
-    pub(crate) fn of(state: &RangeState) -> Option<Self> {
-        state.founded.filter(|_| state.descriptor.id == RangeId::DIRECTORY).map(Self)
+    /// No time of a founding has this bit.
+    const OF_NAME: u64 = 1 << 63;
+
+    /// The id of the cluster that was given this name.
+    pub fn of(name: &str) -> Self {
+        Self(stable_hash(name) | Self::OF_NAME)
+    }
+
+    /// Whether it can be the id of a cluster with this name.
+    pub fn fits(self, name: &str) -> bool {
+        self.0 & Self::OF_NAME == 0 || self == Self::of(name)
     }
 }
 
@@ -82,9 +90,9 @@ pub(crate) struct EngineRecord {
 }
 
 impl EngineRecord {
-    pub fn founding(cluster: Option<ClusterId>) -> Self {
+    pub fn founding(cluster: ClusterId) -> Self {
         let mark = Mark { store: StoreId::FOUNDING, generation: 0, run: 0, count: 0 };
-        Self { mark, cluster, was_ready: true }
+        Self { mark, cluster: Some(cluster), was_ready: false }
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
@@ -122,8 +130,6 @@ pub(super) struct LogRecord {
     /// The generation of the last store of this lineage that a leader has vouched for. A quorum had
     /// told that store of the node's earlier ones, so any higher generation is a later one's.
     pub vouched: Option<u64>,
-    /// The count at which the store enrolled for its cluster's founding (see `seeds.rs`).
-    pub enrolled: Option<u64>,
     /// Peers' new stores, which leaders may have vouched for.
     pub successors: Vec<Successor>,
     /// The peers that [know another past](tally_range::Sender::knows_another_past) of this store.
@@ -181,7 +187,7 @@ impl LogRecord {
     /// if there is one, so that a crash loop cannot wipe out the evidence of a rollback.
     fn begin_run(&mut self, in_engine: Option<EngineRecord>) {
         let Mark { run: id, count: first, .. } = self.mark;
-        self.runs.push(ListedRun { id, first, is_shown: self.cluster.is_none() });
+        self.runs.push(ListedRun { id, first, is_shown: false });
         if self.runs.len() <= MAX_RUNS {
             return;
         }
@@ -248,7 +254,10 @@ impl Identity {
         let (in_log, syncs) = (LogRecord::read(log, &stored)?, BootToken::syncs_in(&stored));
         let states = states.iter().map(|(_, state)| Ok(RangeState::decode(state)?));
         let mut contents = Contents { states: states.collect::<Result<_>>()?, logs };
-        let cluster = cluster_of(in_log.as_ref(), in_engine, &contents)?;
+        let cluster = cluster_of(in_log.as_ref(), in_engine)?;
+        if cluster.is_none() && !contents.states.is_empty() {
+            contents.discard(log, engine)?;
+        }
 
         let has_run = in_log.is_some();
         let proof = match (&in_log, in_engine) {
@@ -261,22 +270,19 @@ impl Identity {
             // A store with no range may still be a voter, in the right half of a split that it
             // missed. So it keeps its lineage, and does not count there as a lost disk.
             (Some(old), None) if contents.states.is_empty() => (old.mark.store.copied(rng), false),
-            (Some(old), None) if has_run && proof == Proof::Absent => {
+            (Some(old), None) if proof == Proof::Absent => {
                 reached("store not proved");
                 (old.mark.store.copied(rng), old.was_ready)
             }
             (Some(old), None) => (old.mark.store, old.was_ready),
             (_, loss) => {
                 loss.inspect(|_| reached("store restored"));
-                if cluster.is_none() {
-                    contents.discard(log, engine)?;
-                }
                 (StoreId::random(rng), false)
             }
         };
 
         let mark = Mark { store, generation: 0, run, count: 0 };
-        let (runs, peers, enrolled, successors, strangers) = Default::default();
+        let (runs, peers, successors, strangers) = Default::default();
         // A founder's store is its node's first.
         let (flushed, confirmed, vouched) = (0, 0, Some(0));
         let first = LogRecord {
@@ -287,18 +293,13 @@ impl Identity {
             confirmed,
             peers,
             vouched,
-            enrolled,
             successors,
             strangers,
             timestamps: TimestampRecord::new(rng),
         };
         let mut record = in_log.unwrap_or(first);
         if in_engine.is_none() || loss.is_some() {
-            (record.vouched, record.enrolled) = (None, None);
-            if cluster.is_none() {
-                // It must not speak for founders that may never have served.
-                record.peers.clear();
-            }
+            record.vouched = None;
         }
         let is_new_store = in_engine.is_none_or(|old| old.mark.store != store);
         if is_new_store {
@@ -438,8 +439,8 @@ impl Contents {
         self.states.iter().any(lags)
     }
 
-    /// Empties a store that never belonged to a cluster. It has served no client, and the ranges
-    /// that it was founded with may not be those of the cluster that it joins.
+    /// Empties a store of format 9 that was initialised, and never heard that its cluster was
+    /// founded. It has served no client.
     fn discard(&mut self, log: &dyn Log, engine: &dyn Engine) -> Result<()> {
         let resets = self.logs.iter_mut().map(|(range, stored)| {
             *stored = StoredLog { hard_state: stored.hard_state.clone(), ..StoredLog::default() };
@@ -462,10 +463,8 @@ fn take_record<T>(mut all: Vec<(RangeId, T)>) -> (Option<T>, Vec<(RangeId, T)>) 
 fn cluster_of(
     in_log: Option<&LogRecord>,
     in_engine: Option<EngineRecord>,
-    contents: &Contents,
 ) -> Result<Option<ClusterId>> {
     let in_engine = in_engine.and_then(|record| record.cluster);
-    let in_engine = in_engine.or_else(|| contents.states.iter().find_map(ClusterId::of));
     match (in_log.and_then(|record| record.cluster), in_engine) {
         (Some(log), Some(engine)) if log != engine => {
             Err(Error::Corrupt("the log and the engine are from different clusters".into()))
@@ -485,8 +484,11 @@ fn find_loss(
         return log.map(|_| "the engine is missing");
     };
     let Some(log) = log else {
-        // A founder that has never run has nothing to forget, even if it is a copy.
-        return (mark.count > 0 || config.sealed > 0).then_some("the log is missing");
+        if mark.count > 0 || config.sealed > 0 {
+            return Some("the log is missing");
+        }
+        // A founder that has never run has nothing to forget, but its copy must found no second cluster.
+        return (config.is_copy || config.has_moved).then_some("the store is a copy");
     };
     if config.is_copy {
         Some("the store is an old copy")

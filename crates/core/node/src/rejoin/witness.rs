@@ -27,18 +27,12 @@ pub(crate) struct Credentials {
     mark: Mark,
     /// A leader has vouched for some replica of the sender's since it started.
     is_vouched: bool,
-    /// See [`Sender::is_trusted_by_operator`].
-    is_trusted_by_operator: bool,
     /// The mark that the sender holds of the receiver.
     yours: Option<Mark>,
     /// A range has admitted another store in place of the one that made `yours`.
     is_dismissed: bool,
     /// The generation of the receiver's last [`Successor`] that the sender has been told of.
     successor: Option<u64>,
-    /// The sender has enrolled for its cluster's founding, or has no replica to found it with.
-    pub is_enrolled: bool,
-    /// The sender waits to hear from the receiver (see `seeds.rs`).
-    pub wants_answer: bool,
     /// See [`tally_range::Meetings::report`].
     pub met: Option<Vec<Process>>,
     /// If the frame has votes, the newest stores that the sender knows of those ranges' other members.
@@ -57,7 +51,6 @@ impl Identity {
         Sender {
             node,
             store: credentials.mark.store,
-            is_trusted_by_operator: credentials.is_trusted_by_operator,
             knows_another_past: self.record.strangers.contains(&node),
         }
     }
@@ -89,7 +82,7 @@ impl Identity {
         Some(Successor { node, generation })
     }
 
-    pub fn credentials(&self, to: NodeId, is_trusted_by_operator: bool) -> Credentials {
+    pub fn credentials(&self, to: NodeId) -> Credentials {
         let yours = self.mark_of(to);
         let is_dismissed = yours.is_some_and(|it| self.dismissed.get(&to) == Some(&it.store));
         let is_news = |generation: &u64| yours.is_none_or(|it| it.generation < *generation);
@@ -97,12 +90,9 @@ impl Identity {
             cluster: self.cluster(),
             mark: self.mark(),
             is_vouched: self.is_vouched(),
-            is_trusted_by_operator,
             yours,
             is_dismissed,
             successor: self.successor_of(to).filter(is_news),
-            is_enrolled: self.record.enrolled.is_some_and(|count| count <= self.mark().count),
-            wants_answer: false,
             met: None,
             newest: Vec::new(),
         }
@@ -153,17 +143,6 @@ impl Identity {
     /// Has later frames tell a peer that a range has replaced its store.
     pub fn dismiss(&mut self, peer: NodeId, store: StoreId) {
         self.dismissed.insert(peer, store);
-    }
-
-    /// Whether every other founder has told this store that the cluster is not founded.
-    pub fn is_enrolled(&self) -> bool {
-        self.record.enrolled.is_some()
-    }
-
-    /// Records that, in the log batch being filled.
-    pub fn enrol(&mut self, batch: &mut LogBatch) {
-        self.record.enrolled = Some(self.record.mark.count + 1);
-        self.save_in_log(batch);
     }
 
     /// Joins a cluster for good.
@@ -226,9 +205,9 @@ impl Identity {
     /// Keeps a peer's mark. `has_heard_us` says that the peer has checked itself against the mark
     /// that this one replaces. Returns whether the log should record it at once.
     pub fn witness(&mut self, peer: NodeId, sender: &Credentials, has_heard_us: bool) -> bool {
-        let (new, is_founded) = (sender.mark, self.cluster().is_some());
+        let new = sender.mark;
         // Such a run has acknowledged nothing, so the node's last good disk may still come back.
-        if !sender.is_vouched && (is_founded || !new.store.is_of_lineage(StoreId::FOUNDING)) {
+        if !sender.is_vouched {
             return false;
         }
         let old = self.mark_of(peer);

@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use tally_range::{Host, RangeState, Replica, ReplicaTrust, branch_of};
-use tally_storage::{HardState, LogPoint, LogWrite, StoredLog};
+use tally_range::{Host, RangeState, Replica, ReplicaTrust};
+use tally_storage::{LogPoint, LogWrite, StoredLog};
 use tally_types::{Descriptor, Map, NodeId, RangeId, Span};
 
 const MAX_CONFIRMED: usize = 1024;
@@ -84,11 +84,6 @@ impl StoppedReplicas {
         self.installing.push(installing);
     }
 
-    /// Whether any replica is about to open.
-    pub fn is_installing(&self) -> bool {
-        !self.installing.is_empty()
-    }
-
     /// Whether a replica that is about to open would give `node` a vote.
     pub fn is_installing_voter(&self, node: NodeId) -> bool {
         self.installing.iter().any(|it| !it.state.descriptor.learners.contains(&node))
@@ -112,30 +107,6 @@ impl StoppedReplicas {
         }
         host.out.log.sync = true;
         host.out.log.number
-    }
-
-    /// Empties a log that is on a later branch, and leaves no tombstone, since that would refuse every
-    /// snapshot of this one. Does nothing while its replica is still on disk.
-    pub fn forget_branches_after(&mut self, range: RangeId, branch: u64, host: &mut Host) {
-        if self.is_stable(range)
-            && let Some(log) = self.logs.get_mut(&range)
-            && branch_of(log.last().term) > branch
-        {
-            // A vote on that branch would let the next replica follow its leaders, so that term ends.
-            (log.hard_state.term, log.hard_state.vote) = (log.hard_state.term + 1, 0);
-            self.forget_log(range, host);
-        }
-    }
-
-    /// Empties a log that is of another history, and leaves no tombstone, since that could refuse this
-    /// history's snapshots.
-    fn forget_log(&mut self, range: RangeId, host: &mut Host) {
-        if let Some(log) = self.logs.get_mut(&range) {
-            let hard_state = HardState { commit: 0, ..log.hard_state.clone() };
-            host.out.log.writes.push((range, LogWrite::HardState(hard_state.clone())));
-            *log = StoredLog { hard_state, ..StoredLog::default() };
-            host.out.log.writes.push((range, LogWrite::Reset(log.base)));
-        }
     }
 
     /// The replicas that are about to open on part of `span`.
@@ -165,7 +136,7 @@ impl StoppedReplicas {
 
     fn open(&mut self, Installing { state, trust, .. }: Installing, host: &mut Host) -> Replica {
         let inherited = self.confirms(&state.descriptor).then_some(ReplicaTrust::Confirmed);
-        let trust = trust.or(inherited).unwrap_or_else(|| ReplicaTrust::on_opening(host));
+        let trust = trust.or(inherited).unwrap_or(ReplicaTrust::Doubted);
         let log = self.take(state.descriptor.id);
         Replica::open(state, log, trust, host)
     }
@@ -187,11 +158,5 @@ impl StoppedReplicas {
                 (point.term, point.index) >= (last.term, last.index)
                     || log.term_at(point.index) == Some(point.term)
             })
-    }
-
-    /// Whether the range's log here ends on another branch than that of `point`.
-    pub fn is_on_other_branch(&self, range: RangeId, point: LogPoint) -> bool {
-        let last = self.logs.get(&range).map_or(0, |log| log.last().term);
-        last > 0 && branch_of(last) != branch_of(point.term)
     }
 }

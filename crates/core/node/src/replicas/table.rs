@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use tally_range::Replica;
-use tally_types::{
-    Descriptor, Map, RangeId, Route, Span, Timestamp, Uptime, VersionVector, count_through, rank,
-};
+use tally_types::{Descriptor, Map, RangeId, Route, Span, Timestamp, Uptime, count_through, rank};
 
 /// A replica, and the node's notes on it.
 pub(crate) struct Hosted {
@@ -41,8 +39,6 @@ pub(crate) struct Layout {
     ends: Vec<u128>,
     /// The rank of each span's start key, and its range. Most searches need no descriptor.
     starts: Vec<(u128, RangeId)>,
-    /// The writes of each replica that lately had no leader, or none that had confirmed it.
-    unled: Vec<(RangeId, VersionVector)>,
 }
 
 impl Layout {
@@ -56,12 +52,6 @@ impl Layout {
         let (start, range) = *self.starts.get(index)?;
         let is_inside = start < rank(key) || self.ranges[index].span.start.cmp_to(key, at).is_le();
         is_inside.then_some(range)
-    }
-
-    /// Whether a replica with no leader has applied more than `writes`. A neighbour that follows a copy
-    /// of the cluster must not absorb the copy's range in its place.
-    pub fn is_ahead(&self, range: RangeId, writes: &VersionVector) -> bool {
-        self.unled.iter().any(|(id, own)| *id == range && !writes.includes(own))
     }
 
     pub fn overlapping<'a>(
@@ -89,13 +79,6 @@ impl ReplicaTable {
 
     pub fn layout(&self) -> &Layout {
         &self.layout
-    }
-
-    /// Brings [`Layout::is_ahead`] up to date. Call it at each heartbeat.
-    pub fn note_unled(&mut self) {
-        let unled = self.iter().filter(|it| it.leader().is_none() || !it.is_confirmed());
-        self.layout.unled =
-            unled.map(|it| (it.descriptor().id, it.state().writes.clone())).collect();
     }
 
     pub fn ids(&self) -> Vec<RangeId> {
@@ -188,8 +171,7 @@ impl ReplicaTable {
         }
         let ends = ranges.iter().map(|range| range.span.end.key.rank()).collect();
         let starts = ranges.iter().map(|range| (range.span.start.key.rank(), range.id)).collect();
-        let unled = std::mem::take(&mut self.layout.unled);
-        self.layout = Layout { ranges, ends, starts, unled };
+        self.layout = Layout { ranges, ends, starts };
     }
 
     /// The routes of a replica and those next to it here, which are what a split or merge made.

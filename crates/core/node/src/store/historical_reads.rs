@@ -118,6 +118,8 @@ impl PlannedRead {
             }
             (Answer::Scanned { result: Scanned::Checksum(_) | Scanned::Periods(_), .. }, _)
             | (_, None) => {}
+            // Nothing is collected until the range is verified, however long that takes.
+            _ if state.descriptor.is_unverified() => {}
             // Even if nothing has been collected yet, so that a user's read does not work by luck.
             (_, Some(clock)) => horizon = horizon.max(clock.earliest - host.incarnation.retention),
         }

@@ -25,7 +25,7 @@ use rand::RngExt;
 use tally_types::{Descriptor, LogPoint, NodeId, Uptime};
 
 use crate::{
-    Disk, Fitness, Host,
+    Fitness, Host,
     message::node_id,
     quorum::{self, Electorate, VoteTrust},
     timing::{
@@ -54,8 +54,6 @@ pub(crate) struct Election {
     /// Votes that Raft has not been shown yet, because it would count doubted votes in full. They
     /// are in order of arrival, and vote check number `n` covers the first `n`.
     grants: Vec<Grant>,
-    /// The last election was won only thanks to [`VoteTrust::Overridden`].
-    pub was_overridden: bool,
 }
 
 #[derive(Debug)]
@@ -83,7 +81,6 @@ impl Election {
             abstain_until: Uptime::ZERO,
             asked: Uptime::ZERO,
             grants: Vec::new(),
-            was_overridden: false,
         }
     }
 
@@ -181,11 +178,6 @@ impl Election {
         is_safe_quorum(self.grants.iter(), own, electorate)
     }
 
-    /// Whether the votes so far are enough only thanks to [`VoteTrust::Overridden`].
-    pub fn needs_override(&self, own: (NodeId, VoteTrust), electorate: Electorate) -> bool {
-        needs_override(self.grants.iter(), own, electorate)
-    }
-
     /// Whether the pre-votes show that the candidate has `applied` an entry that was never committed,
     /// as one from a copy of the cluster has. Every trusted majority has each committed entry, and a
     /// pre-vote says where its caster's log ends, if that proves anything.
@@ -220,14 +212,12 @@ impl Election {
     }
 
     /// Takes a voter's answer to vote check `number`. Once a safe quorum of the votes that the
-    /// check covers are known to have stood, returns those votes. Only a campaign that begins a
-    /// branch of the log `may_override`.
+    /// check covers are known to have stood, returns those votes.
     pub fn vote_stands(
         &mut self,
         (voter, vote_trust): (NodeId, VoteTrust),
         number: usize,
         own: (NodeId, VoteTrust),
-        may_override: bool,
         electorate: Electorate,
     ) -> Vec<Message> {
         let Some(asked) = self.grants.get_mut(..number) else { return Vec::new() };
@@ -243,10 +233,6 @@ impl Election {
         if !is_safe_quorum(asked.iter().filter(|grant| stood(grant)), own, electorate) {
             return Vec::new();
         }
-        self.was_overridden = needs_override(asked.iter().filter(|it| stood(it)), own, electorate);
-        if self.was_overridden && !may_override {
-            return Vec::new();
-        }
         self.grants.drain(..).take(number).filter(stood).map(|grant| grant.message).collect()
     }
 }
@@ -257,26 +243,7 @@ fn is_safe_quorum<'a>(
     own: (NodeId, VoteTrust),
     electorate: Electorate,
 ) -> bool {
-    let votes = votes(grants, own);
+    let votes: BTreeMap<_, _> =
+        grants.map(|grant| (grant.voter(), grant.vote_trust)).chain([own]).collect();
     quorum::is_safe_quorum(electorate, |voter| votes.get(&voter).copied())
-}
-
-/// Whether they would not be, had no operator trusted a disk.
-fn needs_override<'a>(
-    grants: impl Iterator<Item = &'a Grant>,
-    own: (NodeId, VoteTrust),
-    electorate: Electorate,
-) -> bool {
-    let votes = votes(grants, own);
-    !quorum::is_safe_quorum(electorate, |voter| match *votes.get(&voter)? {
-        VoteTrust::Overridden => Some(VoteTrust::Doubted(Disk::Blank)),
-        other => Some(other),
-    })
-}
-
-fn votes<'a>(
-    grants: impl Iterator<Item = &'a Grant>,
-    own: (NodeId, VoteTrust),
-) -> BTreeMap<NodeId, VoteTrust> {
-    grants.map(|grant| (grant.voter(), grant.vote_trust)).chain([own]).collect()
 }

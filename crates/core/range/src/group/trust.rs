@@ -12,7 +12,7 @@
 
 use tally_types::testhooks::reached;
 
-use crate::{Disk, Heartbeat, Host, quorum::VoteTrust};
+use crate::{Disk, Heartbeat, quorum::VoteTrust};
 
 /// What a replica has shown about its disk since the node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,14 +34,6 @@ pub enum ReplicaTrust {
 }
 
 impl ReplicaTrust {
-    /// The trust of a replica that has just been read from disk.
-    pub fn on_opening(host: &Host) -> Self {
-        if host.incarnation.trust_disk {
-            return Self::Confirmed;
-        }
-        Self::Doubted
-    }
-
     pub(crate) fn is_vouched(self) -> bool {
         self != Self::Doubted
     }
@@ -54,7 +46,6 @@ impl ReplicaTrust {
     pub(crate) fn vote_trust(self, disk: Disk) -> VoteTrust {
         match (self, disk) {
             (Self::Confirmed, Disk::Own) => VoteTrust::Trusted,
-            (Self::Confirmed, _) => VoteTrust::Overridden,
             _ => VoteTrust::Doubted(disk),
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_storage::LogPoint;
 use tally_txn::Referral;
-use tally_types::{Overload, Rejection, Reshape, testhooks::reached};
+use tally_types::{AdoptionStage, Overload, Rejection, Reshape, testhooks::reached};
 
 use super::{
     AdminGoal, AdminRequest, Leader, LeaderContext, Phase,
@@ -137,6 +137,8 @@ impl Leader {
         } else if is_stuck {
             // The next tenure tries the load again.
             return self.close(ctx);
+        } else if ctx.state.awaits_voters {
+            return self.gather_voters(ctx);
         } else if !self.is_steady(ctx) {
             return;
         } else if ctx.state.applied.index >= self.last_admission
@@ -153,6 +155,28 @@ impl Leader {
             return;
         };
         self.make(change, ctx);
+    }
+
+    /// Takes a cluster's first range a step towards the end of its licence. See `adoption.rs`.
+    fn gather_voters(&mut self, ctx: &mut LeaderContext) {
+        if ctx.state.applied.index < ctx.group.last_index() {
+            return;
+        }
+        let planner = self.planner(ctx);
+        if let Some(admission) = planner.admission() {
+            self.make(RangeChange::Admit(admission), ctx);
+        } else if ctx.state.descriptor.standing == AdoptionStage::Licensed
+            && planner.have_all_voters_settled()
+        {
+            reached("range adopted");
+            self.make(RangeChange::Log(Command::Adopt), ctx);
+        }
+    }
+
+    /// Whether the range may open a tenure, as far as its adoption is concerned.
+    pub(super) fn is_adopted(&self, ctx: &LeaderContext) -> bool {
+        ctx.state.descriptor.standing == AdoptionStage::Adopted
+            && (!ctx.state.awaits_voters || self.planner(ctx).have_all_voters_settled())
     }
 
     /// Whether the applied descriptor is the range's newest, and will stay so until the next step.

@@ -68,8 +68,7 @@ impl UndoneMerge {
 
 impl Leader {
     pub fn offer_merge_data(&mut self, ctx: &mut LeaderContext) {
-        // A revived range may have forgotten that it undid this merge. It will time out again.
-        if self.is_subsumed_and_idle(ctx) && !ctx.state.offered && !ctx.state.revived {
+        if self.is_subsumed_and_idle(ctx) && !ctx.state.offered {
             ctx.group.propose(&Command::Offer);
         }
     }

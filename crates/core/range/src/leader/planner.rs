@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use tally_txn::Caller;
 use tally_types::{
-    Contents, Descriptor, MERGE_LIMIT, NodeId, Position, RangeId, RangeRequest, Rejection, Request,
-    Reshape, Response, Restore, Size, Timestamp, Uptime, is_collected, wire,
+    Contents, Descriptor, MERGE_LIMIT, MIN_VOTERS, NodeId, Position, RangeId, RangeRequest,
+    Rejection, Request, Reshape, Response, Restore, Size, Timestamp, Uptime, is_collected, wire,
 };
 
 use super::{lease::Lease, merge::UndoneMerge};
@@ -42,6 +42,8 @@ pub(crate) enum AdminGoal {
     Shape(Reshape),
     /// To have got this far in a restore.
     Contents(Contents),
+    /// To be open after a recovery, from this timestamp on unless it was opened before.
+    Resumed(Timestamp),
 }
 
 impl AdminRequest {
@@ -53,6 +55,7 @@ impl AdminRequest {
             AdminGoal::Contents(next) => {
                 RangeRequest::Restore(Arc::new(Restore::Advance(position, next))).into()
             }
+            AdminGoal::Resumed(at) => RangeRequest::Resume(position, at).into(),
         };
         (caller, request)
     }
@@ -114,6 +117,7 @@ impl Planner<'_> {
             _ if !self.state.descriptor.span.contains(position) => NextStep::Elsewhere,
             AdminGoal::Shape(change) => self.reshape(position, change),
             AdminGoal::Contents(next) => self.advance(*next),
+            AdminGoal::Resumed(at) => self.resume(*at),
         }
     }
 
@@ -146,8 +150,21 @@ impl Planner<'_> {
         }
     }
 
+    fn resume(&self, at: Timestamp) -> NextStep {
+        if !self.state.descriptor.is_unverified() {
+            NextStep::Done
+        } else if self.host.clock.is_none_or(|clock| clock.latest < at) {
+            NextStep::Wait
+        } else {
+            log(Command::Resume(at))
+        }
+    }
+
     fn advance(&self, next: Contents) -> NextStep {
         let RangeState { contents, descriptor, .. } = self.state;
+        if descriptor.is_unverified() {
+            return invalid("a recovered cluster takes no restore");
+        }
         if contents.leads_to(next) {
             return log(Command::Advance(next));
         }
@@ -165,7 +182,7 @@ impl Planner<'_> {
                 invalid("a history that is collected stays whole")
             }
             // An earlier copy of this request may have used the id, for a range since merged away.
-            false if id <= self.state.descriptor.ancestry.retired => {
+            false if id <= self.state.descriptor.retired => {
                 invalid("the new range's id may have been used")
             }
             false => log(Command::Split { at: at.clone(), id, pinned }),
@@ -186,6 +203,7 @@ impl Planner<'_> {
         // once it can no longer change.
         match self.size {
             _ if descriptor.id <= RangeId::FIRST_DATA => invalid("the directory never merges"),
+            _ if descriptor.is_unverified() => invalid("the recovery has yet to be verified"),
             _ if descriptor.pinned && !ordered => invalid("the range is pinned"),
             Some(size) if size.bytes > MERGE_LIMIT => invalid("the range is too large to merge"),
             Some(_) if settled && self.state.locks.bytes() < MAX_MERGED_LOCK_BYTES => {
@@ -228,20 +246,15 @@ impl Planner<'_> {
         match (remove, promote) {
             (None, None) => NextStep::Done,
             (None, Some(_)) if from.is_some() => invalid("that node holds no voter of the range"),
-            // A late copy of a swap must not become a removal. Only a lone voter is replaced in two
-            // steps.
-            (Some(_), None) if to.is_some() && descriptor.voters.len() > 2 => {
-                invalid("both nodes hold a voter of the range")
+            // A late copy of a swap must not become a removal.
+            (Some(_), None) if to.is_some() => invalid("both nodes hold a voter of the range"),
+            (Some(_), None) if descriptor.voters.len() <= MIN_VOTERS => {
+                invalid("a range needs three voters")
             }
-            (Some(_), None) if descriptor.voters.len() == 1 => invalid("a range needs a voter"),
             (_, Some(node)) if !descriptor.learners.contains(&node) => {
                 members(MemberChange::AddLearner(node))
             }
             (_, Some(node)) if !self.could_vote(node) => NextStep::Wait,
-            // A lone voter first needs another voter to transfer its lease to.
-            _ if descriptor.voters.len() == 1 => {
-                members(MemberChange::EnterJoint { promote, remove: None })
-            }
             _ if remove == Some(self.host.id) => {
                 self.successor().map_or(NextStep::Wait, transfer_lease)
             }
@@ -288,6 +301,12 @@ impl Planner<'_> {
         let RangeState { descriptor, stores, .. } = self.state;
         let mut requests = descriptor.members().filter_map(|node| self.follower(node)?.admission);
         requests.find(|admission| stores.allows(admission, descriptor))
+    }
+
+    /// Whether a restart of any voter would find its store admitted, and the present descriptor.
+    pub fn have_all_voters_settled(&self) -> bool {
+        let is_confirmed = |node| self.follower(node).is_some_and(|follower| follower.confirmed);
+        self.state.descriptor.voters.iter().all(|it| is_confirmed(*it) && self.is_current(*it))
     }
 
     /// A voter that could take the lease now. The choice varies with the range, to spread leases.

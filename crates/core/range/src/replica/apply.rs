@@ -41,9 +41,6 @@ impl Replica {
                 }
             } else if !data.is_empty() {
                 let command = Command::decode(&data).expect("a leader encoded it");
-                // An entry of any earlier term may be from before the disks were copied.
-                let is_live = entry.term == self.group.term() && self.group.leader().is_some();
-                self.group.has_seen_tenure |= is_live && command.is_of_tenure();
                 self.apply_command(command, host, &may_absorb)?;
             }
             // An effect may wait for any of a command's entries. If the fragments were dropped, the
@@ -77,7 +74,7 @@ impl Replica {
     ) -> ControlFlow<Event> {
         let state = &mut self.state;
         let is_for_subsumed =
-            matches!(command, Command::Offer | Command::AbortMerge | Command::Revive);
+            matches!(command, Command::Offer | Command::AbortMerge | Command::Revival(_));
         assert!(!state.subsumed || is_for_subsumed, "a subsumed range logged {command:?}");
         match command {
             Command::Redo { opened, redo } => {
@@ -86,11 +83,8 @@ impl Replica {
                 assert_eq!(state.opened, Some(opened), "work of a tenure that is not open");
                 state.high = state.high.max(redo.high);
                 state.eras.write(state.applied.index);
-                if !redo.body.is_empty() {
-                    state.writes.write(state.cold_start, state.high);
-                    if state.contents == Contents::Blank {
-                        state.contents = Contents::Written;
-                    }
+                if !redo.body.is_empty() && state.contents == Contents::Blank {
+                    state.contents = Contents::Written;
                 }
                 state.horizon = state.horizon.max(redo.horizon);
                 let changes = redo.apply_to(&mut state.locks);
@@ -98,12 +92,9 @@ impl Replica {
                     host.out.engine.change(state.descriptor.id, changes);
                 }
             }
-            Command::Open(proposed) | Command::OpenEra(proposed) | Command::OpenCold(proposed) => {
+            Command::Open(proposed) | Command::OpenEra(proposed) => {
                 if !matches!(command, Command::Open(_)) {
                     state.eras.begin(state.applied.index, proposed);
-                }
-                if matches!(command, Command::OpenCold(_)) {
-                    state.cold_start = state.eras.current().short_name();
                 }
                 state.open(proposed);
                 self.safe.opened(state.applied.index, state.high);
@@ -120,8 +111,14 @@ impl Replica {
             Command::Advance(_) => reached("restore overtaken by a write"),
             Command::Barrier => {}
             Command::Lanes(change) => state.lanes.apply(change),
-            Command::Revive => state.revive(),
-            Command::Resume(resumption, at) => self.apply_resumption(&resumption, at, host),
+            Command::Closed(time) => state.closed = state.closed.max(time),
+            Command::Revival(step) => {
+                if let Some(given_up) = state.apply_revival(step) {
+                    host.give_up(given_up);
+                }
+            }
+            Command::Adopt => state.end_licence(),
+            Command::Resume(at) => state.resume(at),
             Command::Archive(step) => {
                 let writes = state.archive.apply(step, &state.descriptor.span);
                 writes.into_iter().for_each(|write| host.out.engine.push(write));
@@ -157,7 +154,6 @@ impl Replica {
                     state: state.split(at, id, pinned),
                     safe_time: self.safe.reached().time,
                     confirmed: self.is_confirmed(),
-                    has_seen_tenure: self.group.has_seen_tenure,
                     leader: self.group.leader(),
                 };
                 // The halves share what was applied so far, so they must reach the engine together.

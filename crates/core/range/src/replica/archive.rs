@@ -18,7 +18,11 @@ impl Replica {
         // A restore writes into the past of the other kinds of range.
         let is_final = matches!(state.contents, Contents::Written | Contents::Restored { .. });
         let is_waiting = self.leader.as_ref()?.last_archive_step > state.applied.index;
-        if !is_final || is_waiting || tenure.range == RangeId::DIRECTORY {
+        if !is_final
+            || is_waiting
+            || state.descriptor.is_unverified()
+            || tenure.range == RangeId::DIRECTORY
+        {
             return None;
         }
         // As for an audit, the log must have recorded the timestamp, so that no clock is trusted.

@@ -23,13 +23,19 @@ impl Replica {
     /// [`HEARTBEAT_INTERVAL`](crate::timing::HEARTBEAT_INTERVAL).
     pub fn sweep(&mut self, evict: usize, host: &mut Host) {
         let (written, retention) = (self.written(host), host.incarnation.retention);
+        // A recovery is verified against the old versions.
+        let may_collect = !self.descriptor().is_unverified();
         let safe = self.act(host).map(|(tenure, mut guard)| {
             tenure.shrink(written, evict);
-            tenure.collect(&guard, retention);
+            if may_collect {
+                tenure.collect(&guard, retention);
+            }
             tenure.sweep(&mut guard)
         });
         if safe.is_some() {
+            let safe_time = self.safe_time();
             self.lead(host, Leader::log_ceiling_if_idle);
+            self.lead(host, |leader, ctx| leader.log_closed_timestamp(safe_time, ctx));
         }
         if let Some(leader) = &mut self.leader {
             leader.roll_traffic(host.uptime);
@@ -172,9 +178,7 @@ impl Replica {
         renewal: Renewal,
         host: &mut Host,
     ) -> HeartbeatResponse {
-        let reply = if !self.group.shares_history_with(from, heartbeat.term) {
-            FollowerReply::Missing
-        } else if self.group.follow(from, heartbeat, renewal.duration, host) {
+        let reply = if self.group.follow(from, heartbeat, renewal.duration, host) {
             self.follow_role(host);
             self.hear_of_divergence(heartbeat, host);
             if self.group.trust.is_vouched() {
@@ -200,8 +204,7 @@ impl Replica {
         host.promised = host.promised.max(until);
         self.review_trust(host);
         let trust = self.group.trust;
-        // A disk that an operator trusts counts as confirmed before it has caught up.
-        if trust.is_confirmed() && !host.incarnation.trust_disk {
+        if trust.is_confirmed() {
             self.promises.caught_up(self.state.ceiling);
         }
         FollowerStatus {

@@ -35,7 +35,7 @@ impl Replica {
             return self.serve_later(caller, Request::Data(request), host);
         };
         leader.traffic.note(&request, &state.descriptor.span, &mut host.rng);
-        let is_write = matches!(request, DataRequest::Commit(_) | DataRequest::Write(_));
+        let is_write = request.is_write();
         if !checks_restore && let Some(rejection) = refuse_new_work(leader, state, is_write, host) {
             return self.reply(caller, Err(rejection), host);
         }
@@ -86,6 +86,9 @@ impl Replica {
             RangeRequest::Backup(_) => {
                 let end = Box::new(state.descriptor.span.end.clone());
                 Ok(Response::Contents { contents: state.contents, end })
+            }
+            RangeRequest::Resume(position, at) => {
+                return self.admin_request(caller, position, AdminGoal::Resumed(at), host);
             }
             RangeRequest::Restore(step) => match &*step {
                 Restore::Advance(position, next) => {

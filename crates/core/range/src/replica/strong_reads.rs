@@ -80,9 +80,7 @@ impl Replica {
     ) {
         let Self { leader, state, group, .. } = self;
         match check {
-            LeaderCheck::Ask { term, round }
-                if group.term() <= term && group.shares_history_with(from, term) =>
-            {
+            LeaderCheck::Ask { term, round } if group.term() <= term => {
                 let passed = host.clock.map(|clock| clock.earliest).unwrap_or_default();
                 let check = LeaderCheck::Stands { term, round, passed };
                 let trust = group.trust.lease_trust(group.disk);

@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use tally_types::format9::{self, unchanged};
+use tally_types::{
+    AdoptionStage, Descriptor, Timestamp,
+    format9::{self, unchanged},
+};
 
-use super::{Command, MergeData, RangeState};
+use super::{Command, MergeData, RangeState, Revival};
 use crate::LaneTable;
 
 impl From<format9::RangeState> for RangeState {
     fn from(old: format9::RangeState) -> Self {
+        let standing = if old.revived { AdoptionStage::Outdated } else { AdoptionStage::Adopted };
         Self {
-            descriptor: Arc::new(old.descriptor.into()),
+            descriptor: Arc::new(Descriptor { standing, ..old.descriptor.into() }),
             stores: old.stores.into(),
             applied: old.applied,
             locks: unchanged(old.locks),
@@ -26,11 +30,10 @@ impl From<format9::RangeState> for RangeState {
             promised: old.promised,
             end_since: old.end_since,
             refused: old.refused,
-            revived: old.revived,
+            awaits_voters: false,
+            closed: Timestamp::ZERO,
             ceiling: old.ceiling,
             eras: unchanged(old.eras),
-            cold_start: old.cold_start,
-            writes: unchanged(old.writes),
             // Timestamps named their node, so a roll call must bound every lane.
             lanes: LaneTable::default(),
         }
@@ -57,11 +60,10 @@ impl From<format9::Command> for Command {
             Old::Barrier => Self::Barrier,
             Old::Admit(admission) => Self::Admit(admission.into()),
             Old::Archive(step) => Self::Archive(unchanged(step)),
-            Old::Revive => Self::Revive,
-            Old::Resume(resumption, at) => Self::Resume((*resumption).into(), at),
+            Old::Revive => Self::Revival(Revival::Begin),
+            Old::Resume(resumption, at) => Self::Revival(Revival::end(*resumption, at)),
             Old::Ceiling(time) => Self::Ceiling(time),
-            Old::OpenEra(proposed) => Self::OpenEra(proposed),
-            Old::OpenCold(proposed) => Self::OpenCold(proposed),
+            Old::OpenEra(proposed) | Old::OpenCold(proposed) => Self::OpenEra(proposed),
         }
     }
 }

@@ -22,7 +22,10 @@ pub fn route(id: u64, generation: u64, keys: std::ops::Range<u8>, voters: &[u16]
         outgoing: Vec::new(),
         learners: Vec::new(),
         pinned: false,
-        ancestry: Ancestry::NONE,
+        retired: RangeId::FIRST_DATA,
+        standing: AdoptionStage::Adopted,
+        gaps: Vec::new(),
+        lost_after: None,
     };
     Route { descriptor: Arc::new(descriptor), term: 1, leader: Some(NodeId(voters[0])) }
 }

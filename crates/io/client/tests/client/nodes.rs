@@ -16,7 +16,10 @@ pub fn route(id: u64, generation: u64, start: Position, end: Position, leader: u
         outgoing: Vec::new(),
         learners: Vec::new(),
         pinned: false,
-        ancestry: Ancestry::NONE,
+        retired: RangeId::FIRST_DATA,
+        standing: AdoptionStage::Adopted,
+        gaps: Vec::new(),
+        lost_after: None,
     };
     Route { descriptor: descriptor.into(), term: generation, leader: Some(NodeId(leader)) }
 }

@@ -149,7 +149,8 @@ pub fn of_request(request: &Request) -> Permission {
             RangeRequest::Describe(_) | RangeRequest::Clock(_) | RangeRequest::Beginning(_),
         ) => Observe,
         Request::Range(RangeRequest::Backup(_) | RangeRequest::Archived(_)) => Audit,
-        Request::Range(RangeRequest::Restore(_)) => Administer,
+        Request::Range(RangeRequest::Restore(_) | RangeRequest::Resume(..)) => Administer,
+        Request::Salvage(read) => of_request(&Request::Data((**read).clone())),
         Request::Directory(request) => match **request {
             DirectoryRequest::Lookup { .. }
             | DirectoryRequest::Ranges

@@ -151,6 +151,8 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
             Restore::Advance(_, Contents::Loading { .. } | Contents::Restored { .. })
             | Restore::Load(..) => "restores a backup",
         }),
+        Range(RangeRequest::Resume(..)) => Some("opens a recovered cluster"),
+        Salvage(_) => Some("reads a cluster that has yet to be verified"),
         // To compare replicas, or a backup with the cluster.
         Data(DataRequest::Scan { kind: ScanKind::Checksum, .. }) => Some("computes checksums"),
         Data(_)

@@ -31,8 +31,8 @@ pub struct Hello {
     pub id_taken_by: Option<String>,
     /// Tells the cluster from others of its name, if the node knows it yet.
     pub cluster_id: Option<ClusterId>,
-    /// See [`tally_node::Node::hears_a_quorum`].
-    pub hears_a_quorum: bool,
+    /// The node is a cluster of one, and so takes no peer.
+    pub is_alone: bool,
 }
 
 /// What a connection carries. Calls have their own, so that backpressure on calls delays no frame.
@@ -47,19 +47,6 @@ pub enum Purpose {
 }
 
 impl Hello {
-    /// Whether the dialler shows that `answer` is from a cluster that was founded by mistake: another
-    /// one of that name is serving, and has frames for a node at this address. Nodes that are left over
-    /// from an abandoned cluster have no quorum, and show nothing. Only clocks say which cluster is the
-    /// older, so being older spares no node that `is_serving`.
-    pub fn overrules(&self, answer: &Self, is_serving: bool) -> bool {
-        let prevails =
-            |(own, other): (ClusterId, ClusterId)| own.0 < other.0 || (own != other && is_serving);
-        self.cluster_id.zip(answer.cluster_id).is_some_and(prevails)
-            && self.cluster == answer.cluster
-            && self.purpose == Purpose::Frames
-            && self.hears_a_quorum
-    }
-
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = [&MAGIC[..], &[FORMATS.writes]].concat();
         append(self, &mut bytes).expect("a hello is small");

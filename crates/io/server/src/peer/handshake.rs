@@ -26,7 +26,7 @@ use super::{
     connection::{self, Path},
     link::{self, Link},
 };
-use crate::{Seed, sent::Sent, sessions::Sessions};
+use crate::{Seed, advice, sent::Sent, sessions::Sessions};
 
 /// The limit on each step of dialling: connecting, TLS, and the other side's hello.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -106,14 +106,14 @@ impl Peers {
     pub(super) fn hello(&self, purpose: Purpose) -> Hello {
         let (cluster, member) = (self.cluster.clone(), self.me.clone());
         let cluster_id = self.cluster_id.get().copied();
-        let (process, hears_a_quorum) = (self.process, self.hears_a_quorum.load(Ordering::Relaxed));
-        Hello { cluster, member, purpose, process, id_taken_by: None, cluster_id, hears_a_quorum }
+        let (process, is_alone) = (self.process, self.is_alone.load(Ordering::Relaxed));
+        Hello { cluster, member, purpose, process, id_taken_by: None, cluster_id, is_alone }
     }
 
     /// Checks who is at the other end, and remembers where it lives.
     /// `own` is the cluster's id in this node's hello.
     fn meet(&self, hello: Hello, own: Option<ClusterId>) -> io::Result<Path> {
-        let Hello { cluster, member, process, cluster_id, .. } = hello;
+        let Hello { cluster, member, process, cluster_id, is_alone, .. } = hello;
         if cluster != self.cluster {
             return Err(invalid(format!("it belongs to the cluster {cluster:?}")));
         }
@@ -122,6 +122,12 @@ impl Peers {
                 "it belongs to another cluster that is also named {cluster:?}. Stop the nodes of \
                  the one that is not wanted, and empty their data directories"
             )));
+        }
+        if is_alone && own.is_none() {
+            self.met_cluster_of_one.notify_one();
+        }
+        if is_alone || self.is_alone.load(Ordering::Relaxed) {
+            return Err(invalid(advice::NEVER_GROWS));
         }
         if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(invalid(format!("it claims to be node {}", member.id)));
@@ -170,9 +176,6 @@ impl Peers {
         drop(permit);
         let purpose = hello.purpose;
         let own = self.hello(purpose);
-        if hello.overrules(&own, self.has_a_leader.load(Ordering::Relaxed)) {
-            self.overruled.notify_one();
-        }
         let path = self.meet(hello, own.cluster_id);
         // Even a node that is refused gets a hello, so that it can tell its operator.
         let taken = path.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());

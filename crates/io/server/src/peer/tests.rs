@@ -183,9 +183,9 @@ async fn a_connection_to_a_silent_process_ends_once_another_has_its_id() {
 async fn clusters_of_one_name_refuse_each_other_even_on_a_connection_from_before_they_knew() {
     let old = TestNode::start("east", 1, &[]).await;
     let new = TestNode::start("east", 2, &[&old.seed]).await;
-    old.peers.join(Some(ClusterId(tally_types::Timestamp(1))));
+    old.peers.join(Some(ClusterId(1)));
     let (_incoming, outgoing) = new.peers.dial(NodeId(1), Purpose::Calls).await.unwrap();
-    new.peers.join(Some(ClusterId(tally_types::Timestamp(2))));
+    new.peers.join(Some(ClusterId(2)));
     let ping = Sent::now(vec![Call::new(CallId(1), Request::Ping)]);
     outgoing.send_all(stream::iter([ping])).await.unwrap_err();
     let refusal = new.call(&old, &[2]).await.unwrap_err().to_string();
@@ -193,61 +193,36 @@ async fn clusters_of_one_name_refuse_each_other_even_on_a_connection_from_before
     assert!(old.received().is_empty());
 }
 
+/// Bug 139. Whichever cluster calls, and whichever has the lower id, neither takes the other's calls.
 #[tokio::test]
-async fn a_second_cluster_stops_once_the_first_calls_on_it_with_a_quorum() {
-    let second = TestNode::start("east", 1, &[]).await;
-    let first = TestNode::start("east", 2, &[&second.seed]).await;
-    let third = TestNode::start("east", 3, &[&second.seed]).await;
-    for (node, founded) in [(&first, 1), (&second, 2), (&third, 3)] {
-        node.peers.join(Some(ClusterId(tally_types::Timestamp(founded))));
-    }
-    let stops_for = async |caller: &TestNode, hears_a_quorum| {
-        caller.peers.note_quorum(hears_a_quorum);
-        assert!(caller.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
-        second.peers.prove_second_cluster().now_or_never().is_some()
-    };
-    assert!(!stops_for(&first, false).await);
-    assert!(!stops_for(&third, true).await);
-    assert!(stops_for(&first, true).await);
-}
-
-#[tokio::test]
-async fn a_second_cluster_that_serves_stops_though_it_was_founded_on_slow_clocks() {
-    let second = TestNode::start("east", 1, &[]).await;
-    let first = TestNode::start("east", 2, &[&second.seed]).await;
-    for (node, founded) in [(&first, 2), (&second, 1)] {
-        node.peers.join(Some(ClusterId(tally_types::Timestamp(founded))));
-    }
-    second.peers.note_leader(true);
-    for hears_a_quorum in [false, true] {
-        first.peers.note_quorum(hears_a_quorum);
-        assert!(first.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
-        assert_eq!(second.peers.prove_second_cluster().now_or_never().is_some(), hears_a_quorum);
+async fn a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it() {
+    for (name, ids) in [("east", [1, 2]), ("east", [2, 1]), ("west", [1, 2])] {
+        let first = TestNode::start("east", 1, &[]).await;
+        let second = TestNode::start(name, 2, &[&first.seed]).await;
+        let member = TestNode::start("east", 3, &[&first.seed]).await;
+        for (node, id) in [(&first, ids[0]), (&second, ids[1]), (&member, ids[0])] {
+            node.peers.join(Some(ClusterId(id)));
+        }
+        assert!(second.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
+        second.call(&first, &[1]).await.unwrap_err();
+        assert!(first.peers.prove_unwanted().now_or_never().is_none(), "the first is stopped");
+        member.call(&first, &[2]).await.unwrap();
     }
 }
 
-async fn assert_wrong_seeds_stop_nobody([first_id, second_id]: [u64; 2]) {
-    let first = TestNode::start("east", 1, &[]).await;
-    let second = TestNode::start("east", 2, &[&first.seed]).await;
-    for (node, founded) in [(&first, first_id), (&second, second_id)] {
-        node.peers.join(Some(ClusterId(tally_types::Timestamp(founded))));
+#[tokio::test]
+async fn a_cluster_of_one_takes_no_peer_and_stops_only_one_that_is_empty() {
+    let lone = TestNode::start("east", 1, &[]).await;
+    lone.peers.join(Some(ClusterId(1)));
+    lone.peers.stay_alone();
+    for (id, cluster) in [(2, None), (3, Some(ClusterId(1)))] {
+        let other = TestNode::start("east", id, &[&lone.seed]).await;
+        other.peers.join(cluster);
+        let refusal = other.call(&lone, &[1]).await.unwrap_err().to_string();
+        assert!(refusal.contains("never grows"), "{refusal}");
+        assert_eq!(other.peers.prove_unwanted().now_or_never().is_some(), cluster.is_none());
     }
-    first.peers.note_leader(true);
-    second.peers.note_quorum(true);
-    assert!(second.peers.dial(NodeId(1), Purpose::Frames).await.is_err());
-    assert!(first.peers.prove_second_cluster().now_or_never().is_none(), "the first is stopped");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the first is stopped")]
-async fn known_issue_139_a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it() {
-    assert_wrong_seeds_stop_nobody([1, 2]).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the first is stopped")]
-async fn known_issue_139_a_second_cluster_with_slow_clocks_and_wrong_seeds_stops_nobody() {
-    assert_wrong_seeds_stop_nobody([2, 1]).await;
+    assert!(lone.received().is_empty());
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use tally_types::NodeId;
 
 use super::{FaultEnd, Nemesis};
-use crate::{Disk, ms};
+use crate::{Disk, Layout, ms};
 
 impl Nemesis<'_> {
     /// A part that is only a moment old does not show, so this counts as an unnoticed rollback.
@@ -16,10 +16,20 @@ impl Nemesis<'_> {
         self.swap_disk(victim, disk, false);
     }
 
+    /// The node runs for a while as the founder of another cluster, and then comes back empty.
     pub(super) fn initialise_again(&mut self, victim: NodeId) {
-        if self.layout.founders().contains(&victim) {
-            self.swap_disk(victim, self.world.founders_disk(victim), true);
+        let disk = self.world.founders_disk("second");
+        if !self.layout.founders().contains(&victim) || !self.may_lose_disk(victim, true) {
+            return;
         }
+        self.world.rename(victim, "second");
+        self.world.swap_disk(victim, disk);
+        self.world.start(victim);
+        let time = self.rng.any_scale(ms(3000));
+        self.world.run_for(time);
+        self.world.rename(victim, Layout::CLUSTER);
+        self.world.swap_disk(victim, Disk::default());
+        self.world.start(victim);
     }
 
     /// The old disk comes back once its replacement has caught up.
@@ -81,7 +91,7 @@ impl Nemesis<'_> {
     /// Returns false if no store can be spared.
     fn prepare_to_replace(&mut self) -> bool {
         self.lost_disks.retain(|node, _| !self.world.is_restored(*node));
-        if self.layout.voters < 3 || !self.lost_disks.is_empty() {
+        if self.layout.voters < 3 || self.world.is_founding() || !self.lost_disks.is_empty() {
             return false;
         }
         // No other fault may end meanwhile, since its end would not find the old machine.
@@ -99,23 +109,8 @@ impl Nemesis<'_> {
         is_back
     }
 
-    /// The first call makes the copy, and a later one puts it back.
-    pub(super) fn restore_lone_founder(&mut self) {
-        let [founder] = self.layout.founders()[..] else { return };
-        let Some(mut image) = self.images.remove(&founder) else {
-            self.images.insert(founder, self.world.copy_disk(founder));
-            return;
-        };
-        let has_grown = self.world.tiling().is_ok_and(|ranges| {
-            ranges.iter().all(|range| range.voters.len() >= 3 && !range.is_joint())
-        });
-        if !has_grown || !self.world.nodes().into_iter().all(|it| self.world.is_restored(it)) {
-            self.images.insert(founder, image);
-            return;
-        }
-        image.is_known_copy = true;
-        self.world.swap_disk(founder, image);
-        self.cut(&[founder]);
-        self.world.start(founder);
+    /// Puts the founder's volume back as `init` left it, with the licence of its ranges.
+    pub(super) fn restore_founder(&mut self) {
+        self.swap_disk(NodeId(1), self.world.founders_disk(Layout::CLUSTER), false);
     }
 }

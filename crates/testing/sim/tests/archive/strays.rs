@@ -1,5 +1,7 @@
 //! Files that a range has not named: after a rollback, or another cluster's.
 
+use tally_client::{AccountId, NewAccount};
+
 use super::*;
 
 /// How many of these changes are records of the transfer that was committed at a timestamp.
@@ -21,9 +23,10 @@ fn roll_back<T>(nodes: u16, between: impl FnOnce(&mut Scene) -> T) -> (Scene, T)
 
     scene.nodes().into_iter().for_each(|node| scene.kill(node));
     for (node, disk) in disks {
-        scene.machine(node).config.trust_disk = true;
         scene.swap_disk(node, disk);
     }
+    // Their last frames would show the rollback.
+    scene.run_for(ms(100));
     scene.forget_logs();
     scene.nodes().into_iter().for_each(|node| scene.start(node));
     for _ in 0..600 {
@@ -78,7 +81,6 @@ fn roll_back_and_forth(between: impl FnOnce(&mut Scene)) {
     for (disks, expected) in [(older, [1, 0]), (newer, [1, 1])] {
         scene.nodes().into_iter().for_each(|node| scene.kill(node));
         for (node, disk) in disks {
-            scene.machine(node).config.trust_disk = true;
             scene.swap_disk(node, disk);
         }
         scene.forget_logs();
@@ -140,7 +142,7 @@ fn a_range_archives_nothing_while_another_range_has_a_file_that_it_has_forgotten
     await_archive(&mut scene);
 }
 
-/// Both have one name, so each would take the other's files for strays.
+/// Both are given one folder, so each would take the other's files for strays.
 #[test]
 fn a_cluster_leaves_the_archive_of_another_alone() {
     let layout = Layout { archive_after: Some(ms(1000)), ..Layout::plain(3) };
@@ -151,12 +153,17 @@ fn a_cluster_leaves_the_archive_of_another_alone() {
     let files = first.archive.files();
     assert_eq!(records_at(first.archive.history(), paid), 1);
 
-    let mut second = Scene::new(&Layout::plain(1), &[(2, 1), (3, 1)]);
-    second.kill(NodeId(1));
+    let mut second = Scene::new(&Layout::plain(1), &[]);
+    let disk = second.founders_disk("second");
+    second.rename(NodeId(1), "second");
+    second.swap_disk(NodeId(1), disk);
+    second.ignore_invariants();
     second.machine(NodeId(1)).archive = first.archive.clone();
     second.machine(NodeId(1)).config.archive_after = Some(ms(1000));
     second.start(NodeId(1));
-    second.pay(2, 3, 1).result.unwrap();
+    second.run_for(ms(5000));
+    second.client = second.client(None);
+    second.ask(async |client| client.raw.open_account(NewAccount::new(AccountId(2))).await);
     second.run_for(ms(10_000));
     assert!(first.archive.files() == files, "the first cluster's files are not as they were");
     assert!(second.status(NodeId(1)).unwrap().counters.failed_uploads > 0);
@@ -194,7 +201,7 @@ fn known_issue_130_a_cluster_on_copied_disks_leaves_the_archive_of_its_original_
     copy.ignore_invariants();
     let machine = copy.machine(NodeId(1));
     machine.archive = original.archive.clone();
-    (machine.config.archive_after, machine.config.trust_disk) = (layout.archive_after, true);
+    machine.config.archive_after = layout.archive_after;
     copy.start(NodeId(1));
     for _ in 0..60 {
         original.run_for(ms(1000));

@@ -6,8 +6,8 @@ use std::{
 };
 
 use tally_types::{
-    Ancestry, DIRECTORY_PREFIX, Descriptor, Failure, NodeId, Position, RangeId, Reshape, Response,
-    Route, Span, Uptime,
+    AdoptionStage, DIRECTORY_PREFIX, Descriptor, Failure, NodeId, Position, RangeId, Reshape,
+    Response, Route, Span, Uptime,
 };
 
 use super::{Node, seconds};
@@ -88,7 +88,10 @@ impl Ranges {
             outgoing,
             learners,
             pinned,
-            ancestry: Ancestry::NONE,
+            retired: RangeId::FIRST_DATA,
+            standing: AdoptionStage::Adopted,
+            gaps: Vec::new(),
+            lost_after: None,
         };
         let route = Route { descriptor: descriptor.into(), term: 1, leader };
         self.used_ids.insert(id);

@@ -17,7 +17,7 @@ impl From<format9::Mark> for Mark {
 
 impl From<format9::EngineRecord> for EngineRecord {
     fn from(format9::EngineRecord { mark, cluster, was_ready }: format9::EngineRecord) -> Self {
-        Self { mark: mark.into(), cluster: cluster.map(ClusterId), was_ready }
+        Self { mark: mark.into(), cluster: cluster.map(|founded| ClusterId(founded.0)), was_ready }
     }
 }
 
@@ -30,13 +30,12 @@ impl From<format9::LogRecord> for LogRecord {
         };
         Self {
             mark: old.mark.into(),
-            cluster: old.cluster.map(ClusterId),
+            cluster: old.cluster.map(|founded| ClusterId(founded.0)),
             runs: unchanged(old.runs),
             flushed: old.flushed,
             confirmed: old.confirmed,
             peers: old.peers.into_iter().map(|(node, mark)| (node, mark.into())).collect(),
             vouched,
-            enrolled: old.enrolled,
             successors: old.successors.into_iter().map(successor).collect(),
             strangers: old.strangers,
             timestamps: TimestampRecord::default(),

@@ -102,11 +102,7 @@ impl Sender {
         }
         let descriptor = state.descriptor.clone();
         let offer = if is_rescue {
-            SnapshotStep::Rescue(
-                descriptor,
-                state.applied,
-                replica.is_of_known_lineage(context.host),
-            )
+            SnapshotStep::Rescue(descriptor, state.applied, replica.is_of_known_lineage())
         } else if replica.is_damaged() {
             SnapshotStep::DamagedOffer(descriptor, state.applied)
         } else {
