@@ -276,3 +276,30 @@ fn join(parts: &[Part], ids: &[Key]) -> Result<Op, Invalid> {
     };
     Ok(Op { action, ..last.op.clone() })
 }
+
+#[cfg(test)]
+mod tests {
+    use tally_types::{Attempt, Timestamp};
+
+    use super::*;
+    use crate::{AccountId, TransferId};
+
+    #[test]
+    fn a_batch_whose_ids_clash_never_runs_but_keeps_an_outcome_of_format_9() {
+        let through = |pool| {
+            let legs = [(pool, -1), (100, -1), (200, 2)];
+            let legs = legs.map(|(account, amount)| Leg::new(AccountId(account), amount));
+            Transfer::new(TransferId::new("a").unwrap(), legs).unwrap()
+        };
+        let batch = AtomicBatch::new(vec![through(3), through(4)]).unwrap();
+        assert!(!batch.request().may_write());
+        assert!(crate::admit(&DataRequest::Commit(batch.transaction.clone()).into()).is_err());
+        assert!(matches!(batch.receipts(Response::Record(None)), Err(Error::Invalid(_))));
+
+        let (timestamp, memo) = (Timestamp(9), batch.transaction.memo.clone());
+        let stored =
+            Record { timestamp, attempt: Attempt::OLDEST, outcome: Outcome::Committed, memo };
+        let receipts = batch.receipts(Response::Record(Some(stored))).unwrap().unwrap();
+        assert_eq!(Vec::from_iter(receipts.iter().map(|it| it.payer.0)), [3, 4]);
+    }
+}

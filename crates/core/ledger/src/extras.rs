@@ -240,3 +240,12 @@ pub fn wrong_unit(moment: Timestamp) -> Option<String> {
     };
     Some(format!("; it looks like {meant}, but timestamps are nanoseconds"))
 }
+
+#[test]
+fn a_stored_date_in_1970_is_read_but_a_new_one_is_refused() {
+    let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
+    let mut old = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap();
+    old.extras.get_or_insert_default().effective_at = Some(Timestamp(20_261_231));
+    assert_eq!(Transfer::from_memo(old.id().clone(), &old.memo()).as_ref(), Ok(&old));
+    assert_eq!(crate::admit(&old.request()).unwrap_err().field, "effective_at");
+}

@@ -6,8 +6,8 @@ use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext
 use futures::FutureExt;
 use tally_client::RangeInfo;
 use tally_ledger::{
-    Account, Entry, Error, HoldEnding, HoldState, Placed, Receipt, Status, Transfer,
-    actions::LoggedAction, keys,
+    Account, Entry, Error, HoldEnding, HoldState, Leg, Placed, Receipt, Status, Transfer,
+    TransferKey, actions::LoggedAction, keys,
 };
 use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Timestamp};
 
@@ -19,8 +19,8 @@ use crate::table::{
     Source, Table,
 };
 
-pub const NAMES: [&str; 7] =
-    ["accounts", "entries", "transfers", "holds", "actions", "ranges", "nodes"];
+pub const NAMES: [&str; 8] =
+    ["accounts", "entries", "transfers", "holds", "hold_legs", "actions", "ranges", "nodes"];
 
 pub async fn register(context: &SessionContext) -> Result<()> {
     let tables: [Arc<dyn TableProvider>; NAMES.len()] = [
@@ -28,6 +28,7 @@ pub async fn register(context: &SessionContext) -> Result<()> {
         Arc::new(ENTRIES),
         Arc::new(TRANSFERS),
         holds(context).await?,
+        Arc::new(HOLD_LEGS),
         Arc::new(ACTIONS),
         Arc::new(RANGES),
         Arc::new(NODES),
@@ -183,14 +184,36 @@ const PLACED: Table<(Placed, HoldState)> = Table {
         key: "payer",
         kind: ScanKind::Records,
         read: |page, at| {
-            records(page, |key, record| {
-                let Some((_, id)) = keys::parse_transfer(&key) else { return Ok(None) };
-                let placed = Placed::found(&id, Response::Record(Some(record)))?;
-                Ok(placed.and_then(|it| it.state(at, &[]).map(|state| (it, state))))
-            })
+            let placed = records(page, placed)?.into_iter();
+            Ok(placed.filter_map(|it| it.state(at, &[]).map(|state| (it, state))).collect())
         },
     },
 };
+
+/// These find a hold under every account that it debits or credits, while `holds` has it once.
+const HOLD_LEGS: Table<(TransferKey, Leg)> = Table {
+    columns: &[
+        ("payer", Id(|(hold, _)| hold.payer.0)),
+        ("id", Text(|(hold, _)| hold.id.as_str())),
+        ("account", Id(|(_, leg)| leg.account.0)),
+        ("currency", Text(|(_, leg)| leg.currency.as_str())),
+        ("amount", Amount(|(_, leg)| leg.amount)),
+    ],
+    source: Source::Scan {
+        key: "payer",
+        kind: ScanKind::Records,
+        read: |page, _| {
+            let placed = records(page, placed)?;
+            let held = placed.iter().map(|it| it.hold.transfer());
+            Ok(held.flat_map(|it| it.legs().iter().map(|leg| (it.key(), *leg))).collect())
+        },
+    },
+};
+
+fn placed(key: Key, record: Record) -> Result<Option<Placed>, Error> {
+    let Some((_, id)) = keys::parse_transfer(&key) else { return Ok(None) };
+    Placed::found(&id, Response::Record(Some(record)))
+}
 
 /// The captures and voids that committed. Only a hold's final one has a status.
 const ENDINGS: Table<(HoldEnding, Receipt)> = Table {

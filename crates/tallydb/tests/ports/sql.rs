@@ -117,6 +117,10 @@ fn a_capture_that_takes_nothing_from_its_payer_is_still_the_payers() {
     let captures = "SELECT payer, id, currency, amount, legs FROM transfers
         WHERE payer = 1 AND hold = 'bill' ORDER BY timestamp";
     assert_eq!(cluster.sql(captures), "1|share|USD|10|2\n1|rest|USD|0|2\n1|bill|USD|0|0");
+    let second = "SELECT payer, id, status, l.amount FROM holds JOIN hold_legs l USING (payer, id)
+        WHERE account = 2";
+    assert_eq!(cluster.sql(second), "1|bill|captured|-90");
+    assert_eq!(cluster.sql("SELECT count(*) FROM transfers WHERE id = 'rest'"), "1");
     assert_eq!(cluster.sql("SELECT status, amount, captured FROM holds"), "captured|10|10");
     let entries =
         "SELECT account, payer, amount FROM entries WHERE id IN ('rest', 'bill') ORDER BY 1";

@@ -55,8 +55,9 @@ impl Progress {
 
     /// What follows `old`, once the scan is at `next`.
     pub fn running(old: Option<&Self>, next: Position) -> Self {
-        let beats = if let Some(Self::Running { heartbeat, .. }) = old { *heartbeat } else { 0 };
-        Self::Running { next, heartbeat: beats + 1 }
+        let heartbeats =
+            if let Some(Self::Running { heartbeat, .. }) = old { *heartbeat } else { 0 };
+        Self::Running { next, heartbeat: heartbeats + 1 }
     }
 
     /// The compare-and-swap that stores it in place of `old`.

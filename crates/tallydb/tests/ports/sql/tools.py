@@ -20,7 +20,7 @@ import psycopg
 
 URL = sys.argv[1]
 LAST_ID = 2**64 - 1
-TABLES = ["accounts", "actions", "entries", "holds", "nodes", "ranges", "transfers"]
+TABLES = ["accounts", "actions", "entries", "hold_legs", "holds", "nodes", "ranges", "transfers"]
 ENTRIES = "SELECT * FROM entries ORDER BY timestamp, account"
 
 

@@ -1,0 +1,35 @@
+# Bug 206: an unfreeze that was sent again undid a later freeze
+
+Found by: a review of what an operator is told to retry.
+
+## How it showed
+
+A change to an account could have an `id`. Without one the gateway made one up, so the retry that `outcome_unknown` asks for was a second change. It could undo a freeze, raise a limit again or bring old metadata back.
+
+## Fix
+
+HTTP and gRPC require the `id`, for all five changes. The Rust client always did.
+
+- **An id that is derived from the request** cannot work. The second unfreeze of an account's life is the same bytes as a retry of the first.
+- **Leaving `close` alone** was tempting, since an account closes once. But a close that was declined would close the account when it was sent again later, and that cannot be undone.
+
+A command still makes up an id unless it is given one, as each run of it is a new request. Its own retries keep that id. If the outcome is unknown, it names the id and says to give it as `--id`.
+
+## The other writes
+
+| Write | A retry |
+|---|---|
+| Transfer, hold, capture, void, general transaction | Has an id, or is one of a kind for its hold |
+| Opening an account | Finds the account, and changes nothing |
+| Making or revoking a token | The gateway's own retries spare a later token of that name. A caller's retry is a new request by name, as `tokens.proto` says |
+| Split, move, lease, drain, decommission, recommission | Asks for a state, and does nothing if the cluster is in it. Sent after an opposite order, it is a new order. None changes the books, and the action log has each |
+
+The last two kinds have no id. Requiring one would break every operator's script, to guard against two operators who give opposite orders at once.
+
+## Test
+
+`no_change_to_an_account_is_made_twice`.
+
+## Cost
+
+A program that sent no `id` gets `invalid` until it does.
