@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 # The property tests get the same inputs in every run, unless the environment says otherwise.
 export PROPTEST_RNG_SEED ?= 1
 
-.PHONY: build build-pgo test lint advisories test-go test-faults demo setup faults conformance compare-postgres compare-queries
+.PHONY: build build-pgo test lint advisories test-go test-faults test-conformance demo setup faults conformance compare-postgres compare-queries
 
 # The tests that use other people's tools, each on a lab of its own.
 OUTSIDE := test-monitoring test-console test-openapi test-clients test-s3
@@ -29,6 +29,7 @@ test: lint
 	$(MAKE) test-go
 	$(MAKE) --keep-going --output-sync --jobs $$((($$(nproc) + 3) / 4)) --assume-old debug-binary $(OUTSIDE)
 	$(MAKE) test-faults
+	$(MAKE) --assume-old debug-binary test-conformance
 
 ## Checks the format, clippy's lints, rustdoc's links, the dependencies against deny.toml, and the scripts.
 lint: setup
@@ -78,6 +79,11 @@ test-s3:
 ## Stages the quick faults on real processes, and the open bugs that are expected to fail there.
 test-faults: debug-binary
 	TALLYDB=target/debug/tallydb tests/faults/run --quick
+
+## Runs the black-box scenarios that guard reboots, rollbacks and recovery.
+test-conformance: debug-binary
+	@scripts/setup.sh go
+	tests/conformance/quick.sh target/debug/tallydb
 
 outside-tools:
 	@scripts/setup.sh outside
