@@ -1,6 +1,6 @@
 # Bug 157: the runbook's checks pass a recovered cluster with torn transactions
 
-Found by: a tester, on real processes.
+Found by: a tester, on real processes. The first fix left a case open, and [the second](#the-second-fix-a-torn-cluster-never-opens) closed it.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Three disks were lost, and one range went on from survivors that were behind. Th
 A revived range has a prefix of its log, and other ranges keep the rest of the same transactions. `audit` sums only balances, and `range verify` compared only
 the replicas of one range. So a torn transaction showed only if the legs that were left did not sum to zero.
 
-## Fix
+## The first fix
 
 If any range has ever been revived, which its generation shows, `range verify` also cross-checks records against rows (`crates/core/ledger/src/cross_check.rs`).
 A memo says which rows its transaction wrote: legs, reservations, references, allowances and metadata. For each timestamp, the hashes of those must cancel the hashes of
@@ -40,7 +40,7 @@ A memo had only a digest of its users' keys, and does not mention the action log
 
 On the way out, `restore --at` now refuses a backup in which a key was written between that moment and the backup's first, even if no record says so. It used to leave that key out.
 
-## What is not checked
+## What that did not check
 
 A cluster that was restored from a torn one, to a later moment than the command named, has no revived range and no old versions. `--transactions` finds its torn transfers, but not its lost keys.
 No fix was tried: a backup would have to carry its ranges' ancestry. `known_issue_157_a_lost_key_is_found_where_no_range_tells_of_the_recovery` is expected to fail. It runs the same check, but restores nothing.
@@ -89,3 +89,17 @@ That was the first fix's false alarm, and the next write to a key ended it both 
 A real backup of format 8 had 95 general transactions of every shape, with up to 4,096 keys, 64 legs and 16 KiB of metadata. After its restore, and again after a recovery, each got its first answer, and each altered copy was a duplicate.
 Four recoveries under load passed, and sending everything again took effect once; in another, exactly the predicted 86 transactions were found torn, two declined batches among them.
 One thing was found: a transaction that only *read* a write which was lost, and had committed in another range, passed. That is [bug 193](bug-193-payment-on-a-lost-write.md), now fixed.
+
+## The second fix: a torn cluster never opens
+
+The check was advice. The cluster served before it had run, could be backed up at any moment, and collected the versions that the check needed. A restored copy then had torn transactions and no sign of a recovery.
+
+The check is now a gate, [`tallydb recover verify`](recovery.md). Until it passes, the cluster takes no write, collects nothing and merges no range, and a backup of it is as of the cut, before anything is torn.
+A second recovery inherits what the first may have lost, so it does not open the cluster either. Once the gate has passed, the verdict is stored, and nothing is checked again.
+
+The check begins at the cut, and not with all history. A closed timestamp in each log takes the place of the second that was allowed for disorder. Logs of format 9 have none, and keep that second.
+
+**Test.** `a_torn_cluster_never_opens`, in `crates/testing/sim/tests/recoveries/torn.rs`, has the faults of the expected failure. It then splits, moves, waits out the retention twice, and recovers again. The rest of that file, and
+`tests/faults/torn_survivors.py`, go through the gate. `tests/runbook/test.sh` follows the way out.
+
+**What is left.** A backup that release 0.1.0 took of a torn cluster is still torn. `range verify --transactions` finds its transfers, but not a lost key.

@@ -27,3 +27,9 @@ The way out is a restore. The flag and the time are part of formats 10 and 9.
 ## Attempts to break it
 
 The first case now exits with 3, and names a moment before the lost write. Its control, a recovery that lost nothing, is refused too, even after 25 s of quiet, since such a transaction was the last that its range had logged.
+
+## With closed timestamps
+
+The check is now [the gate of a recovery](recovery.md), and the cluster is shut until it has run. So only transactions after the closed timestamp of a range with users' keys are in doubt, and only if that range may have lost something.
+A range goes on logging its closed timestamp after its last write, so the control above opens: `a_reader_that_the_survivors_saw_pass_is_not_in_doubt`, in `crates/testing/sim/tests/recoveries/torn.rs`. The first case is
+`a_transfer_that_read_a_lost_write_is_in_doubt_and_no_earlier_one_is`. Under a steady load of such transactions, a recovery that lost nothing is still refused.

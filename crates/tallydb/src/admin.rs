@@ -14,7 +14,7 @@ use tally_types::{Duty, NodeStatus};
 use tokio::time::timeout;
 
 use crate::{
-    exit::No,
+    exit::{No, in_one_history},
     output::{Output, bytes, millis, table},
     remote::{Verb, answer, channel},
     torn,
@@ -187,12 +187,17 @@ async fn verify(client: &Client, transactions: bool, output: Output) -> anyhow::
     let mut json = json!({ "ranges": ranges, "hazards": hazards });
     let agree = comparisons.iter().all(|comparison| comparison.agree());
     let mut failure = None;
-    if agree
-        && hazards.is_empty()
-        && let Some(report) = torn::check(client, &listed, transactions).await?
-    {
-        text = format!("{text}\n\n{}", report.text);
-        (json["transactions"], failure) = (report.json, report.failure);
+    if transactions && agree && hazards.is_empty() {
+        let findings = in_one_history(client, client.cross_check(torn::MEMORY_BYTES)).await?;
+        let report = torn::report(&findings);
+        (text, json["transactions"]) = (format!("{text}\n\n{}", report.text), report.json);
+        failure = findings.go_back_to().map(|moment| {
+            format!(
+                "{}. Keep applications away, take a full backup, and restore it into a new cluster \
+                 with `--at {moment}`",
+                torn::verdict(&findings)
+            )
+        });
     }
     output.print(text, json)?;
     ensure!(agree, No("not every replica was shown to agree".into()));

@@ -26,6 +26,12 @@ pub struct Feed {
     /// Stop once everything that has been acknowledged so far is printed
     #[arg(long, conflicts_with = "through")]
     once: bool,
+    /// Read a recovered cluster that is shut. What follows its cut may be torn or have gaps
+    // Gains the transfers that a backup as of the cut lacks; there is nothing to measure. Off because
+    // a consumer would take them for commits. Turn it on where docs/operators/runbook.md says to. See
+    // journal/recovery.md.
+    #[arg(long)]
+    salvage: bool,
     /// Only changes whose payer or account is at least this
     #[arg(long, value_name = "ACCOUNT", default_value_t = 0, hide_default_value = true)]
     first_account: u64,
@@ -36,6 +42,7 @@ pub struct Feed {
 
 impl Verb for Feed {
     async fn run(self, client: &Client, _: Output) -> anyhow::Result<()> {
+        let client = if self.salvage { &client.salvaging() } else { client };
         let accounts = AccountId(self.first_account)..=AccountId(self.last_account);
         let mut feed = client.feed(accounts, self.after)?;
         if let Some(through) = self.through {

@@ -47,6 +47,18 @@ enum Command {
         #[arg(long)]
         zone: Option<u16>,
     },
+    /// Stop every node, and do all of `tallydb recover`. Returns once the new cluster serves
+    ///
+    /// Every fault ends, and a secure lab gets new tokens. If transactions are torn, it exits with 3, and
+    /// leaves the new cluster running but shut.
+    Recover {
+        /// The nodes that start empty, such as 1,2,3. What is left of a disk moves to DATA_DIR.lost-N
+        #[arg(long, value_name = "NODES")]
+        lost: Option<Side>,
+        /// For a lab of one node: how many nodes to add, from 2 to 4
+        #[arg(long, value_name = "COUNT", default_value_t = 0, hide_default_value = true)]
+        add: u16,
+    },
     /// Cut the network between groups of nodes, in place of any earlier cut
     Partition {
         /// Such as `1,2 3,4,5`. A lone group is cut off from the rest; else unlisted nodes reach all
@@ -164,6 +176,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Pause(Which { node }) => lab.pause(NodeId(node)),
         Command::Resume(Which { node }) => lab.resume(NodeId(node)),
         Command::Add { zone } => lab.add(zone).map(|id| println!("Started node {id}.")),
+        Command::Recover { lost, add } => {
+            let (plan, verification) = lab.recover(&lost.map_or(Vec::new(), |it| it.0), add)?;
+            println!("{}", crate::recover::losses(&plan));
+            crate::recover::report(verification, Output::default())
+        }
         Command::Partition { sides, one_way } => {
             lab.partition(Partition { sides: sides.into_iter().map(|it| it.0).collect(), one_way })
         }

@@ -22,6 +22,7 @@ mod lab;
 mod memory;
 mod outage;
 mod output;
+mod recover;
 mod remote;
 mod show;
 mod time_server;
@@ -101,6 +102,12 @@ enum Command {
     Backup(Remote<backup::Backup>),
     /// Fill an empty cluster from backups, as of any moment that they cover
     Restore(Remote<backup::Restore>),
+    /// Make a new cluster of the disks that are left after most of a range's were lost
+    ///
+    /// See "A lost majority" in docs/operators/runbook.md. The same steps grow a cluster of one node, and
+    /// make a cluster of copies of the disks.
+    #[command(subcommand)]
+    Recover(recover::Command),
     /// List, split, move and verify ranges
     #[command(visible_alias = "ranges")]
     Range(Remote<admin::Ranges>),
@@ -158,6 +165,7 @@ impl Command {
             Self::Actions(remote) => remote.run(),
             Self::Backup(remote) => remote.run(),
             Self::Restore(remote) => remote.run(),
+            Self::Recover(command) => recover::run(command),
             Self::Range(remote) => remote.run(),
             Self::Node(remote) => remote.run(),
             Self::Status(remote) => remote.run(),

@@ -1,41 +1,21 @@
-//! The part of `tallydb range verify` that looks for torn transactions.
+//! How `recover verify` and `range verify --transactions` tell of torn transactions.
 
 use serde_json::{Value, json};
-use tally_client::{Client, Findings, RangeInfo, Torn};
+use tally_client::{Findings, Torn};
 use tally_ledger::keys;
 
-use crate::{
-    exit::in_one_history,
-    output::{table, time},
-};
+use crate::output::{table, time};
 
-const MEMORY_BYTES: usize = 256 << 20;
+/// What a cross-check may keep in memory.
+pub const MEMORY_BYTES: usize = 256 << 20;
 
-/// What to tell the operator.
+/// What a cross-check has found, for people and for scripts.
 pub struct Report {
     pub text: String,
     pub json: Value,
-    /// The reason and the way out, if a transaction is torn or in doubt.
-    pub failure: Option<String>,
 }
 
-/// Cross-checks records and rows, if that is `wanted` or a range has been revived. `listed` is the
-/// directory's list, which may be behind the ranges themselves.
-pub async fn check(
-    client: &Client,
-    listed: &[RangeInfo],
-    wanted: bool,
-) -> anyhow::Result<Option<Report>> {
-    let described = client.ranges().await?;
-    if !wanted && !described.iter().chain(listed).any(RangeInfo::was_revived) {
-        return Ok(None);
-    }
-    let findings =
-        in_one_history(client, client.cross_check_among(&described, MEMORY_BYTES)).await?;
-    Ok(Some(report(&findings)))
-}
-
-fn report(findings: &Findings) -> Report {
+pub fn report(findings: &Findings) -> Report {
     let Findings { checked, torn, earliest, doubt } = findings;
     let mut text = format!("{checked} transactions cross-checked: {torn} torn.");
     if !earliest.is_empty() {
@@ -45,37 +25,23 @@ fn report(findings: &Findings) -> Report {
     }
     if let Some(after) = doubt {
         text += &format!(
-            "\nA revived range may have lost writes from {} on. Transactions with users' keys \
-             cannot be checked that far back: `--retention` has passed, their records are of an \
-             older format, or they read keys that they did not write.",
+            "\nWrites from after {} may be lost, and transactions with users' keys cannot be checked \
+             that far back: their old versions are gone, or they read keys that they did not write.",
             time(*after)
         );
     }
-    let failure = findings.go_back_to().map(|moment| {
-        let verb = if earliest.is_empty() { "may be" } else { "are" };
-        let way_out = match doubt {
-            None => "take a full backup, and restore it into a new cluster with",
-            Some(_) => {
-                "and restore into a new cluster a backup from before the recovery, or one that has \
-                 users' keys as of"
-            }
-        };
-        let unless = match earliest.is_empty() {
-            true => "Unless this check has passed since the last recovery, keep",
-            false => "Keep",
-        };
-        format!(
-            "some transactions {verb} torn, so sending them again could pay twice, or not at \
-             all. {unless} applications away, {way_out} `--at {moment}`. \
-             See \"A lost majority\" in the runbook"
-        )
-    });
     let describe = |it: &Torn| json!({ "timestamp": it.timestamp.to_string(), "transaction": name(it), "lost": loss(it) });
     let json = json!({
         "checked": checked, "torn": torn, "in_doubt_after": doubt.map(|it| it.to_string()),
         "earliest": Vec::from_iter(earliest.iter().map(describe)),
     });
-    Report { text, json, failure }
+    Report { text, json }
+}
+
+/// What is wrong, if some transaction is torn or in doubt.
+pub fn verdict(findings: &Findings) -> String {
+    let verb = if findings.earliest.is_empty() { "may be" } else { "are" };
+    format!("some transactions {verb} torn, and sending them again could pay twice, or not at all")
 }
 
 fn name(torn: &Torn) -> String {

@@ -1,5 +1,8 @@
 //! The binary from outside: real processes, driven through the command line and HTTP.
 
+#[path = "lab/recover.rs"]
+mod recover;
+
 use std::{
     fs,
     net::UdpSocket,

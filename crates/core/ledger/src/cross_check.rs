@@ -1,6 +1,6 @@
 //! Finds *torn* transactions: those of which some ranges have their part, and others do not.
 //!
-//! The commit protocol leaves none. But a revived range goes on from a prefix of its log, while other
+//! The commit protocol leaves none. But a recovered range goes on from a prefix of its log, while other
 //! ranges keep the rest of the same transactions. An [`Audit`](crate::Audit) sees that only if the
 //! legs that are left do not sum to zero.
 //!
@@ -140,10 +140,10 @@ pub struct CrossCheck {
 }
 
 impl CrossCheck {
-    /// For all history up to `until`, in about `max_bytes` of memory. It takes the present values of
-    /// users' keys.
-    pub fn older(until: Timestamp, max_bytes: usize, exposure: Exposure) -> Self {
-        let (after, parts, bytes, findings) = Default::default();
+    /// For the history between `after` and `until`, in about `max_bytes` of memory. It takes the present
+    /// values of users' keys.
+    pub fn older(after: Timestamp, until: Timestamp, max_bytes: usize, exposure: Exposure) -> Self {
+        let (parts, bytes, findings) = Default::default();
         let (through, counted_after) = (until, until);
         Self { after, through, until, parts, bytes, max_bytes, exposure, counted_after, findings }
     }
@@ -155,7 +155,7 @@ impl CrossCheck {
         max_bytes: usize,
         exposure: Exposure,
     ) -> Self {
-        Self { after, counted_after: after, ..Self::older(until, max_bytes, exposure) }
+        Self { counted_after: after, ..Self::older(after, until, max_bytes, exposure) }
     }
 
     /// The window: it takes what is later than the first timestamp, and not later than the second.

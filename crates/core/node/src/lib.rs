@@ -107,5 +107,8 @@ pub use metrics::Timings;
 pub use net::frame::Frame;
 pub use net::splitter::Splitter;
 pub use node::Node;
-pub use rejoin::boot_token::BootToken;
-pub use rejoin::identity::{ClusterId, STORE_RECORD};
+pub use rejoin::{
+    boot_token::BootToken,
+    identity::{ClusterId, STORE_RECORD},
+    survey::Survey,
+};

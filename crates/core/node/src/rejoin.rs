@@ -21,4 +21,5 @@ pub(crate) mod identity;
 pub(crate) mod lacking;
 pub(crate) mod recovery;
 pub(crate) mod rounds;
+pub(crate) mod survey;
 pub(crate) mod witness;

@@ -24,7 +24,7 @@ use tally_types::{
     AdoptionStage, CursorMark, Descriptor, Gap, LogPoint, NodeId, RangeId, Span, Timestamp,
 };
 
-use crate::{RangeState, eras::Eras, store_table::StoreTable};
+use crate::{Disk, RangeState, StoreId, eras::Eras, store_table::StoreTable};
 
 /// Generations and terms rise by this much, and so above those that were lost. Clients that outlive
 /// the recovery then prefer the new routes to the ones that they know.
@@ -108,6 +108,11 @@ impl RangeState {
     pub fn outdate(&mut self) {
         Arc::make_mut(&mut self.descriptor).standing = AdoptionStage::Outdated;
         self.stores = StoreTable::default();
+    }
+
+    /// Whether the range counts `store` as that of `node`, or as a later boot of it.
+    pub fn has_admitted_lineage(&self, node: NodeId, store: StoreId) -> bool {
+        matches!(self.stores.disk_of(node, store), Some(Disk::Own | Disk::Restored))
     }
 
     pub(crate) fn end_licence(&mut self) {

@@ -26,12 +26,16 @@ const MIN_REACH: Duration = Duration::from_millis(250);
 
 /// Copies all that was acknowledged before now. An incremental backup is a layer on the newest
 /// complete one that rests on the repository's newest full backup.
+///
+/// A recovered cluster that is shut is copied as of its [cut](Client::cut), since what follows may be torn.
 pub async fn backup(
     client: &Client,
     repository: &Repository,
     incremental: bool,
     progress: &dyn Progress,
 ) -> Result<Summary> {
+    let cut = with_retries(|| client.cut()).await?;
+    let client = if cut.is_some() { &client.salvaging() } else { client };
     let history_id = with_retries(|| client.whole_history_id()).await?;
     for contents in with_retries(|| client.begin_backup()).await? {
         if let Contents::Loading { backup, .. } = contents {
@@ -46,10 +50,11 @@ pub async fn backup(
         return Err(Error::BaseNeedsArchive(base.timestamp));
     }
     glance_at_all(repository, below.iter().flat_map(|layer| &layer.history)).await?;
-    let (uncovered, mut reach) = (base.map_or(history_id.began, |it| it.timestamp), Duration::MAX);
+    let uncovered = base.map_or(history_id.began, |it| it.timestamp);
+    let (cut, mut reach) = (cut.map(|cut| cut.max(history_id.began)), Some(Duration::MAX));
     let (manifest, claim) = loop {
-        let (at, claim) = claim_a_moment(client, repository, base).await?;
-        let rows_since = uncovered.max(at - reach).min(at);
+        let (at, claim) = claim_a_moment(client, repository, base, cut).await?;
+        let rows_since = reach.map_or(Manifest::NO_ROWS, |reach| uncovered.max(at - reach).min(at));
         let (parts, checksum) = Default::default();
         let job = Job { client, repository, progress, at, parts, checksum };
         let error = match job.run(base, &history_id, rows_since).await {
@@ -59,12 +64,14 @@ pub async fn backup(
         // If this fails too, what is left has no manifest, and so is never restored.
         let _ = repository.discard(at, claim).await;
         // Only the nodes know how far back they keep those rows' versions.
-        match (error, (at - rows_since) / 2) {
-            (Error::Cluster(Invalid(_)), half) if !half.is_zero() => {
-                reach = if half < MIN_REACH { Duration::ZERO } else { half };
+        reach = match (error, reach.map(|_| (at - rows_since) / 2)) {
+            (Error::Cluster(Invalid(_)), Some(half)) if !half.is_zero() => {
+                Some(if half < MIN_REACH { Duration::ZERO } else { half })
             }
+            // A range that lost nothing may have collected what they were at the cut.
+            (Error::Cluster(Invalid(_)), Some(_)) if cut.is_some() => None,
             (error, _) => return Err(error),
-        }
+        };
     };
     let at = manifest.timestamp;
     if let Err(error) = check_files(repository, &manifest, progress).await {
@@ -79,7 +86,7 @@ pub async fn backup(
     Ok(Summary {
         timestamp: at,
         backup: at,
-        has_keys: true,
+        has_keys: manifest.rows_since != Manifest::NO_ROWS,
         base: manifest.base,
         items,
         bytes,
@@ -101,12 +108,19 @@ async fn refuse_other_books(repository: &Repository, began: Timestamp) -> Result
     Ok(())
 }
 
-/// A moment after all that has been acknowledged, whose folder no other job has.
+/// The `cut`, or else a moment after all that has been acknowledged, whose folder no other job has.
 async fn claim_a_moment(
     client: &Client,
     repository: &Repository,
     base: Option<&Manifest>,
+    cut: Option<Timestamp>,
 ) -> Result<(Timestamp, Claim)> {
+    if let Some(cut) = cut {
+        if let Some(base) = base.filter(|base| base.timestamp >= cut) {
+            return Err(Error::BeyondCut(base.timestamp));
+        }
+        return Ok((cut, repository.claim(cut).await?.ok_or(Error::CutIsTaken)?));
+    }
     let mut at = with_retries(|| client.clock()).await?.latest;
     if let Some(base) = base.filter(|base| base.timestamp >= at) {
         return Err(Error::FromTheFuture(base.timestamp));
@@ -185,19 +199,11 @@ impl Job<'_> {
         history_id: &HistoryId,
         rows_since: Timestamp,
     ) -> Result<Manifest> {
-        // These come first, while their old versions are still there. One row shows whether they are.
-        let collected = Span::of_prefix(COLLECTED_PREFIX);
-        cluster::page(
-            self.client,
-            &mut Scan::new(collected.clone()),
-            rows_since,
-            ScanKind::Rows(1),
-        )
-        .await?;
-        let scans =
-            [(rows_since, ScanKind::Rows(PAGE_ROWS)), (self.at, ScanKind::Versions(rows_since))];
-        let rows =
-            self.copy_all("copying keys", self.client.pieces(collected).await, &scans).await?;
+        // These come first, while their old versions are still there.
+        let rows = match rows_since {
+            Manifest::NO_ROWS => Vec::new(),
+            since => self.copy_collected_rows(since).await?,
+        };
 
         let (after, below) = base.map_or((Timestamp::ZERO, 0), |it| (it.timestamp, it.checksum));
         self.checksum.set(below);
@@ -227,6 +233,15 @@ impl Job<'_> {
             rows,
             rows_since,
         })
+    }
+
+    async fn copy_collected_rows(&self, since: Timestamp) -> Result<Vec<Part>> {
+        // One row shows whether their versions reach so far back.
+        let collected = Span::of_prefix(COLLECTED_PREFIX);
+        cluster::page(self.client, &mut Scan::new(collected.clone()), since, ScanKind::Rows(1))
+            .await?;
+        let scans = [(since, ScanKind::Rows(PAGE_ROWS)), (self.at, ScanKind::Versions(since))];
+        self.copy_all("copying keys", self.client.pieces(collected).await, &scans).await
     }
 
     /// The parts in the archive that have history after a timestamp, and how far they have all of it.

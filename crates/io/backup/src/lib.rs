@@ -87,6 +87,17 @@ pub enum Error {
          choose a later --at, or give --allow-no-keys to restore all else"
     )]
     KeysNotCovered { backup: Timestamp, written: Timestamp, since: Timestamp },
+    #[error(
+        "users' keys were written, and backup {0} has none of them; restore an older backup, or give \
+         --allow-no-keys to restore all else"
+    )]
+    NoKeys(Timestamp),
+    #[error("backup {0} there is later than this recovered cluster's cut, so restore that one")]
+    BeyondCut(Timestamp),
+    #[error(
+        "a backup as of this recovered cluster's cut was begun there already; give another --to"
+    )]
+    CutIsTaken,
     #[error("the backup is damaged: {file} {problem}")]
     Damaged { file: String, problem: &'static str },
     #[error("the backup's {0}")]

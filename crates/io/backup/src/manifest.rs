@@ -23,7 +23,7 @@ pub struct Manifest {
     /// The rows that lose their old versions: each as it was at `rows_since`, and its versions from
     /// then on. These replace the base's.
     pub rows: Vec<Part>,
-    /// The first moment at which it has those rows.
+    /// The first moment at which it has those rows, or [`Self::NO_ROWS`].
     pub rows_since: Timestamp,
 }
 
@@ -64,6 +64,9 @@ pub fn damaged(file: impl ToString, problem: &'static str) -> Error {
 }
 
 impl Manifest {
+    /// The `rows_since` of a backup that was taken too long after its moment to have those rows.
+    pub const NO_ROWS: Timestamp = Timestamp::MAX;
+
     /// Whether a restore of it would load nothing.
     pub fn is_empty(&self) -> bool {
         self.checksum == 0 && self.history.is_empty() && self.rows.is_empty()

@@ -15,7 +15,7 @@ pub struct Moment {
     /// When each collected row was last written by the moment, if that was after `rows_since`.
     rewritten: Map<Key, Timestamp>,
     /// The last write to collected rows between the moment and `rows_since`. If there is any, the
-    /// backup cannot tell what those rows were at the moment.
+    /// backup cannot tell what those rows were at the moment. If it has no such rows, any write counts.
     pub unknown_write: Option<Timestamp>,
 }
 
@@ -39,7 +39,8 @@ impl Moment {
         let sums = [&earlier, &later].map(|items| cluster::checksum_of(items));
         self.checksum = self.checksum.wrapping_add(sums[0]);
         self.whole_checksum = self.whole_checksum.wrapping_add(sums[0]).wrapping_add(sums[1]);
-        for item in later {
+        let unknown = if self.rows_since == Manifest::NO_ROWS { earlier } else { later };
+        for item in unknown {
             if let Item::Record(key, record) = item
                 && record.timestamp <= self.rows_since
                 && may_have_written(&key, &record)

@@ -48,10 +48,9 @@ pub async fn restore(
     }
     let moment = job.verify(&layers, top).await?;
     if let Some(written) = moment.unknown_write.filter(|_| !target.allow_no_keys) {
-        return Err(Error::KeysNotCovered {
-            backup: top.timestamp,
-            written,
-            since: top.rows_since,
+        return Err(match top.rows_since {
+            Manifest::NO_ROWS => Error::NoKeys(top.timestamp),
+            since => Error::KeysNotCovered { backup: top.timestamp, written, since },
         });
     }
 

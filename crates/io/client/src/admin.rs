@@ -61,11 +61,6 @@ impl RangeInfo {
         }
     }
 
-    /// Whether it has gone on without its majority, and has not been verified since.
-    pub fn was_revived(&self) -> bool {
-        self.status.route.descriptor.lost_after.is_some()
-    }
-
     /// Its exact bounds.
     pub fn span(&self) -> &Span {
         &self.status.route.descriptor.span

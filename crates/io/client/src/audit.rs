@@ -173,7 +173,9 @@ impl<C: Cluster> Client<C> {
         kind: ScanKind,
         via: Via,
     ) -> Result<(Scanned, Option<Span>), Error> {
-        let request = DataRequest::Scan { span: Box::new(span.clone()), at, kind }.into();
+        let request = DataRequest::Scan { span: Box::new(span.clone()), at, kind };
+        let request =
+            if self.is_salvaging { Request::Salvage(Box::new(request)) } else { request.into() };
         let response = self.cluster.call(request, via).await;
         match response.map_err(|failure| Error::from(failure).blaming("at"))? {
             Response::Scanned { next: Some(next), .. } if *next <= span.start => {

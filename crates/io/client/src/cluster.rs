@@ -71,12 +71,14 @@ pub trait Cluster {
 #[derive(Clone, Debug)]
 pub struct Client<C = Session> {
     pub(crate) cluster: C,
+    /// See [`Self::salvaging`].
+    pub(crate) is_salvaging: bool,
 }
 
 impl<C: Cluster> Client<C> {
     /// A client that sends its requests through `cluster`.
     pub fn over(cluster: C) -> Self {
-        Self { cluster }
+        Self { cluster, is_salvaging: false }
     }
 
     /// What it sends its requests through.

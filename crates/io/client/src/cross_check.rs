@@ -1,6 +1,6 @@
 //! The scans of a cross-check, which finds torn transactions. [`tally_ledger::cross_check`] has the logic.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tally_ledger::{
@@ -8,9 +8,11 @@ use tally_ledger::{
     cross_check::{CrossCheck, Exposure, Findings},
     keys, user_keys,
 };
-use tally_types::{Contents, Position, RangeRequest, Response, ScanKind, Scanned, Span, Timestamp};
+use tally_types::{
+    Contents, Descriptor, Position, RangeRequest, Response, ScanKind, Scanned, Span, Timestamp,
+};
 
-use crate::{Client, RangeInfo, Runtime, Via};
+use crate::{Client, Runtime, Via};
 
 const PARALLEL_SCANS: usize = 8;
 const PAGE_ROWS: u32 = 1000;
@@ -31,23 +33,23 @@ impl<C: Runtime> Client<C> {
     /// Checks that every transaction acknowledged so far has both its record and its rows. It reads
     /// all history, as a full backup does, and keeps about `max_bytes` in memory.
     pub async fn cross_check(&self, max_bytes: usize) -> Result<Findings, Error> {
-        self.cross_check_among(&[], max_bytes).await
+        self.cross_check_after(Timestamp::ZERO, &[], max_bytes).await
     }
 
-    /// The same, but it also asks for the action log's rows, and says if it cannot vouch for users' keys.
-    /// Both depend on which of `ranges`, which are all the cluster's, have been revived.
-    pub async fn cross_check_among(
+    /// The same for the transactions after `intact`, in a recovered cluster whose ranges are `ranges`. It
+    /// also asks for the action log's rows, and says if it cannot vouch for users' keys.
+    pub(crate) async fn cross_check_after(
         &self,
-        ranges: &[RangeInfo],
+        intact: Timestamp,
+        ranges: &[Arc<Descriptor>],
         max_bytes: usize,
     ) -> Result<Findings, Error> {
         let began = self.own_beginning().await?;
-        let ranges = Vec::from_iter(ranges.iter().map(|it| &*it.status.route.descriptor));
-        let (exposure, until) = (Exposure::new(&ranges, began), self.clock().await?.latest);
+        let (exposure, until) = (Exposure::new(ranges, began), self.clock().await?.latest);
 
         // Recent history comes first, while it has its versions. Only the nodes know how far back that is.
         let needed = exposure.keys_after.unwrap_or(until);
-        let (mut after, mut recent) = (began.min(until), Findings::default());
+        let (mut after, mut recent) = (began.max(intact).min(until), Findings::default());
         while after < until {
             let check = CrossCheck::recent(after, until, max_bytes, exposure);
             match self.run_check(check, Source::Versions).await {
@@ -59,7 +61,12 @@ impl<C: Runtime> Client<C> {
                 Err(error) => return Err(error),
             }
         }
-        let older = CrossCheck::older(after, max_bytes, exposure);
+        // If versions are missing, any use of users' keys, however old, casts doubt.
+        let first = if needed < after { Timestamp::ZERO } else { intact };
+        if after <= first {
+            return Ok(recent);
+        }
+        let older = CrossCheck::older(first, after, max_bytes, exposure);
         Ok(self.run_check(older, Source::UsersRows).await?.followed_by(recent))
     }
 

@@ -10,6 +10,7 @@
 //! | `store/seal` | The copy guard. |
 //! | `corrupt` | Says why release 0.1.0 did not trust the store. The next start sets the store aside. |
 //! | `suspect` | Says what damage stopped the last process. |
+//! | `recovery` | Says that `tallydb recover` has begun or finished here. See `data_dir/recovery.rs`. |
 //! | `damaged-N/` | A store, a log or an engine that was set aside. Only an operator deletes it. |
 //! | `salvaged-N/` | A log whose copy has taken its place, with every vote. Likewise. |
 //!
@@ -25,6 +26,8 @@
 //! And it names the node's peer address, which shows up a clone of the volume that is started elsewhere.
 //! The rollback of a whole volume keeps inodes and the address. That is for the
 //! [boot token](crate::boot_token) to show.
+
+mod recovery;
 
 use std::{
     fmt,
@@ -104,7 +107,8 @@ impl DataDir {
             File::open(path.join(".."))?.sync_all()?;
             let (_lock, is_guard_cleared) = (lock(&path.join("lock"))?, Mutex::new(false));
             let dir = Self { path: path.to_owned(), _lock, is_guard_cleared };
-            dir.check_identity(&format!("cluster {cluster:?}, node {node}"), STORED_FORMATS)?;
+            dir.refuse_unfinished_plan()?;
+            dir.check_identity(&owner(cluster, node), STORED_FORMATS)?;
             dir.set_aside_if_corrupt()?;
             anyhow::Ok(dir)
         };
@@ -220,18 +224,8 @@ impl DataDir {
     /// Checks that the data dir belongs to `me` and that this release can use it, and updates the
     /// `identity` file.
     fn check_identity(&self, me: &str, formats: Formats) -> anyhow::Result<()> {
-        let with_checksum =
-            |text: &str| format!("{text}\n{:08x}\n", crc32fast::hash(text.as_bytes()));
         let mut mark = FormatMark { holds: formats.writes, ready_for: formats.newest };
-        let sound = |text: &str| {
-            text.lines().next().filter(|line| with_checksum(line) == text).map(str::to_owned)
-        };
-        let (found, copy) = match ["identity", "identity.copy"].map(|it| read(&self.path.join(it)))
-        {
-            [Ok(Some(found)), Err(_)] if sound(&found).is_some() => (found, String::new()),
-            [Err(_), Ok(Some(copy))] if sound(&copy).is_some() => (String::new(), copy),
-            [found, copy] => (found?.unwrap_or_default(), copy?.unwrap_or_default()),
-        };
+        let (found, copy) = self.identity_files()?;
         let is_mine = |line: &String| FormatMark::parse(line).is_some_and(|(_, owner)| owner == me);
         if let Some(line) = &sound(&found).or_else(|| sound(&copy).filter(is_mine)) {
             let (old, owner) =
@@ -242,7 +236,20 @@ impl DataDir {
         } else {
             self.set_aside("the identity file was missing or damaged")?;
         }
-        let identity = with_checksum(&format!("{mark}, {me}"));
+        Ok(self.write_identity(&format!("{mark}, {me}"))?)
+    }
+
+    /// What `identity` and its copy hold. One that cannot be read is empty, if the other is sound.
+    fn identity_files(&self) -> io::Result<(String, String)> {
+        Ok(match ["identity", "identity.copy"].map(|it| read(&self.path.join(it))) {
+            [Ok(Some(found)), Err(_)] if sound(&found).is_some() => (found, String::new()),
+            [Err(_), Ok(Some(copy))] if sound(&copy).is_some() => (String::new(), copy),
+            [found, copy] => (found?.unwrap_or_default(), copy?.unwrap_or_default()),
+        })
+    }
+
+    fn write_identity(&self, line: &str) -> io::Result<()> {
+        let (identity, (found, copy)) = (with_checksum(line), self.identity_files()?);
         if identity != copy {
             self.write("identity.copy", &identity)?;
         }
@@ -312,6 +319,20 @@ impl fmt::Display for FormatMark {
             (holds, _) => write!(f, "format {holds}"),
         }
     }
+}
+
+/// How the `identity` file names a node.
+fn owner(cluster: &str, node: u16) -> String {
+    format!("cluster {cluster:?}, node {node}")
+}
+
+fn with_checksum(line: &str) -> String {
+    format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))
+}
+
+/// The line in an `identity` file, unless that is damaged.
+fn sound(text: &str) -> Option<String> {
+    text.lines().next().filter(|line| with_checksum(line) == text).map(str::to_owned)
 }
 
 /// A file's inode and time of creation. Only the kernel sets these, so no tool that copies files

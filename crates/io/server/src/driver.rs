@@ -83,6 +83,23 @@ pub struct Driver {
     pub replies: mpsc::UnboundedSender<TurnsReplies>,
 }
 
+/// A node's settings, with what its copy guard and its boot token say of its store.
+pub fn node_config(
+    config: &Config,
+    dir: &DataDir,
+    boot_token: Option<&TokenFile>,
+) -> io::Result<tally_node::Config> {
+    let (mut node, seal, is_guarded) = (config.node(), dir.seal()?, dir.copy_guard_matches()?);
+    // A cluster that never has a second node is wherever its user has copied it.
+    node.is_copy = !is_guarded && !config.is_alone;
+    node.has_moved = seal.address.is_some_and(|it| it != node.member.peer) && !config.is_alone;
+    node.sealed = seal.synced;
+    if let Some(file) = boot_token.filter(|_| is_guarded) {
+        node.boot_token = file.read()?;
+    }
+    Ok(node)
+}
+
 impl Driver {
     /// Opens the store and runs the node, on a new thread.
     pub fn start(self) {
@@ -123,22 +140,14 @@ impl Driver {
     }
 
     fn recover(&self) -> tally_storage::Result<(Node, Arc<Store>)> {
-        let mut config = self.config.node();
         let io_error = |error: io::Error| Error::Io(error.to_string());
         if let Some(reason) = self.dir.suspicion().filter(|reason| reason != UNREADABLE) {
             self.give_up_if_spared(&reason);
         }
-        let seal = self.dir.seal().map_err(io_error)?;
-        let is_guarded = self.dir.copy_guard_matches().map_err(io_error)?;
-        // A cluster that never has a second node is wherever its user has copied it.
-        let is_copy = !is_guarded && !self.config.is_alone;
-        config.has_moved =
-            seal.address.is_some_and(|it| it != self.address()) && !self.config.is_alone;
-        (config.is_copy, config.sealed) = (is_copy, seal.synced);
-        if let Some(file) = self.boot_token.as_ref().filter(|_| is_guarded) {
-            config.boot_token = file.read().map_err(io_error)?;
-        }
-        if is_guarded && config.boot_token.is_none() && seal.synced > 0 {
+        let config =
+            node_config(&self.config, &self.dir, self.boot_token.as_ref()).map_err(io_error)?;
+        let is_copy = config.is_copy;
+        if !is_copy && config.boot_token.is_none() && config.sealed > 0 {
             tracing::info!("there is no boot token, so each range must admit the store again");
         }
         if is_copy {

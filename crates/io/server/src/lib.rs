@@ -76,6 +76,7 @@ mod peer;
 mod port;
 mod process;
 pub mod proto;
+pub mod recover;
 mod sent;
 mod server;
 mod sessions;

@@ -27,6 +27,7 @@ mod manifest;
 mod options;
 mod ports;
 mod process;
+mod recover;
 mod security;
 mod waiting;
 

@@ -66,7 +66,7 @@ impl Lab {
         ensure!(manifest.nodes.len() < MAX_NODES.into(), "a lab has {MAX_NODES} nodes at most");
         ensure!(
             manifest.nodes.len() > 1,
-            "a cluster of one node never grows; `tallydb recover` moves its books to more nodes"
+            "a cluster of one node never grows; `lab recover --add 2` moves its books to more nodes"
         );
         let zones = 1..=manifest.zones;
         ensure!(zone.is_none_or(|it| zones.contains(&it)), "the zones are 1 to {}", zones.end());
@@ -95,7 +95,7 @@ impl Lab {
     }
 
     /// The lab's manifest, old or new, and its time servers' sockets if it had to claim its ports.
-    fn claim(&self, options: &Options) -> anyhow::Result<(Manifest, Vec<UdpSocket>)> {
+    pub(crate) fn claim(&self, options: &Options) -> anyhow::Result<(Manifest, Vec<UdpSocket>)> {
         if !Manifest::exists(&self.dir) {
             return Manifest::create(&self.dir, options);
         }
@@ -135,7 +135,7 @@ impl Lab {
     }
 
     /// Starts these nodes, and any dead time server: on one of `sockets`, if it is given one.
-    fn launch(
+    pub(crate) fn launch(
         &self,
         manifest: &mut Manifest,
         nodes: &[NodeId],

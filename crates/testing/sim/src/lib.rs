@@ -57,6 +57,7 @@ mod machine;
 mod nemesis;
 mod network;
 mod recording_client;
+mod recovery;
 mod rng;
 mod run;
 mod scale;

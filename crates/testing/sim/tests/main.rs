@@ -30,6 +30,7 @@ mod placement;
 mod put_back;
 mod readiness;
 mod reads_and_clocks;
+mod recoveries;
 mod regressions;
 mod rejoin;
 mod restore;

@@ -192,6 +192,12 @@ fn a_second_disk_lost_before_the_first_was_admitted_stops_a_range_of_three() {
     [N1, N2, N3].into_iter().for_each(|node| scene.start(node));
     scene.run_for(ms(20_000));
     assert_eq!(scene.leaseholder(ALICE), None);
+
+    // Nobody can tell that the two held nothing more than node 1 does. The operator must say so.
+    scene.recover(&[]).unwrap();
+    scene.settle();
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+    scene.verify();
 }
 
 #[test]

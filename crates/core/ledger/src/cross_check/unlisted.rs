@@ -2,56 +2,47 @@
 //!
 //! A general transaction's memo says how many users' keys it wrote, and as many versions must have its
 //! timestamp. But old versions and deletions are garbage-collected. So that count is checked only for
-//! recent history, which must reach back as far as any revived range may have lost a write.
+//! recent history, which must reach back as far as any recovered range may have lost a write.
 //!
 //! ```text
-//!   nothing was lost ───────────────┤ intact_through       something may be lost
+//!   nothing was lost ───────────────┤ lost_after           something may be lost
 //!   present values need records ─┤ counted_after     every version is counted
 //! ```
 //!
 //! If it does not reach that far, nothing can show that the transactions are whole, and they are *in doubt*.
 //! So is one that read a key without writing it, while a range with users' keys may have lost writes.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use tally_types::{Descriptor, Span, Timestamp};
 
 use crate::{actions, keys, user_keys};
 
-/// A log is not in the order of timestamps, so a lost write may be stamped below one that was kept.
-/// A leaseholder's floor follows its clock much more closely than this.
-const DISORDER: Duration = Duration::from_secs(1);
-
-/// What the revived ranges may have lost, of the writes that no memo lists.
+/// What the ranges of a recovered cluster may have lost, of the writes that no memo lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Exposure {
     /// A general transaction after this moment may have lost its record, or some of its keys.
     pub keys_after: Option<Timestamp>,
     /// A change to an account after this moment may have lost its row in the action log.
     actions_after: Option<Timestamp>,
-    /// What was read of users' keys between these moments may have been lost since.
-    lost_reads: Option<(Timestamp, Timestamp)>,
+    /// What was read of users' keys after this moment may have been lost since.
+    reads_after: Option<Timestamp>,
 }
 
 impl Exposure {
     /// `ranges` are all the cluster's. Its own history began at `began`: any before that was restored,
     /// and so has no old versions of users' keys, and may be older than the action log.
-    pub fn new(ranges: &[&Descriptor], began: Timestamp) -> Self {
-        let intact_through = |span: &Span| {
-            let holders = ranges.iter().filter(|it| it.span.overlaps(span));
-            holders.filter_map(|it| it.lost_after).min()
+    pub fn new(ranges: &[Arc<Descriptor>], began: Timestamp) -> Self {
+        let lost_after = |span: Span| {
+            let holders = ranges.iter().filter(|it| it.span.overlaps(&span));
+            holders.filter_map(|it| it.lost_after).min().map(|after| after.max(began))
         };
         let records = Span::of_prefix(user_keys::keys::RECORD_PREFIX);
         let of_general = [keys::span(), user_keys::keys::span(), records];
-        let lowest = of_general.iter().filter_map(intact_through).min();
-        let users = user_keys::keys::span();
-        let holders = ranges.iter().filter(|it| it.span.overlaps(&users));
-        let resumed =
-            holders.map(|it| it.gaps.last().map_or(Timestamp::ZERO, |gap| gap.resumed)).max();
         Self {
-            lost_reads: intact_through(&users).map(|end| began.max(end - DISORDER)).zip(resumed),
-            keys_after: lowest.map(|end| began.max(end - DISORDER)),
-            actions_after: intact_through(&actions::span_of_accounts()).map(|_| began),
+            keys_after: of_general.into_iter().filter_map(lost_after).min(),
+            actions_after: lost_after(actions::span_of_accounts()),
+            reads_after: lost_after(user_keys::keys::span()),
         }
     }
 
@@ -70,8 +61,8 @@ impl Exposure {
         traces: Traces,
         counted_after: Timestamp,
     ) -> Option<Timestamp> {
-        let may_rest_on_loss = traces.read_other_keys
-            && self.lost_reads.is_some_and(|(after, until)| after < at && at <= until);
+        let may_rest_on_loss =
+            traces.read_other_keys && self.reads_after.is_some_and(|after| after < at);
         // A deletion that lost its record leaves no trace. Any use of users' keys makes one possible.
         self.keys_after.filter(|after| {
             may_rest_on_loss
@@ -103,7 +94,7 @@ mod tests {
     const AFTER_10: Exposure = Exposure {
         keys_after: Some(Timestamp(10)),
         actions_after: Some(Timestamp(10)),
-        lost_reads: None,
+        reads_after: None,
     };
 
     #[test]

@@ -16,8 +16,9 @@ use crate::user_keys::{KeyRange, MAX_KEY_BYTES, TransactionBuilder, commit::is_g
 /// balanced.
 pub fn admit(request: &Request) -> Result<(), Invalid> {
     use DataRequest::{Commit, Read, Scan};
-    use RangeRequest::{Clock, Describe};
+    use RangeRequest::{Clock, Describe, Resume};
     match request {
+        Request::Salvage(read) if !read.is_write() => admit(&Request::Data((**read).clone())),
         Request::Data(Commit(transaction)) if is_general(transaction) => {
             let rebuilt = rebuild(transaction)?;
             require(rebuilt.as_ref() == Some(request), "ops", "are not a transaction's")
@@ -44,7 +45,11 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
             let sound = span.start < span.end && is_short(&span.start) && is_short(&span.end);
             require(sound, "span", "must end after it starts, within the key space")
         }
-        Request::Range(Describe(position) | Clock(position)) if is_users_key(position) => Ok(()),
+        Request::Range(Describe(position) | Clock(position) | Resume(position, _))
+            if is_users_key(position) =>
+        {
+            Ok(())
+        }
         Request::Directory(asked) => match &**asked {
             DirectoryRequest::Order(Order::Split(position)) if is_among_users(position) => Ok(()),
             DirectoryRequest::Lookup { from, limit } if is_users_key(from) => {

@@ -83,7 +83,7 @@ pub(crate) struct Mark {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct EngineRecord {
     /// The log had synced this before the engine was given the record.
-    mark: Mark,
+    pub(super) mark: Mark,
     cluster: Option<ClusterId>,
     /// The node has been ready on this store, so it has got back all that earlier stores held.
     was_ready: bool,
@@ -209,6 +209,63 @@ pub(crate) struct Contents {
     pub logs: Vec<(RangeId, StoredLog)>,
 }
 
+/// A store, as its log and its engine describe it.
+pub(super) struct Records {
+    pub in_log: Option<LogRecord>,
+    pub in_engine: Option<EngineRecord>,
+    /// How many batches the log has synced.
+    syncs: u64,
+    pub contents: Contents,
+}
+
+impl Records {
+    pub fn read(log: &dyn Log, engine: &dyn Engine) -> Result<Self> {
+        let (in_engine, states) = take_record::<Bytes>(engine.recover()?);
+        let in_engine = in_engine.map(|it| EngineRecord::decode(&it)).transpose()?;
+        let (in_log, logs) = take_record(log.recover()?);
+        let stored = in_log.unwrap_or_default();
+        let (in_log, syncs) = (LogRecord::read(log, &stored)?, BootToken::syncs_in(&stored));
+        let states = states.iter().map(|(_, state)| Ok(RangeState::decode(state)?));
+        let contents = Contents { states: states.collect::<Result<_>>()?, logs };
+        Ok(Self { in_log, in_engine, syncs, contents })
+    }
+
+    pub fn cluster(&self) -> Result<Option<ClusterId>> {
+        match self.clusters() {
+            (Some(log), Some(engine)) if log != engine => {
+                Err(Error::Corrupt("the log and the engine are from different clusters".into()))
+            }
+            (log, engine) => Ok(log.or(engine)),
+        }
+    }
+
+    /// Whether [`relabel`](crate::relabel) has written the engine, and has yet to empty the log.
+    pub fn is_half_relabelled(&self) -> bool {
+        let (log, engine) = self.clusters();
+        self.in_engine.is_some_and(|record| record.mark.count == 0) && log != engine
+    }
+
+    /// What shows that the store has forgotten something, if anything does.
+    pub fn loss(&self, config: &Config) -> Option<&'static str> {
+        find_loss(self.in_log.as_ref(), self.in_engine, self.proof(config), config)
+            .or_else(|| self.contents.has_gap().then_some("the engine is older than the log"))
+    }
+
+    fn proof(&self, config: &Config) -> Proof {
+        match (&self.in_log, self.in_engine) {
+            (Some(log), Some(engine)) => {
+                log.proof(config.boot_token, self.syncs, engine.mark.store)
+            }
+            _ => Proof::Absent,
+        }
+    }
+
+    fn clusters(&self) -> (Option<ClusterId>, Option<ClusterId>) {
+        let in_log = self.in_log.as_ref().and_then(|record| record.cluster);
+        (in_log, self.in_engine.and_then(|record| record.cluster))
+    }
+}
+
 /// The store's records, as they are kept up to date.
 #[derive(Debug)]
 pub(crate) struct Identity {
@@ -247,25 +304,15 @@ impl Identity {
         (run, now): (u32, Timestamp),
         rng: &mut impl Rng,
     ) -> Result<(Self, Contents)> {
-        let (in_engine, states) = take_record::<Bytes>(engine.recover()?);
-        let in_engine = in_engine.map(|it| EngineRecord::decode(&it)).transpose()?;
-        let (in_log, logs) = take_record(log.recover()?);
-        let stored = in_log.unwrap_or_default();
-        let (in_log, syncs) = (LogRecord::read(log, &stored)?, BootToken::syncs_in(&stored));
-        let states = states.iter().map(|(_, state)| Ok(RangeState::decode(state)?));
-        let mut contents = Contents { states: states.collect::<Result<_>>()?, logs };
-        let cluster = cluster_of(in_log.as_ref(), in_engine)?;
+        let records = Records::read(log, engine)?;
+        let (cluster, proof, loss) =
+            (records.cluster()?, records.proof(config), records.loss(config));
+        let Records { in_log, in_engine, syncs, mut contents } = records;
         if cluster.is_none() && !contents.states.is_empty() {
             contents.discard(log, engine)?;
         }
 
         let has_run = in_log.is_some();
-        let proof = match (&in_log, in_engine) {
-            (Some(record), Some(old)) => record.proof(config.boot_token, syncs, old.mark.store),
-            _ => Proof::Absent,
-        };
-        let loss = find_loss(in_log.as_ref(), in_engine, proof, config)
-            .or_else(|| contents.has_gap().then_some("the engine is older than the log"));
         let (store, was_ready) = match (in_engine, loss) {
             // A store with no range may still be a voter, in the right half of a split that it
             // missed. So it keeps its lineage, and does not count there as a lost disk.
@@ -458,19 +505,6 @@ impl Contents {
 fn take_record<T>(mut all: Vec<(RangeId, T)>) -> (Option<T>, Vec<(RangeId, T)>) {
     let place = all.iter().position(|(range, _)| *range == STORE_RECORD);
     (place.map(|place| all.remove(place).1), all)
-}
-
-fn cluster_of(
-    in_log: Option<&LogRecord>,
-    in_engine: Option<EngineRecord>,
-) -> Result<Option<ClusterId>> {
-    let in_engine = in_engine.and_then(|record| record.cluster);
-    match (in_log.and_then(|record| record.cluster), in_engine) {
-        (Some(log), Some(engine)) if log != engine => {
-            Err(Error::Corrupt("the log and the engine are from different clusters".into()))
-        }
-        (log, engine) => Ok(log.or(engine)),
-    }
 }
 
 /// What shows that the store has forgotten something, if anything does.

@@ -1,0 +1,110 @@
+//! What each command does to a range's state and to its data, whether a replica applies it or a
+//! recovery [replays](crate::replay) it.
+
+use std::sync::Arc;
+
+use tally_storage::Write;
+use tally_types::{Contents, Descriptor, Span, Timestamp, testhooks::reached};
+
+use crate::{Command, MergeData, RangeState};
+
+/// What a command has done that a running replica must act on.
+#[derive(Debug)]
+pub(crate) enum Transition {
+    /// A tenure has opened.
+    Opened,
+    /// A restore has taken the range on to other contents.
+    Advanced,
+    /// The store table may have changed.
+    Admission,
+    /// The range has closed for a merge.
+    Subsumed,
+    /// The range has split, and this is the right half.
+    Split(Box<RangeState>),
+    /// The range has taken over this right neighbour.
+    Absorbed(Arc<Descriptor>),
+    /// The range has given up these keys, in a log of format 9. They are still to be cleared.
+    GaveUp(Span),
+}
+
+impl RangeState {
+    /// Applies the command of the entry `self.applied`, and gives `write` what the engine must do.
+    pub(crate) fn apply(
+        &mut self,
+        command: Command,
+        mut write: impl FnMut(Write),
+    ) -> Option<Transition> {
+        let is_for_subsumed =
+            matches!(command, Command::Offer | Command::AbortMerge | Command::Revival(_));
+        assert!(!self.subsumed || is_for_subsumed, "a subsumed range logged {command:?}");
+        match command {
+            Command::Redo { opened, redo } => {
+                // Bounds change only between tenures, so this also shows that every key is in
+                // bounds.
+                assert_eq!(self.opened, Some(opened), "work of a tenure that is not open");
+                self.high = self.high.max(redo.high);
+                self.eras.write(self.applied.index);
+                if !redo.body.is_empty() && self.contents == Contents::Blank {
+                    self.contents = Contents::Written;
+                }
+                self.horizon = self.horizon.max(redo.horizon);
+                let changes = redo.apply_to(&mut self.locks);
+                if !changes.is_empty() {
+                    write(Write::Changes(changes));
+                }
+            }
+            Command::Open(proposed) | Command::OpenEra(proposed) => {
+                if !matches!(command, Command::Open(_)) {
+                    self.eras.begin(self.applied.index, proposed);
+                }
+                self.open(proposed);
+                return Some(Transition::Opened);
+            }
+            Command::Close(high) => self.close(high),
+            Command::Ceiling(time) => self.ceiling = self.ceiling.max(time),
+            Command::Pin => self.pin(),
+            Command::Advance(contents) if self.contents.leads_to(contents) => {
+                self.advance(contents);
+                return Some(Transition::Advanced);
+            }
+            Command::Advance(_) => reached("restore overtaken by a write"),
+            Command::Barrier => {}
+            Command::Closed(time) => self.closed = self.closed.max(time),
+            Command::Lanes(change) => self.lanes.apply(change),
+            Command::Revival(step) => return self.apply_revival(step).map(Transition::GaveUp),
+            Command::Adopt => self.end_licence(),
+            Command::Resume(at) => self.resume(at),
+            Command::Archive(step) => {
+                self.archive.apply(step, &self.descriptor.span).into_iter().for_each(write);
+            }
+            Command::Admit(admission) => {
+                self.stores.admit(admission, &self.descriptor);
+                return Some(Transition::Admission);
+            }
+            Command::Subsume => {
+                self.subsumed = true;
+                return Some(Transition::Subsumed);
+            }
+            Command::Offer => self.offer(),
+            Command::AbortMerge => {
+                reached(if self.offered { "merge undone after a refusal" } else { "merge undone" });
+                self.abort_merge();
+            }
+            Command::Refuse(generation) => self.refused = self.refused.max(generation),
+            Command::Split { at, id, pinned } => {
+                reached(if at.at == Timestamp::MAX { "range split" } else { "history split" });
+                return Some(Transition::Split(Box::new(self.split(at, id, pinned))));
+            }
+            Command::Absorb(merge_data) => {
+                reached("range absorbed");
+                let MergeData { state: right, chunks } = *merge_data;
+                let absorbed = right.descriptor.clone();
+                write(Write::Clear(absorbed.span.clone()));
+                chunks.into_iter().map(Write::Import).for_each(write);
+                self.absorb(right);
+                return Some(Transition::Absorbed(absorbed));
+            }
+        }
+        None
+    }
+}

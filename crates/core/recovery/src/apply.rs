@@ -1,0 +1,74 @@
+//! Carries out one store's part of a plan.
+
+use tally_node::{ClusterId, Config, relabel};
+use tally_range::RangeState;
+use tally_storage::{Engine, Log, Result, Write};
+use tally_types::{NodeId, RangeId, Span};
+
+use crate::{Inspection, Plan, PlannedRange, orphan};
+
+/// How [`apply`] has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Applied {
+    /// The store is of the new cluster.
+    Done,
+    /// The store is not as it was when it was inspected. Nothing was written.
+    Changed,
+}
+
+/// Gives a store to the plan's cluster. If this is interrupted, it must be called again before a node
+/// starts on the store. It must not be called once one has.
+pub fn apply(plan: &Plan, config: &Config, log: &dyn Log, engine: &dyn Engine) -> Result<Applied> {
+    let mut writes = Vec::new();
+    let store = Inspection::replaying(config, log, engine, &mut |write| writes.push(write))?;
+    if store.founded == Some(ClusterId::of(&plan.cluster)) && store.runs == 0 {
+        // The engine has the batch, and the log may have yet to be emptied.
+        writes.clear();
+    } else if plan.is_for(&store) {
+        for replica in orphan::extend(store.replicas, &plan.orphans, &mut |it| writes.push(it))? {
+            writes.extend(convert(plan, store.node, replica.state));
+        }
+        writes.extend(found_directory(plan, store.node));
+    } else {
+        return Ok(Applied::Changed);
+    }
+    relabel(&plan.cluster, writes, log, engine).map(|()| Applied::Done)
+}
+
+/// What becomes of one replica.
+fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
+    let (id, span) = (state.descriptor.id, state.descriptor.span.clone());
+    if id == RangeId::DIRECTORY {
+        return vec![Write::Clear(span), Write::State(id, None)];
+    }
+    let first = plan.ranges.partition_point(|range| range.span.end <= span.start);
+    let overlapping = plan.ranges[first..].iter().take_while(|it| it.span.start < span.end);
+    let is_taken = |it: &&PlannedRange| it.source.0 == id && it.holders.contains(&node);
+    let mut taken = overlapping.filter(is_taken).peekable();
+    if taken.peek().is_none() {
+        // It stays until a snapshot replaces it, in case the chosen replicas are lost before then.
+        state.outdate();
+        return vec![state.save()];
+    }
+    let (mut writes, mut start) = (vec![Write::State(id, None)], span.start);
+    let unless_empty = |span: Span| (span.start < span.end).then_some(Write::Clear(span));
+    for range in taken {
+        writes.extend(unless_empty(Span { start, end: range.span.start.clone() }));
+        let mut part = state.clone();
+        part.adopt(&plan.adoption, (range.id, range.span.clone()), &range.voters, range.lost_after);
+        writes.push(part.save());
+        start = range.span.end.clone();
+    }
+    writes.extend(unless_empty(Span { start, end: span.end }));
+    writes
+}
+
+/// The old directory may have gone back in time, with its routes, its grants and its tokens. The new one
+/// has none, and learns of the nodes and ranges from their reports.
+fn found_directory(plan: &Plan, node: NodeId) -> Option<Write> {
+    let [mut state, _] = RangeState::founding(&plan.directory);
+    let span = state.descriptor.span.clone();
+    state.adopt(&plan.adoption, (RangeId::DIRECTORY, span), &plan.directory, None);
+    plan.directory.contains(&node).then(|| state.save())
+}

@@ -1,0 +1,283 @@
+//! The plan of a recovery: the new cluster's ranges, and the store that each is taken from.
+
+mod cover;
+mod refusal;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tally_range::{Adoption, RangeState, Replayed};
+use tally_types::{Descriptor, LogPoint, MIN_VOTERS, NodeId, RangeId, Span, Timestamp};
+
+use self::cover::{Piece, cover, in_raft_order, is_same};
+pub use self::refusal::Refusal;
+use crate::{Inspection, OrphanLog, orphan};
+
+/// A cluster of one grows to at most this many voters. More nodes can join it afterwards.
+const MAX_VOTERS: usize = 5;
+
+/// What the operator says.
+#[derive(Clone, Debug, Default)]
+pub struct Orders {
+    /// The nodes whose disks are gone, or are not to be used.
+    pub lost: BTreeSet<NodeId>,
+    /// New nodes, for a cluster of one to grow onto.
+    pub added: BTreeSet<NodeId>,
+}
+
+/// How some stopped stores become a new cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The old cluster's name.
+    pub parent: String,
+    /// The new cluster's name.
+    pub cluster: String,
+    /// The [digest](Inspection::digest) of each store that was inspected.
+    pub stores: BTreeMap<NodeId, u128>,
+    /// The voters of the directory, which begins empty.
+    pub directory: Vec<NodeId>,
+    /// All other ranges, in key order.
+    pub ranges: Vec<PlannedRange>,
+    /// The logs that stores must replay after their own.
+    pub orphans: Vec<OrphanLog>,
+    /// What all ranges begin with.
+    pub adoption: Adoption,
+}
+
+/// One range of the new cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlannedRange {
+    /// Its id, which is its source's if it starts where that does.
+    pub id: RangeId,
+    /// Its positions, which are some or all of its source's.
+    pub span: Span,
+    /// Its voters, in order.
+    pub voters: Vec<NodeId>,
+    /// The range that it is taken from, and the end of that range's best log.
+    pub source: (RangeId, LogPoint),
+    /// The voters whose stores have that log. There is at least one.
+    pub holders: Vec<NodeId>,
+    /// It may lack acknowledged writes from after this moment. `None` if it has them all.
+    pub lost_after: Option<Timestamp>,
+}
+
+impl Plan {
+    /// Plans a cluster named `cluster`. The order of the inspections does not matter.
+    pub fn new(
+        cluster: String,
+        inspections: &[Inspection],
+        orders: &Orders,
+    ) -> Result<Self, Refusal> {
+        let stores = inspections.iter().map(|it| (it.node, it.digest())).collect();
+        let orphans = later_orphans(inspections);
+        let extend = |store: &Inspection| {
+            let replicas = orphan::extend(store.replicas.clone(), &orphans, &mut drop);
+            let replicas = replicas.map_err(|error| Refusal::Orphan(error.to_string()))?;
+            Ok(Inspection { replicas, ..store.clone() })
+        };
+        let inspections = &inspections.iter().map(extend).collect::<Result<Vec<_>, _>>()?;
+        let survivors = Survivors::new(inspections, orders)?;
+        let [directory, data] = RangeState::founding(&[]).map(|state| state.descriptor);
+        let replicas = survivors.replicas().map(|(_, replica)| replica);
+        let replicas = Vec::from_iter(replicas.filter(|it| it.state.descriptor.id != directory.id));
+        let pieces = cover(&data.span, &replicas);
+
+        // A node that is neither here nor lost may have the missing keys, so that is said first.
+        let sources = pieces.iter().flatten().map(|piece| &piece.source.state.descriptor);
+        let voters = sources.flat_map(|it| it.voters.iter().chain(&it.outgoing));
+        survivors.account_for(
+            inspections.iter().flat_map(|it| it.seeds.iter().chain(&it.peers)).chain(voters),
+        )?;
+
+        let ids = replicas.iter().map(|it| it.state.descriptor.id.0);
+        let mut unused_ids = (ids.max().unwrap_or(data.id.0) + 1..).map(RangeId);
+        let pieces = pieces.map_err(Refusal::NoReplica)?;
+        let ranges = pieces.iter().map(|piece| survivors.plan_range(piece, &mut unused_ids));
+        let ranges = ranges.collect::<Result<Vec<_>, _>>()?;
+
+        // Even if nothing was lost, the old cluster may run on, as it does beside a rehearsal.
+        let least_closed = pieces.iter().map(|piece| piece.source.state.intact_through()).min();
+        let intact_through = ranges.iter().filter_map(|it| it.lost_after).min().or(least_closed);
+        let states = survivors.replicas().map(|(_, replica)| &replica.state);
+        let parent = inspections[0].cluster.clone();
+        let adoption =
+            Adoption::new(states, &parent, intact_through.expect("some range holds the data"));
+        Ok(Self {
+            parent,
+            cluster,
+            stores,
+            directory: survivors.directory_voters(&ranges),
+            ranges,
+            orphans,
+            adoption,
+        })
+    }
+
+    /// Whether the plan was made from this store, as it is now.
+    pub fn is_for(&self, store: &Inspection) -> bool {
+        self.stores.get(&store.node) == Some(&store.digest())
+    }
+
+    /// The moment after which an acknowledged write may be lost, if any may be.
+    pub fn lost_after(&self) -> Option<Timestamp> {
+        self.ranges.iter().filter_map(|range| range.lost_after).min()
+    }
+
+    /// The voters that have no inspected store, and so must start empty.
+    pub fn empty_voters(&self) -> BTreeSet<NodeId> {
+        let voters = self.ranges.iter().flat_map(|range| &range.voters).copied();
+        voters.filter(|node| !self.stores.contains_key(node)).collect()
+    }
+}
+
+/// The best orphan of each range, if that goes further than every replica of the range.
+fn later_orphans(inspections: &[Inspection]) -> Vec<OrphanLog> {
+    let states = inspections.iter().flat_map(|it| &it.replicas).map(|it| &it.state);
+    let orphans = inspections.iter().flat_map(|it| &it.orphans);
+    let logs = orphans.map(|it| (it.range, it.last(), Some(it)));
+    let mut logs =
+        Vec::from_iter(logs.chain(states.map(|it| (it.descriptor.id, it.applied, None))));
+    // The last of each range's is the best.
+    logs.sort_by_key(|(range, last, orphan)| {
+        (*range, in_raft_order(*last), orphan.is_none(), orphan.map(|it| it.entries.len()))
+    });
+    let best = BTreeMap::from_iter(logs.into_iter().map(|(range, _, orphan)| (range, orphan)));
+    best.into_values().flatten().cloned().collect()
+}
+
+/// The inspections of one cluster's stores, one for each node.
+struct Survivors<'a> {
+    stores: BTreeMap<NodeId, &'a Inspection>,
+    by_range: BTreeMap<RangeId, Vec<(&'a Inspection, &'a Replayed)>>,
+    orders: &'a Orders,
+}
+
+impl<'a> Survivors<'a> {
+    fn new(inspections: &'a [Inspection], orders: &'a Orders) -> Result<Self, Refusal> {
+        let first = inspections.first().ok_or(Refusal::NoStore)?;
+        let first_founded = inspections.iter().find(|it| it.founded.is_some()).unwrap_or(first);
+        let mut stores = BTreeMap::new();
+        for store in inspections {
+            let name = |it: &Inspection| (it.node, it.cluster.clone());
+            if store.cluster != first.cluster {
+                return Err(Refusal::TwoClusters([name(first), name(store)]));
+            }
+            if store.founded.is_some() && store.founded != first_founded.founded {
+                return Err(Refusal::Namesakes([first_founded.node, store.node]));
+            }
+            if stores.insert(store.node, store).is_some() {
+                return Err(Refusal::InspectedTwice(store.node));
+            }
+            if orders.lost.contains(&store.node) || orders.added.contains(&store.node) {
+                return Err(Refusal::NotEmpty(store.node));
+            }
+        }
+        let mut by_range = BTreeMap::<_, Vec<_>>::new();
+        for store in stores.values().copied() {
+            for replica in &store.replicas {
+                by_range.entry(replica.state.descriptor.id).or_default().push((store, replica));
+            }
+        }
+        Ok(Self { stores, by_range, orders })
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = (&'a Inspection, &'a Replayed)> {
+        self.by_range.values().flatten().copied()
+    }
+
+    fn account_for<'n>(&self, nodes: impl Iterator<Item = &'n NodeId>) -> Result<(), Refusal> {
+        let Orders { lost, added } = self.orders;
+        let unknown = nodes.copied().filter(|node| {
+            !self.stores.contains_key(node) && !lost.contains(node) && !added.contains(node)
+        });
+        let unknown = BTreeSet::from_iter(unknown);
+        if unknown.is_empty() { Ok(()) } else { Err(Refusal::Unaccounted(unknown)) }
+    }
+
+    fn plan_range(
+        &self,
+        Piece { span, source }: &Piece,
+        unused_ids: &mut impl Iterator<Item = RangeId>,
+    ) -> Result<PlannedRange, Refusal> {
+        let RangeState { descriptor, applied, .. } = &source.state;
+        let holders = self.by_range[&descriptor.id].iter().filter(|(_, it)| is_same(it, source));
+        let mut holders = Vec::from_iter(holders.map(|(store, _)| store.node));
+        let voters = self.voters(descriptor, &holders)?;
+        holders.retain(|node| voters.contains(node));
+        let id = match span.start == descriptor.span.start {
+            true => descriptor.id,
+            false => unused_ids.next().expect("there is always another id"),
+        };
+        let is_exposed = *span != descriptor.span || !self.has_every_commit(source);
+        // An earlier recovery may have left it so, and never have been verified.
+        let lost_after = is_exposed
+            .then(|| source.state.intact_through())
+            .into_iter()
+            .chain(descriptor.lost_after)
+            .min();
+        let (span, source) = (span.clone(), (descriptor.id, *applied));
+        Ok(PlannedRange { id, span, voters, source, holders, lost_after })
+    }
+
+    /// The voters that the range had or was moving to, with one of `holders` among them.
+    fn voters(&self, range: &Descriptor, holders: &[NodeId]) -> Result<Vec<NodeId>, Refusal> {
+        let (mut voters, added) = (range.voters.clone(), &self.orders.added);
+        if let Some(node) = voters.iter().find(|node| added.contains(node)) {
+            return Err(Refusal::NotNew(*node));
+        }
+        if !voters.iter().any(|node| holders.contains(node)) {
+            // Only a learner or a leaver has the best log. It takes the place of a lost voter, if any.
+            let place = voters.iter().position(|node| !self.stores.contains_key(node));
+            voters[place.unwrap_or(0)] = holders[0];
+        }
+        let count = voters.len() + added.len();
+        if !added.is_empty() && voters.len() >= MIN_VOTERS {
+            return Err(Refusal::NotAlone);
+        }
+        if (2..MIN_VOTERS).contains(&count) || (!added.is_empty() && count > MAX_VOTERS) {
+            return Err(Refusal::Voters(count));
+        }
+        voters.extend(added);
+        voters.sort();
+        Ok(voters)
+    }
+
+    /// As many as the first range has. Seeds come first, since a node that is empty, or has a new address,
+    /// can reach no others until the directory serves.
+    fn directory_voters(&self, ranges: &[PlannedRange]) -> Vec<NodeId> {
+        let (first, needed) =
+            (&ranges[0], BTreeSet::from_iter(ranges.iter().flat_map(|it| &it.voters)));
+        let is_seed = |node: &NodeId| self.stores.values().all(|store| store.seeds.contains(node));
+        let mut voters = Vec::from_iter(needed.into_iter().chain(self.stores.keys()).copied());
+        voters.sort_by_key(|node| (!is_seed(node), !first.voters.contains(node), *node));
+        voters.dedup();
+        voters.truncate(first.voters.len());
+        if !voters.iter().any(|node| self.stores.contains_key(node)) {
+            voters[first.voters.len() - 1] = first.holders[0];
+        }
+        voters.sort();
+        voters
+    }
+
+    /// Whether the best log of a range has all that was ever committed for its span. It has if most
+    /// voters are here on stores that the range admitted, since each commit is on one of those.
+    fn has_every_commit(&self, best: &Replayed) -> bool {
+        let Descriptor { id, voters, outgoing, .. } = &*best.state.descriptor;
+        let remembers = |node: &&NodeId| {
+            self.by_range[id].iter().any(|(store, replica)| {
+                let is_admitted = |id| best.state.has_admitted_lineage(store.node, id);
+                store.node == **node
+                    && !replica.is_cut_short
+                    && store.store.is_some_and(is_admitted)
+            })
+        };
+        let has_majority =
+            |set: &&Vec<NodeId>| 2 * set.iter().filter(remembers).count() > set.len();
+        // The neighbour that was to absorb a subsumed range may have done so, and served its keys.
+        best.is_proven()
+            && !best.state.subsumed
+            && [voters, outgoing].iter().filter(|set| !set.is_empty()).all(has_majority)
+    }
+}

@@ -1,0 +1,59 @@
+//! Why there is no plan, in words for the operator.
+
+use std::collections::BTreeSet;
+
+use tally_types::{NodeId, Span};
+
+/// Why the stores and the operator's orders allow no plan. Each message says what to do.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it is")]
+pub enum Refusal {
+    #[error("no disk was inspected. If none is left, restore a backup into a new cluster")]
+    NoStore,
+    #[error(
+        "the disks are of different clusters: node {}'s is of {:?}, and node {}'s of {:?}. \
+         Leave out those of the wrong one, and name their nodes in --lost",
+        .0[0].0, .0[0].1, .0[1].0, .0[1].1
+    )]
+    TwoClusters([(NodeId, String); 2]),
+    #[error(
+        "the disks of nodes {} and {} are of different clusters that have one name. \
+         Leave out those of the wrong one, and name their nodes in --lost",
+        .0[0], .0[1]
+    )]
+    Namesakes([NodeId; 2]),
+    #[error("there are two inspections of node {0}. Give only the latest of its newest disk")]
+    InspectedTwice(NodeId),
+    #[error(
+        "node {0} was inspected, and is also named as lost or new. To use its disk, take it out of \
+         --lost and --add. Otherwise leave its inspection out"
+    )]
+    NotEmpty(NodeId),
+    #[error(
+        "these nodes are neither inspected nor lost: {}. They may have commits that no other has. \
+         Inspect each that has a disk. Name the rest in --lost, even if they were decommissioned",
+        list(.0)
+    )]
+    Unaccounted(BTreeSet<NodeId>),
+    #[error(
+        "no inspected disk has any replica of {} part(s) of the data, from the key {:?} on. If a node \
+         in --lost has a disk or a copy of one, however old, inspect that too. Otherwise restore a \
+         backup into a new cluster",
+        .0.len(), .0[0].start.key
+    )]
+    NoReplica(Vec<Span>),
+    #[error("a log that has outlived its replica cannot be replayed: {0}")]
+    Orphan(String),
+    #[error("node {0} is a voter already, so take it out of --add")]
+    NotNew(NodeId),
+    #[error(
+        "--add is only for a cluster of one. To add nodes to this one, start them once it serves"
+    )]
+    NotAlone,
+    #[error("a range would have {0} voters. Name nodes in --add so that it has three to five")]
+    Voters(usize),
+}
+
+fn list(nodes: &BTreeSet<NodeId>) -> String {
+    Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
+}

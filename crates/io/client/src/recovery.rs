@@ -1,0 +1,94 @@
+//! The gate of a recovered cluster, which stays shut until its transactions are shown to be whole.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_ledger::{Error, cross_check::Findings};
+use tally_types::{Gap, Position, RangeRequest, Response, Span, Timestamp};
+
+use crate::{Client, Cluster, Runtime, Via, cluster::WINDOW};
+
+/// What the gate has found of a recovered cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verification {
+    /// The cluster was not made by a recovery.
+    NotRecovered,
+    /// It is open. There are no findings if an earlier call had verified it.
+    Open(Gap, Option<Findings>),
+    /// Some transaction is torn or in doubt, so it stays shut for good. Its books are as they were up to
+    /// the start of the gap.
+    Shut(Gap, Findings),
+}
+
+impl<C: Cluster + Clone> Client<C> {
+    /// A client whose scans a recovered cluster serves even while it is shut. They may then show parts
+    /// of torn transactions.
+    pub fn salvaging(&self) -> Self {
+        Self { is_salvaging: true, ..self.clone() }
+    }
+}
+
+impl<C: Runtime> Client<C> {
+    /// Cross-checks a recovered cluster, in about `max_bytes` of memory, and opens it if nothing is torn
+    /// or in doubt. If this is cut short, the same call finishes the work.
+    pub async fn verify_recovery(&self, max_bytes: usize) -> Result<Verification, Error> {
+        let Some(gap) = self.last_gap().await? else { return Ok(Verification::NotRecovered) };
+        let findings = match gap.resumed {
+            Timestamp::MAX => Some(self.cross_check_gap(gap, max_bytes).await?),
+            _ => None,
+        };
+        if let Some(findings) = findings.clone().filter(|it| it.go_back_to().is_some()) {
+            return Ok(Verification::Shut(gap, findings));
+        }
+        // The directory's range goes first, and its log decides between rivals. From then on the others
+        // may be open and written to, so they could not be checked again.
+        let now = self.clock().await?.latest.max(gap.intact_through.next());
+        let gap = self.resume(Position::first(), now).await?.0;
+        let pieces = stream::iter(self.pieces(Span::of_schemas()).await);
+        let resume_all = async |Span { mut start, end }| {
+            while start < end {
+                start = self.resume(start, gap.resumed).await?.1;
+            }
+            Ok::<_, Error>(())
+        };
+        pieces.map(resume_all).buffer_unordered(WINDOW).try_collect::<()>().await?;
+        Ok(Verification::Open(gap, findings))
+    }
+
+    /// The *cut* of a recovered cluster that is shut: its books are as they were up to this moment.
+    /// `None` for any other cluster.
+    pub async fn cut(&self) -> Result<Option<Timestamp>, Error> {
+        // This range is asked because it serves while the directory is down.
+        let range = self.describe(Span::of_schemas().start, Via::RouteWithRetries).await?;
+        let gap = range.status.route.descriptor.gaps.last().copied();
+        Ok(gap.filter(|gap| gap.resumed == Timestamp::MAX).map(|gap| gap.intact_through))
+    }
+
+    async fn cross_check_gap(&self, gap: Gap, max_bytes: usize) -> Result<Findings, Error> {
+        // Only leaseholders are asked, since the directory's list may be incomplete.
+        let (mut ranges, mut position) = (Vec::new(), Span::of_schemas().start);
+        while position < Position::last() {
+            let range = self.describe(position, Via::RouteWithRetries).await?;
+            position = range.span().end.clone();
+            ranges.push(range.status.route.descriptor);
+        }
+        self.salvaging().cross_check_after(gap.intact_through, &ranges, max_bytes).await
+    }
+
+    /// The gap of the recovery that made this cluster, if one did.
+    async fn last_gap(&self) -> Result<Option<Gap>, Error> {
+        let directory = self.describe(Position::first(), Via::Route).await?;
+        Ok(directory.status.route.descriptor.gaps.last().copied())
+    }
+
+    /// Opens one range. Returns its gap, and where it ends.
+    async fn resume(&self, position: Position, at: Timestamp) -> Result<(Gap, Position), Error> {
+        let request = RangeRequest::Resume(position.clone(), at).into();
+        let Response::Routes(routes) = self.cluster.call(request, Via::RouteWithRetries).await?
+        else {
+            return Err(Error::Unintelligible);
+        };
+        let mut ranges = routes.iter().map(|route| &route.descriptor);
+        let range = ranges.find(|it| it.span.contains(&position) && !it.is_unverified());
+        let opened = range.and_then(|it| Some((*it.gaps.last()?, it.span.end.clone())));
+        opened.ok_or(Error::Unintelligible)
+    }
+}

@@ -1,0 +1,100 @@
+//! What `tallydb recover` does to a data dir's own files.
+//!
+//! The file `recovery` says whether a plan is half applied, and names the cluster that it was made from.
+//! It is written before the store is touched, so no node starts on a store that is of two clusters.
+
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::geteuid;
+use tally_types::{Member, STORED_FORMATS};
+
+use super::{DataDir, FormatMark, Seal, fingerprint, lock, owner, read, sound};
+
+const FILE: &str = "recovery";
+const UNFINISHED: &str = "applying a plan of ";
+const FINISHED: &str = "applied a plan of ";
+
+/// The last plan that was applied to a data dir.
+#[derive(Debug)]
+pub struct LastPlan {
+    /// The cluster that it was made from.
+    pub parent: String,
+    pub is_finished: bool,
+}
+
+impl DataDir {
+    /// Locks a data dir that holds a store, and changes nothing in it.
+    pub fn open_stopped(path: &Path) -> anyhow::Result<Self> {
+        let has_store = path.join("store").try_exists()?;
+        ensure!(
+            has_store,
+            "it holds no store. If this node's disk is gone, name the node in --lost"
+        );
+        ensure!(
+            fs::metadata(path)?.uid() == geteuid().as_raw(),
+            "another user owns it, and could not use the files that this would write. Run it as that user"
+        );
+        let is_corrupt = path.join("corrupt").try_exists()?;
+        ensure!(!is_corrupt, "its store is marked as corrupt, so name this node in --lost");
+        let _lock = lock(&path.join("lock")).context("stop the node first")?;
+        Ok(Self { path: path.to_owned(), _lock, is_guard_cleared: false.into() })
+    }
+
+    /// Whether it belongs to this node of this cluster. Fails if this release cannot use it.
+    pub fn belongs_to(&self, cluster: &str, node: u16) -> anyhow::Result<bool> {
+        Ok(self.owner()? == owner(cluster, node))
+    }
+
+    /// The cluster and the node that it belongs to, in words.
+    pub fn owner(&self) -> anyhow::Result<String> {
+        let (found, copy) = self.identity_files()?;
+        let line = sound(&found)
+            .or_else(|| sound(&copy))
+            .context("both `identity` files are damaged, so name this node in --lost")?;
+        let (mark, owner) =
+            FormatMark::parse(&line).with_context(|| format!("it is marked `{line}`"))?;
+        mark.admit(STORED_FORMATS)?;
+        Ok(owner.into())
+    }
+
+    /// Differs for every copy of the store's files.
+    pub fn store_fingerprint(&self) -> io::Result<String> {
+        fingerprint(&fs::File::open(self.store())?)
+    }
+
+    pub fn last_plan(&self) -> anyhow::Result<Option<LastPlan>> {
+        let Some(text) = read(&self.path.join(FILE))? else { return Ok(None) };
+        let (parent, is_finished) =
+            match (text.strip_prefix(FINISHED), text.strip_prefix(UNFINISHED)) {
+                (Some(parent), _) => (parent, true),
+                (_, Some(parent)) => (parent, false),
+                _ => bail!("the file `{FILE}` is damaged"),
+            };
+        Ok(Some(LastPlan { parent: parent.into(), is_finished }))
+    }
+
+    /// Fails if a plan is half applied.
+    pub(super) fn refuse_unfinished_plan(&self) -> anyhow::Result<()> {
+        let text = read(&self.path.join(FILE))?.unwrap_or_default();
+        ensure!(!text.starts_with(UNFINISHED), "`recover apply` was cut short here; run it again");
+        Ok(())
+    }
+
+    /// Keeps nodes from starting here, until [`Self::finish_plan`].
+    pub fn begin_plan(&self, parent: &str) -> io::Result<()> {
+        self.write(FILE, &format!("{UNFINISHED}{parent}"))
+    }
+
+    /// Gives the data dir to a new cluster, in which its store is no copy and has no past.
+    pub fn relabel(&self, cluster: &str, node: &Member) -> io::Result<()> {
+        let mark = FormatMark { holds: STORED_FORMATS.writes, ready_for: STORED_FORMATS.newest };
+        self.write_identity(&format!("{mark}, {}", owner(cluster, node.id.0)))?;
+        self.clear_suspicion()?;
+        self.renew_copy_guard(&Seal { synced: 0, address: Some(node.peer.clone()) })
+    }
+
+    pub fn finish_plan(&self, parent: &str) -> io::Result<()> {
+        self.write(FILE, &format!("{FINISHED}{parent}"))
+    }
+}

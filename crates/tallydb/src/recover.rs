@@ -1,0 +1,218 @@
+//! `tallydb recover`.
+
+mod files;
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tally_client::{Client, Error, Invalid, Verification};
+use tally_recovery::{Orders, Plan};
+use tally_server::{
+    ConfigArgs,
+    recover::{self, BoundPlan},
+};
+use tally_types::NodeId;
+
+use crate::{
+    exit::No,
+    output::{Output, time},
+    remote::{Remote, Verb},
+    torn,
+};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Step 1, on each stopped node that has its disk: list its replicas in a file. No data is changed
+    Inspect {
+        /// The file to write, or `-` for standard output
+        #[arg(long, value_name = "FILE", default_value = "-")]
+        out: PathBuf,
+        #[command(flatten)]
+        config: ConfigArgs,
+    },
+    /// Step 2, once, anywhere: choose the newest replicas, and draw the new cluster's name
+    Plan(PlanArgs),
+    /// Step 3, on each node that was inspected: give its disk to the new cluster. There is no way back
+    Apply {
+        /// The file that `recover plan` wrote, or `-` for standard input
+        #[arg(long, value_name = "FILE")]
+        plan: PathBuf,
+        #[command(flatten)]
+        config: ConfigArgs,
+    },
+    /// Step 4, once every node runs under the new name: open the cluster, if no transaction is torn
+    ///
+    /// On a secure cluster it needs the root token, since the old cluster's other tokens are gone.
+    Verify(Remote<Verify>),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct PlanArgs {
+    /// The files that `recover inspect` wrote
+    #[arg(required = true, value_name = "INSPECTION")]
+    inspections: Vec<PathBuf>,
+    /// The nodes whose disks are gone, such as 1,2,3
+    #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id())]
+    lost: Vec<u16>,
+    /// For a cluster of one: two to four new nodes, which become its other voters
+    #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id())]
+    add: Vec<u16>,
+    /// What the new cluster's name begins with [default: as the old one's]
+    #[arg(long)]
+    name: Option<String>,
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+fn node_id() -> clap::builder::RangedI64ValueParser<u16> {
+    clap::value_parser!(u16).range(1..i64::from(NodeId::LIMIT))
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Inspect { out, config: ConfigArgs(config) } => {
+            let inspected = recover::inspect(&config)?;
+            files::write(&out, &inspected)?;
+            let store = &inspected.inspection;
+            eprintln!("Node {} has {} replicas.", store.node, store.replicas.len());
+            eprintln!("Do not start it, or reboot its machine, until you have applied the plan.");
+            Ok(())
+        }
+        Command::Plan(args) => plan(args),
+        Command::Apply { plan, config: ConfigArgs(config) } => {
+            let plan: BoundPlan = files::read(&plan)?;
+            recover::apply(&config, &plan)?;
+            println!("Node {} is now of the new cluster. Its file needs:", config.id);
+            println!("cluster = {:?}", plan.plan.cluster);
+            Ok(())
+        }
+        Command::Verify(remote) => remote.run(),
+    }
+}
+
+fn plan(args: PlanArgs) -> anyhow::Result<()> {
+    let is_file = args.out != Path::new(files::STANDARD);
+    ensure!(is_file, Invalid::new("--out", "must be a file"));
+    let inspected = args.inspections.iter().map(|path| files::read(path));
+    let inspected = inspected.collect::<anyhow::Result<Vec<_>>>()?;
+    let nodes = |ids: Vec<u16>| ids.into_iter().map(NodeId).collect();
+    let orders = Orders { lost: nodes(args.lost), added: nodes(args.add) };
+    let mut plan = recover::plan(&inspected, &orders, args.name.as_deref())?;
+    if args.out.try_exists()? {
+        // Each plan has another name, and some disks may have been given this one's.
+        let is_same = |old: &BoundPlan| old.differs_only_in_name(&plan);
+        plan = files::read(&args.out).ok().filter(is_same).with_context(|| {
+            format!(
+                "{} exists, and is not this plan. Delete it, or give another --out. If it was applied \
+                 to any disk, inspect that disk again first",
+                args.out.display()
+            )
+        })?;
+    } else {
+        files::write(&args.out, &plan)?;
+    }
+    let plan = &plan.plan;
+    let json = json!({
+        "cluster": plan.cluster, "ranges": plan.ranges.len(),
+        "apply_on": Vec::from_iter(plan.stores.keys()), "start_empty": plan.empty_voters(),
+        "lost_after": plan.lost_after().map(|it| it.to_string()),
+    });
+    args.output.print(describe(plan), json)
+}
+
+/// What a plan may lose.
+pub fn losses(plan: &Plan) -> String {
+    let (all, exposed) =
+        (plan.ranges.len(), plan.ranges.iter().filter(|it| it.lost_after.is_some()));
+    match plan.lost_after() {
+        None => "Every range has all its commits.".into(),
+        Some(after) => format!(
+            "{} of {all} ranges may lack commits from after {}. None from before is lost.",
+            exposed.count(),
+            time(after)
+        ),
+    }
+}
+
+fn describe(plan: &Plan) -> String {
+    let list =
+        |nodes: BTreeSet<NodeId>| Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",");
+    let mut lines = vec![losses(plan)];
+    lines.push(format!("Apply the plan on nodes {}.", list(plan.stores.keys().copied().collect())));
+    if !plan.empty_voters().is_empty() {
+        lines.push(format!("Nodes {} must start on empty disks.", list(plan.empty_voters())));
+    }
+    lines.push(format!("Every node's file then needs:\ncluster = {:?}", plan.cluster));
+    lines.join("\n")
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Verify {}
+
+impl Verb for Verify {
+    fn is_diagnostic(&self) -> bool {
+        true
+    }
+
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let verification = client.verify_recovery(torn::MEMORY_BYTES).await.map_err(explain)?;
+        report(verification, output)
+    }
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    let advice = match &error {
+        Error::Denied(_) => "the old cluster's tokens are gone, so use the root token",
+        error if error.is_passing() => {
+            "not every range serves yet. Each waits for all of its voters, and for the empty ones to \
+             copy it. Start every node under the new name, and run this again"
+        }
+        _ => return error.into(),
+    };
+    anyhow::Error::from(error).context(advice)
+}
+
+/// Prints what the gate has found, and fails unless the cluster is open.
+pub fn report(verification: Verification, output: Output) -> anyhow::Result<()> {
+    match verification {
+        Verification::NotRecovered => Err(No(
+            "this cluster was not made by `recover`. Are the nodes at these addresses still of the old one?"
+                .into(),
+        )
+        .into()),
+        Verification::Open(gap, findings) => {
+            let report = findings.as_ref().map(torn::report);
+            let text = format!(
+                "{}The cluster is open. Have applications send again all that they sent from {} on.",
+                report.as_ref().map_or(String::new(), |it| format!("{}\n", it.text)),
+                time(gap.intact_through),
+            );
+            let json = json!({
+                "open": true, "intact_through": gap.intact_through.to_string(),
+                "resumed": gap.resumed.to_string(), "transactions": report.map(|it| it.json),
+            });
+            output.print(text, json)
+        }
+        Verification::Shut(gap, findings) => {
+            let (report, cut) = (torn::report(&findings), gap.intact_through);
+            let json = json!({ "open": false, "cut": cut.to_string(), "transactions": report.json });
+            output.print(report.text, json)?;
+            Err(No(format!(
+                "{}. So this cluster stays shut. Its books are whole up to the cut, {cut} ({}). \
+                 `tallydb backup` copies them as of then, to restore into a new cluster, and `tallydb \
+                 feed --salvage --once --after {cut}` lists what came later. See \"If it stays shut\" \
+                 in the runbook",
+                torn::verdict(&findings),
+                time(cut),
+            ))
+            .into())
+        }
+    }
+}
