@@ -32,6 +32,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [boot-tokens.md](boot-tokens.md): a store's id lasts one boot, and a blackout needs every voter
 - [timestamp-lanes.md](timestamp-lanes.md): each boot stamps in low bits of its own, which the directory grants
 - [one-name-one-history.md](one-name-one-history.md): founding on one node, and why nothing goes on in place after a lost majority
+- [recovery.md](recovery.md): making a new cluster of the survivors of a lost majority, offline and behind a gate
 - [restart-time.md](restart-time.md): what a restarted node waits for, and why not longer
 - [undoing-merges.md](undoing-merges.md): a merge as a two-phase commit, and answers that rest on the log
 - [stalled-leaders.md](stalled-leaders.md): stepping down when heartbeats get through and entries do not

@@ -77,7 +77,16 @@ The cut is early if such a range was idle, by up to a sixteenth of `--retention`
 
 ## What was checked
 
-SWEEPS
+| Check | Result |
+|---|---|
+| `RECOVERIES`, in `crates/testing/sim/tests/recoveries.rs`: 2,400 seeds over three builds | No failure. 132 ended torn, 3 had keys with no replica, and the rest opened |
+| What 900 of those reached | 43 had a descriptor that was not known to have committed, 30 a subsumed range, 24 joint voters, 18 a range to trim, and 8 a range under a new id. Only one had an uncommitted merge, so unit tests carry that |
+| `LEFTOVERS`: 300 seeds, with one to nine disks from a rehearsal | One failure, now fixed: an empty node took the id of a leftover store that ran under the real cluster's name, and never joined |
+| `tests/faults/recovery_under_load.py`, three runs of three recoveries, at about 2,500 transfers a second | All nine opened, and every balance was right |
+| `lab recover --lost 1,2,3` on ten nodes with 30 to 37 small ranges, in a debug build on a busy machine | 11.8, 9.3 and 9.5 s |
+| The runbook's page, by `tests/runbook/test.sh` | Its commands are run as they are written |
+
+The first runs of the sweep also found that a server refused the gate's scans of users' keys.
 
 ## What is left
 

@@ -3,6 +3,7 @@ transfer. It must fail, since it is no longer of the moment that it names. A new
 """
 import glob
 
+from recovery import go_on_without
 from rig import *
 
 
@@ -18,20 +19,6 @@ def full_pipe():
     return read, write
 
 
-def go_on_from_the_survivors(rig):
-    for id in (1, 2, 3):
-        rig[id].kill()
-    for id in (1, 2, 3):
-        rig[id].empty()
-    for id in (4, 5, 1, 2, 3):
-        rig[id].start()
-    until(lambda: all(re.search(r"^tallydb_replicas [2-9]", str(rig[id].call("/metrics")[1]), re.M) for id in (1, 2, 3)), 60)
-    time.sleep(2)
-    rig[1].kill(signal.SIGTERM), rig[1].start("--trust-disk")
-    if not rig.ready(90):
-        undecided(rig.cli("status")[1])
-
-
 with Rig(fs=None) as rig:
     rig.found()
     rig.ok("/v1/accounts/batch", {"accounts": [{"id": 1, "allow_negative": True}, {"id": 2}]})
@@ -45,7 +32,7 @@ with Rig(fs=None) as rig:
     try:
         if not until(lambda: glob.glob(f"{place}/*/claim-*"), 60):
             undecided("the backup picked no moment")
-        go_on_from_the_survivors(rig)
+        go_on_without(rig, lost=(1, 2, 3))
         said = os.fdopen(read).read().strip()
         if backup.wait() == 0 or glob.glob(f"{place}/*/manifest.json"):
             broken(f"the backup lacks a transfer from before it began: {said}")

@@ -1,9 +1,15 @@
-"""A SQL transaction block is open on a node that runs on while three disks are lost, and the cluster goes on from survivors
+"""A SQL transaction block is open on a node that runs on while three disks are lost, and a new cluster is made of survivors
 that lack a transfer. The block has seen the payer's side of it, so it must see the payee's too, or fail. A new block must work.
 """
+from recovery import go_on_without
 from rig import *
 
 BALANCE = "SELECT balance FROM accounts WHERE id = {};\n"
+
+
+def connect(node):
+    command = ["psql", "-XqAt", f"postgresql://auditor@{node.settings['pg_listen']}/tallydb"]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
 def balance(psql, account):
@@ -27,29 +33,21 @@ with Rig(fs=None) as rig:
     time.sleep(3)
     rig.ok("/v1/transfers", transfer("lost", 1, 2, 500))
 
-    command = ["psql", "-XqAt", f"postgresql://auditor@{gateway.settings['pg_listen']}/tallydb"]
-    psql = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    psql = connect(gateway)
     try:
         psql.stdin.write("BEGIN;\n")
         if (payer := balance(psql, 1)) != "-500":
             undecided(payer)
-        for id in (1, 2, 3):
-            rig[id].kill()
-        for id in (1, 2, 3):
-            rig[id].empty()
-        for node in (rig[4], survivor, rig[1], rig[2], rig[3]):
-            node.start()
-        until(lambda: all(re.search(r"^tallydb_replicas [2-9]", str(rig[id].call("/metrics")[1]), re.M) for id in (1, 2, 3)), 60)
-        time.sleep(2)
-        rig[2].kill(signal.SIGTERM), rig[2].start("--trust-disk")
-        if not rig.ready(90):
-            undecided(rig.cli("status")[1])
-
-        if "before a recovery" not in (payee := balance(psql, 2)):
+        # The operator overlooks the gateway, whose seeds then answer for the new cluster.
+        del rig.nodes[gateway.id]
+        go_on_without(rig, lost=(1, 2, 3, gateway.id))
+        if not (payee := balance(psql, 2)).startswith("ERROR"):
             broken(f"the block saw the payer at {payer}, and the payee at {payee}")
-        psql.stdin.write("ROLLBACK;\nBEGIN;\nSELECT 1 WHERE false;\n")
-        psql.stdin.flush()
-        time.sleep(2)
+
+        psql.kill(), gateway.kill(), gateway.empty(), gateway.start()
+        until(gateway.ready, 60)
+        psql = connect(gateway)
+        psql.stdin.write("BEGIN;\n")
         if (payee := balance(psql, 2)) != "0":
             broken(f"a new block got {payee}")
     finally:

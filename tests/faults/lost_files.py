@@ -3,7 +3,7 @@
     batch    a stretch amid the log, and all the mirror     nothing is lost
     log      the log's files, but not their mirrors         nothing is lost
     table    a table file, and all the spares               nothing is lost
-    engine   the engine's manifest, and all the spares      the cluster refuses, and `--trust-disk` loses nothing
+    engine   the engine's manifest, and all the spares      the cluster refuses, and `recover` loses nothing
     end      the end of the log, and all the mirror         the cluster refuses, and says why
 """
 import glob, os, shutil, subprocess, sys
@@ -84,14 +84,8 @@ with Lab("--memory-mib", "512") as lab:
             broken("more was set aside than was damaged")
         if PART == "end":
             holds("the cluster refuses, and says why")
-        for node in HURT + LAGGING:
-            lab.cli("lab kill", node)
-        manifest = lab.info
-        manifest["flags"].append("--trust-disk")
-        with open(f"{lab.dir}/lab.json", "w") as file:
-            json.dump(manifest, file)
-        for node in HURT + LAGGING:
-            lab.cli("lab start", node)
+        if (done := lab.cli("lab recover")).returncode:
+            broken(f"it cannot be recovered: {done.stderr}")
     elif glob.glob(f"{lab.dir}/data/*/damaged-*"):
         broken("a store was set aside")
     if (found := until(balance, 120)) != 21:

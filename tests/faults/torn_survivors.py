@@ -1,5 +1,5 @@
 """One range goes on from survivors that are behind, while others keep the rest of a transfer. The books still balance.
-The runbook's checks must refuse, and after the way out that they name, sending again must pay once.
+`recover verify` must keep the cluster shut, and after the way out that it names, sending again must pay once.
 
     record      the range with a busy payer's ids goes back
     reference   the range with the accounts goes back, and not the one with the references
@@ -7,11 +7,12 @@ The runbook's checks must refuse, and after the way out that they name, sending 
     key         the range with users' keys goes back, and a transfer that wrote one keeps all else
     action      the range with the action log goes back, and a change to an account keeps all else
 
-With `control` the survivors have missed nothing, and the checks must pass. With `later`, another key is written
-and the last range splits before the checks. With `expired`, old versions are gone by then, so the way out is an older backup.
+With `control` the survivors have missed nothing, and the cluster must open. With `later`, the last range splits and
+the recovery is repeated before the last check. With `expired`, old versions are gone by then, so the way out is an older backup.
 """
 from types import SimpleNamespace
 
+from recovery import relabel, verify
 from rig import *
 from wire import Connection, field
 
@@ -38,10 +39,6 @@ def balances(rig):
 def pay_with_a_key(rig):
     legs = field(2, field(1, 1) + field(2, 999)) + field(2, field(1, 2) + field(2, 1000))  # -500 and 500, in zigzag
     commit(rig, field(5, field(1, b"order") + field(2, b"paid")) + field(6, field(1, b"a-rent") + legs))
-
-
-def put(rig, key):
-    commit(rig, field(1, key) + field(5, field(1, key) + field(2, b"set")))
 
 
 def commit(rig, request):
@@ -83,32 +80,6 @@ def place_ranges(rig):
             cli(rig, "range", "move", id, "--from", source, "--to", target)
 
 
-def go_on_from_the_survivors(rig):
-    for id in (4, 5, 1, 2, 3):
-        rig[id].kill()
-    for id in (1, 2, 3):
-        rig[id].empty()
-    for id in (4, 5, 1, 2, 3):
-        rig[id].start()
-    until(lambda: all(re.search(r"^tallydb_replicas [1-9]", str(rig[id].call("/metrics")[1]), re.M) for id in (1, 2, 3)), 60)
-    time.sleep(2)
-    rig[1].kill(signal.SIGTERM), rig[1].start("--trust-disk")
-    if not rig.ready(90):
-        undecided(rig.cli("status")[1])
-    rig[1].kill(signal.SIGTERM), rig[1].start(), rig.ready(60)
-
-
-def verdict(rig):
-    """Nothing if `range verify` passes, and else the moment that it says to go back to."""
-    for _ in range(20):
-        status, output = rig.cli("range", "verify")
-        if (found := re.search(r"--at (\d+)", output)) or status == 0:
-            print(output)
-            return status and found[1]
-        time.sleep(1)
-    undecided(output)
-
-
 def send_again(rig, acknowledged):
     send(rig)
     if (found := balances(rig)) != acknowledged:
@@ -126,21 +97,21 @@ with Rig(fs=None, policy=POLICY, **({"retention": "4s"} if IS_EXPIRED else {})) 
         rig[4].kill(), rig[5].kill(), time.sleep(2)
     send(rig), time.sleep(3)
     acknowledged = balances(rig)
-    go_on_from_the_survivors(rig)
+    relabel(rig, lost=(1, 2, 3))
     if IS_LATER:
-        put(rig, b"later"), cli(rig, "range", "split", 2000)
-    cli(rig, "audit")
-    moment = verdict(rig)
-    if bool(moment) == CONTROL:
-        broken("a false alarm" if CONTROL else "the runbook's checks pass, though a transfer is torn")
+        verify(rig), cli(rig, "range", "split", 2000), relabel(rig, lost=())
+    print(verified := verify(rig))
+    if verified["open"] != CONTROL:
+        broken("a false alarm" if CONTROL else "the cluster is open, though a transfer is torn")
+    if not CONTROL and any(rig[4].call(*it)[0] // 100 == 2 for it in [("/v1/accounts/1",), ("/v1/transfers", transfer("new", 1, 2, 1))]):
+        broken("a torn cluster serves")
     if CONTROL:
         send_again(rig, acknowledged)
-    if not IS_EXPIRED:
-        cli(rig, "backup", "--to", f"{rig.dir}/backup")
+    cli(rig, "backup", "--to", f"{rig.dir}/{'late' if IS_EXPIRED else 'backup'}")
     for node in rig.all:
         node.kill()
     with Rig(3, fs=None) as restored:
         restored.found()
-        cli(restored, "restore", "--from", f"{rig.dir}/backup", *([] if IS_EXPIRED else ["--at", moment]))
+        cli(restored, "restore", "--from", f"{rig.dir}/backup")
         cli(restored, "range", "verify", "--transactions")
         send_again(restored, acknowledged)

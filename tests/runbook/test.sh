@@ -8,11 +8,12 @@ tallydb=$(realpath "${TALLYDB:-target/release/tallydb}")
 cd "$(dirname "$0")/../.."
 . scripts/toolchain.sh
 PATH=$PATH:/usr/sbin:$tools # Where scripts/setup.sh leaves chronyd.
-deploy=$PWD/deploy
+deploy=$PWD/deploy runbook=$PWD/docs/operators/runbook.md
+. tests/runbook/lost-majority.sh
 work=$(mktemp -d)
 cd "$work"
-trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; umount db5/disk; rm -rf "$work"' EXIT
-trap '((BASH_SUBSHELL)) || tail -n 2 db*/node.log >&2' ERR
+trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; umount "$work/db5/disk"; rm -rf "$work"' EXIT
+trap '((BASH_SUBSHELL)) || tail -n 2 "$work"/db*/node.log >&2' ERR
 declare -A pids
 
 say() { echo "$SECONDS s: $*"; }
@@ -73,6 +74,13 @@ under_load() {
     await "$tallydb" range verify
 }
 
+found() {
+    "$tallydb" init --config db1/tallydb.toml --name payments >cluster.toml
+    for n in 1 2 3 4 5; do put_name $n; start $n; done
+    for n in 1 2 3 4 5; do await ready $n; done
+    make_token
+}
+
 set_up() {
     "$tallydb" cert ca --out "$authority" >/dev/null
     "$tallydb" token root --json >root.json
@@ -83,13 +91,9 @@ set_up() {
         start_chrony "db$n" "port 0" "server 127.0.74.100 port 7404 iburst minpoll 0 maxpoll 0" "maxslewrate 100"
         start_time $n
     done
-    "$tallydb" init --config db1/tallydb.toml --name payments >cluster.toml
-    for n in 1 2 3 4 5; do put_name $n; start $n; done
     cp "$authority/ca.pem" trusted.pem
-    export TALLYDB_CA=trusted.pem TALLYDB_ADDRESS=$(host 2):7401,$(host 4):7401,$(host 5):7401
-    for n in 1 2 3 4 5; do await ready $n; done
-    TALLYDB_TOKEN=$(TALLYDB_TOKEN=$(jq -r .token root.json) "$tallydb" token create alice --role admin)
-    export TALLYDB_TOKEN
+    export TALLYDB_CA=$work/trusted.pem TALLYDB_ADDRESS=$(host 2):7401,$(host 4):7401,$(host 5):7401 TALLYDB_TOKEN
+    found
     "$tallydb" status
     load 2 | report
 }
@@ -126,34 +130,6 @@ lose_zone() {
     start_time 3; start 3; await ready 3
 }
 
-lose_majority() {
-    local before; before=$("$tallydb" account list --json | jq -c 'del(.timestamp)')
-    for n in 2 3 6; do end KILL node$n; done
-    sleep 2; refused "$tallydb" balance 1
-    say "  with their disks, two of the three are enough"
-    start 2; start 3
-    await "$tallydb" audit
-    say "  or one, with --trust-disk"
-    for n in 2 3; do end KILL node$n; done
-    start 2; sleep 5
-    refused "$tallydb" balance 1
-    end KILL node2; start 2 --trust-disk
-    await "$tallydb" audit
-    start 3; start 6
-    await "$tallydb" range verify
-    for n in 2 3 6; do end KILL node$n; rm -r db$n/disk/node; done
-    say "  without their disks, it waits, even after a restart, until one of them is trusted"
-    for n in 2 3 6; do start $n; done
-    sleep 20
-    refused "$tallydb" balance 1
-    end TERM node6; start 6
-    sleep 10
-    refused "$tallydb" balance 1
-    end TERM node6; start 6 --trust-disk
-    await "$tallydb" range verify
-    [[ $("$tallydb" account list --json | jq -c 'del(.timestamp)') == "$before" ]]
-}
-
 authority=old
 say "setting up"; set_up
 "$tallydb" cert ca --out new >/dev/null; cat new/ca.pem >>trusted.pem
@@ -163,5 +139,6 @@ say "replacing a node"; under_load 20 replace_node
 say "a full disk"; under_load 20 fill_disk
 say "a lost zone"; under_load 20 lose_zone
 say "a lost majority"; lose_majority
+say "a torn transfer"; tear_a_transfer
 "$tallydb" audit
 say "done"

@@ -57,13 +57,12 @@ enum RangeCommand {
         #[arg(long)]
         to: u16,
     },
-    /// Have every replica hash all that it holds, and compare them. If a range has ever gone on
-    /// without its majority, also look for torn transactions
+    /// Have every replica hash all that it holds, and compare them
     Verify {
-        /// Look for torn transactions in any case. That reads all history, as a full backup does
-        // Gains the check on books that were restored from a recovered cluster. Off because only a
-        // revival tears transactions, and all history is read. Turn it on after such a restore. See
-        // journal/bug-157-torn-by-survivors.md.
+        /// Also look for torn transactions. That reads all history, as a full backup does
+        // Gains the check on books that release 0.1.0 went on with from survivors. Off because `recover`
+        // opens no torn cluster, and all history is read. Turn it on after restoring a backup of such
+        // books. See journal/bug-157-torn-by-survivors.md.
         #[arg(long)]
         transactions: bool,
     },
