@@ -55,6 +55,7 @@ const (
 	Throughput   Promise = "throughput"
 	Confined     Promise = "confined"
 	Formats      Promise = "formats"
+	Histories    Promise = "histories"
 	Exercised    Promise = "exercised"
 )
 

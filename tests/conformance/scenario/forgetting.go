@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallydb/conformance/lab"
-	"tallydb/conformance/load"
 )
 
 // An amnesia is prepared while its node runs. The result is called once the node is dead, and makes it forget.
@@ -27,11 +26,11 @@ func movedBack(r *run, node int) func() {
 	return func() { r.replaceDisk(node, own) }
 }
 
-// initialised is a new disk on which a provisioning script runs `init`, which may refuse.
+// initialised is a new disk on which a provisioning script runs `init`.
 func initialised(r *run, node int) func() {
 	return func() {
 		r.replaceDisk(node, "")
-		r.note("init %d: %v", node, r.lab.Init(node))
+		r.wantInitRefused(node)
 	}
 }
 
@@ -145,40 +144,4 @@ func replacedProcessWakes(r *run) {
 	r.command("heal")
 	r.question(witness, 3*time.Second, 1, 4, 5)
 	r.restartAnyway(1, replacement.DataDir)
-}
-
-// foundTwice founds a cluster that has other books, long logs and high terms, keeps one disk, and founds another of its name.
-func foundTwice(r *run) {
-	plain(5)(r)
-	first := load.New(r.lab, r.Int63(), 0)
-	first.Start()
-	time.Sleep(15 * time.Second)
-	first.Stop()
-	for _, held := range r.ranges(1) {
-		for turn := 0; turn < 15; turn++ {
-			r.admin("lease", func() body { return body{"range": held.ID, "to": 1 + turn%5} })
-		}
-	}
-	r.kill(r.everyNode()...)
-	r.kept = r.lab.Node(5).DataDir + ".first"
-	lab.Must(os.Rename(r.lab.Node(5).DataDir, r.kept))
-	for _, node := range r.lab.Nodes() {
-		node.ReplaceDisk("")
-		lab.Must(r.lab.Init(node.ID))
-	}
-	r.command("up")
-	r.spreadRanges()
-}
-
-// oldNodeReturns has a node of the first cluster come up first after a power cut. The others must serve without it.
-func oldNodeReturns(r *run) {
-	witness := r.load.Witness(1)
-	r.kill(r.everyNode()...)
-	r.replaceDisk(5, r.kept)
-	r.start(5)
-	r.sleep(2000, 2000)
-	r.start(1, 2, 3, 4)
-	r.question(witness, 10*time.Second, r.everyNode()...)
-	r.load.AwaitProgress(1)
-	r.restartAnyway(5, "")
 }

@@ -103,6 +103,7 @@ type run struct {
 	reboots  bool                 // whether every kill is a loss of power
 	swamped  bool                 // whether some transfers should have been refused as overloaded
 	kept     string               // a disk from before the load
+	oldName  string               // of the cluster that had it
 	evicted  bool                 // whether all replicas have had time to drop some history
 	lied     bool                 // whether every clock told one lie, which may cost real-time order
 	pairs    int                  // how many openPair has opened

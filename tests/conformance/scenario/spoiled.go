@@ -38,7 +38,7 @@ func restoreSpoiled(r *run) {
 			if spoiled != nil {
 				lab.Must(os.WriteFile(path, spoiled, 0o644))
 			}
-			if !r.wantRefused(target, fmt.Sprint(path, " was ", how)) {
+			if !r.wantRefused(target, r.backups(), fmt.Sprint(path, " was ", how)) {
 				return
 			}
 			lab.Must(os.WriteFile(path, sound, 0o644))
@@ -94,8 +94,8 @@ func (r *run) spoilings(path string, files map[string][]byte) map[string][]byte 
 }
 
 // wantRefused wants exit code 3, and a cluster that is still open and empty.
-func (r *run) wantRefused(target *lab.Lab, why string) bool {
-	err := target.Tool(toolTimeout, new(any), "restore", "--from", r.backups())
+func (r *run) wantRefused(target *lab.Lab, from, why string) bool {
+	err := target.Tool(toolTimeout, new(any), "restore", "--from", from)
 	r.note("restore when %s: %v", why, err)
 	if err == nil || !strings.Contains(err.Error(), "exit status 3") {
 		r.found.Add(check.Backups, "%s, and restore gave: %v", why, err)
@@ -109,13 +109,13 @@ func (r *run) wantRefused(target *lab.Lab, why string) bool {
 	return audit.Accounts == 0
 }
 
+// wantOldNameRefused has an empty cluster restore a backup of itself, since no other cluster can have its name.
 func (r *run) wantOldNameRefused() {
 	namesake := &lab.Lab{Binary: r.lab.Binary, Dir: filepath.Join(r.lab.Dir, "restored-1")}
 	lab.Must(os.Mkdir(namesake.Dir, 0o755))
 	defer namesake.Run("down")
 	namesake.Run("up", "--nodes", 1, "--memory-mib", 256)
-	namesake.Run("down")
-	namesake.TakeNameOf(r.lab)
-	namesake.Run("up")
-	r.wantRefused(namesake, "the cluster has the old name")
+	own := filepath.Join(namesake.Dir, "backups")
+	lab.Must(namesake.Tool(toolTimeout, new(any), "backup", "--to", own))
+	r.wantRefused(namesake, own, "the cluster has the old name")
 }

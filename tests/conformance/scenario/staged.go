@@ -37,6 +37,7 @@ var WithStage = []Staged{
 	{"three-old-disks", plain(5), forget(copiedBack, copiedBack, copiedBack)},
 	{"two-empty-one-old", plain(5), forget(emptied, emptied, copiedBack)},
 	{"init-again", plain(5), forget(initialised, initialised)},
+	{"init-everywhere", plain(5), initEverywhere},
 	{"name-used-twice", foundTwice, oldNodeReturns},
 	{"scattered-damage", withMarkedHistory, damageEachElsewhere},
 	{"archive-rot", plain(5, "--archive-after", quickAge), rotBeforeEviction},
