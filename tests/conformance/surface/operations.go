@@ -1,9 +1,14 @@
 package surface
 
 import (
+	"fmt"
 	"math"
+	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
+	"time"
 
 	"tallydb/conformance/lab"
 )
@@ -66,4 +71,34 @@ func resume(s *session) {
 	s.get("/v1/accounts/20/transfers/a").gives(200, "%s", record.Body)
 	s.pay("a", 20, 21, 6).fails(409)
 	s.holds(0, math.MinInt64)
+}
+
+// neighbours wants a lab, which has no tokens, to keep out other sites' pages and the machine's other users, and to outlive SIGHUP.
+func neighbours(s *session) {
+	node := s.lab.Node(1)
+	for name, disguise := range map[string]func(*http.Request){
+		"origin": func(r *http.Request) { r.Header.Set("Origin", "http://example.com") },
+		"host":   func(r *http.Request) { r.Host = "example.com" },
+	} {
+		request, err := http.NewRequest(http.MethodPost, fmt.Sprintf("http://%s/v1/accounts", node.HTTP), strings.NewReader(`{"id":9100000}`))
+		lab.Must(err)
+		disguise(request)
+		response, err := new(http.Transport).RoundTrip(request)
+		lab.Must(err)
+		if response.Body.Close(); response.StatusCode != http.StatusForbidden {
+			s.fail("a write with a foreign %s got %d", name, response.StatusCode)
+		}
+	}
+	s.get("/v1/accounts/9100000").fails(404)
+
+	backups := filepath.Join(s.lab.Dir, "backups")
+	lab.Must(s.lab.Tool(lab.WaitTimeout, new(any), "backup", "--to", backups))
+	for _, dir := range []string{node.DataDir, backups} {
+		if found, err := os.Stat(dir); err != nil || found.Mode()&0o077 != 0 {
+			s.fail("other users can enter %s: %v", dir, err)
+		}
+	}
+	node.Signal(syscall.SIGHUP)
+	time.Sleep(time.Second)
+	node.AwaitReady()
 }

@@ -23,7 +23,7 @@ func Run(cluster *lab.Lab) check.Violations {
 	s := &session{lab: cluster}
 	parts := []func(*session){
 		labFile, accounts, transfers, declines, extremes, oddIDs, manyLegs, batches, snapshots, statements,
-		holdLimits, changes, dates, invalid, admin, service, garbage, resume,
+		holdLimits, sharedHolds, changes, dates, queries, invalid, admin, service, neighbours, garbage, resume,
 	}
 	if err := lab.Catch(func() { cluster.Up(5) }); err != nil {
 		s.fail("%v", err)
