@@ -5,7 +5,7 @@ mod lanes;
 use std::{collections::BTreeMap, sync::Arc};
 
 use tally_node::Output;
-use tally_range::Replica;
+use tally_range::{Replica, TenureId};
 use tally_types::{AdoptionStage, Descriptor, Map, NodeId, RangeId, Response, Timestamp};
 
 use self::lanes::LaneInvariants;
@@ -41,6 +41,8 @@ pub(crate) struct Invariants {
     leases: Vec<Lease>,
     /// Where in `leases` each node's running ones are.
     running: BTreeMap<(NodeId, RangeId), usize>,
+    /// The last tenure that each replica was seen with.
+    tenures: Map<(NodeId, RangeId), TenureId>,
     /// How far each replica had applied when last seen.
     applied: Map<(NodeId, RangeId), u64>,
     /// What the first replica to get there had at each index of a log: the term, and
@@ -84,6 +86,7 @@ impl World {
         invariants.release(id, machine.incarnation, |range| node.replica(range));
         for replica in node.replicas() {
             invariants.agreement(id, replica, &mut news);
+            invariants.closed_timestamp(id, replica);
             // A shut range is above only what survived. Clients are let in above the rest too.
             if invariants.trusts_clocks && !replica.descriptor().is_unverified() {
                 invariants.lease((id, machine.incarnation), replica, time, &mut news);
@@ -122,6 +125,15 @@ impl Invariants {
             descriptor.clone()
         });
         assert_eq!(first, descriptor, "a range has two descriptors of one generation");
+    }
+
+    /// A recovery rests on this, so it must hold whatever the clocks say.
+    fn closed_timestamp(&mut self, node: NodeId, replica: &Replica) {
+        let Some((id, tenure)) = replica.tenure() else { return };
+        if self.tenures.insert((node, id.range), id) != Some(id) {
+            let (floor, closed) = (tenure.served().0, replica.state().intact_through());
+            assert!(closed <= floor, "range {} may stamp below its closed timestamp", id.range);
+        }
     }
 
     /// Notes the tenures that a node has ended. Those of a process that died run out by themselves.

@@ -6,6 +6,8 @@ use tally_ledger::keys;
 use tally_sim::{BANK, Disk, Layout, Rng, Scene, World, ms};
 use tally_types::{AdoptionStage, NodeId, Position, RangeId, Request, Reshape};
 
+use crate::outages::Outage;
+
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
 
@@ -173,6 +175,35 @@ fn the_founders_first_image_leads_nothing_while_it_is_cut_off_and_then_catches_u
     scene.verify();
 }
 
+/// The first voters have no replica that could refuse it, and no disk that ever met the founder's.
+#[test]
+fn the_founders_first_image_raises_no_range_on_nodes_that_the_first_ranges_have_left() {
+    for is_cut_off in [false, true] {
+        let mut scene = Scene::new(&Layout { spares: 5, ..Layout::plain(5) }, &[]);
+        let (first, second) = ([N1, N2, N3, N4, N5], [6, 7, 8, 9, 10].map(NodeId));
+        for range in [RangeId::DIRECTORY, RangeId::FIRST_DATA] {
+            for (from, to) in first.into_iter().zip(second) {
+                scene.ask(async move |client| client.raw.move_replica(range, from, to).await);
+            }
+        }
+        for node in first {
+            scene.swap_disk(node, Disk::default());
+            scene.start(node);
+            scene.settle();
+        }
+        if is_cut_off {
+            scene.network.cut(&first, &second);
+        }
+        let image = scene.founders_disk(Layout::CLUSTER);
+        scene.swap_disk(N1, image);
+        scene.start(N1);
+        let leads = |world: &mut World| first.into_iter().any(|node| serves(world, node));
+        assert!(!scene.run_until(ms(10), ms(20_000), leads), "the first ranges serve twice");
+        scene.network.heal();
+        scene.verify();
+    }
+}
+
 /// Bug 7. The second `init` draws another name, and the other nodes' files have the first.
 #[test]
 fn a_second_init_founds_nothing_though_every_disk_is_empty() {
@@ -189,6 +220,10 @@ fn a_second_init_founds_nothing_though_every_disk_is_empty() {
 /// In format 9 two clusters can have one name, so only their ids keep them apart.
 #[test]
 fn a_node_of_another_cluster_with_the_same_name_does_no_harm() {
+    Outage::BOTH.into_iter().for_each(assert_a_namesake_does_no_harm);
+}
+
+fn assert_a_namesake_does_no_harm(outage: Outage) {
     let mut world = founding();
     world.settle();
     let other = world.founders_disk("other");
@@ -197,12 +232,14 @@ fn a_node_of_another_cluster_with_the_same_name_does_no_harm() {
     let client = world.client(None);
     let bank = NewAccount { allow_negative: true, ..NewAccount::new(BANK) };
     world.finish(async move { client.open(bank).await }).unwrap();
-    world.nodes().into_iter().for_each(|node| world.kill(node));
+    outage.strike(&mut world, &[N1, N2, N3, N4, N5]);
     world.nodes().into_iter().rev().for_each(|node| world.start(node));
     world.run_for(ms(10_000));
     let status = world.status(N5).unwrap();
     assert!(status.leaderless == status.replicas && !status.ready, "{status:?}");
-    assert!([N1, N2, N3, N4].iter().all(|node| world.status(*node).unwrap().ready));
+    // The namesake is not the fifth voter that a blackout needs.
+    let are_ready = [N1, N2, N3, N4].map(|node| world.status(node).unwrap().ready);
+    assert_eq!(are_ready, [outage == Outage::Kill; 4]);
 
     world.swap_disk(N5, Disk::default());
     world.start(N5);
