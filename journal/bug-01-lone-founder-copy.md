@@ -4,7 +4,8 @@ Found by: the audit of 4ba760e.
 
 **Fixed** by [one name, one history](one-name-one-history.md). A cluster of one never grows, and no other cluster has a range of one voter. The proof below rejects that way only because growth was promised.
 A recovery moves such a cluster to more nodes under a new name, so the old volume is not of the new cluster. Put back with its old file, it is the old cluster, and answers no request that names the new history.
-A volume that is left from a cluster which grew in release 0.1.0 refuses to start if its `seeds` name another node.
+A volume that is left from a cluster which grew in release 0.1.0 refuses to start if its `seeds` name another node, and otherwise stops when one of that cluster calls on it.
+Until then it serves its old books, since it was made before this rule. Delete such images. At first it refused those calls and served on, for good: `a_cluster_of_one_takes_no_peer_and_stops_once_one_shows_that_it_had_grown`.
 Tests: `a_cluster_of_one_never_grows`, `no_range_falls_below_three_voters` and `a_cluster_of_one_grows_and_its_old_volume_is_no_part_of_it`.
 
 The rest of this entry is from before that. The tests that it names went with the mechanisms.

@@ -50,6 +50,15 @@ So a recovery needs no survivor of the directory, and 459 lines that reasoned ab
 A survivor must say up to when it has every commit. The safe time says that, but was only in memory, and rests on clocks. The least of it and of what the applied log covers does not.
 Putting it in every `Redo` would cost nine bytes an entry. It is an entry of its own, once a second while it moves, so an idle range logs none. A recovery's gap begins up to a second earlier for that.
 
+## What was checked
+
+- The model has 4,469 states for three voters, and 434,000 for five. Each of its three flaws is caught.
+- Every simulated cluster is founded in this way, under faults. 1,200 new seeds with `--stores` passed, in which the founder's volume is also put back as `init` left it.
+- `crates/testing/sim/tests/founding.rs` fails if the leader does not wait for `Adopt` to be flushed, if a copy keeps its lineage, or if a cluster of one takes frames. It passes without the wait for admissions, which only the model shows to be needed.
+- The simulator checks that no tenure starts below its range's closed timestamp, with lying clocks too.
+
+One mistake got as far as a real node. `--trust-disk` was hidden from the settings' file, and flags are merged through that, so the flag was dropped and not refused.
+
 ## What it costs
 
 - A cluster of two nodes cannot be founded with `init`, and a cluster of one grows only by a recovery, which stops it.

@@ -76,7 +76,7 @@ pub struct Peers {
     process: u64,
     refusals: Refusals,
     is_alone: AtomicBool,
-    met_cluster_of_one: Notify,
+    unwanted: Notify,
     identity: Option<Identity>,
     inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
@@ -113,7 +113,7 @@ impl Peers {
             process: rand::random(),
             refusals: Refusals::new(Instant::now()),
             is_alone: AtomicBool::new(false),
-            met_cluster_of_one: Notify::new(),
+            unwanted: Notify::new(),
             identity,
             inbox,
             sessions,
@@ -138,9 +138,10 @@ impl Peers {
         self.refusals.prove_duplicate().await;
     }
 
-    /// Waits until the node, which is empty, turns out to be joining a cluster of one.
+    /// Waits until the node turns out to be joining a cluster of one, or to be such a cluster on a
+    /// volume from before it grew.
     pub async fn prove_unwanted(&self) {
-        self.met_cluster_of_one.notified().await;
+        self.unwanted.notified().await;
     }
 
     /// Refuses every peer from now on. See [`tally_node::Node::is_alone`].

@@ -123,10 +123,16 @@ impl Peers {
                  the one that is not wanted, and empty their data directories"
             )));
         }
-        if is_alone && own.is_none() {
-            self.met_cluster_of_one.notify_one();
+        let stays_alone = self.is_alone.load(Ordering::Relaxed);
+        // A cluster of one tells nobody its id, so only one that grew in release 0.1.0 has such a peer.
+        let has_grown = stays_alone && own.is_some() && own == cluster_id;
+        if has_grown {
+            tracing::error!(peer = %member.id, "the store is from before its cluster grew; empty `data_dir`");
         }
-        if is_alone || self.is_alone.load(Ordering::Relaxed) {
+        if has_grown || (is_alone && own.is_none()) {
+            self.unwanted.notify_one();
+        }
+        if is_alone || stays_alone {
             return Err(invalid(advice::NEVER_GROWS));
         }
         if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {

@@ -211,7 +211,7 @@ async fn a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it(
 }
 
 #[tokio::test]
-async fn a_cluster_of_one_takes_no_peer_and_stops_only_one_that_is_empty() {
+async fn a_cluster_of_one_takes_no_peer_and_stops_once_one_shows_that_it_had_grown() {
     let lone = TestNode::start("east", 1, &[]).await;
     lone.peers.join(Some(ClusterId(1)));
     lone.peers.stay_alone();
@@ -221,6 +221,7 @@ async fn a_cluster_of_one_takes_no_peer_and_stops_only_one_that_is_empty() {
         let refusal = other.call(&lone, &[1]).await.unwrap_err().to_string();
         assert!(refusal.contains("never grows"), "{refusal}");
         assert_eq!(other.peers.prove_unwanted().now_or_never().is_some(), cluster.is_none());
+        assert_eq!(lone.peers.prove_unwanted().now_or_never().is_some(), cluster.is_some());
     }
     assert!(lone.received().is_empty());
 }
