@@ -13,11 +13,16 @@ The folder was known only by the cluster's name. A file that a range has not nam
 
 ## Fix
 
+[Files never move](archive-inheritance.md), and a copy serves only under a new name, with a folder of its own. That gives up the premise of the proof below: no cluster gets over a rollback by itself.
+`a_cluster_on_copied_disks_leaves_the_archive_of_its_original_alone` was expected to fail, and now passes. The rest of this entry is about release 0.1.0.
+
+## The first fix
+
 A survey first claims the folder, with an empty file in `owner/` that is named after the cluster's id. If another has claimed it, the survey fails, and so the range uploads and moves nothing.
 
 A backup listed `strays/` before `history/`, and so could miss a file that was moved in between, and fail. It now lists them the other way round. That was found by reading, and has no test.
 
-## Still open
+## What stayed open in 0.1.0
 
 A cluster that is started from copies of another's disks has the same id. If the original still runs, the two move each other's files.
 

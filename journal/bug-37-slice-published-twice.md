@@ -19,6 +19,8 @@ Other programs still counted the slice twice. So now each tenure lists the store
 (`crates/core/node/src/node/strays.rs`). It does so only once a log entry has shown that it still leads, and no other range has named the file. Nothing is deleted.
 Nodes and backups look in `strays/` for a file that `history/` lacks, so not even a wrong move takes history from anybody.
 
+That was so in release 0.1.0. Now [no file moves](archive-inheritance.md): a cluster that goes back gets a new folder, and a range that finds such a file archives nothing.
+
 ## Test
 
 `a_backup_passes_over_files_that_no_log_has_named`, `a_slice_is_in_the_archive_once_after_a_rollback` and the four scenarios after it,

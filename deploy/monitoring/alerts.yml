@@ -171,6 +171,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "History on {{ $labels.instance }} is over an hour late for the archive."
+      - alert: TallyDBArchiveHasUnnamedFiles
+        expr: max_over_time(tallydb_archive_unnamed_files[1m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped archiving, because it has found another history's files."
       - alert: TallyDBArchiveUnreadable
         expr: increase(tallydb_archive_failed_reads_total[5m]) > 0
         for: 5m

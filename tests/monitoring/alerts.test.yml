@@ -331,6 +331,18 @@ tests:
           - exp_labels: {severity: page, job: tallydb, instance: a}
             exp_annotations: {summary: "a cannot read old history from the archive."}
 
+  - name: a keeps finding files that no log names, and b saw its successor's once
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_archive_unnamed_files{job="tallydb", instance="a"}', values: 2x10}
+      - {series: 'tallydb_archive_unnamed_files{job="tallydb", instance="b"}', values: 0x7 1 0 0}
+    alert_rule_test:
+      - alertname: TallyDBArchiveHasUnnamedFiles
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a has stopped archiving, because it has found another history's files."}
+
   - name: b has room
     interval: 1m
     input_series:

@@ -180,6 +180,8 @@ pub struct Status {
     pub engine_backlog: u64,
     /// For how long history of the ranges that it leads has been due to go to the archive.
     pub archive_lag: Duration,
+    /// Files in the archive that keep the ranges it leads from archiving, since their logs do not name them.
+    pub unnamed_files: usize,
     /// What it has done since it started.
     pub counters: Counters,
     /// How long that took.

@@ -18,7 +18,6 @@ mod prefetch;
 mod relay;
 mod route_lookup;
 mod status;
-mod strays;
 mod timestamps;
 
 use std::{mem, sync::Arc};

@@ -11,13 +11,18 @@
 //! So all that is published was named by the log, and nothing is there twice. Whichever leaseholder
 //! finds a staged file finishes the job, and after a split both halves do.
 //!
-//! A log that was rolled back has forgotten some of its files. So each tenure first *surveys* the
-//! store for files beyond the frontier (`tally_node`'s `strays.rs`).
+//! Each tenure first *surveys* the store for files beyond the frontier. Those would be of another history
+//! under this cluster's name, so the range then archives nothing, rather than publish a slice twice.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
-use tally_storage::{ArchiveFile, Frontier, Slice, Write};
+use tally_storage::{ArchiveFile, Frontier, Inheritance, Slice, Write};
 use tally_types::{
     Descriptor, NodeId, Span, Timestamp,
     testhooks::{Bug, planted, reached},
@@ -33,6 +38,11 @@ pub struct ArchiveState {
     pub frontier: Frontier,
     /// The files that are still to be published, each with the range's part of its span.
     staged: Vec<(Span, Arc<ArchiveFile>)>,
+    /// How much of the frontier was reached under the names of the cluster's ancestors.
+    pub inheritance: Inheritance,
+    /// The ancestors whose files may have commits that the range lost in its recovery, each with the moment
+    /// after which it may have.
+    losses: BTreeSet<(String, Timestamp)>,
 }
 
 /// A log entry that changes the [`ArchiveState`]. One that no longer fits the state does nothing.
@@ -46,8 +56,6 @@ pub enum ArchiveStep {
     Publish(u64),
     /// The staged file with this id is lost, so its slice must be uploaded again.
     Withdraw(u64),
-    /// Changes nothing. Once it has committed, no other leader has logged anything before it.
-    Confirm,
 }
 
 /// What a leaseholder should do next.
@@ -143,6 +151,41 @@ impl FilePoll {
 }
 
 impl ArchiveState {
+    /// The state of a range of release 0.1.0.
+    pub(crate) fn without_ancestors(
+        frontier: Frontier,
+        staged: Vec<(Span, Arc<ArchiveFile>)>,
+    ) -> Self {
+        Self { frontier, staged, ..Self::default() }
+    }
+
+    /// Goes on under another name than `parent`. Staged files are in the parent's folder, so their
+    /// slices are uploaded again.
+    pub fn inherit(&mut self, parent: &str, span: &Span) {
+        self.inheritance.add_parent(parent, &self.frontier, span);
+        self.staged.clear();
+    }
+
+    /// Notes that the range may lack what `parent` committed after a moment, if the cluster inherits
+    /// files from after it.
+    pub fn note_loss(&mut self, parent: &str, lost_after: Timestamp, cluster: &Inheritance) {
+        if lost_after < cluster.highest_from(parent) {
+            self.losses.insert((parent.into(), lost_after));
+        }
+    }
+
+    /// Whether either range may name a file that has commits which the other has lost. A file that is
+    /// older than their split has the keys of both, so a merge would bring those commits back.
+    pub(crate) fn contradicts(&self, other: &Self) -> bool {
+        let has_lost = |loser: &Self, heir: &Self| {
+            loser
+                .losses
+                .iter()
+                .any(|(parent, after)| *after < heir.inheritance.highest_from(parent))
+        };
+        has_lost(self, other) || has_lost(other, self)
+    }
+
     /// Whether any of the range's history has been archived.
     pub fn has_history(&self) -> bool {
         self.frontier.highest() > Timestamp::ZERO
@@ -162,7 +205,7 @@ impl ArchiveState {
         }
         let pieces = self.frontier.pieces(span).into_iter();
         if !is_surveyed {
-            return Some(ArchiveTask::Survey(pieces.map(|(it, at)| (it, at.max(began))).collect()));
+            return Some(ArchiveTask::Survey(pieces.collect()));
         }
         let (span, after) = pieces.min_by_key(|it| it.1)?;
         let through = through.min(end_of_period(after.max(began).next(), DAY));
@@ -183,7 +226,6 @@ impl ArchiveState {
                     published.push((Box::new(Slice { span, ..file.slice }), Some(file)));
                 }
             }
-            ArchiveStep::Confirm => {}
             ArchiveStep::Withdraw(id) => {
                 reached("staged file withdrawn");
                 self.staged.retain(|(_, file)| file.id != id);
@@ -206,7 +248,13 @@ impl ArchiveState {
         let share = |half: &Span| {
             let clip = |(span, file): &(Span, _)| Some((span.within(half)?, Arc::clone(file)));
             let staged = whole.staged.iter().filter_map(clip).collect();
-            Self { frontier: whole.frontier.within(half), staged }
+            let inheritance = whole.inheritance.within(half);
+            Self {
+                frontier: whole.frontier.within(half),
+                staged,
+                inheritance,
+                losses: whole.losses.clone(),
+            }
         };
         if !whole.staged.is_empty() {
             reached("range split with a staged file");
@@ -221,6 +269,8 @@ impl ArchiveState {
         }
         self.frontier.raise_to(&right.frontier, span);
         self.staged.extend(right.staged);
+        self.inheritance.absorb(&right.inheritance, span);
+        self.losses.extend(right.losses);
     }
 }
 

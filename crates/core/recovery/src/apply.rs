@@ -42,6 +42,7 @@ fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
     if id == RangeId::DIRECTORY {
         return vec![Write::Clear(span), Write::State(id, None)];
     }
+    state.archive.inherit(&plan.parent, &span);
     let first = plan.ranges.partition_point(|range| range.span.end <= span.start);
     let overlapping = plan.ranges[first..].iter().take_while(|it| it.span.start < span.end);
     let is_taken = |it: &&PlannedRange| it.source.0 == id && it.holders.contains(&node);
@@ -57,6 +58,9 @@ fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
         writes.extend(unless_empty(Span { start, end: range.span.start.clone() }));
         let mut part = state.clone();
         part.adopt(&plan.adoption, (range.id, range.span.clone()), &range.voters, range.lost_after);
+        if let Some(lost_after) = range.lost_after {
+            part.archive.note_loss(&plan.parent, lost_after, &plan.inheritance);
+        }
         writes.push(part.save());
         start = range.span.end.clone();
     }

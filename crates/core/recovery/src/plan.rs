@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tally_range::{Adoption, RangeState, Replayed};
+use tally_storage::Inheritance;
 use tally_types::{Descriptor, LogPoint, MIN_VOTERS, NodeId, RangeId, Span, Timestamp};
 
 use self::cover::{Piece, cover, in_raft_order, is_same};
@@ -44,6 +45,8 @@ pub struct Plan {
     pub orphans: Vec<OrphanLog>,
     /// What all ranges begin with.
     pub adoption: Adoption,
+    /// Which files of the archive the new cluster takes over.
+    pub inheritance: Inheritance,
 }
 
 /// One range of the new cluster.
@@ -105,6 +108,7 @@ impl Plan {
         let adoption =
             Adoption::new(states, &parent, intact_through.expect("some range holds the data"));
         Ok(Self {
+            inheritance: inheritance(&parent, &pieces),
             parent,
             cluster,
             stores,
@@ -130,6 +134,16 @@ impl Plan {
         let voters = self.ranges.iter().flat_map(|range| &range.voters).copied();
         voters.filter(|node| !self.stores.contains_key(node)).collect()
     }
+}
+
+fn inheritance(parent: &str, pieces: &[Piece]) -> Inheritance {
+    let mut whole = Inheritance::default();
+    for Piece { span, source } in pieces {
+        let mut archive = source.state.archive.clone();
+        archive.inherit(parent, span);
+        whole.absorb(&archive.inheritance, span);
+    }
+    whole
 }
 
 /// The best orphan of each range, if that goes further than every replica of the range.

@@ -4,11 +4,11 @@
 //! engine a file is a list of pages, each an encoded [`Changes`](crate::Changes) in order of
 //! position. `range/src/archive.rs` tells how a range agrees on its files.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{ArchiveFault, COLLECTED_PREFIX, Position, Scanned, Span, Timestamp, wire};
+use tally_types::{ArchiveFault, Position, Scanned, Span, Timestamp, wire};
 
 /// The versions and records of one span that happened in one interval of time. Rows that
 /// [are collected](tally_types::is_collected) never count.
@@ -66,39 +66,6 @@ pub struct ListedFile {
     pub slice: Slice,
 }
 
-/// The files that a range has found in the wrong place, as far as it alone can tell.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Misplaced {
-    /// Published files that lie beyond its frontier.
-    pub strays: Vec<ListedFile>,
-    /// Files that it has named, and that have been set aside.
-    pub hidden: Vec<ListedFile>,
-    /// Published files that overlap the hidden ones, and so were made in their place.
-    pub substitutes: Vec<ListedFile>,
-}
-
-impl Misplaced {
-    /// All of the files, some perhaps twice.
-    pub fn files(&self) -> impl Iterator<Item = &ListedFile> {
-        self.strays.iter().chain(&self.hidden).chain(&self.substitutes)
-    }
-
-    /// Takes the files that are named in a span. A hidden file stays hidden unless all of its span
-    /// names it, and none of its substitutes: an operator has set it aside for a range that forgot it.
-    pub fn hear(&mut self, span: &Span, named: &[Arc<ArchiveFile>]) {
-        // Collected rows are never archived, so a range that has only those names nothing.
-        if Span::of_prefix(COLLECTED_PREFIX).within(span).as_ref() == Some(span) {
-            return;
-        }
-        self.hidden.retain(|file| {
-            let overlapping = named.iter().filter(|it| it.slice.overlaps(&file.slice));
-            let ids = Vec::from_iter(overlapping.map(|it| it.id));
-            ids == [file.id] || (ids.is_empty() && !file.slice.span.overlaps(span))
-        });
-        self.substitutes.retain(|it| self.hidden.iter().any(|file| file.slice.overlaps(&it.slice)));
-    }
-}
-
 /// Asks which files have some history that the engine has [retained](crate::Write::Retain).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
@@ -140,13 +107,9 @@ pub trait FileWriter {
 }
 
 /// What the engine needs of an object store. A file is first *staged*, where no reader looks, and
-/// *published* once its range's log has named it. No call returns damaged data.
+/// *published* once its range's log has named it. It then never moves, so a recovered cluster reads
+/// the files that it [inherits](crate::Inheritance) where they are. No call returns damaged data.
 pub trait Archive: Send + Sync {
-    /// Fails unless the store is this cluster's, which it becomes if it is nobody's yet. A cluster
-    /// is known by the moment at which it was founded. It does not claim a store that lacks its
-    /// `newest` file, since that is the wrong place.
-    fn claim(&self, cluster: Timestamp, newest: Option<&ArchiveFile>) -> ArchiveResult<()>;
-
     /// Begins a file. Its digest is not set yet, unless the file is being made again.
     fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a>;
 
@@ -163,19 +126,9 @@ pub trait Archive: Send + Sync {
     /// Reads all of a published file from the store, and from no cache, and checks its digest.
     fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()>;
 
-    /// The published files that end after a timestamp, unless they are set aside or make no sense.
+    /// The files that have been published under this cluster's name and end after a timestamp, unless
+    /// they make no sense.
     fn list(&self, after: Timestamp) -> ArchiveResult<Vec<ListedFile>>;
-
-    /// Moves a published file, if it is still there, to where other programs do not look. The other
-    /// methods still find it, so this takes nothing from whoever has named it.
-    fn set_aside(&self, file: &ListedFile) -> ArchiveResult<()>;
-
-    /// The ids of the files that have been set aside, and not put back.
-    fn list_set_aside(&self) -> ArchiveResult<BTreeSet<u64>>;
-
-    /// Shows other programs a file again that was set aside. It makes a copy, since two moves in
-    /// opposite directions could each delete what the other had copied.
-    fn put_back(&self, file: &ListedFile) -> ArchiveResult<()>;
 
     /// The position at which each page of a published file begins.
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>>;

@@ -8,7 +8,7 @@ use tally_types::{
     Span, Timestamp, Version,
 };
 
-use crate::{Archive, ArchiveFile, Garbage, Inquiry, Misplaced, Result, Slice};
+use crate::{Archive, ArchiveFile, Garbage, Inquiry, ListedFile, Result, Slice};
 
 /// Names a pinned view, from which a snapshot is sent, or a staging area, in which a snapshot is
 /// received. Neither survives a restart.
@@ -105,12 +105,9 @@ pub enum Query {
     /// that. A `scrub` verifies every file whose history is still on the disk. A bad file is
     /// uploaded again, if the engine can make it. Answered with `FilesVerified`.
     VerifyFiles { scrub: bool },
-    /// [Claims](Archive::claim) the archive for a cluster, and lists the files that are misplaced if
-    /// these spans are archived through their timestamps. Answered with `Listed`.
-    ListFiles { cluster: Timestamp, pieces: Vec<(Span, Timestamp)> },
-    /// Sets strays and substitutes [aside](Archive::set_aside), and then puts the hidden files back.
-    /// Answered with `SetAside`.
-    SetAside(Box<Misplaced>),
+    /// Lists the published files that have history of these spans after their timestamps. Answered with
+    /// `Listed`.
+    ListFiles(Vec<(Span, Timestamp)>),
 }
 
 /// What an engine adds to the export of another that is damaged. Each has where to resume.
@@ -164,15 +161,10 @@ impl Query {
 
     /// Whether it is work on the archive's files, and no read of history.
     pub fn maintains_archive(&self) -> bool {
-        use Query::{ListFiles, Publish, RebuildIds, SetAside, Upload, VerifyFiles};
+        use Query::{ListFiles, Publish, RebuildIds, Upload, VerifyFiles};
         matches!(
             self,
-            Upload { .. }
-                | Publish(_)
-                | VerifyFiles { .. }
-                | ListFiles { .. }
-                | SetAside(_)
-                | RebuildIds { .. }
+            Upload { .. } | Publish(_) | VerifyFiles { .. } | ListFiles(_) | RebuildIds { .. }
         )
     }
 
@@ -229,9 +221,7 @@ pub enum Answer {
     /// The inquiries are those that still await [`Write::FilesNamed`].
     FilesVerified { repaired: u64, fault: Option<ArchiveFault>, inquiries: Vec<Inquiry> },
     /// In no particular order.
-    Listed(Box<Misplaced>),
-    /// All of the files are in their places.
-    SetAside,
+    Listed(Vec<ListedFile>),
     /// The query must go to [`Engine::query_archive`].
     NeedsArchive,
     /// The query needs the archive, which has failed.

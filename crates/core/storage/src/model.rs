@@ -110,9 +110,7 @@ impl Engine for ModelEngine {
             }
             Query::Supplement { .. } => Answer::Failed,
             Query::Upload { .. } | Query::Publish(_) | Query::VerifyFiles { .. } => Answer::Failed,
-            Query::ListFiles { .. } | Query::SetAside(_) | Query::RebuildIds { .. } => {
-                Answer::Failed
-            }
+            Query::ListFiles(_) | Query::RebuildIds { .. } => Answer::Failed,
         })
     }
 

@@ -374,11 +374,7 @@ impl PagedEngine {
                 let durable = Arc::clone(&self.durable.lock().0);
                 view.verify_files(&durable, *scrub, &self.verified)
             }
-            Query::ListFiles { cluster, pieces } => {
-                view.archive()?.claim(*cluster, view.newest_file())?;
-                view.list_published(pieces)
-            }
-            Query::SetAside(files) => view.move_misplaced(files),
+            Query::ListFiles(pieces) => view.list_published(pieces),
             Query::Stage { area, chunk } => {
                 let Some(chunk) = Chunk::open(chunk)? else { return Ok(Answer::Failed) };
                 let area = Arc::clone(self.areas.lock().entry(*area).or_default());

@@ -73,20 +73,6 @@ impl Bucket {
         self.sync(name).await
     }
 
-    /// Copies a file, which others may be copying to the same name, and syncs the copy.
-    pub(crate) async fn copy(&self, from: &Path, to: &Path) -> Result<()> {
-        let copied = match &self.directory {
-            None => self.store.copy(from, to).await,
-            // Renaming a hard link over another to the same file would leave both names.
-            Some(_) => self.store.copy_if_not_exists(from, to).await,
-        };
-        match copied {
-            Err(object_store::Error::AlreadyExists { .. }) => {}
-            copied => copied?,
-        }
-        self.sync(to).await
-    }
-
     /// Gives `to` the contents of `from`, which may be gone afterwards. It does not sync.
     ///
     /// In a directory the library's own copy can leave a second name beside `to`.
@@ -98,15 +84,6 @@ impl Bucket {
             Err(object_store::Error::AlreadyExists { .. }) => self.store.rename(from, to).await,
             linked => linked,
         }
-    }
-
-    /// Returns once the file, which need not exist, would not come back after a loss of power.
-    pub(crate) async fn delete(&self, name: &Path) -> Result<()> {
-        match self.store.delete(name).await {
-            Err(object_store::Error::NotFound { .. }) => {}
-            deleted => deleted?,
-        }
-        self.sync(&name.parent().unwrap_or_default()).await
     }
 
     /// Makes sure that a file, which exists, would survive a loss of power.

@@ -3,7 +3,7 @@
 use std::{io::Cursor, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use object_store::PutPayload;
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 use parquet::{
     errors::ParquetError,
     file::{
@@ -16,11 +16,11 @@ use parquet::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_storage::{ArchiveFile, Change, Changes, Digest, Slice};
-use tally_types::{Position, wire};
+use tally_types::{Position, Span, wire};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{
-    Error, Result,
+    Bucket, Error, Result,
     columns::{Columns, SCHEMA, properties},
     rows::position,
 };
@@ -184,18 +184,56 @@ fn value<T: DeserializeOwned>(metadata: &ParquetMetaData, key: &str) -> Result<T
     value.ok_or(Error::Damaged("its format is unknown"))
 }
 
-/// All the history in a file, for a reader that has no digest, and so must check the result itself.
-pub fn read_history(file: Bytes) -> Result<Vec<Change>> {
-    let footer = Footer::parse(&file[Footer::find(file.len() as u64, &file)?.start as usize..])?;
-    let mut changes = Vec::new();
+/// What a listed file says that it holds.
+pub async fn read_slice(
+    bucket: &Bucket,
+    ObjectMeta { location, size, .. }: &ObjectMeta,
+) -> Result<Slice> {
+    let start = size.checked_sub(FOOTER_SIZE as u64).ok_or(SENSELESS)?;
+    let end = bucket.store.get_range(location, start..*size).await?;
+    Footer::parse(&bucket.store.get_range(location, Footer::find(*size, &end)?).await?)?.slice()
+}
+
+/// Gives `take` the changes of each row group, and whether they are history. Returns the footer.
+fn read_groups(file: &Bytes, mut take: impl FnMut(Vec<Change>, bool)) -> Result<Footer> {
+    let footer = Footer::parse(&file[Footer::find(file.len() as u64, file)?.start as usize..])?;
     for (group, (range, _)) in footer.groups.iter().enumerate() {
         let bytes = file.get(range.start as usize..range.end as usize).ok_or(SENSELESS)?;
         let columns = footer.columns(group, file.slice_ref(bytes))?;
-        if columns.rows > 0 && columns.part.get(0) == Some(HISTORY.as_bytes()) {
-            changes.extend(columns.changes().ok_or(SENSELESS)?);
-        }
+        let is_history = columns.rows > 0 && columns.part.get(0) == Some(HISTORY.as_bytes());
+        take(columns.changes().ok_or(SENSELESS)?, is_history);
     }
-    Ok(changes)
+    Ok(footer)
+}
+
+/// All the history in a file, for a reader that has no digest, and so must check the result itself.
+pub fn read_history(file: Bytes) -> Result<Vec<Change>> {
+    let mut history = Vec::new();
+    read_groups(&file, |changes, is_history| {
+        history.extend(changes.into_iter().filter(|_| is_history))
+    })?;
+    Ok(history)
+}
+
+/// A file with only those of another's rows that lie in `spans`, unless there are none.
+pub fn clip(file: &Bytes, spans: &[Span]) -> Result<Option<PutPayload>> {
+    let (mut pages, mut history_pages) = (Vec::new(), 0);
+    let footer = read_groups(file, |mut changes, is_history| {
+        changes.retain(|change| spans.iter().any(|span| span.contains(&position(change))));
+        if !changes.is_empty() {
+            history_pages += u32::from(is_history);
+            pages.push(Changes::encode(changes));
+        }
+    })?;
+    if pages.is_empty() {
+        return Ok(None);
+    }
+    let (slice, checkpoint_pages) = (footer.slice()?, pages.len() as u32 - history_pages);
+    let part =
+        ArchiveFile { id: 0, slice, history_pages, checkpoint_pages, digest: Digest::default() };
+    let mut encoder = Encoder::new(&part)?;
+    pages.into_iter().try_for_each(|page| encoder.add(page))?;
+    Ok(Some(encoder.finish()?.0))
 }
 
 /// The part of a file that has been fetched.

@@ -8,15 +8,15 @@
 //! ```text
 //! URL/CLUSTER/staging/ID.parquet                          uploaded, and perhaps never logged
 //!             history/date=2027-01-05/THROUGH-ID.parquet  named by a range's log
-//!             strays/date=2027-01-05/THROUGH-ID.parquet   forgotten by it, in a rollback
-//!             owner/CLUSTER-ID                            the one cluster that may write here
+//!             ancestors.txt, inherited.txt, parts/        what a recovered cluster takes over
+//!             strays/date=2027-01-05/THROUGH-ID.parquet   hidden from other programs, and only read
 //! ```
 //!
 //! A range's log has the checksum of each file's footer, and the footer has the checksum of each
 //! row group. So a read fetches only what it needs, and still checks every byte before decoding it.
 //!
 //! From the bottom: `columns` is the schema, `rows` fills it, `file` adds the checksums, and
-//! `store` keeps the files in a [`Bucket`].
+//! `store` keeps the files in a [`Bucket`], under their `names`. A published file never moves.
 //!
 //! Left out: deciding what to archive, which is `tally-range`'s; encryption; deleting any history.
 //!
@@ -25,6 +25,8 @@
 mod bucket;
 mod columns;
 mod file;
+mod inheritance;
+mod names;
 mod rows;
 mod store;
 
@@ -32,7 +34,9 @@ use std::io;
 
 pub use bucket::Bucket;
 pub use file::read_history;
-pub use store::{ParquetArchive, list_history, locate, parse_name};
+pub use inheritance::{list_history, record_inheritance};
+pub use names::{locate, parse_name};
+pub use store::ParquetArchive;
 use tally_types::ArchiveFault;
 
 /// Why a bucket, or a file in it, could not be used.
@@ -45,10 +49,14 @@ pub enum Error {
     Timeout,
     #[error("the file is damaged: {0}")]
     Damaged(&'static str),
+    #[error("the archive has no file of the clusters that this one was recovered from")]
+    NoAncestor,
     #[error(
-        "another cluster of this name has claimed the archive, in {0}; give this one its own URL"
+        "the recovered cluster has yet to list the files that it inherits; see its nodes' logs"
     )]
-    Claimed(object_store::path::Path),
+    Unlisted,
+    #[error("cannot read {0}: {1}")]
+    Inherited(object_store::path::Path, Box<Self>),
     #[error(transparent)]
     Parquet(#[from] parquet::errors::ParquetError),
     #[error(transparent)]

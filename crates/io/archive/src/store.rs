@@ -1,27 +1,26 @@
-//! The files' names, their way from staged to published, and a cache of what has been read.
+//! The files' way from staged to published, and a cache of what has been read.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use chrono::{DateTime, NaiveDate};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use parking_lot::{Mutex, MutexGuard};
-use parquet::file::FOOTER_SIZE;
 use quick_cache::{Weighter, sync::Cache};
 use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest, FileWriter, ListedFile, Slice};
 use tally_types::{ArchiveFault, Position, Timestamp};
 use tokio::{runtime::Handle, time::timeout};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     Bucket, Error, Result,
-    file::{Encoder, Footer},
+    file::{Encoder, Footer, read_slice},
+    inheritance,
+    names::{self, HISTORY, folder, parse_name},
 };
 
 /// A caller is waiting, and should hear what is wrong before its own deadline.
@@ -29,25 +28,25 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// For work on a whole file.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 const WARN_EVERY: Duration = Duration::from_secs(1);
+const GONE: Error = Error::Damaged("it has gone");
 /// A file is large once it has this many bytes or pages. A page takes memory in the footer too.
 const LARGE_BYTES: u64 = 2 << 20;
 const LARGE_PAGES: usize = 32;
-/// The folder that other programs read.
-const HISTORY: &str = "history";
-/// The folder of the files that have been set aside.
-const STRAYS: &str = "strays";
-/// The folder with one empty file, whose name is the id of the cluster that archives here.
-const OWNER: &str = "owner";
 /// How many footers a listing fetches at once.
 const PARALLEL_FOOTERS: usize = 4;
 /// How many listed files' slices are remembered, since all of a node's ranges list the same files.
 const MAX_CACHED_SLICES: usize = 16_384;
+/// How many files' places are remembered, of those that are not in the cluster's own `history/`.
+const MAX_CACHED_PLACES: usize = 4096;
 
 /// An [`Archive`] of Parquet files. Its methods block, so call them on threads of their own.
 pub struct ParquetArchive {
     bucket: Bucket,
     /// The cluster's own folder in the bucket.
     folder: Path,
+    /// Its ancestors' folders, once that names them.
+    ancestors: OnceLock<Vec<Path>>,
+    places: Cache<u64, Path>,
     runtime: Handle,
     footers: Cache<u64, Arc<Footer>, BySize>,
     pages: Cache<(u64, u32), Bytes, BySize>,
@@ -73,74 +72,6 @@ impl Weighter<(u64, u32), Bytes> for BySize {
     }
 }
 
-/// A name that has to be made plain gets a hash too, so that no two names share a folder.
-fn folder(cluster: &str) -> Path {
-    let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
-    if cluster.chars().all(is_plain) {
-        return Path::from(cluster);
-    }
-    let plain = cluster.replace(|it| !is_plain(it), "_");
-    Path::from(format!("{plain}.{:016x}", xxh3_64(cluster.as_bytes())))
-}
-
-/// The names of a cluster's published files that may have history after a timestamp, each with
-/// whether it has been set aside. [`locate`] finds those that have.
-pub async fn list_history(
-    bucket: &Bucket,
-    cluster: &str,
-    after: Timestamp,
-) -> Result<BTreeMap<Path, bool>> {
-    let (folder, mut names) = (folder(cluster), BTreeMap::new());
-    // In this order, a file that is set aside meanwhile is in at least one listing.
-    for place in [HISTORY, STRAYS] {
-        for file in list(bucket, &folder, place, after).await? {
-            names.entry(moved_to(HISTORY, &file.location)).or_insert(place == STRAYS);
-        }
-    }
-    Ok(names)
-}
-
-async fn list(
-    bucket: &Bucket,
-    folder: &Path,
-    place: &str,
-    after: Timestamp,
-) -> Result<Vec<ObjectMeta>> {
-    let place = Path::from(format!("{folder}/{place}"));
-    let first_day = Path::from(format!("{place}/date={}", date(after)));
-    let files = bucket.store.list_with_offset(Some(&place), &first_day);
-    let mut files: Vec<_> = files.try_collect().await?;
-    files.retain(|file| parse_name(&file.location).is_some_and(|(through, _)| through > after));
-    Ok(files)
-}
-
-fn date(time: Timestamp) -> NaiveDate {
-    DateTime::from_timestamp_nanos(time.0 as i64).date_naive()
-}
-
-/// A published file's name, in [`HISTORY`] or in [`STRAYS`].
-fn moved_to(place: &str, name: &Path) -> Path {
-    let parts = name.parts().enumerate();
-    parts.map(|(depth, part)| if depth == 1 { place.into() } else { part }).collect()
-}
-
-/// Where a published file is now: under its name, unless it has been set aside.
-pub async fn locate(bucket: &Bucket, name: &Path) -> Result<Path> {
-    for place in [name.clone(), moved_to(STRAYS, name)] {
-        match bucket.store.head(&place).await {
-            Err(object_store::Error::NotFound { .. }) => {}
-            found => return Ok(found.map(|_| place)?),
-        }
-    }
-    Ok(name.clone())
-}
-
-/// The end of a published file's slice, and the file's id.
-pub fn parse_name(name: &Path) -> Option<(Timestamp, u64)> {
-    let (through, id) = name.filename()?.strip_suffix(".parquet")?.split_once('-')?;
-    Some((Timestamp(through.parse().ok()?), u64::from_str_radix(id, 16).ok()?))
-}
-
 impl ParquetArchive {
     /// One cluster's archive. The store's futures run on `runtime`, which needs a worker thread.
     pub fn new(bucket: Bucket, cluster: &str, cache_bytes: usize, runtime: Handle) -> Self {
@@ -153,6 +84,8 @@ impl ParquetArchive {
         Self {
             bucket,
             folder: folder(cluster),
+            ancestors: OnceLock::new(),
+            places: Cache::new(MAX_CACHED_PLACES),
             runtime,
             footers,
             pages,
@@ -167,62 +100,48 @@ impl ParquetArchive {
     }
 
     fn published(&self, file: &ArchiveFile) -> Path {
-        self.name(file.id, file.slice.through)
+        names::name(&self.folder, HISTORY, (file.slice.through, file.id))
     }
 
-    fn name(&self, id: u64, through: Timestamp) -> Path {
-        let (folder, date) = (&self.folder, date(through));
-        Path::from(format!("{folder}/{HISTORY}/date={date}/{through}-{id:016x}.parquet"))
+    async fn ancestors(&self) -> Result<&[Path]> {
+        if self.ancestors.get().is_none()
+            && let Some(found) = inheritance::ancestors(&self.bucket, &self.folder).await?
+        {
+            self.ancestors.get_or_init(|| found);
+        }
+        Ok(self.ancestors.get().map_or(&[], Vec::as_slice))
     }
 
-    fn locate(&self, name: &Path) -> Result<Path> {
-        self.wait(WRITE_TIMEOUT, locate(&self.bucket, name))
-    }
-
-    /// Fails unless the store has a file of that name, published or set aside.
-    async fn find(&self, file: &ArchiveFile) -> Result<()> {
-        let name = locate(&self.bucket, &self.published(file)).await?;
-        Ok(self.bucket.store.head(&name).await.map(drop)?)
-    }
-
-    /// It needs no conditional write, which not every store has. Of two clusters that write their
-    /// claims at once, at least one then lists the other's, and withdraws its own.
-    async fn try_to_claim(&self, cluster: Timestamp, newest: Option<&ArchiveFile>) -> Result<()> {
-        let folder = Path::from(format!("{}/{OWNER}", self.folder));
-        let own = Path::from(format!("{folder}/{cluster}"));
-        let list = async || {
-            let claims = self.bucket.store.list(Some(&folder)).map_ok(|file| file.location);
-            let mut claims = claims.try_collect::<Vec<_>>().await?;
-            claims.retain(|it| it.filename().is_some_and(|name| name.parse::<u64>().is_ok()));
-            Result::Ok(claims)
-        };
-        let mut claims = list().await?;
-        if claims.is_empty() {
-            if let Some(file) = newest {
-                self.find(file).await?;
-            }
-            self.bucket.put(&own, Bytes::new().into()).await?;
-            claims = list().await?;
-            if claims.iter().any(|claim| *claim != own) {
-                self.bucket.delete(&own).await?;
+    /// Where a published file is, in the cluster's own folder or an ancestor's. It asks no cache.
+    async fn find(&self, file: &ArchiveFile) -> Result<Path> {
+        if let Some(own) = names::find(&self.bucket, &self.published(file)).await? {
+            return Ok(own);
+        }
+        for folder in self.ancestors().await? {
+            let name = names::name(folder, HISTORY, (file.slice.through, file.id));
+            if let Some(inherited) = names::find(&self.bucket, &name).await? {
+                return Ok(inherited);
             }
         }
-        let other = claims.into_iter().find(|claim| *claim != own);
-        other.map_or(Ok(()), |other| Err(Error::Claimed(other)))
+        Err(GONE)
+    }
+
+    /// Where a bad file is to be uploaded again. One that is missing may have been an ancestor's, and
+    /// other programs would count it twice once that was put back.
+    async fn place_of_repair(&self, file: &ArchiveFile) -> Result<Path> {
+        match names::find(&self.bucket, &self.published(file)).await? {
+            Some(own) => Ok(own),
+            None if self.ancestors().await?.is_empty() => Ok(self.published(file)),
+            None => Err(Error::Damaged(
+                "it is bad or missing, and may be an ancestor's, so put it back",
+            )),
+        }
     }
 
     /// What a listed file holds. `None` if it has gone, or if no program could read it.
     async fn describe(&self, found: ObjectMeta) -> Result<Option<ListedFile>> {
-        let ObjectMeta { location, size, .. } = found;
-        let named = parse_name(&location).filter(|_| size >= FOOTER_SIZE as u64);
-        let Some((through, id)) = named.filter(|it| self.name(it.1, it.0) == location) else {
-            return Ok(None);
-        };
-        let read = async {
-            let store = &self.bucket.store;
-            let end = store.get_range(&location, size - FOOTER_SIZE as u64..size).await?;
-            Footer::parse(&store.get_range(&location, Footer::find(size, &end)?).await?)?.slice()
-        };
+        let (through, id) = parse_name(&found.location).expect("it was listed by its name");
+        let read = read_slice(&self.bucket, &found);
         let read = async { timeout(WRITE_TIMEOUT, read).await.unwrap_or(Err(Error::Timeout)) };
         match self.slices.get_or_insert_async(&id, read).await {
             Ok(slice) => Ok((slice.through == through).then_some(ListedFile { id, slice })),
@@ -266,11 +185,13 @@ impl ParquetArchive {
     }
 
     fn get_range(&self, file: &ArchiveFile, range: Range<u64>) -> Result<Bytes> {
-        let name = self.published(file);
+        let name = self.places.get(&file.id).unwrap_or_else(|| self.published(file));
         self.wait(READ_TIMEOUT, async {
             match self.fetch(&name, &file.digest, range.clone()).await {
                 Err(Error::Store(object_store::Error::NotFound { .. })) => {
-                    self.fetch(&locate(&self.bucket, &name).await?, &file.digest, range).await
+                    let place = self.find(file).await?;
+                    self.places.insert(file.id, place.clone());
+                    self.fetch(&place, &file.digest, range).await
                 }
                 result => result,
             }
@@ -303,8 +224,7 @@ impl ParquetArchive {
             }
             Err(error) => return Err(error),
         }
-        // The other half may have named a file that has been set aside since. A survey puts it back.
-        let published = self.locate(&published)?;
+        let published = self.wait(WRITE_TIMEOUT, names::locate(&self.bucket, &published))?;
         if !self.check(&published, &file.digest)? {
             return Ok(false);
         }
@@ -371,7 +291,8 @@ impl FileWriter for Writer<'_> {
             if digest != file.digest {
                 return Err(Error::Damaged("this node cannot make it again"));
             }
-            let (bucket, place) = (&archive.bucket, archive.locate(&name)?);
+            let (bucket, place) =
+                (&archive.bucket, archive.wait(WRITE_TIMEOUT, archive.place_of_repair(file))?);
             if bucket.directory.is_none() {
                 archive.wait(WRITE_TIMEOUT, bucket.put(&place, contents))?;
             } else {
@@ -388,10 +309,6 @@ impl FileWriter for Writer<'_> {
 }
 
 impl Archive for ParquetArchive {
-    fn claim(&self, cluster: Timestamp, newest: Option<&ArchiveFile>) -> ArchiveResult<()> {
-        self.judged(&self.folder, || self.wait(WRITE_TIMEOUT, self.try_to_claim(cluster, newest)))
-    }
-
     fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a> {
         Box::new(Writer { archive: self, file, encoder: Encoder::new(file), turn: None })
     }
@@ -421,70 +338,24 @@ impl Archive for ParquetArchive {
     }
 
     fn check_exists(&self, file: &ArchiveFile) -> ArchiveResult<()> {
-        self.judged(&self.published(file), || self.wait(WRITE_TIMEOUT, self.find(file)))
+        self.judged(&self.published(file), || self.wait(WRITE_TIMEOUT, self.find(file)).map(drop))
     }
 
     fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()> {
-        let name = self.published(file);
-        self.judged(&name, || match self.check(&self.locate(&name)?, &file.digest)? {
-            true => Ok(()),
-            false => Err(Error::Damaged("it has gone")),
+        self.judged(&self.published(file), || {
+            let place = self.wait(WRITE_TIMEOUT, self.find(file))?;
+            if self.check(&place, &file.digest)? { Ok(()) } else { Err(GONE) }
         })
     }
 
     fn list(&self, after: Timestamp) -> ArchiveResult<Vec<ListedFile>> {
         self.judged(&self.folder, || {
             let found =
-                self.wait(WRITE_TIMEOUT, list(&self.bucket, &self.folder, HISTORY, after))?;
+                self.wait(WRITE_TIMEOUT, names::list(&self.bucket, &self.folder, HISTORY, after))?;
             let described = stream::iter(found).map(|file| self.describe(file));
             let all = described.buffer_unordered(PARALLEL_FOOTERS).try_collect::<Vec<_>>();
             Ok(self.runtime.block_on(all)?.into_iter().flatten().collect())
         })
-    }
-
-    fn set_aside(&self, file: &ListedFile) -> ArchiveResult<()> {
-        let (name, store) = (self.name(file.id, file.slice.through), &self.bucket.store);
-        let stray = moved_to(STRAYS, &name);
-        let set_aside = async {
-            match store.copy(&name, &stray).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(()),
-                copied => copied?,
-            }
-            store.head(&stray).await?;
-            self.bucket.sync(&stray).await?;
-            self.bucket.delete(&name).await?;
-            tracing::warn!(file = %stray, "set aside a file that no range has named");
-            Ok(())
-        };
-        self.judged(&name, || self.wait(WRITE_TIMEOUT, set_aside))
-    }
-
-    fn list_set_aside(&self) -> ArchiveResult<BTreeSet<u64>> {
-        let names = async |place, after| {
-            let files = list(&self.bucket, &self.folder, place, after).await?;
-            let named = files.iter().filter_map(|file| {
-                let (through, id) = parse_name(&file.location)?;
-                (moved_to(place, &self.name(id, through)) == file.location).then_some((through, id))
-            });
-            Result::Ok(BTreeSet::from_iter(named))
-        };
-        let hidden = async {
-            let strays = names(STRAYS, Timestamp::ZERO).await?;
-            let Some((oldest, _)) = strays.first() else { return Ok(BTreeSet::new()) };
-            let published = names(HISTORY, oldest.previous()).await?;
-            Ok(strays.difference(&published).map(|(_, id)| *id).collect())
-        };
-        self.judged(&self.folder, || self.wait(WRITE_TIMEOUT, hidden))
-    }
-
-    fn put_back(&self, file: &ListedFile) -> ArchiveResult<()> {
-        let name = self.name(file.id, file.slice.through);
-        let put_back = async {
-            self.bucket.copy(&moved_to(STRAYS, &name), &name).await?;
-            tracing::warn!(file = %name, "put back a file that had been set aside");
-            Ok(())
-        };
-        self.judged(&name, || self.wait(WRITE_TIMEOUT, put_back))
     }
 
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {

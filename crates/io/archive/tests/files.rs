@@ -8,10 +8,13 @@ use std::{
 
 use bytes::Bytes;
 use proptest::{collection::vec, option, prelude::*, sample::select};
-use tally_archive::{Bucket, ParquetArchive, list_history};
+use tally_archive::{
+    Bucket, Error, ParquetArchive, list_history, read_history, record_inheritance,
+};
 use tally_ledger::{AccountId, keys};
 use tally_storage::{
-    Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, FileWriter, ListedFile, Slice,
+    Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, FileWriter, Frontier,
+    Inheritance, ListedFile, Slice,
 };
 use tally_types::*;
 use tokio::runtime::Runtime;
@@ -28,10 +31,17 @@ impl Fixture {
         Self { dir: tempfile::tempdir().unwrap(), runtime }
     }
 
+    fn bucket(&self) -> Bucket {
+        Bucket::open(self.dir.path().to_str().unwrap()).unwrap()
+    }
+
     /// As another node would see it, with nothing in its cache.
     fn archive(&self) -> ParquetArchive {
-        let bucket = Bucket::open(self.dir.path().to_str().unwrap()).unwrap();
-        ParquetArchive::new(bucket, "my_books", 1 << 20, self.runtime.handle().clone())
+        self.archive_of("my_books")
+    }
+
+    fn archive_of(&self, cluster: &str) -> ParquetArchive {
+        ParquetArchive::new(self.bucket(), cluster, 1 << 20, self.runtime.handle().clone())
     }
 
     fn stage(&self, pages: &[Bytes]) -> ArchiveFile {
@@ -216,7 +226,7 @@ fn a_bad_file_is_found_and_replaced_only_by_the_same_bytes() {
 }
 
 #[test]
-fn a_file_that_is_set_aside_is_no_longer_listed_and_can_still_be_read_and_repaired() {
+fn a_file_among_the_strays_is_not_listed_and_can_still_be_read_and_repaired() {
     let fixture = Fixture::new();
     let (file, archive) = (fixture.stage(&[a_page()]), fixture.archive());
     assert_eq!(archive.list(Timestamp::ZERO), Ok(Vec::new()));
@@ -226,33 +236,16 @@ fn a_file_that_is_set_aside_is_no_longer_listed_and_can_still_be_read_and_repair
         fs::write(fixture.published().with_file_name(name), junk).unwrap();
     }
     let listed = ListedFile { id: file.id, slice: file.slice.clone() };
-    assert_eq!(archive.list(file.slice.through.previous()), Ok(vec![listed.clone()]));
+    assert_eq!(archive.list(file.slice.through.previous()), Ok(vec![listed]));
     assert_eq!(archive.list(file.slice.through), Ok(Vec::new()));
 
-    assert_eq!([archive.set_aside(&listed), archive.set_aside(&listed)], [Ok(()); 2]);
+    let folder = fixture.dir.path().join("my_books");
+    fs::rename(folder.join("history"), folder.join("strays")).unwrap();
     assert_eq!(archive.list(Timestamp::ZERO), Ok(Vec::new()));
     assert_eq!(written(&archive, &file, &[a_page()]).replace(), Ok(()));
     assert!(!fixture.published().exists());
     assert_eq!([archive.check_exists(&file), archive.verify(&file)], [Ok(()); 2]);
     assert_eq!(archive.page(&file, 0), Ok(a_page()));
-}
-
-#[test]
-fn a_file_that_is_put_back_is_listed_again_and_can_be_set_aside_again() {
-    let fixture = Fixture::new();
-    let (file, archive) = (fixture.stage(&[a_page()]), fixture.archive());
-    let listed = ListedFile { id: file.id, slice: file.slice.clone() };
-    assert_eq!(archive.publish(&file), Ok(true));
-    for _ in 0..2 {
-        assert_eq!(archive.list_set_aside(), Ok([].into()));
-        assert_eq!(archive.set_aside(&listed), Ok(()));
-        assert_eq!(archive.publish(&file), Ok(true));
-        assert_eq!(archive.list_set_aside(), Ok([file.id].into()));
-        assert_eq!([archive.put_back(&listed), archive.put_back(&listed)], [Ok(()); 2]);
-        assert_eq!(archive.list(Timestamp::ZERO), Ok(vec![listed.clone()]));
-        assert_eq!(archive.verify(&file), Ok(()));
-        assert_eq!(fs::read_dir(fixture.published().parent().unwrap()).unwrap().count(), 1);
-    }
 }
 
 #[test]
@@ -280,32 +273,6 @@ fn clusters_of_like_names_keep_their_files_apart() {
 }
 
 #[test]
-fn a_folder_belongs_to_the_first_cluster_that_claims_it() {
-    let fixture = Fixture::new();
-    let claims =
-        [2, 1, 3, 2].map(|cluster| fixture.archive().claim(Timestamp(cluster), None).is_ok());
-    assert_eq!(claims, [true, false, false, true]);
-    fs::remove_dir_all(fixture.dir.path().join("my_books/owner")).unwrap();
-    assert_eq!(
-        [1, 2].map(|it| fixture.archive().claim(Timestamp(it), None).is_ok()),
-        [true, false]
-    );
-}
-
-/// Otherwise a directory that has been moved away could not be moved back.
-#[test]
-fn a_cluster_writes_no_claim_where_its_newest_file_is_missing() {
-    let (fixture, elsewhere) = (Fixture::new(), Fixture::new());
-    let file = fixture.stage(&[a_page()]);
-    assert_eq!(fixture.archive().publish(&file), Ok(true));
-    assert!(elsewhere.archive().claim(Timestamp(1), Some(&file)).is_err());
-    assert_eq!(fs::read_dir(elsewhere.dir.path()).unwrap().count(), 0);
-    assert_eq!(fixture.archive().claim(Timestamp(1), Some(&file)), Ok(()));
-    fs::remove_file(fixture.published()).unwrap();
-    assert_eq!(fixture.archive().claim(Timestamp(1), Some(&file)), Ok(()));
-}
-
-#[test]
 fn a_cluster_whose_name_is_not_plain_finds_its_own_files() {
     let fixture = Fixture::new();
     let bucket = || Bucket::open(fixture.dir.path().to_str().unwrap()).unwrap();
@@ -316,4 +283,118 @@ fn a_cluster_whose_name_is_not_plain_finds_its_own_files() {
     assert_eq!(archive.publish(&file), Ok(true));
     let listed = fixture.runtime.block_on(list_history(&bucket(), "my books", Timestamp::ZERO));
     assert_eq!(listed.unwrap().len(), 1);
+}
+
+/// Publishes a file under a cluster's name, with one record for each of two payers.
+fn publish_as(fixture: &Fixture, cluster: &str, id: u64, through: u64) -> ArchiveFile {
+    let record = |payer| {
+        let (timestamp, outcome, memo) = (Timestamp(through), Outcome::Committed, Value::default());
+        let attempt = Attempt { began: timestamp, incarnation: 0 };
+        let key = keys::join_record(AccountId(payer), b"a", None);
+        Change::Record(key, Record { timestamp, attempt, outcome, memo })
+    };
+    let slice = Slice {
+        span: Span::of_schemas(),
+        after: Timestamp(through - 10),
+        through: Timestamp(through),
+    };
+    let mut file =
+        ArchiveFile { id, slice, history_pages: 1, checkpoint_pages: 0, digest: Digest::default() };
+    let archive = fixture.archive_of(cluster);
+    file.digest = written(&archive, &file, &[Changes::encode([1, 2].map(record))]).stage().unwrap();
+    assert_eq!(archive.publish(&file), Ok(true));
+    file
+}
+
+/// From each parent's name, and how far each of the two payers was archived under it.
+fn inheritance(parents: &[(&str, [u64; 2])]) -> Inheritance {
+    let (all, mut inheritance) = (Span::of_schemas(), Inheritance::default());
+    let second = keys::start_of(AccountId(2));
+    for (parent, [left, right]) in parents {
+        let mut frontier = Frontier::default();
+        frontier.raise(&Span { end: second.clone(), ..all.clone() }, Timestamp(*left));
+        frontier.raise(&Span { start: second.clone(), ..all.clone() }, Timestamp(*right));
+        inheritance.add_parent(parent, &frontier, &all);
+    }
+    inheritance
+}
+
+impl Fixture {
+    fn inherit(&self, cluster: &str, parents: &[(&str, [u64; 2])]) -> Result<(), Error> {
+        self.runtime.block_on(record_inheritance(&self.bucket(), cluster, &inheritance(parents)))
+    }
+
+    /// The timestamp and the payer of each record in a cluster's own files and those that it lists.
+    fn records_of(&self, cluster: &str) -> Vec<(u64, u64)> {
+        let names = self.runtime.block_on(list_history(&self.bucket(), cluster, Timestamp::ZERO));
+        let read = |name: object_store::path::Path| {
+            read_history(fs::read(self.dir.path().join(name.as_ref())).unwrap().into()).unwrap()
+        };
+        let mut records = Vec::from_iter(names.unwrap().into_keys().flat_map(read).map(|change| {
+            let Change::Record(key, record) = change else { panic!("only records were written") };
+            (record.timestamp.0, keys::parse_transfer(&key).unwrap().0.0)
+        }));
+        records.sort();
+        records
+    }
+}
+
+#[test]
+fn a_recovered_cluster_lists_just_the_history_that_its_survivors_had_archived() {
+    let fixture = Fixture::new();
+    let files = [10, 20, 30].map(|through| publish_as(&fixture, "a", through, through));
+    let a = ("a", [20, 10]);
+    fixture.inherit("b", &[a]).unwrap();
+    assert_eq!(fixture.records_of("b"), [(10, 1), (10, 2), (20, 1)]);
+    assert_eq!(fixture.archive_of("b").list(Timestamp::ZERO), Ok(Vec::new()));
+
+    // Of the first of these, only the half that "a" does not leave is inherited.
+    let later = [20, 30, 40].map(|through| publish_as(&fixture, "b", through + 1, through));
+    fixture.inherit("c", &[a, ("b", [30, 30])]).unwrap();
+    assert_eq!(fixture.records_of("c"), [(10, 1), (10, 2), (20, 1), (20, 2), (30, 1), (30, 2)]);
+    let heir = fixture.archive_of("c");
+    for file in [&files[0], &files[1], &later[1]] {
+        assert_eq!([heir.check_exists(file), heir.verify(file)], [Ok(()); 2]);
+        assert_eq!(Change::decode_all(heir.page(file, 0).unwrap()).unwrap().len(), 2);
+    }
+    assert_eq!(fixture.records_of("a").len(), 6);
+}
+
+#[test]
+fn a_recovered_cluster_uploads_no_file_of_an_ancestors_again() {
+    let fixture = Fixture::new();
+    let file = publish_as(&fixture, "a", 1, 10);
+    fixture.inherit("b", &[("a", [10, 10])]).unwrap();
+    let heir = fixture.archive_of("b");
+    let page = [heir.page(&file, 0).unwrap()];
+    let path = fixture.dir.path().join("a/history/date=1970-01-01/10-0000000000000001.parquet");
+    fs::write(&path, "").unwrap();
+    assert_eq!(written(&heir, &file, &page).replace(), Err(ArchiveFault::Damaged));
+    assert_eq!(fs::read(&path).unwrap(), b"");
+    fs::remove_file(&path).unwrap();
+    assert_eq!(written(&heir, &file, &page).replace(), Err(ArchiveFault::Damaged));
+    assert!(!path.exists() && !fixture.dir.path().join("b/history").exists());
+}
+
+/// Otherwise a directory that has been moved away could not be moved back.
+#[test]
+fn a_recovered_cluster_writes_no_list_where_its_ancestors_are_missing() {
+    let fixture = Fixture::new();
+    assert!(matches!(fixture.inherit("b", &[("a", [10, 10])]), Err(Error::NoAncestor)));
+    assert_eq!(fs::read_dir(fixture.dir.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn no_list_is_written_or_guessed_while_a_file_that_may_belong_in_it_is_unreadable() {
+    let fixture = Fixture::new();
+    publish_as(&fixture, "a", 1, 20);
+    let path = fixture.dir.path().join("a/history/date=1970-01-01/20-0000000000000001.parquet");
+    let whole = fs::read(&path).unwrap();
+    fs::write(&path, "junk").unwrap();
+    assert!(matches!(fixture.inherit("b", &[("a", [20, 10])]), Err(Error::Inherited(..))));
+    let listed = fixture.runtime.block_on(list_history(&fixture.bucket(), "b", Timestamp::ZERO));
+    assert!(matches!(listed, Err(Error::Unlisted)));
+    fs::write(&path, whole).unwrap();
+    fixture.inherit("b", &[("a", [20, 10])]).unwrap();
+    assert_eq!(fixture.records_of("b"), [(20, 1)]);
 }

@@ -28,7 +28,7 @@ pub struct Archived {
 impl Archived {
     /// The parts that hold this interval, and the checksum of their items. Reading each file once
     /// is what shows that it is whole. Only the files count that the cluster has `named`, since the
-    /// folder may have others: from before a rollback, or from another cluster of the same name.
+    /// folder may have others: from another history under the same name.
     pub async fn parts(
         &self,
         cluster: &str,
@@ -37,10 +37,10 @@ impl Archived {
     ) -> Result<(Vec<Part>, u64)> {
         let bucket = Bucket::open(&self.url)?;
         let mut names = list_history(&bucket, cluster, self.after).await?;
-        names.retain(|name, is_set_aside| {
+        names.retain(|name, is_published| {
             let Some((through, id)) = parse_name(name) else { return false };
             // A later file may be about to be named.
-            if !named.contains(&id) && !*is_set_aside && through <= self.through {
+            if !named.contains(&id) && *is_published && through <= self.through {
                 progress.found_stray(name.as_ref());
             }
             named.contains(&id)

@@ -41,7 +41,7 @@ impl Repository {
         })
     }
 
-    /// Where a part is. A cluster that was rolled back may have set its file in the archive aside.
+    /// Where a part is. Its file in the archive may be among the strays.
     async fn place_of(&self, part: &Part) -> Result<(Bucket, Path)> {
         let name = Path::from(&*part.name);
         let Some(archived) = &part.archived else { return Ok((self.bucket.clone(), name)) };

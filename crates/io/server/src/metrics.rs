@@ -202,9 +202,11 @@ fn disk(page: &mut Page, status: &Status) {
     page.gauge("engine_backlog_bytes", "Applied, and waiting for the engine.", backlog);
 }
 
-fn archive(page: &mut Page, Status { archive_lag, counters, .. }: &Status) {
+fn archive(page: &mut Page, Status { archive_lag, unnamed_files, counters, .. }: &Status) {
     let lag = archive_lag.as_secs_f64();
     page.gauge("archive_lag_seconds", "How long history that it leads has been due to go.", lag);
+    let unnamed = *unnamed_files as f64;
+    page.gauge("archive_unnamed_files", "Files that no log names, which stop archiving.", unnamed);
     for (name, help, count) in [
         ("archive_uploaded_bytes", "Files uploaded and verified.", counters.uploaded_bytes),
         ("archive_failed_uploads", "Failures to store or verify one.", counters.failed_uploads),

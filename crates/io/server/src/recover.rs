@@ -126,6 +126,7 @@ pub fn apply(config: &Config, BoundPlan { plan, nonces }: &BoundPlan) -> anyhow:
         );
         dir.begin_plan(&plan.parent)?;
         ensure!(store.apply(plan)? == Applied::Done, "it has changed while it was locked");
+        dir.write_inheritance(&plan.cluster, &plan.inheritance)?;
         dir.relabel(&plan.cluster, &config.member())?;
         nonce_file.remove()?;
         Ok(dir.finish_plan(&plan.parent)?)

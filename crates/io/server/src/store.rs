@@ -38,6 +38,10 @@ impl Store {
         Ok(Self { log, engine, dir, health, in_service: AtomicBool::new(false) })
     }
 
+    pub fn dir(&self) -> &Arc<DataDir> {
+        &self.dir
+    }
+
     pub fn engine(&self) -> &DiskEngine {
         &self.engine
     }

@@ -11,9 +11,12 @@ import psycopg
 
 history, address, audit = sys.argv[1], sys.argv[2], json.loads(sys.argv[3])
 guide = Path("docs/operators/archive.md").read_text()
-views, totals = re.findall(r"```sql\n(.*?)```", guide, re.DOTALL)
+views, totals, recovered = re.findall(r"```sql\n(.*?)```", guide, re.DOTALL)
 files = duckdb.connect()
 files.execute(views.replace("/mnt/archive/payments/history", history))
+folder = Path(history).parent
+if (folder / "ancestors.txt").exists():
+    files.execute(recovered.replace("/mnt/archive/", f"{folder.parent}/").replace("payments-2", folder.name))
 
 found = files.execute(totals.replace("1799000000000000000", audit["timestamp"])).fetchall()
 assert {currency: str(total) for currency, _, total in found} == audit["totals"], (found, audit)

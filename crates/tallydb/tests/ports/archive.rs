@@ -246,7 +246,7 @@ fn a_backup_passes_over_files_that_no_log_has_named() {
     assert_eq!(restored.answers(&statement), cluster.answers(&statement));
 }
 
-/// As a cluster does with the files that it has forgotten in a rollback.
+/// As release 0.1.0 did with the files that it had forgotten in a rollback.
 #[test]
 fn backups_find_files_that_have_been_set_aside() {
     let (cluster, backups) = (Cluster::start(3), tempfile::tempdir().unwrap());
@@ -275,6 +275,16 @@ fn duckdb_reads_the_files_and_agrees() {
     let audit = cluster.post("/v1/audits", json!({"at": middle})).ok();
     cluster.restart_with_archive();
     cluster.await_archive();
+    assert_duckdb_agrees(&cluster, &audit);
+
+    cluster.lab.recover(&[NodeId(3)], 0).unwrap();
+    cluster.post("/v1/transfers", transfer("after", 2, 300, 1)).ok();
+    cluster.await_archive();
+    assert_duckdb_agrees(&cluster, &audit);
+}
+
+#[cfg(feature = "sql")]
+fn assert_duckdb_agrees(cluster: &Cluster, audit: &Value) {
     let script = r#". scripts/toolchain.sh && needs "$0/sql/requirements.txt" &&
         "$venv/bin/python" "$0/archive.py" "$@""#;
     let history = cluster.archived_files()[0].ancestors().nth(2).unwrap().to_owned();
@@ -285,4 +295,35 @@ fn duckdb_reads_the_files_and_agrees() {
         .output()
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Each recovery keeps one disk of three, so the other nodes know of the ancestors only from the archive.
+#[test]
+fn a_cluster_that_is_recovered_twice_reads_and_backs_up_its_ancestors_files_and_changes_none() {
+    let (cluster, middle) = Cluster::with_history();
+    let questions = &questions(&middle)[..8];
+    let before = cluster.answers(questions);
+    cluster.restart_with_archive();
+    let mut ancestors = Vec::new();
+    for (number, lost) in [[2, 3], [1, 2]].into_iter().enumerate() {
+        cluster.post("/v1/transfers", transfer(&format!("new-{number}"), 2, 300, 1)).ok();
+        cluster.await_archive();
+        ancestors
+            .extend(cluster.archived_files().into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+        cluster.lab.recover(&lost.map(NodeId), 0).unwrap();
+    }
+    eventually(|| {
+        assert_eq!(cluster.answers(questions), before);
+        (cluster.metric("tallydb_archive_reads_total") > 0.0).then_some(())
+    });
+    assert_eq!(cluster.metric("tallydb_archive_unnamed_files"), 0.0);
+    assert!(ancestors.iter().all(|(bytes, file)| fs::read(file).unwrap() == *bytes));
+
+    let backups = tempfile::tempdir().unwrap();
+    let (to, archive) = (backups.path().display(), cluster.dir.path().join("archive"));
+    let taken = cluster.run(&format!("backup --to {to} --archive {}", archive.display()));
+    assert!(taken.unwrap()["archived_items"].as_u64() > Some(TRANSFERS));
+    let restored = Cluster::empty(1, Options::default());
+    restored.run(&format!("restore --from {to}")).unwrap();
+    assert_eq!(restored.answers(questions), before);
 }

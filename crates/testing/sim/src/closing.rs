@@ -149,7 +149,8 @@ impl World {
         };
         self.run_until(POLL, SETTLE_TIMEOUT + age, |world| has_caught_up(world));
         assert!(has_caught_up(self), "the archive never caught up");
-        assert!(self.archive.history_set_aside().is_empty(), "a file was taken for a stray");
+        let mut statuses = self.nodes().into_iter().filter_map(|node| self.status(node));
+        assert!(statuses.all(|it| it.unnamed_files == 0), "a file was taken for another history's");
         all.verify_archived(self.archive.history());
     }
 

@@ -1,6 +1,6 @@
 //! The operator's part of a recovery, as `tallydb recover` does it on real disks.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tally_client::Verification;
 use tally_node::Config;
@@ -42,6 +42,7 @@ impl World {
     }
 
     /// Applies a plan to every disk that it was made from, and empties the others. No node is started.
+    /// The world's archive becomes the new cluster's folder.
     pub fn apply_plan(&mut self, plan: &Plan) {
         for node in self.nodes() {
             if plan.stores.contains_key(&node) {
@@ -52,6 +53,11 @@ impl World {
             }
         }
         self.forget_logs();
+        let parent = plan.inheritance.ancestors().last().map(|parent| parent.frontier.clone());
+        self.archive = Arc::new(self.archive.heir(&parent.unwrap_or_default()));
+        for node in self.nodes() {
+            self.machine(node).archive = self.archive.clone();
+        }
     }
 
     /// Applies a plan on a node that is stopped, and puts the new name in its file.

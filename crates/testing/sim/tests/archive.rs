@@ -1,6 +1,6 @@
 //! Random runs in which history moves to an archive that fails, and proof that they can fail.
 
-mod strays;
+mod inheritance;
 
 use std::{sync::Arc, thread, time::Duration};
 
@@ -8,7 +8,7 @@ use futures::future::{Either, join_all, select};
 use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via, feed::ALL_ACCOUNTS};
 use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
-use tally_storage::{Archive, ArchiveHealth, Change, ListedFile, MemoryArchive, Query};
+use tally_storage::{ArchiveHealth, Change, MemoryArchive, Query};
 use tally_types::{
     Key, NodeId, Position, RangeId, Request, Reshape, Timestamp,
     testhooks::{self, Bug},

@@ -15,15 +15,17 @@ mod readers;
 mod survivors;
 mod torn;
 
-use std::{cell::RefCell, collections::BTreeMap, env, panic, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, env, panic, rc::Rc, time::Duration};
 
 use tally_client::{
     AccountId, Client, Leg, NewAccount, Status, Transfer, TransferId, Verification, When,
     feed::{ALL_ACCOUNTS, MAX_CHANGES},
 };
+use tally_ledger::keys;
 use tally_recovery::{Applied, Orders, Plan, Refusal};
 use tally_sim::{BANK, Disk, Layout, Rng, Scene, SimClient, Trace, ms};
-use tally_types::{NodeId, RangeId, Timestamp};
+use tally_storage::Change;
+use tally_types::{Key, NodeId, RangeId, Timestamp};
 
 const ACCOUNTS: [u64; 4] = [100, 200, 300, 400];
 
@@ -37,8 +39,8 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64, trace: Trace) -> Self {
-        let mut scene = Scene::new(&Layout { spares: 5, ..Layout::plain(5) }, &[]);
+    fn new(seed: u64, trace: Trace, archive_after: Option<Duration>) -> Self {
+        let mut scene = Scene::new(&Layout { spares: 5, archive_after, ..Layout::plain(5) }, &[]);
         scene.trace = trace;
         for account in ACCOUNTS {
             let account =
@@ -63,6 +65,45 @@ impl Run {
                 client.transfer(&transfer).await.ok().map(|it| it.timestamp);
         };
         self.scene.client.runtime().spawn(payment).forget();
+    }
+
+    /// What other programs read in the archive, if there is one, must be what statements show.
+    fn assert_files_have_the_books(&mut self) {
+        let (written, scene) = (self.scene.time(), &mut self.scene);
+        if scene.machine(NodeId(1)).config.archive_after.is_none() {
+            return;
+        }
+        let client = scene.client(None).raw;
+        let ask = |scene: &mut Scene| {
+            let client = client.clone();
+            scene.finish(async move { client.archived_through().await }).unwrap()
+        };
+        while ask(scene) < written {
+            assert!(scene.time() < written + ms(60_000), "the archive never caught up");
+            scene.run_for(ms(500));
+        }
+        let history = scene.archive.history();
+        for account in ACCOUNTS.map(AccountId) {
+            let is_its = |key: &Key| *key == keys::account(account);
+            let mut in_files = Vec::from_iter(history.iter().filter_map(|change| match change {
+                Change::Version(key, it) if is_its(key) && it.delta != 0 => {
+                    Some((it.head.written, it.delta))
+                }
+                _ => None,
+            }));
+            in_files.sort_by(|a, b| b.cmp(a));
+            let client = client.clone();
+            let statement = scene
+                .finish(async move { client.statement(account, 1000, None).await })
+                .unwrap()
+                .unwrap();
+            let entries = statement
+                .entries
+                .iter()
+                .filter(|entry| entry.amount != 0)
+                .map(|entry| (entry.timestamp, entry.amount));
+            assert_eq!(in_files, Vec::from_iter(entries));
+        }
     }
 
     /// Starts one order, which may well be refused.
@@ -238,8 +279,7 @@ async fn timestamps_in_feed(client: Client<SimClient>) -> Vec<Timestamp> {
 }
 
 /// Returns how the run ended.
-fn recover(seed: u64, trace: Trace) -> &'static str {
-    let mut run = Run::new(seed, trace);
+fn recover(mut run: Run) -> &'static str {
     let orders = run.suffer();
     let mut plan = match run.scene.plan_recovery(&orders) {
         Err(Refusal::NoReplica(holes)) => {
@@ -263,6 +303,7 @@ fn recover(seed: u64, trace: Trace) -> &'static str {
         Verification::Open(..) => {
             run.scene.settle();
             run.assert_resending_pays_once();
+            run.assert_files_have_the_books();
             if plan.lost_after().is_none() { "whole" } else { "open" }
         }
         Verification::Shut(gap, findings) => {
@@ -298,5 +339,10 @@ fn sweep(name: &str, run: fn(u64, Trace) -> &'static str) {
 
 #[test]
 fn a_recovery_keeps_all_that_it_says_and_opens_only_if_nothing_is_torn() {
-    sweep("RECOVERIES", recover);
+    sweep("RECOVERIES", |seed, trace| recover(Run::new(seed, trace, None)));
+}
+
+#[test]
+fn a_recovery_inherits_files_that_have_each_of_its_transfers_once() {
+    sweep("ARCHIVED_RECOVERIES", |seed, trace| recover(Run::new(seed, trace, Some(ms(300)))));
 }

@@ -11,10 +11,10 @@ use tally_storage::{Answer, ArchiveFile, Inquiry, Query, Write};
 use tally_txn::{Caller, Reveals};
 use tally_types::{
     ArchiveFault, DataRequest, Failure, Interval, NodeId, RangeId, Rejection, Request, Response,
-    ScanKind, Span, Timestamp, Uptime, wire,
+    ScanKind, Span, Timestamp, Uptime, testhooks::reached, wire,
 };
 
-use super::{Node, calls::RequestPurpose, strays::Surveys};
+use super::{Node, calls::RequestPurpose};
 use crate::store::queries::Job;
 
 /// How many uploads a node has under way, at most.
@@ -24,7 +24,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// How long a voter has to read a file.
 const POLL_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a range has to list its files.
-pub(super) const INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many files a node verifies for others at once, at most.
 const MAX_ASKED: usize = 64;
 /// How often the engine is asked whether an eviction is due, whose files it then verifies.
@@ -53,7 +53,8 @@ pub(super) struct Archiver {
     next_scrub: Uptime,
     /// The engine's inquiries that are under way.
     inquiries: Vec<Inquiry>,
-    pub surveys: Surveys,
+    /// The last survey of each range: its tenure, and how many files it found that the log does not name.
+    surveys: BTreeMap<RangeId, (TenureId, usize)>,
 }
 
 /// How often all files are verified whose history is still on the disk.
@@ -114,7 +115,7 @@ impl Node {
     }
 
     /// A request for the files that have been named by now, unless the node has no clock.
-    pub(super) fn ask_for_files(&self, span: &Span, after: Timestamp) -> Option<Request> {
+    fn ask_for_files(&self, span: &Span, after: Timestamp) -> Option<Request> {
         let (span, at) = (span.clone().into(), self.host.clock?.earliest);
         Some(DataRequest::Scan { span, at, kind: ScanKind::Files(after) }.into())
     }
@@ -145,7 +146,8 @@ impl Node {
         let cutoff = end_of_period(clock.earliest - age, length) - length;
         let idle =
             self.replicas.iter().filter(|it| !self.archiver.busy.contains(&it.descriptor().id));
-        let is_surveyed = |tenure| self.archiver.surveys.is_done(tenure);
+        let is_surveyed =
+            |tenure: TenureId| self.archiver.surveys.get(&tenure.range) == Some(&(tenure, 0));
         let tasks = idle.filter_map(|replica| replica.archive_task(cutoff, is_surveyed));
         let oldest = tasks.min_by_key(|(tenure, task, _)| {
             (self.archiver.failed.get(&tenure.range), task.after(), tenure.range)
@@ -153,7 +155,7 @@ impl Node {
         let Some((tenure, task, needs)) = oldest else { return };
         self.archiver.busy.push(tenure.range);
         let (query, job) = match task {
-            ArchiveTask::Survey(pieces) => return self.survey(tenure, pieces, needs),
+            ArchiveTask::Survey(pieces) => (Query::ListFiles(pieces), Job::Survey(tenure)),
             ArchiveTask::Publish(file) => {
                 (Query::Publish(Arc::clone(&file)), Job::Publish(tenure, file))
             }
@@ -162,6 +164,39 @@ impl Node {
             }
         };
         self.ask_once_written(tenure.range, needs, query, job);
+    }
+
+    /// Takes the files beyond a range's frontier. A tenure that has ended may have seen its successor's.
+    pub(super) fn surveyed(&mut self, tenure: TenureId, answer: Answer) {
+        let Answer::Listed(unnamed) = answer else {
+            self.note_failure(&answer);
+            return self.end_archive_task(tenure, None);
+        };
+        if let Some(file) = unnamed.first().filter(|_| self.is_running(tenure)) {
+            reached("file that no log names");
+            tracing::warn!(
+                range = %tenure.range,
+                file = format_args!("{}-{:016x}", file.slice.through, file.id),
+                "archiving has stopped: the archive has a file that this cluster's log does not name"
+            );
+            self.counters.failed_uploads += 1;
+            self.end_archive_task(tenure, None);
+        } else {
+            self.free_archiver(tenure.range);
+        }
+        self.archiver.surveys.retain(|range, _| self.replicas.get(*range).is_some());
+        self.archiver.surveys.insert(tenure.range, (tenure, unnamed.len()));
+    }
+
+    fn is_running(&self, tenure: TenureId) -> bool {
+        let running = self.replica(tenure.range).and_then(Replica::tenure);
+        running.is_some_and(|(running, _)| running == tenure)
+    }
+
+    /// See [`Status::unnamed_files`](crate::Status::unnamed_files).
+    pub(super) fn unnamed_files(&self) -> usize {
+        let surveys = self.archiver.surveys.values();
+        surveys.filter(|(tenure, _)| self.is_running(*tenure)).map(|(_, files)| files).sum()
     }
 
     pub(super) fn uploaded(&mut self, tenure: TenureId, answer: Answer) {
@@ -212,10 +247,8 @@ impl Node {
     /// Ends a poll that has its result, or whose range now has another tenure or other voters.
     fn review_poll(&mut self, number: u64) {
         let &(tenure, ref poll) = &self.archiver.polls[&number];
-        let is_current = self.replica(tenure.range).is_some_and(|replica| {
-            replica.tenure().is_some_and(|(running, _)| running == tenure)
-                && *replica.descriptor() == poll.descriptor
-        });
+        let is_current = self.is_running(tenure)
+            && self.replica(tenure.range).is_some_and(|it| *it.descriptor() == poll.descriptor);
         match is_current.then(|| poll.result()) {
             Some(PollResult::Pending) => return,
             Some(PollResult::Agreed(step)) => self.end_archive_task(tenure, Some(step)),
@@ -229,11 +262,11 @@ impl Node {
     }
 
     /// Logs the task's step, or pauses if it has failed.
-    pub(super) fn end_archive_task(&mut self, tenure: TenureId, step: Option<ArchiveStep>) {
+    fn end_archive_task(&mut self, tenure: TenureId, step: Option<ArchiveStep>) {
         self.free_archiver(tenure.range);
         let Some(step) = step else {
             // The node may have been looking in the wrong place.
-            self.archiver.surveys.forget(tenure.range);
+            self.archiver.surveys.remove(&tenure.range);
             self.archiver.failed.insert(tenure.range, self.host.uptime);
             self.archiver.next_look = self.host.uptime + PAUSE_AFTER_FAILURE;
             return;
@@ -242,7 +275,7 @@ impl Node {
     }
 
     /// Lets a range begin its next task.
-    pub(super) fn free_archiver(&mut self, range: RangeId) {
+    fn free_archiver(&mut self, range: RangeId) {
         self.archiver.busy.retain(|other| *other != range);
         self.archiver.failed.retain(|it, _| *it != range && self.replicas.get(*it).is_some());
     }
@@ -285,7 +318,7 @@ impl Node {
     }
 
     /// An earlier file that is missing stops all uploads, so a scrub soon looks for it.
-    pub(super) fn note_failure(&mut self, answer: &Answer) -> ArchiveFault {
+    fn note_failure(&mut self, answer: &Answer) -> ArchiveFault {
         self.counters.failed_uploads += 1;
         let Answer::ArchiveFailed(fault) = *answer else { return ArchiveFault::Unreachable };
         if fault == ArchiveFault::Damaged {

@@ -13,7 +13,7 @@ use tally_storage::{Inquiry, Query};
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
     Call, DataRequest, Failure, Forward, Interval, NodeId, Overload, Position, ProtocolRequest,
-    RangeId, Rejection, Reply, Request, Response, Span, Timestamp, Uptime, When,
+    RangeId, Rejection, Reply, Request, Response, Timestamp, Uptime, When,
     limits::MAX_READ_AHEAD,
     testhooks::{Bug, planted},
 };
@@ -55,8 +55,6 @@ pub(super) enum RequestPurpose {
     FilePoll(u64, NodeId),
     /// Which files have history that the engine has retained.
     Inquiry(Box<Inquiry>),
-    /// Whether any range has named the files that a survey has found. The request is about this span.
-    Strays(TenureId, Box<Span>),
 }
 
 /// A client's read or write.
@@ -501,7 +499,6 @@ impl Node {
             RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
             RequestPurpose::FilePoll(poll, voter) => self.hear_of_file(poll, voter, &result),
             RequestPurpose::Inquiry(inquiry) => self.inquiry_answered(inquiry, result),
-            RequestPurpose::Strays(tenure, span) => self.hear_of_strays(tenure, *span, result),
             RequestPurpose::RoutePrefetch => self.fetched_routes(),
             RequestPurpose::RouteLookup(caller, position) => {
                 self.finish_route_lookup(caller, &position)

@@ -60,6 +60,7 @@ impl Node {
             log_stalled: self.log.stalled(now.uptime),
             engine_backlog: self.engine.backlog(),
             archive_lag: self.archive_lag(now.interval),
+            unnamed_files: self.unnamed_files(),
             counters: Counters {
                 snapshot_bytes: self.snapshots.sender.sent_bytes,
                 ..self.counters

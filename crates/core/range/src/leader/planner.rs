@@ -217,6 +217,9 @@ impl Planner<'_> {
         match wire::decode::<Box<MergeData>>(merge_data) {
             Ok(merge_data) => match self.merge_outcome(&merge_data.state.descriptor) {
                 Some(answer) => answer,
+                None if self.state.archive.contradicts(&merge_data.state.archive) => {
+                    log(Command::Refuse(merge_data.state.descriptor.generation))
+                }
                 None => log(Command::Absorb(merge_data)),
             },
             Err(error) => invalid(&error.to_string()),

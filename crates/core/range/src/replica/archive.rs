@@ -29,9 +29,7 @@ impl Replica {
         let through = cutoff.min(safe.time).min(state.high);
         let (span, began) = (&state.descriptor.span, state.beginning());
         let task = state.archive.task(span, began, through, is_surveyed(tenure))?;
-        // A survey needs every file that the log has named.
-        let is_survey = matches!(task, ArchiveTask::Survey(_));
-        Some((tenure, task, if is_survey { state.applied.index } else { safe.index }))
+        Some((tenure, task, safe.index))
     }
 
     /// The moment after which the replica leads history that is not published, if it leads any.

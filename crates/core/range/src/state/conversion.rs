@@ -8,7 +8,7 @@ use tally_types::{
 };
 
 use super::{Command, MergeData, RangeState, Revival};
-use crate::LaneTable;
+use crate::{ArchiveState, LaneTable};
 
 impl From<format9::RangeState> for RangeState {
     fn from(old: format9::RangeState) -> Self {
@@ -22,7 +22,10 @@ impl From<format9::RangeState> for RangeState {
             offered: old.offered,
             horizon: old.horizon,
             continuous_since: old.continuous_since,
-            archive: unchanged(old.archive),
+            archive: ArchiveState::without_ancestors(
+                unchanged(old.archive.frontier),
+                unchanged(old.archive.staged),
+            ),
             contents: old.contents,
             founded: old.founded,
             opened: old.opened,
@@ -59,6 +62,7 @@ impl From<format9::Command> for Command {
             Old::Advance(contents) => Self::Advance(contents),
             Old::Barrier => Self::Barrier,
             Old::Admit(admission) => Self::Admit(admission.into()),
+            Old::Archive(format9::ArchiveStep::Confirm) => Self::Barrier,
             Old::Archive(step) => Self::Archive(unchanged(step)),
             Old::Revive => Self::Revival(Revival::Begin),
             Old::Resume(resumption, at) => Self::Revival(Revival::end(*resumption, at)),

@@ -11,7 +11,7 @@ use tally_types::{ArchiveFault, Position, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, FileWriter, ListedFile,
+    Archive, ArchiveFile, ArchiveResult, Change, Changes, Digest, FileWriter, Frontier, ListedFile,
     paged::page::Entry,
 };
 
@@ -40,10 +40,11 @@ pub struct MemoryArchive(Mutex<State>);
 #[derive(Debug, Default)]
 struct State {
     health: ArchiveHealth,
-    owner: Option<Timestamp>,
     staged: Files,
     published: Files,
-    set_aside: Files,
+    /// All that the ancestors had published, and the history of it that is inherited.
+    ancestors: Files,
+    inherited: Vec<Change>,
     /// The published files that cannot be read, until they are replaced.
     damaged: BTreeSet<u64>,
     /// The files that an engine has found whole, and so may have evicted for.
@@ -53,7 +54,7 @@ struct State {
 
 impl State {
     fn find(&self, file: &ArchiveFile) -> Option<&Vec<Bytes>> {
-        self.published.get(&file.id).or(self.set_aside.get(&file.id)).map(|(_, pages)| pages)
+        self.published.get(&file.id).or(self.ancestors.get(&file.id)).map(|(_, pages)| pages)
     }
 
     fn whole(&self, file: &ArchiveFile) -> Option<&Vec<Bytes>> {
@@ -70,6 +71,19 @@ impl State {
 }
 
 impl MemoryArchive {
+    /// The archive of a cluster that is recovered from this one's, with survivors that had archived up
+    /// to `frontier`.
+    pub fn heir(&self, frontier: &Frontier) -> Self {
+        let mut inherited = self.history();
+        inherited.retain(|change| {
+            let (key, entry) = Entry::of(change);
+            entry.time() <= frontier.at(key, entry.at())
+        });
+        let State { published, ancestors, .. } = &*self.0.lock();
+        let ancestors = published.clone().into_iter().chain(ancestors.clone()).collect();
+        Self(Mutex::new(State { ancestors, inherited, ..State::default() }))
+    }
+
     /// Changes how it behaves from now on.
     pub fn set_health(&self, health: ArchiveHealth) {
         self.0.lock().health = health;
@@ -109,14 +123,11 @@ impl MemoryArchive {
         lost
     }
 
-    /// The history in all published files, as someone sees it who reads them without an engine.
+    /// The history in all published and inherited files, as someone sees it who reads them without an
+    /// engine.
     pub fn history(&self) -> Vec<Change> {
-        self.history_in(false)
-    }
-
-    /// The history in the files that have been set aside.
-    pub fn history_set_aside(&self) -> Vec<Change> {
-        history_of(self.0.lock().set_aside.values())
+        let inherited = self.0.lock().inherited.clone();
+        [inherited, self.history_in(false)].concat()
     }
 
     fn history_in(&self, damaged: bool) -> Vec<Change> {
@@ -170,29 +181,16 @@ impl FileWriter for Writer<'_> {
     fn replace(self: Box<Self>) -> ArchiveResult<()> {
         let Self { archive, file, pages } = *self;
         let (mut state, is_same) = (archive.0.lock(), digest(&pages) == file.digest);
+        let is_same = is_same && !state.ancestors.contains_key(&file.id);
         if is_same && state.health != ArchiveHealth::Down {
-            let State { published, set_aside, damaged, .. } = &mut *state;
-            let is_aside = set_aside.contains_key(&file.id) && !published.contains_key(&file.id);
-            let files = if is_aside { set_aside } else { published };
-            files.insert(file.id, (file.clone(), pages));
-            damaged.remove(&file.id);
+            state.published.insert(file.id, (file.clone(), pages));
+            state.damaged.remove(&file.id);
         }
         state.answer(is_same.then_some(()))
     }
 }
 
 impl Archive for MemoryArchive {
-    fn claim(&self, cluster: Timestamp, newest: Option<&ArchiveFile>) -> ArchiveResult<()> {
-        let mut state = self.0.lock();
-        if state.owner.is_none() && newest.is_some_and(|file| state.find(file).is_none()) {
-            return state.answer(None);
-        }
-        if state.health != ArchiveHealth::Down && *state.owner.get_or_insert(cluster) != cluster {
-            return Err(ArchiveFault::Unreachable);
-        }
-        state.answer(Some(()))
-    }
-
     fn create<'a>(&'a self, file: &'a ArchiveFile) -> Box<dyn FileWriter + 'a> {
         Box::new(Writer { archive: self, file, pages: Vec::new() })
     }
@@ -237,32 +235,6 @@ impl Archive for MemoryArchive {
         state.answer(Some(
             later.map(|it| ListedFile { id: it.id, slice: it.slice.clone() }).collect(),
         ))
-    }
-
-    fn set_aside(&self, file: &ListedFile) -> ArchiveResult<()> {
-        let mut state = self.0.lock();
-        if state.health != ArchiveHealth::Down
-            && let Some(moved) = state.published.remove(&file.id)
-        {
-            state.set_aside.insert(file.id, moved);
-        }
-        state.answer(Some(()))
-    }
-
-    fn list_set_aside(&self) -> ArchiveResult<BTreeSet<u64>> {
-        let state = self.0.lock();
-        let ids = state.set_aside.keys().filter(|id| !state.published.contains_key(id));
-        state.answer(Some(ids.copied().collect()))
-    }
-
-    fn put_back(&self, file: &ListedFile) -> ArchiveResult<()> {
-        let mut state = self.0.lock();
-        if state.health != ArchiveHealth::Down
-            && let Some(copy) = state.set_aside.get(&file.id).cloned()
-        {
-            state.published.insert(file.id, copy);
-        }
-        state.answer(Some(()))
     }
 
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {

@@ -18,7 +18,7 @@ use super::{
     scan::Flow,
     view::{View, after},
 };
-use crate::{Answer, ArchiveFile, Digest, ListedFile, Misplaced, Result, Slice};
+use crate::{Answer, ArchiveFile, Digest, Result, Slice};
 
 /// A file's pages, in the making.
 struct Pages<'a> {
@@ -128,31 +128,12 @@ impl View {
         let is_beyond = |slice: &Slice| {
             pieces.iter().any(|(span, after)| slice.through > *after && slice.span.overlaps(span))
         };
-        let (mut set_aside, mut hidden) = (self.archive()?.list_set_aside()?, Vec::new());
-        for (partition, part) in pieces.iter().flat_map(|(span, _)| self.layout.within(span)) {
-            for file in partition.catalog.files(&part) {
-                if set_aside.remove(&file.id) && !is_beyond(&file.slice) {
-                    hidden.push(ListedFile { id: file.id, slice: file.slice.clone() });
-                }
-            }
-        }
-        let afters = pieces.iter().map(|it| it.1).chain(hidden.iter().map(|it| it.slice.after));
-        let listed = self.archive()?.list(afters.min().unwrap_or(Timestamp::MAX))?;
-        let strays = listed.iter().filter(|it| is_beyond(&it.slice)).cloned().collect();
-        // Another range may have put a file back between the two listings.
-        let is_substitute = |it: &ListedFile| {
-            hidden.iter().any(|file| file.id != it.id && file.slice.overlaps(&it.slice))
-        };
-        let substitutes = listed.into_iter().filter(is_substitute).collect();
-        Ok(Answer::Listed(Box::new(Misplaced { strays, hidden, substitutes })))
-    }
-
-    /// Answers [`Query::SetAside`](crate::Query::SetAside).
-    pub fn move_misplaced(&self, files: &Misplaced) -> Result<Answer> {
-        let (archive, Misplaced { strays, hidden, substitutes }) = (self.archive()?, files);
-        strays.iter().chain(substitutes).try_for_each(|file| archive.set_aside(file))?;
-        hidden.iter().try_for_each(|file| archive.put_back(file))?;
-        Ok(Answer::SetAside)
+        // A listing of the wrong place would show nothing.
+        self.check_archive()?;
+        let after = pieces.iter().map(|(_, after)| *after).min().unwrap_or(Timestamp::MAX);
+        let mut listed = self.archive()?.list(after)?;
+        listed.retain(|file| is_beyond(&file.slice));
+        Ok(Answer::Listed(listed))
     }
 
     /// Fails unless the store has the newest file that this engine knows of. That stops a node
@@ -162,7 +143,7 @@ impl View {
         Ok(self.archive()?.check_exists(newest)?)
     }
 
-    pub fn newest_file(&self) -> Option<&ArchiveFile> {
+    fn newest_file(&self) -> Option<&ArchiveFile> {
         let catalogs = self.layout.partitions().iter().map(|partition| &partition.catalog);
         let lasts = catalogs.filter_map(|catalog| {
             let indexed = catalog.indexes.iter().filter_map(|index| index.files().last());

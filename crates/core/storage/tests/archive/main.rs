@@ -610,29 +610,3 @@ fn a_scan_of_the_rows_at_an_archived_moment_reads_few_pages_in_each_step() {
     assert!((1..=20).contains(&most), "a step read {most} pages");
     rig.compare(Timestamp(100), 0);
 }
-
-#[test]
-fn a_hidden_file_is_put_back_only_if_all_of_its_span_names_it_and_no_substitute() {
-    let span = |from, to| Span {
-        start: Position::of(key(from, 0, "")),
-        end: Position::of(key(to, 0, "")),
-    };
-    let file = |id, span| {
-        let slice = Slice { span, after: Timestamp(1), through: Timestamp(2) };
-        let digest = Digest::default();
-        Arc::new(ArchiveFile { id, slice, history_pages: 1, checkpoint_pages: 0, digest })
-    };
-    let (hidden, substitute) = (file(1, span(1, 3)), file(2, span(2, 4)));
-    let moved = |span: Span, named: &[&Arc<ArchiveFile>]| {
-        let [hidden, substitutes] = [&hidden, &substitute]
-            .map(|it| vec![ListedFile { id: it.id, slice: it.slice.clone() }]);
-        let mut files = Misplaced { strays: Vec::new(), hidden, substitutes };
-        files.hear(&span, &Vec::from_iter(named.iter().copied().cloned()));
-        files.files().count()
-    };
-    assert_eq!(moved(span(2, 3), &[&hidden]), 2);
-    assert_eq!(moved(span(4, 5), &[]), 2);
-    assert_eq!(moved(span(2, 3), &[]), 0);
-    assert_eq!(moved(span(3, 4), &[&substitute]), 0);
-    assert_eq!(moved(span(1, 3), &[&hidden, &substitute]), 0);
-}

@@ -2,16 +2,19 @@
 //!
 //! The file `recovery` says whether a plan is half applied, and names the cluster that it was made from.
 //! It is written before the store is touched, so no node starts on a store that is of two clusters.
+//! The file `inheritance` is for the first starts, which list the inherited files in the archive.
 
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::geteuid;
-use tally_types::{Member, STORED_FORMATS};
+use tally_storage::Inheritance;
+use tally_types::{Member, STORED_FORMATS, wire};
 
 use super::{DataDir, FormatMark, Seal, fingerprint, lock, owner, read, sound};
 
 const FILE: &str = "recovery";
+const INHERITANCE: &str = "inheritance";
 const UNFINISHED: &str = "applying a plan of ";
 const FINISHED: &str = "applied a plan of ";
 
@@ -92,6 +95,18 @@ impl DataDir {
         self.write_identity(&format!("{mark}, {}", owner(cluster, node.id.0)))?;
         self.clear_suspicion()?;
         self.renew_copy_guard(&Seal { synced: 0, address: Some(node.peer.clone()) })
+    }
+
+    /// Notes which files of the archive a new cluster takes over, so that no plan needs the archive.
+    pub fn write_inheritance(&self, cluster: &str, inheritance: &Inheritance) -> io::Result<()> {
+        self.write(INHERITANCE, &hex::encode(wire::encode(&(cluster, inheritance))))
+    }
+
+    /// What `cluster` takes over, if it has ancestors in the archive and its plan was applied here.
+    pub fn inheritance(&self, cluster: &str) -> anyhow::Result<Option<Inheritance>> {
+        let Some(text) = read(&self.path.join(INHERITANCE))? else { return Ok(None) };
+        let (heir, inheritance): (String, Inheritance) = wire::decode(&hex::decode(text)?)?;
+        Ok(Some(inheritance).filter(|it| heir == cluster && !it.ancestors().is_empty()))
     }
 
     pub fn finish_plan(&self, parent: &str) -> io::Result<()> {

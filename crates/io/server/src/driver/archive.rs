@@ -14,7 +14,7 @@ use tally_storage::{Answer, Archive, Engine, Query, Urgency};
 use tally_types::ArchiveFault;
 
 use super::workers::{answer_all, lower_priority};
-use crate::{Config, inbox::Inbox, process, store::Store, transit::Transit};
+use crate::{Config, data_dir::DataDir, inbox::Inbox, process, store::Store, transit::Transit};
 
 /// A scan can take minutes, so the look-ups that retries wait for have threads of their own.
 const LOOK_UP_THREADS: usize = 8;
@@ -24,6 +24,8 @@ const UPLOAD_THREADS: usize = 4;
 const MAX_QUEUED: usize = 16_384;
 /// A read that has waited this long for a thread fails. Its caller is about to give up.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause after a failure to list the files that the cluster inherits.
+const LISTING_PAUSE: Duration = Duration::from_secs(5);
 
 /// Reads that needed the archive, since the process started.
 pub static READS: AtomicU64 = AtomicU64::new(0);
@@ -47,6 +49,11 @@ impl ArchiveQueues {
         let bucket = Bucket::open(url).expect("the settings were validated");
         let runtime = Arc::new(process::runtime("bucket", 1).expect("threads can be started"));
         let (cache_bytes, handle) = (config.archive_cache_bytes(), runtime.handle().clone());
+        runtime.spawn(record_inheritance(
+            bucket.clone(),
+            config.cluster.clone(),
+            store.dir().clone(),
+        ));
         let archive: Arc<dyn Archive> =
             Arc::new(ParquetArchive::new(bucket, &config.cluster, cache_bytes, handle));
         let pools =
@@ -111,5 +118,19 @@ fn work(
             answer
         };
         answer_all(vec![(number, query)], run, transit, inbox);
+    }
+}
+
+/// Tells the archive which files a recovered cluster inherits, for as long as that takes.
+async fn record_inheritance(bucket: Bucket, cluster: String, dir: Arc<DataDir>) {
+    let inheritance = match dir.inheritance(&cluster) {
+        Ok(Some(inheritance)) => inheritance,
+        Ok(None) => return,
+        Err(error) => return tracing::warn!(%error, "cannot read the file `inheritance`"),
+    };
+    while let Err(error) = tally_archive::record_inheritance(&bucket, &cluster, &inheritance).await
+    {
+        tracing::warn!(%error, "cannot list the files that the cluster inherits");
+        tokio::time::sleep(LISTING_PAUSE).await;
     }
 }
