@@ -20,6 +20,9 @@
 use std::mem;
 
 use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType};
+
+use crate::Command;
 
 // A whole command begins with its format tag, or in format 9 with the number of its variant.
 // Both are lower.
@@ -42,6 +45,14 @@ pub(crate) fn cut(command: Vec<u8>, entry_bytes: usize, mut append: impl FnMut(V
             _ => MIDDLE,
         };
         append([&[mark], piece].concat());
+    }
+}
+
+impl Command {
+    /// Whether `entry` holds a whole command, and not a fragment, a change of members or nothing.
+    pub fn is_all_in(entry: &Entry) -> bool {
+        entry.entry_type == EntryType::EntryNormal
+            && entry.data.first().is_some_and(|it| *it < FIRST)
     }
 }
 

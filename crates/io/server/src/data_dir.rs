@@ -5,13 +5,14 @@
 //! | `lock` | Locked for as long as a process uses the data dir. |
 //! | `identity` | The [`FormatMark`], the cluster and the node, under a checksum. |
 //! | `identity.copy` | The same, in case that is damaged. |
+//! | `identity.proposed` | What both would say, if they are lost and the store is this node's. |
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
-//! | `corrupt` | Says why release 0.1.0 did not trust the store. The next start sets the store aside. |
+//! | `corrupt` | Says why release 0.1.0 did not trust the store, which is then never used again. |
 //! | `suspect` | Says what damage stopped the last process. |
 //! | `recovery` | Says that `tallydb recover` has begun or finished here. See `data_dir/recovery.rs`. |
-//! | `damaged-N/` | A store, a log or an engine that was set aside. Only an operator deletes it. |
+//! | `damaged-N/` | A store or a log that was set aside. Only an operator deletes it. |
 //! | `salvaged-N/` | A log whose copy has taken its place, with every vote. Likewise. |
 //!
 //! # The copy guard
@@ -43,10 +44,12 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use tally_types::{Formats, STORED_FORMATS};
 
-use crate::Seed;
+use crate::{Seed, store::check_formats};
 
 /// The copy guard lies inside the store, so that a store that is restored alone is detected too.
 const COPY_GUARD: &str = "store/seal";
+const CORRUPT: &str = "corrupt";
+const PROPOSED_IDENTITY: &str = "identity.proposed";
 /// A process that was just killed keeps its lock until the kernel has taken it apart.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -109,7 +112,9 @@ impl DataDir {
             let dir = Self { path: path.to_owned(), _lock, is_guard_cleared };
             dir.refuse_unfinished_plan()?;
             dir.check_identity(&owner(cluster, node), STORED_FORMATS)?;
-            dir.set_aside_if_corrupt()?;
+            if !dir.store().try_exists()? {
+                dir.remove(CORRUPT)?;
+            }
             anyhow::Ok(dir)
         };
         open().with_context(|| format!("cannot use the data directory {}", path.display()))
@@ -182,7 +187,7 @@ impl DataDir {
         self.suspicion().map_or(Ok(()), |_| fs::remove_file(self.path.join("suspect")))
     }
 
-    /// Moves the log or the engine to a new folder, whose name starts with `kind`.
+    /// Moves a part of the store to a new folder, whose name starts with `kind`.
     pub fn set_part_aside(&self, part: &str, kind: &str) -> io::Result<PathBuf> {
         let aside = self.next_folder(kind);
         fs::create_dir(&aside)?;
@@ -196,7 +201,8 @@ impl DataDir {
         names.find(|name| !name.exists()).expect("there is always another number")
     }
 
-    /// Moves the store away, so that the node starts empty. It must not be open.
+    /// Moves the store away, so that the node starts empty. It must not be open, and its ranges must be
+    /// able to spare it.
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
         if !self.store().exists() {
             return Ok(());
@@ -209,12 +215,20 @@ impl DataDir {
         self.sync()
     }
 
-    fn set_aside_if_corrupt(&self) -> io::Result<()> {
-        let mark = self.path.join("corrupt");
-        let Some(reason) = read(&mark)? else { return Ok(()) };
-        self.set_aside(&reason)?;
-        fs::remove_file(mark)?;
-        self.sync()
+    /// Why the store must not be used, whatever it holds.
+    pub fn objection(&self) -> io::Result<Option<String>> {
+        let is_unowned = self.path.join(PROPOSED_IDENTITY).try_exists()?;
+        let unowned = "both `identity` files are missing or damaged. If the store is certainly this \
+                       node's, rename `identity.proposed` to `identity`";
+        Ok(read(&self.path.join(CORRUPT))?.or(is_unowned.then(|| unowned.into())))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        if self.path.join(name).try_exists()? {
+            fs::remove_file(self.path.join(name))?;
+            self.sync()?;
+        }
+        Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -232,11 +246,14 @@ impl DataDir {
                 FormatMark::parse(line).with_context(|| format!("it is marked `{line}`"))?;
             old.admit(formats)?;
             ensure!(owner == me, "it is for {owner}; this is {me}");
+            check_formats(&self.store(), old.holds < formats.writes)?;
             mark.holds = mark.holds.max(old.holds);
-        } else {
-            self.set_aside("the identity file was missing or damaged")?;
+        } else if self.store().try_exists()? {
+            check_formats(&self.store(), true)?;
+            return Ok(self.write(PROPOSED_IDENTITY, &with_checksum(&format!("{mark}, {me}")))?);
         }
-        Ok(self.write_identity(&format!("{mark}, {me}"))?)
+        self.write_identity(&format!("{mark}, {me}"))?;
+        Ok(self.remove(PROPOSED_IDENTITY)?)
     }
 
     /// What `identity` and its copy hold. One that cannot be read is empty, if the other is sound.
@@ -490,10 +507,14 @@ mod tests {
     fn a_corrupt_store_is_set_aside_once_and_kept() {
         let root = used();
         fs::write(root.path().join("corrupt"), "a bad block").unwrap();
+        let dir = start(root.path(), "east", 1).unwrap();
+        assert_eq!(dir.objection().unwrap().unwrap(), "a bad block");
+        dir.set_aside("a bad block").unwrap();
+        drop(dir);
         let store = start(root.path(), "east", 1).unwrap().store();
         assert!(!store.exists() && root.path().join("damaged-1/books").exists());
         fs::create_dir(&store).unwrap();
-        assert!(start(root.path(), "east", 1).unwrap().store().exists());
+        assert!(store.exists() && start(root.path(), "east", 1).unwrap().objection().unwrap().is_none());
     }
 
     #[test]
@@ -511,6 +532,10 @@ mod tests {
         let identity = root.path().join("identity");
         let flipped = fs::read_to_string(&identity).unwrap().replace("node 1", "node 3");
         fs::write(identity, flipped).unwrap();
-        assert!(!start(root.path(), "east", 3).unwrap().store().exists());
+        for _ in 0..2 {
+            assert!(start(root.path(), "east", 3).unwrap().objection().unwrap().is_some());
+        }
+        start(root.path(), "east", 3).unwrap().set_aside("it is nobody's").unwrap();
+        assert_eq!(start(root.path(), "east", 3).unwrap().objection().unwrap(), None);
     }
 }

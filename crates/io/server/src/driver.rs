@@ -103,12 +103,16 @@ pub fn node_config(
 impl Driver {
     /// Opens the store and runs the node, on a new thread.
     pub fn start(self) {
-        let fresh = !self.dir.store().exists();
         process::spawn("node", move || match self.recover() {
             Ok((node, store)) => self.run(node, store),
-            Err(Error::Corrupt(reason)) if !fresh && self.dir.set_aside(&reason).is_ok() => {
-                // Start again on a new thread, because raft-engine keeps a cache in each thread.
-                self.start();
+            Err(error @ Error::Corrupt(_)) => {
+                tracing::error!(%error, "cannot start");
+                let has_peers = self.config.seeds.iter().any(|seed| seed.id.0 != self.config.id);
+                // The next try may find the store mended, or the other nodes serving.
+                if self.give_up_if_spared(&error.to_string()) || has_peers {
+                    process::restart()
+                }
+                process::exit(1)
             }
             Err(error) => {
                 tracing::error!(%error, "cannot start");
@@ -133,7 +137,10 @@ impl Driver {
         let ask = async { timeout(SPARE_CHECK_TIMEOUT, gateway.ranges()).await };
         let ranges = runtime.block_on(ask);
         if !ranges.is_ok_and(|it| it.is_ok_and(|ranges| ranges.iter().all(|range| range.fresh))) {
-            tracing::error!("keeping a damaged store, since not every range is served without it");
+            tracing::error!(
+                "keeping a damaged store, since not every range is served without it. See \"A store \
+                 that cannot be opened\" in the runbook"
+            );
             return false;
         }
         self.dir.set_aside(reason).and_then(|()| self.dir.clear_suspicion()).is_ok()
@@ -141,6 +148,9 @@ impl Driver {
 
     fn recover(&self) -> tally_storage::Result<(Node, Arc<Store>)> {
         let io_error = |error: io::Error| Error::Io(error.to_string());
+        if let Some(objection) = self.dir.objection().map_err(io_error)? {
+            return Err(Error::Corrupt(objection));
+        }
         if let Some(reason) = self.dir.suspicion().filter(|reason| reason != UNREADABLE) {
             self.give_up_if_spared(&reason);
         }

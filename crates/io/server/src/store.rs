@@ -1,5 +1,6 @@
 //! The node's log and engine, with a lab's disk faults, and what happens when the disk fails.
 
+mod formats;
 mod repair;
 
 use std::{
@@ -17,7 +18,11 @@ use tally_storage::{Answer, Engine, Entry, Error, Log, LogWrite, Result, StoredL
 use tally_storage_disk::{DiskEngine, DiskLog, EngineOptions};
 use tally_types::RangeId;
 
+pub use self::formats::check_formats;
 use crate::{Config, DiskFaults, data_dir::DataDir, inbox::Inbox, process};
+
+const LOG: &str = "log";
+const ENGINE: &str = "engine";
 
 pub struct Store {
     log: DiskLog,
@@ -34,7 +39,8 @@ impl Store {
             .and_then(|()| dir.sync())
             .map_err(|error| Error::Io(error.to_string()))?;
         let options = EngineOptions::with_memory(config.engine_bytes());
-        let (log, engine) = (repair::open_log(&dir)?, repair::open_engine(&dir, options)?);
+        let (log, engine) =
+            (repair::open_log(&dir)?, DiskEngine::open(root.join(ENGINE), options)?);
         Ok(Self { log, engine, dir, health, in_service: AtomicBool::new(false) })
     }
 
@@ -90,7 +96,10 @@ impl Store {
             {
                 tracing::error!(%error, "cannot mark the store as suspect");
             }
-            tracing::error!(%error, "stopping, because the disk failed");
+            match error {
+                Error::UnknownFormat(_) => tracing::error!("stopping: {error}"),
+                _ => tracing::error!(%error, "stopping, because the disk failed"),
+            }
             process::exit(1)
         })
     }

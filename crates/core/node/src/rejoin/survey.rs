@@ -1,10 +1,10 @@
 //! A look at a store on which no node runs.
 
-use tally_range::{RangeState, StoreId};
-use tally_storage::{Engine, Log, Result, StoredLog};
-use tally_types::RangeId;
+use tally_range::{Command, RangeState, StoreId};
+use tally_storage::{Engine, Entry, Error, Log, Result, StoredLog};
+use tally_types::{RangeId, format9, versioned, wire::Malformed};
 
-use super::identity::{ClusterId, Records};
+use super::identity::{ClusterId, EngineRecord, LogRecord, Records, STORE_RECORD};
 use crate::Config;
 
 /// What a store holds, and whether it can be believed.
@@ -36,4 +36,31 @@ impl Survey {
         let (states, logs) = (records.contents.states, records.contents.logs);
         Ok(Self { cluster, store, runs, states, logs })
     }
+
+    /// Fails unless `state` is something that the engine may hold for `range`.
+    pub fn check_state(range: RangeId, state: &[u8]) -> Result<()> {
+        let decoded = match range {
+            STORE_RECORD => {
+                versioned::decode::<EngineRecord, format9::EngineRecord>(state).map(drop)
+            }
+            _ => RangeState::decode(state).map(drop),
+        };
+        decoded.map_err(|error| unknown(&format!("the state of range {range}"), error))
+    }
+
+    /// Fails unless `entry` is something that the log may hold for `range`.
+    pub fn check_entry(range: RangeId, entry: &Entry) -> Result<()> {
+        let decoded = match range {
+            STORE_RECORD => {
+                versioned::decode::<LogRecord, format9::LogRecord>(&entry.data).map(drop)
+            }
+            _ if Command::is_all_in(entry) => Command::decode(&entry.data).map(drop),
+            _ => Ok(()),
+        };
+        decoded.map_err(|error| unknown(&format!("entry {} of range {range}", entry.index), error))
+    }
+}
+
+fn unknown(what: &str, error: Malformed) -> Error {
+    Error::UnknownFormat(format!("{what}: {error}"))
 }

@@ -1,12 +1,11 @@
-//! Opening a log or an engine that its second copies cannot repair. Neither costs the other.
+//! Opening a log that its mirror cannot repair. All that can be read of it is kept.
 //!
 //! | What is lost | What the store keeps | Its id |
 //! |---|---|---|
 //! | Batches or files of the log that later ones make up for | All but the entries in them | Stays |
 //! | The end of the log, or a range's last change | The engine, and the rest of the log | Is new |
-//! | The engine's manifest | The log | Is new |
 //!
-//! The node sees the last two for itself, by what the log and the engine know of each other.
+//! The node sees the second for itself, by what the log and the engine know of each other.
 
 use std::{
     fs::{self, File},
@@ -17,14 +16,13 @@ use std::{
 
 use tally_node::STORE_RECORD;
 use tally_storage::{Error, Log, Result};
-use tally_storage_disk::{DiskEngine, DiskLog, EngineOptions};
+use tally_storage_disk::DiskLog;
 
+use super::LOG;
 use crate::data_dir::DataDir;
 
-const LOG: &str = "log";
 /// The copy of a damaged log. It is complete if there is no log.
 const NEW_LOG: &str = "log.new";
-const ENGINE: &str = "engine";
 
 pub fn open_log(dir: &DataDir) -> Result<DiskLog> {
     let (log, new) = (dir.store().join(LOG), dir.store().join(NEW_LOG));
@@ -68,17 +66,6 @@ fn open_and_check(dir: &Path) -> Result<DiskLog> {
     thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process"))
 }
 
-pub fn open_engine(dir: &DataDir, options: EngineOptions) -> Result<DiskEngine> {
-    let open = || DiskEngine::open(dir.store().join(ENGINE), options);
-    let reason = match open() {
-        Err(Error::Corrupt(reason)) => reason,
-        opened => return opened,
-    };
-    let aside = dir.set_part_aside(ENGINE, "damaged").map_err(io_error)?;
-    tracing::error!(reason, ?aside, "set a corrupt engine aside; peers will repair this node");
-    open()
-}
-
 fn io_error(error: io::Error) -> Error {
     Error::Io(error.to_string())
 }
@@ -86,14 +73,16 @@ fn io_error(error: io::Error) -> Error {
 #[cfg(test)]
 mod tests {
     use tally_storage::{Engine, Entry, HardState, LogWrite, Write};
+    use tally_storage_disk::{DiskEngine, EngineOptions};
     use tally_types::RangeId;
 
-    use super::*;
+    use super::{super::ENGINE, *};
 
     const VOTER: RangeId = RangeId(1);
 
     fn open(dir: &DataDir) -> (DiskLog, DiskEngine) {
-        let engine = open_engine(dir, EngineOptions::with_memory(16 << 20));
+        let engine =
+            DiskEngine::open(dir.store().join(ENGINE), EngineOptions::with_memory(16 << 20));
         (open_log(dir).unwrap(), engine.unwrap())
     }
 
@@ -156,13 +145,5 @@ mod tests {
         let dir = used(home.path());
         spoil_log(&dir, |bytes| bytes.truncate(bytes.len() - 1));
         assert_eq!(contents(&dir), (vec![(VOTER, 0)], 1));
-    }
-
-    #[test]
-    fn an_engine_that_cannot_be_opened_does_not_take_the_log_with_it() {
-        let home = tempfile::tempdir().unwrap();
-        let dir = used(home.path());
-        fs::remove_file(dir.store().join("engine/CURRENT")).unwrap();
-        assert_eq!(contents(&dir), (vec![(STORE_RECORD, 0), (VOTER, 3)], 0));
     }
 }
