@@ -275,3 +275,14 @@ impl Store {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        let is_read = |old: &format9::Stored| !matches!(old.fact, format9::Fact::Joins(_));
+        tally_specimens::converted_where::<_, Stored>("directory-row", is_read);
+    }
+}

@@ -233,3 +233,13 @@ pub fn cluster_span() -> Span {
     let [start, end] = [kind, kind + 1].map(|kind| Position::of(Key::new(&[prefix, kind])));
     Span { start, end }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<(Actor, Operation)>("action");
+    }
+}

@@ -148,3 +148,14 @@ pub(crate) fn is_special(memo: &[u8]) -> bool {
 pub(crate) fn malformed() -> Invalid {
     Invalid::new("memo", "is malformed")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<Special>("special-memo");
+        tally_specimens::stored::<Extras>("transfer-extras");
+    }
+}

@@ -142,3 +142,16 @@ pub trait Archive: Send + Sync {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<ArchiveFile>("archive-file");
+        tally_specimens::stored::<tally_types::Outcome>("outcome");
+        tally_specimens::stored::<tally_types::Reservations>("reservations");
+        tally_specimens::stored::<tally_types::Item>("backup-item");
+    }
+}

@@ -115,7 +115,7 @@ mod tests {
     #[test]
     fn the_version_as_of_the_horizon_stays() {
         assert_eq!(sift(&[12, 10, 7, -5, 3], 1000), [7, 5, 3]);
-        assert_eq!(sift(&[12, 11, 3], 1000), []);
+        assert!(sift(&[12, 11, 3], 1000).is_empty());
         assert_eq!(sift(&[12, -9, 3], 1000), [3]);
     }
 

@@ -101,7 +101,15 @@ pub struct ArchiveFile {
     pub slice: Slice,
     pub history_pages: u32,
     pub checkpoint_pages: u32,
-    pub digest: [u64; 4],
+    pub digest: Digest,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Digest {
+    pub bytes: u64,
+    pub checksum: u64,
+    pub footer_bytes: u64,
+    pub footer_checksum: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -199,9 +207,13 @@ pub struct LogRecord {
     pub enrolled: Option<u64>,
     pub successors: Vec<Successor>,
     pub strangers: Vec<NodeId>,
-    /// The first and last timestamp of each block.
-    pub blocks: Vec<(Timestamp, Timestamp)>,
+    pub blocks: TimestampBlocks,
     pub knows_its_blocks: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TimestampBlocks {
+    pub blocks: Vec<(Timestamp, Timestamp)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

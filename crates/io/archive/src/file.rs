@@ -268,3 +268,13 @@ impl ChunkReader for Fragment {
         Ok(self.rest(start, length)?.slice(..length))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<Vec<Group>>("archive-groups");
+    }
+}

@@ -241,3 +241,15 @@ pub(crate) enum SnapshotStep {
     /// The receiver has filled a gap, and wants this chunk, which starts at `resume`.
     NextFrom { number: u64, resume: Bytes },
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::sent::<Frame>("frame");
+        tally_specimens::sent::<tally_types::Call>("call");
+        tally_specimens::sent::<tally_types::Reply>("reply");
+    }
+}

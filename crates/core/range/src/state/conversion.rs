@@ -71,3 +71,14 @@ impl From<format9::Command> for Command {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+use super::*;
+
+#[test]
+fn specimens() {
+tally_specimens::converted::<format9::RangeState, RangeState>("range-state");
+tally_specimens::converted::<format9::Command, Command>("command");
+}
+}

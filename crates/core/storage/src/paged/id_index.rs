@@ -487,3 +487,14 @@ impl<'a> IdSorter<'a> {
         Ok(self.index)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<Root>("id-index-root");
+        tally_specimens::stored::<Pages>("id-index-pages");
+    }
+}

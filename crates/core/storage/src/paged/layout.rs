@@ -251,3 +251,13 @@ fn open_each<T>(
     };
     ids.iter().map(shared).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<Manifest>("engine-manifest");
+    }
+}

@@ -348,3 +348,14 @@ impl RunWriter {
         table.add(wire::encode(&(self.summary, self.sections)).into())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<(Summary, Vec<Section>)>("run-root");
+        tally_specimens::stored::<Vec<Page>>("run-index");
+    }
+}

@@ -346,3 +346,14 @@ impl Epochs {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<Header>("chunk-header");
+        tally_specimens::sent::<Resume>("snapshot-resume");
+    }
+}

@@ -246,4 +246,9 @@ mod tests {
         assert!(TokenTable::remove(&client, "old").await.unwrap().is_some());
         assert_eq!(names(&client), ["old"]);
     }
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<TokenTable>("token-table");
+    }
 }

@@ -175,4 +175,9 @@ mod tests {
         let error = Hello::read(&mut &b"tallydb\x63"[..]).await.unwrap_err();
         assert!(error.to_string().starts_with("format 99 is too new for this release"), "{error}");
     }
+
+#[test]
+fn specimens() {
+tally_specimens::sent::<Hello>("hello");
+}
 }

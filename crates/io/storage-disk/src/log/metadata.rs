@@ -71,3 +71,14 @@ impl LogMetadata {
         StoredLog { hard_state, base, terms, last_index }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::stored::<LogMetadata>("log-metadata");
+        tally_specimens::stored::<super::super::BatchTrailer>("log-batch-trailer");
+    }
+}

@@ -42,3 +42,14 @@ impl From<format9::LogRecord> for LogRecord {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::converted::<format9::LogRecord, LogRecord>("log-record");
+        tally_specimens::converted::<format9::EngineRecord, EngineRecord>("engine-record");
+    }
+}

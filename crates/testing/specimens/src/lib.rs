@@ -1,0 +1,111 @@
+//! Pins the encoding of every type that is stored or sent, in golden files.
+//!
+//! [`wire`] is positional, so a field that is added or moved changes the meaning of old bytes, and the
+//! compiler says nothing. Each type that is decoded by itself therefore has a test, named `specimens`,
+//! which calls one of these functions. The [`generator`] makes values that cover all of its variants, and
+//! they are compared with a file in `tests/formats/specimens`. That has each value as JSON, which says
+//! what it means, and then in hex, as it is encoded:
+//!
+//! ```text
+//! {"Split":{"at":{"key":[2,15],"at":411},"id":670,"pinned":true}}
+//! 0302020f9b039e0501
+//! ```
+//!
+//! With `REFRESH_SPECIMENS` set, the files of formats that are still unreleased are written anew.
+//!
+//! Left out: what is encoded by hand, such as pages, locks and memos. The fixtures hold those.
+
+mod generator;
+
+use std::{env, fs, path::PathBuf};
+
+use serde::{Serialize, de::DeserializeOwned};
+use tally_types::{FORMATS, STORED_FORMATS, wire};
+
+/// The formats of the last release, whose specimens are never refreshed.
+const RELEASED_STORED: u8 = 9;
+const RELEASED_SENT: u8 = 10;
+
+/// Pins a type that travels between nodes, or to routing clients.
+pub fn sent<T: Serialize + DeserializeOwned>(name: &str) {
+    let file = path(&format!("sent-{}", FORMATS.writes), name);
+    compare(file, &specimens::<T>(), FORMATS.writes > RELEASED_SENT);
+}
+
+/// Pins a stored type that has no conversion. What format 9 stored must still mean the same, so the type
+/// may only gain variants, at the end of its enums. A name that changes needs `#[serde(rename)]`.
+pub fn stored<T: Serialize + DeserializeOwned>(name: &str) {
+    read_format_9::<T>(name);
+    compare_stored("stored", name, &specimens::<T>());
+}
+
+/// Pins a stored type that was an `Old` in format 9, and what each old specimen is converted to.
+pub fn converted<Old, T>(name: &str)
+where
+    Old: Serialize + DeserializeOwned + Into<T>,
+    T: Serialize + DeserializeOwned,
+{
+    converted_where::<Old, T>(name, |_| true);
+}
+
+/// As [`converted`], for a type of which only some old values are still read.
+pub fn converted_where<Old, T>(name: &str, is_read: impl Fn(&Old) -> bool)
+where
+    Old: Serialize + DeserializeOwned + Into<T>,
+    T: Serialize + DeserializeOwned,
+{
+    let old = read_format_9::<Old>(name).into_iter().filter(is_read);
+    let converted = old.map(|old| json(&old.into()) + "\n");
+    compare_stored("converted", name, &converted.collect::<String>());
+    compare_stored("stored", name, &specimens::<T>());
+}
+
+fn compare_stored(kind: &str, name: &str, text: &str) {
+    let file = path(&format!("{kind}-{}", STORED_FORMATS.writes), name);
+    compare(file, text, STORED_FORMATS.writes > RELEASED_STORED);
+}
+
+fn specimens<T: Serialize + DeserializeOwned>() -> String {
+    generator::values::<T>().iter().map(specimen).collect()
+}
+
+fn specimen(value: &impl Serialize) -> String {
+    format!("{}\n{}\n\n", json(value), hex::encode(wire::encode(value)))
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("its maps have plain keys")
+}
+
+/// Decodes the specimens that the release of format 9 made, and checks that each means what it did.
+fn read_format_9<T: Serialize + DeserializeOwned>(name: &str) -> Vec<T> {
+    let file = path("stored-9", name);
+    let text = fs::read_to_string(&file).unwrap_or_else(|error| panic!("{file:?}: {error}"));
+    let decode = |old: &str| {
+        let bytes = old.lines().nth(1).and_then(|line| hex::decode(line).ok());
+        let value = wire::decode::<T>(&bytes.expect("the second line is hex"))
+            .unwrap_or_else(|error| panic!("format 9 cannot be read ({error}):\n{old}"));
+        assert_eq!(specimen(&value), old, "format 9 is read as something else, in {file:?}");
+        value
+    };
+    text.split_inclusive("\n\n").map(decode).collect()
+}
+
+fn compare(file: PathBuf, text: &str, is_unreleased: bool) {
+    if is_unreleased && env::var_os("REFRESH_SPECIMENS").is_some() {
+        fs::create_dir_all(file.with_file_name("")).and_then(|()| fs::write(&file, text)).unwrap();
+    }
+    let pinned = fs::read_to_string(&file).unwrap_or_default();
+    let difference = pinned.lines().zip(text.lines()).find(|(pinned, found)| pinned != found);
+    let (old, new) = difference.unwrap_or(("(one ends early)", ""));
+    let advice = match is_unreleased {
+        true => "If that is meant, run `make specimens`",
+        false => "That format is released, so this needs a new one",
+    };
+    assert!(pinned == text, "the encoding in {file:?} has changed. {advice}.\n- {old}\n+ {new}");
+}
+
+fn path(folder: &str, name: &str) -> PathBuf {
+    let root = [env!("CARGO_MANIFEST_DIR"), "../../../tests/formats/specimens", folder];
+    PathBuf::from_iter(root).join(name).with_extension("txt")
+}
