@@ -31,7 +31,7 @@ RocksDB, and the log's files, with the parser that the salvage already had. An u
 | Any `Corrupt` at a start, such as a log and an engine of two clusters | The store was set aside | Only if every range is served without it. Otherwise the node keeps it, and tries again |
 | An engine that cannot be opened | The engine was set aside | Likewise, with the whole store |
 | Both `identity` files lost | The store was set aside | Likewise. An operator can vouch for it, by renaming `identity.proposed` |
-| The file `corrupt`, from a lone voter that had forked | The store was set aside | Gone, with lone voters that have peers |
+| The file `corrupt`, which 0.1.0 left for a lone voter that had forked | The store was set aside | Likewise |
 | Two starts that meet a bad sector; corruption in a write or a flush | It asked | Unchanged |
 | A log that cannot be opened | Salvaged | Unchanged. All that can be read stays in use, and the old files are kept |
 | A damaged page or entry | The replica stays until its replacement is on the disk | Unchanged |

@@ -3,7 +3,7 @@
     batch    a stretch amid the log, and all the mirror     nothing is lost
     log      the log's files, but not their mirrors         nothing is lost
     table    a table file, and all the spares               nothing is lost
-    engine   the engine's manifest, and all the spares      the cluster refuses, and `recover` loses nothing
+    engine   the engine's manifest, and all the spares      nothing is given up; without the engines, `recover` loses nothing
     end      the end of the log, and all the mirror         the cluster refuses, and says why
 """
 import glob, os, shutil, subprocess, sys
@@ -74,6 +74,17 @@ with Lab("--memory-mib", "512") as lab:
     for node in HURT + LAGGING:
         lab.cli("lab start", node)
 
+    if PART == "engine":
+        time.sleep(15)
+        if (found := balance()) is not None:
+            broken(f"a balance of {found} was served without the nodes that have the payments")
+        if glob.glob(f"{lab.dir}/data/*/damaged-*") or not list(lab.log_lines("keeping a damaged store")):
+            broken("stores that the ranges cannot spare were not kept")
+        # What the runbook has an operator do.
+        for node in HURT:
+            lab.cli("lab kill", node)
+            os.renames(f"{store(node)}/engine", f"{lab.dir}/data/node{node}/damaged-1/engine")
+            lab.cli("lab start", node)
     if PART in ("engine", "end"):
         time.sleep(15)
         if (found := balance()) is not None:

@@ -9,7 +9,7 @@ set -euo pipefail
 
 old=$(realpath "$1") new=$(realpath "$2")
 shift 2
-[ $# -gt 0 ] || set -- stopped killed secure ten_nodes archive grown two_nodes half_way dev backups
+[ $# -gt 0 ] || set -- stopped killed secure ten_nodes archive grown two_nodes half_way unresumed dev backups
 bench=(bench --workload standard --accounts 2000 --rate 300 --quiet)
 
 fail() {
@@ -189,6 +189,30 @@ replace() {
         "$new" lab start "$node" >/dev/null
     done
 }
+
+# The old release was going on from a lost majority, and still waited for a node. The new one must recover it.
+case_unresumed() {
+    local node
+    found
+    # Placement gives this node replicas soon, but no quorum will need it.
+    "$old" lab up --nodes 6 >/dev/null
+    "$old" lab kill 6 >/dev/null
+    sleep 3
+    for node in 1 2 3; do "$old" lab kill $node >/dev/null; done
+    for node in 1 2 3; do
+        rm -r "$TALLYDB_DIR/data/node$node"
+        "$old" lab start $node >/dev/null
+    done
+    sleep 10
+    "$old" lab kill 2 >/dev/null
+    TALLYDB_TRUST_DISK=true "$old" lab start 2 >/dev/null
+    eventually is_waiting_to_resume
+    stop_all
+    "$new" lab recover >/dev/null
+    check
+}
+
+is_waiting_to_resume() { [[ $("$old" status 2>&1) == *"may have gone back in time"* ]]; }
 
 case_dev() {
     run_dev "$old"

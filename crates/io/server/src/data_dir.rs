@@ -514,7 +514,9 @@ mod tests {
         let store = start(root.path(), "east", 1).unwrap().store();
         assert!(!store.exists() && root.path().join("damaged-1/books").exists());
         fs::create_dir(&store).unwrap();
-        assert!(store.exists() && start(root.path(), "east", 1).unwrap().objection().unwrap().is_none());
+        assert!(
+            store.exists() && start(root.path(), "east", 1).unwrap().objection().unwrap().is_none()
+        );
     }
 
     #[test]

@@ -74,11 +74,11 @@ impl From<format9::Command> for Command {
 
 #[cfg(test)]
 mod tests {
-use super::*;
+    use super::*;
 
-#[test]
-fn specimens() {
-tally_specimens::converted::<format9::RangeState, RangeState>("range-state");
-tally_specimens::converted::<format9::Command, Command>("command");
-}
+    #[test]
+    fn specimens() {
+        tally_specimens::converted::<format9::RangeState, RangeState>("range-state");
+        tally_specimens::converted::<format9::Command, Command>("command");
+    }
 }

@@ -176,8 +176,8 @@ mod tests {
         assert!(error.to_string().starts_with("format 99 is too new for this release"), "{error}");
     }
 
-#[test]
-fn specimens() {
-tally_specimens::sent::<Hello>("hello");
-}
+    #[test]
+    fn specimens() {
+        tally_specimens::sent::<Hello>("hello");
+    }
 }
