@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 # The property tests get the same inputs in every run, unless the environment says otherwise.
 export PROPTEST_RNG_SEED ?= 1
 
-.PHONY: build build-pgo test lint advisories test-go test-faults test-conformance demo setup faults conformance compare-postgres compare-queries
+.PHONY: build build-pgo test specimens lint advisories test-go test-faults test-conformance demo setup faults conformance compare-postgres compare-queries
 
 # The tests that use other people's tools, each on a lab of its own.
 OUTSIDE := test-monitoring test-console test-openapi test-clients test-s3
@@ -30,6 +30,10 @@ test: lint
 	$(MAKE) --keep-going --output-sync --jobs $$((($$(nproc) + 3) / 4)) --assume-old debug-binary $(OUTSIDE)
 	$(MAKE) test-faults
 	$(MAKE) --assume-old debug-binary test-conformance
+
+## Writes the specimens of the unreleased formats anew. See tests/formats/README.md.
+specimens: setup
+	REFRESH_SPECIMENS=1 $(CARGO) test --locked --workspace --features tallydb/sql --lib tests::specimens
 
 ## Checks the format, clippy's lints, rustdoc's links, the dependencies against deny.toml, and the scripts.
 lint: setup

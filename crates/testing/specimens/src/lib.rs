@@ -32,11 +32,16 @@ pub fn sent<T: Serialize + DeserializeOwned>(name: &str) {
     compare(file, &specimens::<T>(), FORMATS.writes > RELEASED_SENT);
 }
 
+/// Pins a stored type that is newer than format 9.
+pub fn newly_stored<T: Serialize + DeserializeOwned>(name: &str) {
+    compare_stored("stored", name, &specimens::<T>());
+}
+
 /// Pins a stored type that has no conversion. What format 9 stored must still mean the same, so the type
 /// may only gain variants, at the end of its enums. A name that changes needs `#[serde(rename)]`.
 pub fn stored<T: Serialize + DeserializeOwned>(name: &str) {
     read_format_9::<T>(name);
-    compare_stored("stored", name, &specimens::<T>());
+    newly_stored::<T>(name);
 }
 
 /// Pins a stored type that was an `Old` in format 9, and what each old specimen is converted to.
@@ -57,7 +62,7 @@ where
     let old = read_format_9::<Old>(name).into_iter().filter(is_read);
     let converted = old.map(|old| json(&old.into()) + "\n");
     compare_stored("converted", name, &converted.collect::<String>());
-    compare_stored("stored", name, &specimens::<T>());
+    newly_stored::<T>(name);
 }
 
 fn compare_stored(kind: &str, name: &str, text: &str) {
