@@ -40,6 +40,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [history-by-time.md](history-by-time.md): pages, epochs and checkpoints
 - [archive.md](archive.md): moving old history to Parquet files, and remembering its ids
 - [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers, which they replaced
+- [formats.md](formats.md): format tags, conversion as values are read, fixtures and generated specimens
 - [sizes.md](sizes.md): cutting log entries and messages to size, and weighing requests
 - [server.md](server.md): the threads, connections and interfaces around a node
 - [shape-of-the-node.md](shape-of-the-node.md): how the node's code is divided

@@ -205,12 +205,16 @@ case_unresumed() {
     done
     sleep 10
     "$old" lab kill 2 >/dev/null
-    TALLYDB_TRUST_DISK=true "$old" lab start 2 >/dev/null
+    set_flags '["--trust-disk"]'
+    "$old" lab start 2 >/dev/null
+    set_flags '[]'
     eventually is_waiting_to_resume
     stop_all
     "$new" lab recover >/dev/null
     check
 }
+
+set_flags() { lab ".flags = $1" >"$work/lab.json" && mv "$work/lab.json" "$TALLYDB_DIR/lab.json"; }
 
 is_waiting_to_resume() { [[ $("$old" status 2>&1) == *"may have gone back in time"* ]]; }
 
