@@ -51,6 +51,9 @@ With E cut off, replace A and then B, and commit. The old A and B can then elect
 That knowledge can be lost with a disk. Of three, replace A, and then empty B. The new B has never heard of A's successor, and votes with the old A, though only one node has forgotten at any time.
 The model finds it in eleven steps (`NewStoresHearNothing`). So a leader that has any store to admit names every member's generation, and not only the newcomer's.
 
+Followers used to withhold their promises until their logs had a successor. That was rare, and now came with every reboot. With syncs of 150 ms, six reboots of followers cost a lease in 14 of 16 worlds,
+and with 100 ms in none. They now promise at once, and say whether they have it: `a_follower_that_reboots_costs_no_lease`.
+
 Generations were seconds, and rose only with a new lineage. They now rise with every id, so they are milliseconds: a few quick reboots would otherwise run ahead of the clock, and the next empty disk
 would take its predecessor for its successor.
 

@@ -13,9 +13,10 @@ pub(crate) const NO_CLUSTER: &str = "the node has no data, and has found no clus
     file, and start every seed. Otherwise check `cluster` and `seeds`, and bring the other nodes up";
 
 /// For a node whose store is new or has forgotten something, while its ranges have no leader.
-pub(crate) const UNADMITTED: &str = "the node's store is new, restored or incomplete, so it \
-    cannot make a majority until a leader has caught it up. Start the other nodes on their own \
-    disks, or mend the network. If no better disks exist, see \"A lost majority\" in the runbook";
+pub(crate) const UNADMITTED: &str = "the node's store is new, rebooted, a copy or incomplete, so it \
+    cannot make a majority until a leader has caught it up. If an empty node stands in after a \
+    blackout, wait until it has copied its data. Otherwise start the other nodes on their own disks, \
+    or mend the network. If most disks are lost or are copies, see \"A lost majority\" in the runbook";
 
 /// For whoever gives `--restored`.
 pub(crate) const RESTORED: &str = "there is no `restored` setting: a node takes its disk for an old \

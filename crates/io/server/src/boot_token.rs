@@ -24,7 +24,7 @@ use tally_node::BootToken;
 use tally_storage::chunk;
 use tally_types::wire;
 
-use crate::Config;
+use crate::{Config, data_dir::await_lock};
 
 const EXTENSION: &str = "token";
 /// The boot's id and the token are padded to this length, and then get a checksum.
@@ -81,8 +81,8 @@ impl TokenFile {
         prepare_runtime_dir(dir)?;
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = options.open(config.boot_token_path()?)?;
-        file.try_lock().context("another process has this node's boot token")?;
+        let file = await_lock(options.open(config.boot_token_path()?)?)
+            .context("cannot lock this node's boot token")?;
         // This also takes the file's one page, so that no later write lacks room.
         file.write_all_at(bytes_of(&path::absolute(&config.data_dir)?), slot_bytes() as u64)?;
         delete_orphans(dir)?;
@@ -211,6 +211,20 @@ mod tests {
         for path in [first.runtime_dir(), first.boot_token_path().unwrap()] {
             assert_eq!(fs::metadata(path).unwrap().mode() & 0o077, 0);
         }
+    }
+
+    /// The kernel may release a killed process's data dir before its token.
+    #[test]
+    fn a_start_waits_for_the_last_process_to_let_go_of_the_token() {
+        let runtime = in_memory();
+        let config = config(runtime.path(), Path::new("/"));
+        let dying = open(&config);
+        dying.write(token()).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_millis(100));
+            drop(dying);
+        });
+        assert_eq!(open(&config).read().unwrap(), Some(token()));
     }
 
     #[test]

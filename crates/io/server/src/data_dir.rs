@@ -369,7 +369,11 @@ fn read(path: &Path) -> io::Result<Option<String>> {
 }
 
 fn lock(path: &Path) -> anyhow::Result<File> {
-    let file = File::create(path)?;
+    await_lock(File::create(path)?)
+}
+
+/// Locks a file, once a process that was just killed has let go of it.
+pub(crate) fn await_lock(file: File) -> anyhow::Result<File> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match file.try_lock() {

@@ -169,7 +169,8 @@ fn a_lone_node_whose_log_and_engine_are_moved_back_refuses_and_says_why() {
     assert!(Command::new("cp").arg("-a").args([&store, &old]).status().unwrap().success());
     cluster.lab.start(NodeId(1)).unwrap();
     cluster.post("/v1/transfers", transfer("forgotten", 1, 2, 5)).ok();
-    cluster.lab.kill(NodeId(1)).unwrap();
+    // With no boot token, only the copy guard can show it.
+    cluster.lab.power_off(NodeId(1)).unwrap();
     for part in ["log", "engine"] {
         std::fs::remove_dir_all(store.join(part)).unwrap();
         std::fs::rename(old.join(part), store.join(part)).unwrap();

@@ -120,6 +120,26 @@ fn rolling_reboots_stop_no_payment() {
     assert_eq!(scene.halts, []);
 }
 
+/// Every follower must log the new store's generation, and goes on promising meanwhile.
+#[test]
+fn a_follower_that_reboots_costs_no_lease() {
+    for sync_time in [ms(1), ms(30), ms(150)] {
+        let mut scene = five_nodes();
+        ALL.into_iter().for_each(|node| scene.machine(node).disk_latency.log = sync_time);
+        scene.keep_paying(ALICE, BOB, 100, ms(50));
+        let opened = |world: &World| {
+            [N1, N2, N3].map(|node| world.status(node).unwrap().counters.leases_opened)
+        };
+        let before = opened(&scene);
+        for node in [N4, N5].repeat(3) {
+            scene.cut_power(node);
+            scene.start(node);
+            scene.keep_paying(ALICE, BOB, 100, ms(50));
+        }
+        assert_eq!(opened(&scene), before, "with syncs of {sync_time:?}");
+    }
+}
+
 /// A load balancer would otherwise drop every node of the cluster for one cell's sake.
 #[test]
 fn a_rebooted_node_is_ready_though_another_cell_has_no_leader() {

@@ -202,6 +202,8 @@ pub(crate) struct CoalescedHeartbeat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CoalescedHeartbeatResponse {
     pub renewal: Renewal,
+    /// The sender's log has all the successors that the heartbeat named.
+    pub has_noted: bool,
     pub responses: DeltaList<HeartbeatResponse>,
     pub sample: HealthSample,
 }

@@ -199,8 +199,8 @@ impl Node {
 
     pub(super) fn receive_heartbeat(&mut self, from: NodeId, coalesced: CoalescedHeartbeat) {
         self.links.hear_news(from, &coalesced.broken_links);
-        // An answer could let the leader vouch for a store that a restart here would forget.
-        let is_noted = self.identity.note_successors(&coalesced.successors, &mut self.host.out.log);
+        let has_noted =
+            self.identity.note_successors(&coalesced.successors, &mut self.host.out.log);
         let (renewal, mut heartbeats) =
             (coalesced.renewal, self.heartbeat_codec.unpack(from, coalesced));
         // Only a wrong clock asks for more, and a restart assumes that no promise reached further.
@@ -208,7 +208,6 @@ impl Node {
         let clock = self.monitor.believed();
         if clock.is_none_or(|clock| renewal.until > clock.latest + furthest)
             || !self.monitor.disk_works()
-            || !is_noted
         {
             reached("promise withheld");
             heartbeats.clear();
@@ -227,6 +226,7 @@ impl Node {
         let responses = responses.collect();
         let coalesced = CoalescedHeartbeatResponse {
             renewal,
+            has_noted,
             responses: self.heartbeat_codec.following(from).send(responses),
             sample: self.health_sample(),
         };
@@ -236,7 +236,7 @@ impl Node {
     pub(super) fn receive_heartbeat_response(
         &mut self,
         sender: Sender,
-        CoalescedHeartbeatResponse { renewal, responses, sample }: CoalescedHeartbeatResponse,
+        CoalescedHeartbeatResponse { renewal, has_noted, responses, sample }: CoalescedHeartbeatResponse,
     ) {
         let from = sender.node;
         self.recovery.hear(from, self.host.uptime);
@@ -249,7 +249,13 @@ impl Node {
         for response in responses {
             let holds_entries = self.catch_up.holds(from, response.range);
             self.with(response.range, |replica, host| {
-                replica.heartbeat_answered(sender, renewal, response, holds_entries, host)
+                replica.heartbeat_answered(
+                    sender,
+                    (renewal, has_noted),
+                    response,
+                    holds_entries,
+                    host,
+                )
             });
         }
     }

@@ -17,6 +17,8 @@ use crate::{
 struct Promise {
     renewal: Renewal,
     follower: FollowerStatus,
+    /// The member's log had every new store that the round named.
+    has_noted: bool,
     heard: Uptime,
     /// The quickest that the member has answered, which leaves out queues and pauses.
     round_trip: Duration,
@@ -32,6 +34,8 @@ pub(crate) struct Lease {
     renewed: Uptime,
     /// The leader does not step down before then, however late a renewal is.
     excused_until: Uptime,
+    /// The last round that a quorum granted with its successors in their logs, or zero.
+    noted_round: u64,
     /// The furthest timestamp that any member was asked to promise.
     pub asked: Timestamp,
     /// Includes the leader's promise to itself.
@@ -40,8 +44,8 @@ pub(crate) struct Lease {
 
 impl Lease {
     pub fn new(now: Uptime) -> Self {
-        let (end, granted_round, asked, promises) = Default::default();
-        Self { end, granted_round, renewed: now, excused_until: now, asked, promises }
+        let (end, granted_round, noted_round, asked, promises) = Default::default();
+        Self { end, granted_round, noted_round, renewed: now, excused_until: now, asked, promises }
     }
 
     pub fn end(&self) -> Timestamp {
@@ -51,6 +55,12 @@ impl Lease {
     /// Whether a quorum still followed this leader after `round` began. This relies on no clock.
     pub fn is_granted_since(&self, round: u64) -> bool {
         self.granted_round >= round
+    }
+
+    /// The same, but that quorum also knows of the stores that the round named. Only then may the leader
+    /// vouch for one.
+    pub fn is_noted_since(&self, round: u64) -> bool {
+        self.noted_round >= round
     }
 
     /// Raft's check-quorum: whether no quorum has answered a heartbeat for a whole election timeout.
@@ -75,7 +85,7 @@ impl Lease {
     pub fn record_promise(
         &mut self,
         node: NodeId,
-        renewal: Renewal,
+        (renewal, has_noted): (Renewal, bool),
         follower: FollowerStatus,
         electorate: Electorate,
         now: Uptime,
@@ -84,7 +94,8 @@ impl Lease {
         // Renewals are ordered by round, because `until` falls when a clock improves or steps back.
         if self.promises.get(&node).is_none_or(|promise| promise.renewal.round <= renewal.round) {
             let round_trip = self.round_trip(node).unwrap_or(Duration::MAX).min(now - renewal.sent);
-            self.promises.insert(node, Promise { renewal, follower, heard: now, round_trip });
+            self.promises
+                .insert(node, Promise { renewal, follower, has_noted, heard: now, round_trip });
         }
         let promise_of =
             |node| self.promises.get(&node).map(|it| (it.renewal, it.follower.vote_trust));
@@ -97,6 +108,13 @@ impl Lease {
         let (Some(round), Some(until)) = (round, until) else { return };
         if round > self.granted_round {
             (self.granted_round, self.renewed) = (round, now);
+        }
+        if round > self.noted_round {
+            let noted = quorum::quorum_reached(electorate, |node| {
+                let promise = self.promises.get(&node).filter(|it| it.has_noted)?;
+                Some((promise.renewal.round, promise.follower.vote_trust))
+            });
+            self.noted_round = self.noted_round.max(noted.unwrap_or(0));
         }
         self.end = self.end.max(until);
     }

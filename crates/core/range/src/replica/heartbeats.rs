@@ -7,7 +7,7 @@ use tally_types::{NodeId, Timestamp, Uptime};
 
 use super::{Comparison, Replica};
 use crate::{
-    Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
+    Disk, Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
     leader::{Leader, MAX_CAUGHT_UP_LAG, SnapshotReceiver},
     message::FollowerStatus,
     quorum::{Electorate, VoteTrust},
@@ -139,7 +139,7 @@ impl Replica {
         let own = self.promise(renewal.until, host);
         let Self { leader: Some(leader), state, group, .. } = self else { return };
         let electorate = Electorate::new(&state.descriptor, host);
-        leader.lease.record_promise(host.id, renewal, own, electorate, host.uptime);
+        leader.lease.record_promise(host.id, (renewal, true), own, electorate, host.uptime);
         let asked = leader.lease.asked;
         let asked_earlier = if asked > renewal.until { asked } else { Timestamp::ZERO };
         for member in state.descriptor.members().filter(|member| *member != host.id) {
@@ -161,7 +161,7 @@ impl Replica {
                 truncatable: self.truncatable,
                 vouches: is_compared
                     && round_after_meeting(member)
-                        .is_some_and(|round| leader.lease.is_granted_since(round)),
+                        .is_some_and(|round| leader.lease.is_noted_since(round)),
                 diverged,
                 safe: self.safe.reached(),
                 asked_earlier,
@@ -222,12 +222,13 @@ impl Replica {
         }
     }
 
-    /// Takes a member's response to a heartbeat. `holds_entries` says that the node is holding back
+    /// Takes a member's response to a heartbeat. `has_noted` says that its log has the new stores that the
+    /// round named. `holds_entries` says that the node is holding back
     /// some of this range's entries for that member.
     pub fn heartbeat_answered(
         &mut self,
         sender: Sender,
-        renewal: Renewal,
+        (renewal, has_noted): (Renewal, bool),
         response: HeartbeatResponse,
         holds_entries: bool,
         host: &mut Host,
@@ -238,6 +239,8 @@ impl Replica {
             return;
         }
         match response.reply {
+            // Nobody vouches for a leader, so it has no lease until a quorum knows of its own new store.
+            FollowerReply::Follows(_) if !has_noted && self.disk() != Disk::Own => {}
             FollowerReply::Follows(mut follower) => {
                 if let Some(disk) = self.state.stores.objection_to(sender)
                     && follower.admission.is_none()
@@ -256,7 +259,13 @@ impl Replica {
                 }
                 let Some(leader) = &mut self.leader else { return };
                 let electorate = Electorate::new(&self.state.descriptor, host);
-                leader.lease.record_promise(from, renewal, follower, electorate, host.uptime);
+                leader.lease.record_promise(
+                    from,
+                    (renewal, has_noted),
+                    follower,
+                    electorate,
+                    host.uptime,
+                );
                 if follower.is_damaged {
                     self.events.push(Event::NeedsSnapshot(from));
                 }
