@@ -73,7 +73,11 @@ restored timestamp, and the operator would have two moments to keep apart. The c
 
 A cluster with nothing torn is not cut at all. A sound cell keeps what it committed while another had no majority.
 
-The cut is early if such a range was idle, by up to a sixteenth of `--retention`. And a sound range may have collected the users' keys of that moment. The backup then has no keys, and says so, and `restore` refuses it if any had been written.
+One idle range sets the cut for all, and it logs a timestamp only every sixteenth of `--retention`, which is 225 s by default. In the runbook's test the cut came 9 and 24 s before the loss, behind transfers that were whole.
+Logging one every 5 s was tried, and taken out: with many idle ranges the largest message grew from 371 to 1,090 bytes, and `idle_ranges_add_nothing_to_the_traffic` failed.
+A backup as of the first torn transaction, whose gap still begins at the cut, would keep those transfers. It was not built.
+
+A sound range may have collected the users' keys of that moment. The backup then has no keys, and says so, and `restore` refuses it if any had been written.
 
 ## What was checked
 

@@ -52,6 +52,7 @@ go_on_without() {
 lose_majority() {
     "$tallydb" account open 2001 3001 --allow-negative >/dev/null
     "$tallydb" range split 3001 >/dev/null
+    pay kept
     local before; before=$(books)
     say "  their processes: one of the three is enough"
     for n in 2 3 6; do end KILL "node$n"; done
@@ -87,9 +88,8 @@ tear_a_transfer() {
         await "$tallydb" range move "$range" --from "$2" --to "$3"
     }
     place 2001 6 1; place 3001 1 6
-    pay kept
     local at_the_cut; at_the_cut=$(books)
-    sleep 8; end KILL node4; end KILL node5
+    sleep 2; end KILL node4; end KILL node5
     await pay torn
     local acknowledged; acknowledged=$(books)
     for n in 2 3 6; do end KILL "node$n"; done
