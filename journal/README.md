@@ -16,6 +16,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [holds.md](holds.md): reservations that expire with nothing running
 - [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids
 - [one-id-for-each-account.md](one-id-for-each-account.md): pointers that take an id under every debited account, and their backfill
+- [histories.md](histories.md): gaps, and cursors that name their cluster, so that no reader mixes two histories
 - [general-transactions.md](general-transactions.md): checking reads at commit, phantoms, and collecting old versions
 
 **What it stands on**

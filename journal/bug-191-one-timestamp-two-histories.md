@@ -1,36 +1,28 @@
-# Bug 191: reads at one timestamp can see two histories
+# Bug 191: reads at one timestamp could see two histories
 
 Found by: a tester, on real processes.
 
 ## How it showed
 
 A SQL transaction block was open on a node that ran on through a recovery from survivors. It read a payer as -1000 before the recovery, and the payee as 0 after it, with one `tallydb.snapshot` and no error.
+A block that was open on a blank cluster likewise saw what a restore then loaded.
 
 ## Cause
 
-A snapshot is only a timestamp. A range that went back answers for that timestamp from the history that survived, and a request does not say which history its sender has seen.
+A snapshot was only a timestamp. A range that went back answered for that timestamp from the history that survived, and a request did not say which history its sender had seen.
+
+## The first fix, which was half of one
+
+Once a SQL snapshot of the present was a second old, each page was followed by a look at the range's descriptor, to see whether it had been revived since. That cost a round trip for each page, and needed the leaseholder.
+None of 170 blocks then disagreed with itself, in three runs on four real nodes, amid splits, merges, kills and pauses.
+
+It did nothing for a read that named its timestamp, or for a restore. We wrote that no range could tell such a reader from one that began after the recovery, which must be served. That was true only while a request could name nothing but a timestamp.
 
 ## Fix
 
-A SQL snapshot of the present knows when it was taken, and a range's descriptor says when the range last resumed. Once a snapshot is a second old, each page that is read at it is followed by a look at that descriptor.
-If the range has resumed since, the query fails (`Client::check_not_revived_since`).
+A recovered or restored cluster has a history of its own, and a gap in which a read must name it. A session keeps to the first history that it saw. See [histories.md](histories.md).
 
-## Still open
+## Tests
 
-A read that names its timestamp, through `at` or `tallydb.as_of`, gets the history that survived, whatever an earlier read at that timestamp got. No range can tell such a reader from one that begins after
-the recovery, which must be served: audits, statements and backups of the surviving past need those timestamps. The same holds across a restore.
-
-A block that was opened on an empty cluster also sees what a restore then loads, as a tester showed on real processes. It could compare the beginning of the books too. That was not tried, and has no test of its own.
-
-## Test
-
-`tests/faults/block_across_recovery.py`. `known_issue_191_two_reads_at_one_timestamp_agree_across_a_recovery` is expected to fail.
-
-## Cost
-
-After its first second, a query or block makes one more round trip for each page, and needs the range's leaseholder. It fails across a recovery even if nothing was lost.
-
-## Attempts to break it
-
-The first case now fails with an error, also after the revived range has been split, or merged with one that was not revived.
-None of 170 blocks of over a second failed or disagreed with itself, in three runs on four real nodes of 64 MiB, amid splits, merges, kills and pauses, or after a recovery. A block that is open across a *restore* still gives two answers at one snapshot, though it names no timestamp, and the error after a recovery blames `tallydb.as_of`, which the user did not set.
+`two_reads_at_one_timestamp_never_disagree_across_a_recovery` was the expected failure. For a restore there are `a_read_in_the_gap_must_name_its_history`, `sql_reads_in_the_gap_only_once_the_history_is_named` and
+`whoever_read_a_blank_cluster_is_refused_once_it_is_restored`.

@@ -66,6 +66,9 @@ type Config struct {
 	// The client leaves a node that has owed answers this long, and has sent no useful one. The
 	// default is 3 seconds.
 	SilenceTimeout time.Duration
+	// The Client.History that the program's times and cursors are of. They may then lie in the gap
+	// that a restore or a recovery has left.
+	History string
 }
 
 // A Client is a connection to a cluster.
@@ -77,6 +80,8 @@ type Client struct {
 	// The index of the node for calls that a stream cannot carry.
 	unaryNode atomic.Int32
 	queue     chan *attempt
+	// The first history that a node has named.
+	seenHistory atomic.Pointer[string]
 	// Ends when the client is closed.
 	life context.Context
 	stop context.CancelFunc
@@ -141,6 +146,14 @@ func (c *Client) Address() string {
 	return c.config.Addresses[c.streamNode.Load()]
 }
 
+// History is that of the books which the client keeps to. It is empty until a node has answered.
+func (c *Client) History() string {
+	if seen := c.seenHistory.Load(); seen != nil && c.config.History == "" {
+		return *seen
+	}
+	return c.config.History
+}
+
 // NewID makes an id for a transfer or a hold: a time-ordered UUID (version 7). Store it before
 // sending the write, so that the program can send it again after a crash.
 func NewID() string {
@@ -190,7 +203,7 @@ func (c *Client) call(ctx context.Context, method string, request, answer proto.
 		}
 		// Each try gets longer than the last, so that a slow answer gets through in the end.
 		silence := c.config.SilenceTimeout + time.Since(began)
-		ctx, cancel := context.WithTimeout(c.authorized(ctx), work+silence)
+		ctx, cancel := context.WithTimeout(c.withHeaders(ctx), work+silence)
 		defer cancel()
 		node := c.unaryNode.Load()
 		if work == unbounded {

@@ -28,6 +28,7 @@ var (
 	ErrTooLarge        = &Error{Code: "too_large"}
 	ErrNotFound        = &Error{Code: "not_found"}
 	ErrIDConflict      = &Error{Code: "id_conflict"}
+	ErrHistoryChanged  = &Error{Code: "history_changed"}
 	ErrUnauthenticated = &Error{Code: "unauthenticated"}
 	ErrForbidden       = &Error{Code: "forbidden"}
 	ErrOverloaded      = &Error{Code: "overloaded"}

@@ -90,7 +90,7 @@ func (c *Client) leaveNode() {
 // converse carries requests to the current node until the stream ends. If the stream cannot be
 // opened, it sends nothing and says why.
 func (c *Client) converse() *Error {
-	ctx, hangUp := context.WithCancel(c.authorized(c.life))
+	ctx, hangUp := context.WithCancel(c.withHeaders(c.life))
 	defer hangUp()
 	s := &stream{unanswered: map[uint64]*attempt{}, timeout: c.config.SilenceTimeout}
 	s.watchdog = time.AfterFunc(s.timeout, hangUp)
@@ -101,11 +101,15 @@ func (c *Client) converse() *Error {
 		return fromStatus(err, nil).withoutDoubt()
 	}
 	// Headers show that the node has taken the token, so a refusal leaves no request in doubt.
-	if headers, _ := s.rpc.Header(); headers == nil {
+	headers, _ := s.rpc.Header()
+	if headers == nil {
 		_, err = s.rpc.Recv()
 		return fromStatus(err, s.rpc.Trailer()).withoutDoubt()
 	}
 	s.watchdog.Stop()
+	if history := headers.Get("tallydb-history"); len(history) > 0 {
+		c.seenHistory.CompareAndSwap(nil, &history[0])
+	}
 
 	sent := make(chan struct{})
 	go func() {
@@ -121,7 +125,12 @@ func (c *Client) converse() *Error {
 	return nil
 }
 
-func (c *Client) authorized(ctx context.Context) context.Context {
+func (c *Client) withHeaders(ctx context.Context) context.Context {
+	if c.config.History != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "tallydb-history", c.config.History)
+	} else if seen := c.seenHistory.Load(); seen != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, "tallydb-history-seen", *seen)
+	}
 	if c.config.Token == "" {
 		return ctx
 	}

@@ -13,6 +13,7 @@ import uuid
 from contextlib import AsyncExitStack
 from pathlib import Path
 
+import histories
 import long_audit
 import yaml
 from driver import DRIVERS, CallFailed, Driver, Lab, field_name, nanoseconds
@@ -188,7 +189,9 @@ async def main(names):
             print(f"clients: {scenario['name']}: ok in {time.monotonic() - began:.1f} s", flush=True)
         await asyncio.gather(*map(long_audit.check, drivers))
         print("clients: an audit leaves a faulty node, and stays with a slow one: ok", flush=True)
-    print(f"clients: {(len(scenarios) + 1) * len(drivers)} passed, 0 failed")
+        await histories.check(drivers)
+        print("clients: a client keeps to one history across a restore: ok", flush=True)
+    print(f"clients: {(len(scenarios) + 2) * len(drivers)} passed, 0 failed")
 
 
 asyncio.run(main(sys.argv[1:] or DRIVERS))

@@ -45,7 +45,7 @@ export class Client {
 
   /** Returns at once, and connects in the background. It keeps the process alive until `close`. */
   constructor(config: types.Config) {
-    only(["addresses", "tls", "ca", "token", "timeoutMs", "silenceTimeoutMs"], config, "config");
+    only(["addresses", "tls", "ca", "token", "timeoutMs", "silenceTimeoutMs", "history"], config, "config");
     this.#timeoutMs = optional(timeout, config.timeoutMs, "timeoutMs") ?? 30_000;
     this.#connection = new Connection(config);
   }
@@ -53,6 +53,11 @@ export class Client {
   /** That of the node that the client is using. */
   get address(): string {
     return this.#connection.address;
+  }
+
+  /** The history of the books that the client keeps to, once a node has answered. */
+  get history(): string | undefined {
+    return this.#connection.history;
   }
 
   /** Ends the calls under way, and all later ones, with `closed` or `outcome_unknown`. */

@@ -2,7 +2,7 @@
 // docs/developers/streaming.md describes. The few calls that a stream cannot carry are unary.
 
 import * as grpc from "@grpc/grpc-js";
-import { optional, timeout } from "./checks.js";
+import { optional, text, timeout } from "./checks.js";
 import { type ErrorCode, TallyError } from "./errors.js";
 import { GetBalancesRequest, type Problem } from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, StreamAnswers } from "./generated/tallydb/v1/stream.js";
@@ -42,6 +42,8 @@ interface Stream {
 }
 
 export class Connection {
+  /** The one that was named, or else the first that a node has named. */
+  history?: string;
   private readonly nodes: grpc.Client[];
   private readonly headers = new grpc.Metadata();
   private readonly silenceTimeoutMs: number;
@@ -64,6 +66,8 @@ export class Connection {
       : grpc.credentials.createInsecure();
     this.nodes = config.addresses.map((address) => new grpc.Client(address, credentials, CHANNEL_OPTIONS));
     if (config.token) this.headers.set("authorization", `Bearer ${config.token}`);
+    this.history = optional(text, config.history, "history") || undefined;
+    if (this.history) this.headers.set("tallydb-history", this.history);
     // The start is random, so that many processes spread over the nodes.
     this.streamNode = this.unaryNode = Math.floor(Math.random() * this.nodes.length);
     this.openStream();
@@ -177,7 +181,11 @@ export class Connection {
     this.stream = stream;
     this.startWatchdog(stream);
     // Headers show that the node has taken the token, so a refusal leaves no request in doubt.
-    rpc.on("metadata", () => {
+    rpc.on("metadata", (headers) => {
+      if (!this.history) {
+        this.history = headers.get("tallydb-history")[0]?.toString();
+        if (this.history) this.headers.set("tallydb-history-seen", this.history);
+      }
       stream.isOpen = true;
       this.refusal = undefined;
       stopWatchdog(stream);

@@ -8,6 +8,7 @@ export type ErrorCode =
   | "too_large"
   | "not_found"
   | "id_conflict"
+  | "history_changed"
   | "unauthenticated"
   | "forbidden"
   | "closed";

@@ -18,6 +18,8 @@ export interface Config {
   timeoutMs?: number;
   /** The client leaves a node that has owed answers this long, and sent no useful one. The default is 3 seconds. */
   silenceTimeoutMs?: number;
+  /** The `history` that the program's timestamps are of. They may then lie in a restore's or a recovery's gap. */
+  history?: string;
 }
 
 export interface CallOptions {

@@ -5,12 +5,12 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
-use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo};
+use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo, Via};
 use tally_server::{
     advice,
     proto::{DrainRequest, cluster_client::ClusterClient},
 };
-use tally_types::{Duty, NodeStatus};
+use tally_types::{Duty, NodeStatus, Span};
 use tokio::time::timeout;
 
 use crate::{
@@ -319,7 +319,13 @@ impl Verb for Status {
         let listed = async { Ok(client.ranges().await) };
         let (nodes, ranges) = tokio::try_join!(client.nodes(), listed)?;
         let ranges = ranges.map_err(|error| explain(error, &nodes))?;
-        let Summary { well, text, json } = summarise(&nodes, &ranges);
+        let Summary { well, mut text, mut json } = summarise(&nodes, &ranges);
+        // A cluster that is being restored has none yet.
+        if let Ok(history) = client.history_from(Span::of_schemas().start, Via::RouteBriefly).await
+        {
+            text += &format!("\nHistory: {}", history.id());
+            json["history"] = history.id().into();
+        }
         output.print(text, json)?;
         ensure!(well, No("the cluster is not at full strength".into()));
         Ok(())

@@ -11,7 +11,7 @@ use tally_client::{Client, Invalid, Timestamp};
 use tally_server::ClusterDescription;
 
 use crate::{
-    exit::{HistoryChanged, No, Unfinished},
+    exit::{No, Unfinished},
     output::{self, Output},
     remote::{Verb, parse_time},
 };
@@ -119,7 +119,6 @@ fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
 fn classify(error: Error) -> anyhow::Error {
     match error {
         Error::Cluster(error) => error.into(),
-        Error::HistoryChanged => HistoryChanged.into(),
         Error::CutShort(error) => Unfinished(error).into(),
         Error::Bucket(BucketError::Url(_)) => Invalid::new("URL", error.to_string()).into(),
         Error::Bucket(_) | Error::Store(_) | Error::Disk(_) | Error::Mismatch => error.into(),

@@ -94,7 +94,6 @@ impl Verb for Audit {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let audit = proto::Audit::from(match self.at {
             None => in_one_history(client, client.audit(None)).await?,
-            // Any replica can answer for the past, but only leaseholders for their history.
             at => client.audit(at).await?,
         });
         let mut rows = table(["currency", "total"]);

@@ -2,14 +2,14 @@
 
 use std::process::ExitCode;
 
-use tally_client::{Client, Error, Invalid, TransferId, grpc::ConnectError};
+use tally_client::{Client, Error, Expected, Invalid, TransferId, grpc::ConnectError};
 
 pub const HELP: &str = "\
 Exit codes:
   0  done
   1  failed, for a reason that is not below
   2  the command or its input is wrong
-  3  the answer is no: declined, not found, unbalanced or unwell
+  3  the answer is no: declined, not found, unbalanced, unwell, or of another history
   4  the cluster could not serve it; nothing changed, so try again
   5  the outcome is unknown, or only part is done; run the same command again, with the same --id
   6  the token is missing, wrong or revoked, or its role does not allow this
@@ -26,23 +26,14 @@ pub struct No(pub String);
 #[error("only part is done, so run the same command again: {0}")]
 pub struct Unfinished(pub Error);
 
-/// What was read is of no one history of the books, so the command has to be run again.
-#[derive(Debug, thiserror::Error)]
-#[error("the cluster was replaced, restored or recovered from survivors meanwhile")]
-pub struct HistoryChanged;
-
-/// Does some long `reads`, and fails unless they were all of one history of the books.
+/// Does some long `reads`, and fails if a blank cluster was restored meanwhile.
 pub async fn in_one_history<T>(
     client: &Client,
     reads: impl Future<Output = Result<T, Error>>,
-) -> anyhow::Result<T> {
-    let before = client.whole_history_id().await?;
+) -> Result<T, Error> {
+    let before = Expected::Seen(client.history().await?.id().into());
     let read = reads.await?;
-    if client.whole_history_id().await?.continues(&before) {
-        Ok(read)
-    } else {
-        Err(HistoryChanged.into())
-    }
+    before.check(&client.history().await?.id()).map(|()| read)
 }
 
 /// Names the write that has failed. Its id may have been made up, and the same command would then make
@@ -79,10 +70,10 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
             Error::Overloaded | Error::Unavailable | Error::ClockUncertain | Error::Archive(_),
         ) => 4,
         Some(Error::OutcomeUnknown | Error::Unintelligible | Error::Unverifiable(_)) => 5,
+        Some(Error::HistoryChanged(_)) => 3,
         Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,
         None if error.is::<No>() => 3,
-        None if error.is::<HistoryChanged>() => 4,
         None if error.is::<Unfinished>() => 5,
         None => match error.downcast_ref().map(ConnectError::denial) {
             Some(Some(_)) => 6,

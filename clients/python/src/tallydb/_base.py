@@ -32,6 +32,7 @@ class BaseClient:
         token: str | None = None,
         timeout: float = 30,
         silence_timeout: float = 3,
+        history: str | None = None,
     ) -> None:
         """Returns at once, and connects in the background. After a fork, make a new client.
 
@@ -44,6 +45,8 @@ class BaseClient:
             timeout: How many seconds a call may take, with all its retries.
             silence_timeout: The client leaves a node that has owed answers for this many seconds,
                 and has sent no useful one.
+            history: The `history` that the program's timestamps and cursors are of. They may then lie
+                in the gap that a restore or a recovery has left.
         """
         if isinstance(addresses, str) or not addresses:
             raise ValueError("give a list of addresses")
@@ -52,9 +55,11 @@ class BaseClient:
             raise ValueError("a token is sent only over TLS")
         if token and not (token.isascii() and token.isprintable()):
             raise ValueError("the token has a character that no header can hold, such as a newline")
+        if history and not (history.isascii() and history.isprintable()):
+            raise ValueError("the history has a character that no header can hold, such as a newline")
         roots = None if ca is None else Path(ca).read_bytes()
         self._timeout = _capped(timeout)
-        self._connection = Connection(addresses, roots, tls, token, _capped(silence_timeout))
+        self._connection = Connection(addresses, roots, tls, token, _capped(silence_timeout), history)
 
     def with_timeout(self, seconds: float) -> Self:
         """Gives a view of this client, on the same connection, whose calls have another timeout."""
@@ -66,6 +71,11 @@ class BaseClient:
     def address(self) -> str:
         """That of the node that the client is using."""
         return self._connection.address
+
+    @property
+    def history(self) -> str | None:
+        """The history of the books that the client keeps to, or None until a node has answered."""
+        return self._connection.history
 
     def close(self) -> None:
         """Ends the calls under way, and all later ones, with `Closed` or `OutcomeUnknown`."""

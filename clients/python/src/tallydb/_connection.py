@@ -53,7 +53,13 @@ class _Stream:
 
 class Connection:
     def __init__(
-        self, addresses: Sequence[str], ca: bytes | None, tls: bool, token: str | None, silence_timeout: float
+        self,
+        addresses: Sequence[str],
+        ca: bytes | None,
+        tls: bool,
+        token: str | None,
+        silence_timeout: float,
+        history: str | None,
     ) -> None:
         self._addresses = list(addresses)
         self._channels = [
@@ -62,7 +68,10 @@ class Connection:
             else grpc.insecure_channel(address, CHANNEL_OPTIONS)
             for address in addresses
         ]
-        self._headers = (("authorization", f"Bearer {token}"),) if token else ()
+        self._headers: tuple[tuple[str, str], ...] = (("authorization", f"Bearer {token}"),) if token else ()
+        self.history = history or None
+        if history:
+            self._headers += (("tallydb-history", history),)
         self._silence_timeout = silence_timeout
 
         # One lock guards all that follows, and each _Stream.
@@ -212,8 +221,11 @@ class Connection:
     def _receive(self, stream: _Stream, rpc: Any) -> None:
         try:
             # Headers show that the node has taken the token, so a refusal leaves no request in doubt.
-            if rpc.initial_metadata():
+            if headers := rpc.initial_metadata():
                 with self._lock:
+                    if self.history is None and (seen := dict(headers).get("tallydb-history")):
+                        self.history = seen
+                        self._headers += (("tallydb-history-seen", seen),)
                     stream.is_open, stream.silent_since, self._refusal = True, None, None
                     self._sender_wakeup.notify_all()
             for message in rpc:

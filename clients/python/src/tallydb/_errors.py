@@ -58,6 +58,12 @@ class IdConflict(Error):
     code = "id_conflict"
 
 
+class HistoryChanged(Error):
+    """The cluster was replaced, restored or recovered, and what the caller knows may be of the old one."""
+
+    code = "history_changed"
+
+
 class Unauthenticated(Error):
     code = "unauthenticated"
 

@@ -30,6 +30,7 @@ func (m *moment) UnmarshalJSON(text []byte) error {
 type request struct {
 	Tag                                              int
 	Call, CA, Token, Currency, ID, Hold, Reference   string
+	History                                          string
 	Addresses                                        []string
 	TimeoutMs, SilenceTimeoutMs, LifetimeMs, Seconds time.Duration
 	Account, Payer                                   uint64
@@ -48,7 +49,7 @@ type request struct {
 var current atomic.Pointer[tallydb.Client]
 
 func connect(r request) error {
-	config := tallydb.Config{Addresses: r.Addresses, Token: r.Token, SilenceTimeout: r.SilenceTimeoutMs * time.Millisecond}
+	config := tallydb.Config{Addresses: r.Addresses, Token: r.Token, History: r.History, SilenceTimeout: r.SilenceTimeoutMs * time.Millisecond}
 	if r.TLS {
 		config.TLS = &tls.Config{}
 	}
@@ -71,6 +72,8 @@ func run(r request) (any, error) {
 	case "close":
 		client.Close()
 		return nil, nil
+	case "history":
+		return client.History(), nil
 	case "address":
 		return client.Address(), nil
 	case "newId":

@@ -50,10 +50,17 @@ def start(r):
             kind = tallydb.AsyncClient if IS_ASYNC else tallydb.Client
             silence = r["silenceTimeoutMs"] / 1000
             current = kind(
-                r["addresses"], tls=r["tls"], ca=r["ca"], token=r["token"], silence_timeout=silence
+                r["addresses"],
+                tls=r["tls"],
+                ca=r["ca"],
+                token=r["token"],
+                silence_timeout=silence,
+                history=r.get("history"),
             )
         case "close":
             client.close()
+        case "history":
+            return client.history
         case "address":
             return client.address
         case "newId":

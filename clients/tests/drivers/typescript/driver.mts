@@ -25,11 +25,14 @@ async function run(r: any): Promise<unknown> {
         tls: r.tls,
         ca,
         token: r.token,
+        history: r.history,
         silenceTimeoutMs: Number(r.silenceTimeoutMs),
       });
       return;
     case "close":
       return client.close();
+    case "history":
+      return client.history;
     case "address":
       return client.address;
     case "newId":

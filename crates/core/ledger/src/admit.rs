@@ -1,8 +1,8 @@
 //! Validation of the requests that a routing client builds for itself.
 
 use tally_types::{
-    Action, COLLECTED_PREFIX, Contents, DataRequest, DirectoryRequest, NodeId, Op, Order, Position,
-    RangeRequest, Request, Restore, ScanKind, Span, Timestamp, Transaction,
+    Action, COLLECTED_PREFIX, Contents, DataRequest, DirectoryRequest, Gap, NodeId, Op, Order,
+    Position, RangeRequest, Request, Restore, ScanKind, Span, Timestamp, Transaction,
 };
 
 use crate::{
@@ -91,8 +91,13 @@ fn admit_range(request: &RangeRequest) -> Result<(), Invalid> {
                     )
                 }
                 (Restore::Load(..), _) => Err(Invalid::new("restore", "loads only into a layer")),
-                (_, Contents::Restored { backup, began }) => {
+                (Restore::Finish(.., gaps), Contents::Restored { backup, began }) => {
+                    let is_own = |gap: &Gap| gap.intact_through == backup && backup < gap.resumed;
+                    require(gaps.last().is_some_and(is_own), "restore", "must have its gap")?;
                     require(began <= backup, "restore", "the books began after their backup")
+                }
+                (Restore::Finish(..), _) | (_, Contents::Restored { .. }) => {
+                    Err(Invalid::new("restore", "must end with `Finish`, and only so"))
                 }
                 _ => Ok(()),
             }

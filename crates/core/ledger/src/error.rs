@@ -61,6 +61,10 @@ pub enum Error {
     /// The id belongs to a different account or transfer.
     #[error("the id is already in use, {0}")]
     IdConflict(Difference),
+    /// The caller's timestamp, or the history that it expects, may be of another history of the books
+    /// than the cluster has. This names the field, and says what is in doubt.
+    #[error("{0}")]
+    HistoryChanged(Invalid),
     /// The caller's token does not allow it.
     #[error(transparent)]
     Denied(#[from] Denial),
@@ -97,6 +101,7 @@ impl Error {
         match self {
             Self::Invalid(_) => "invalid",
             Self::IdConflict(_) => "id_conflict",
+            Self::HistoryChanged(_) => "history_changed",
             Self::Denied(Denial::Unauthenticated) => "unauthenticated",
             Self::Denied(Denial::Forbidden) => "forbidden",
             Self::Overloaded => "overloaded",
@@ -133,6 +138,9 @@ impl Error {
     pub fn blaming(self, field: &str) -> Self {
         match self {
             Self::Invalid(invalid) => Invalid { field: field.into(), ..invalid }.into(),
+            Self::HistoryChanged(doubt) if doubt.field == "at" => {
+                Self::HistoryChanged(Invalid { field: field.into(), ..doubt })
+            }
             other => other,
         }
     }
@@ -155,6 +163,10 @@ impl From<Failure> for Error {
             }
             Failure::Denied(denial) => denial.into(),
             Failure::Archive(fault) => Self::Archive(fault),
+            Failure::OtherCluster => {
+                let problem = "the cluster was replaced, restored or recovered, and another has its addresses";
+                Self::HistoryChanged(Invalid::new("history", problem))
+            }
             Failure::OutcomeUnknown => Self::OutcomeUnknown,
         }
     }

@@ -5,7 +5,9 @@ use tally_ledger::{
     AccountId, Error, Leg, Transfer, TransferId,
     feed::{Cursor, Event, MAX_CHANGES},
 };
-use tally_types::{Committed, CommittedBody, DataRequest, Request, ScanKind, Timestamp};
+use tally_types::{
+    Committed, CommittedBody, CursorMark, DataRequest, Gap, History, Request, ScanKind, Timestamp,
+};
 
 const MILLISECOND: u64 = 1_000_000;
 
@@ -37,7 +39,34 @@ fn scan(cursor: &mut Cursor, stored: &[Committed], until: Timestamp, max_bytes: 
     cursor.resolve(window);
 }
 
+fn history(gaps: Vec<Gap>) -> History {
+    History { cluster: "new".into(), began: Timestamp(1), gaps, is_blank: false }
+}
+
 proptest! {
+    /// A recovered cluster has commits in its gap, as close together as any others.
+    #[test]
+    fn every_cursor_in_a_gap_is_one_that_the_history_takes_back(
+        moments in prop::collection::btree_set(1..20 * MILLISECOND, 1..60),
+        limit in 1..4u32,
+    ) {
+        let (intact_through, resumed) = (Timestamp(5 * MILLISECOND), Timestamp(15 * MILLISECOND));
+        let history = history(vec![Gap { intact_through, resumed, parent: CursorMark::of("old") }]);
+        let stored: Vec<_> = moments.iter().enumerate().map(|(number, at)| commit(number, *at, "")).collect();
+        let (mut after, end, mut seen) = (Timestamp::ZERO, Timestamp(30 * MILLISECOND), Vec::new());
+        while seen.len() < moments.len() {
+            let mut cursor = Cursor::new(after);
+            scan(&mut cursor, &stored, end, usize::MAX);
+            let page = cursor.page(limit, &history).unwrap();
+            prop_assert_eq!(history.doubt_of_cursor(page.through), None);
+            let last_wanted = page.events[page.events.len().min(limit as usize) - 1].timestamp;
+            prop_assert!(page.events.last().unwrap().timestamp <= history.mark().round_up(last_wanted));
+            seen.extend(page.events.iter().map(|event| event.timestamp.0));
+            after = page.through;
+        }
+        prop_assert_eq!(seen, Vec::from_iter(moments));
+    }
+
     #[test]
     fn pages_have_every_commit_once_in_order_and_never_part_a_timestamp(
         moments in prop::collection::vec(1..60u64, 0..120),
@@ -61,7 +90,7 @@ proptest! {
                 scan(&mut cursor, &stored, end, max_bytes);
                 prop_assert!(cursor.bytes() <= max_bytes.max(tied_bytes));
             }
-            let page = cursor.page(limit).unwrap();
+            let page = cursor.page(limit, &history(Vec::new())).unwrap();
             let due = wanted.iter().filter(|it| after < it.timestamp && it.timestamp <= page.through);
             prop_assert!(page.through > after && due.eq(&page.events));
             let beyond_limit = page.events.get(limit as usize - 1..).unwrap_or_default();
@@ -81,7 +110,7 @@ fn a_page_of_large_transfers_ends_early() {
     let stored: Vec<_> = (1..=300).map(|number| commit(number, number as u64, &metadata)).collect();
     let mut cursor = Cursor::new(Timestamp::ZERO);
     scan(&mut cursor, &stored, Timestamp(1000), usize::MAX);
-    let page = cursor.page(MAX_CHANGES).unwrap();
+    let page = cursor.page(MAX_CHANGES, &history(Vec::new())).unwrap();
     assert_eq!((page.events.len(), page.through), (127, Timestamp(127)));
 }
 
@@ -92,7 +121,7 @@ fn a_cursor_seeks_only_within_what_it_has_read_ahead() {
     scan(&mut cursor, &stored, Timestamp(75), usize::MAX);
     assert!(!cursor.seek(Timestamp(76)) && cursor.seek(Timestamp(50)));
     assert!(!cursor.seek(Timestamp(49)));
-    let page = cursor.page(MAX_CHANGES).unwrap();
+    let page = cursor.page(MAX_CHANGES, &history(Vec::new())).unwrap();
     let moments: Vec<_> = page.events.iter().map(|event| event.timestamp.0).collect();
     assert_eq!((moments, page.through), (vec![60, 70], Timestamp(75)));
 }
@@ -104,7 +133,7 @@ fn a_commit_that_cannot_be_read_is_never_passed_over() {
     let mut cursor = Cursor::new(Timestamp(5));
     for _ in 0..2 {
         scan(&mut cursor, &stored, Timestamp(40), usize::MAX);
-        assert_eq!(cursor.page(MAX_CHANGES), Err(Error::Unintelligible));
+        assert_eq!(cursor.page(MAX_CHANGES, &history(Vec::new())), Err(Error::Unintelligible));
         assert_eq!((cursor.after(), cursor.resolved()), (Timestamp(5), Timestamp(5)));
     }
 }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{LogPoint, Write};
 use tally_txn::{Locks, Redo};
 use tally_types::{
-    AdoptionStage, Contents, DIRECTORY_PREFIX, Descriptor, LOG_DISORDER, NodeId, Position, RangeId,
-    Span, Timestamp, format9, versioned, wire,
+    AdoptionStage, Contents, CursorMark, DIRECTORY_PREFIX, Descriptor, Gap, History, LOG_DISORDER,
+    NodeId, Position, RangeId, Span, Timestamp, format9, versioned, wire,
 };
 
 use self::revival::Revival;
@@ -64,6 +64,8 @@ pub enum Command {
     Absorb(Box<MergeData>),
     /// A restore takes the range on to these contents, unless a write has got there first.
     Advance(Contents),
+    /// As `Advance`, at the end of a restore, with the gaps of the history that it has made.
+    Finish(Contents, Vec<Gap>),
     /// A no-op. An answer waits for it to commit, which shows that the answer's sender still led.
     Barrier,
     /// A member's replica is now held by another store.
@@ -250,6 +252,26 @@ impl RangeState {
         }
     }
 
+    /// The history that it is part of, in the cluster with this name. `None` if it cannot tell: the
+    /// directory has no books, and a range that is shut or has never served is not sure of them.
+    pub fn history(&self, cluster: &str) -> Option<History> {
+        let Descriptor { id, standing, gaps, .. } = &*self.descriptor;
+        let has_books = *id != RangeId::DIRECTORY && *standing != AdoptionStage::Outdated;
+        if !has_books || self.founded.is_none() || self.contents.is_shut() {
+            return None;
+        }
+        let gaps = match self.contents {
+            // A restore of format 9 recorded no gap, and no mark of its parent.
+            Contents::Restored { backup, .. } if gaps.is_empty() => {
+                let (resumed, parent) = (self.continuous_since, CursorMark::of(""));
+                vec![Gap { intact_through: backup, resumed, parent }]
+            }
+            _ => gaps.clone(),
+        };
+        let is_blank = self.contents == Contents::Blank;
+        Some(History { cluster: cluster.into(), began: self.beginning(), gaps, is_blank })
+    }
+
     pub(crate) fn open(&mut self, proposed: Timestamp) {
         (self.opened, self.awaits_voters) = (Some(self.applied.index), false);
         // Nothing may be stamped below the beginning, even if it was read from a fast clock.
@@ -290,7 +312,7 @@ impl RangeState {
         self.next_descriptor().pinned = true;
     }
 
-    pub(crate) fn advance(&mut self, contents: Contents) {
+    pub(crate) fn advance(&mut self, contents: Contents, gaps: Vec<Gap>) {
         assert!(self.opened.is_none(), "only a closed range is shut or restored");
         // Reads that are under way see the new generation, and start again.
         self.next_descriptor();
@@ -299,6 +321,9 @@ impl RangeState {
         if let Contents::Restored { backup, .. } = contents {
             // A backup has no old versions of the rows that lose them.
             self.horizon = self.horizon.max(backup);
+            // Nothing may be stamped in a gap.
+            self.high = gaps.iter().map(|gap| gap.resumed).fold(self.high, Ord::max);
+            Arc::make_mut(&mut self.descriptor).gaps = gaps;
             self.continuous_since = Timestamp::MAX;
         }
     }

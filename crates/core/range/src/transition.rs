@@ -64,10 +64,14 @@ impl RangeState {
             Command::Ceiling(time) => self.ceiling = self.ceiling.max(time),
             Command::Pin => self.pin(),
             Command::Advance(contents) if self.contents.leads_to(contents) => {
-                self.advance(contents);
+                self.advance(contents, Vec::new());
                 return Some(Transition::Advanced);
             }
-            Command::Advance(_) => reached("restore overtaken by a write"),
+            Command::Finish(contents, gaps) if self.contents.leads_to(contents) => {
+                self.advance(contents, gaps);
+                return Some(Transition::Advanced);
+            }
+            Command::Advance(_) | Command::Finish(..) => reached("restore overtaken by a write"),
             Command::Barrier => {}
             Command::Closed(time) => self.closed = self.closed.max(time),
             Command::Lanes(change) => self.lanes.apply(change),

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tally_types::{
-    DataRequest, NodeId, ProtocolRequest, Rejection, Request, Route, Serial, Uptime, When,
+    DataRequest, NodeId, ProtocolRequest, RangeRequest, Rejection, Request, Route, Serial,
+    Timestamp, Uptime, When,
 };
 
 use crate::{
@@ -157,15 +158,20 @@ impl<T> Pending<T> {
         home: Option<NodeId>,
         peers: &mut Peers,
     ) -> Option<NodeId> {
-        let Request::Data(request) = &self.request else { return None };
-        let (voters, when) = (&route.descriptor.voters, request.when());
+        let (when, prefers_follower) = match &self.request {
+            Request::Data(it) => (it.when(), it.awaits_safe_time() && !it.prefers_leader()),
+            // It is about the past, so that any replica is likely to know.
+            Request::Range(RangeRequest::Beginning(_)) => (When::At(Timestamp::ZERO), false),
+            _ => return None,
+        };
+        let voters = &route.descriptor.voters;
         if when == When::Now {
             return None;
         }
         let stale = matches!(when, When::Within(_));
         let home = home.filter(|home| stale && self.copies == 0 && voters.contains(home));
         // A read at a timestamp is mostly of one so recent that only the leaseholder can serve it.
-        let spread = (request.awaits_safe_time() && !request.prefers_leader()) || leader.is_none();
+        let spread = prefers_follower || leader.is_none();
         let follower = match home.filter(|home| peers.usable(*home)) {
             Some(home) => home,
             None if spread && self.copies as usize <= voters.len() => {

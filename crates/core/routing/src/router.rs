@@ -13,8 +13,8 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Call, CallId, Denial, Failure, Forward, NodeId, Overload, RangeId, Rejection, Reply, Request,
-    Response, Route, Serial, Uptime,
+    Call, CallId, Failure, Forward, NodeId, Overload, RangeId, Rejection, Reply, Request, Response,
+    Route, Serial, Uptime,
 };
 
 use self::next_hop::NextHop;
@@ -456,7 +456,8 @@ impl<T> Router<T> {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
             Rejection::TooFarAhead => self.finish(now, serial, Err(Failure::TooFarAhead)),
             Rejection::Archive(fault) => self.finish(now, serial, Err(Failure::Archive(fault))),
-            Rejection::Denied(denial) => self.deny(now, serial, denial),
+            Rejection::Denied(denial) => self.deny(now, serial, Failure::Denied(denial)),
+            Rejection::OtherCluster => self.deny(now, serial, Failure::OtherCluster),
             Rejection::Unavailable if is_too_late && pending.is_unwritten() => {
                 self.expire(now, serial)
             }
@@ -501,11 +502,11 @@ impl<T> Router<T> {
         }
     }
 
-    /// Gives up on a request that its token does not allow. An earlier copy may have been allowed.
-    fn deny(&mut self, now: Uptime, serial: Serial, denial: Denial) {
+    /// Gives up on a request that no node will take from this caller. An earlier copy may have been allowed.
+    fn deny(&mut self, now: Uptime, serial: Serial, refusal: Failure) {
         let Some(pending) = self.pending.get(&serial) else { return };
         let in_doubt = pending.may_have_written();
-        let failure = if in_doubt { Failure::OutcomeUnknown } else { Failure::Denied(denial) };
+        let failure = if in_doubt { Failure::OutcomeUnknown } else { refusal };
         self.finish(now, serial, Err(failure));
     }
 

@@ -96,9 +96,18 @@ pub struct History {
 }
 
 impl History {
-    /// What replies and requests call it.
+    /// What replies and requests call it. It is fit for a header, whatever the cluster's name.
     pub fn id(&self) -> String {
-        format!("{}@{}", self.cluster, self.began)
+        format!("{}{}", Self::start_of_id(&self.cluster), self.began)
+    }
+
+    /// How the id of every history of this cluster begins.
+    pub fn start_of_id(cluster: &str) -> String {
+        let escape = |byte: u8| match byte.is_ascii_alphanumeric() || b"-_.".contains(&byte) {
+            true => char::from(byte).to_string(),
+            false => format!("%{byte:02X}"),
+        };
+        cluster.bytes().map(escape).chain(["@".into()]).collect()
     }
 
     /// Whether its cluster will never describe its history in any other way.
@@ -135,6 +144,13 @@ impl History {
             return Some(self.began.previous());
         }
         self.gap_at(cursor).map(|gap| gap.intact_through)
+    }
+
+    /// A cursor from `first` to `last` that it will take back. That is `first` unless it needs a mark,
+    /// so that a full page ends with its last change in every history that has that change.
+    pub fn cursor_within(&self, first: Timestamp, last: Timestamp) -> Option<Timestamp> {
+        let cursor = self.doubt_of_cursor(first).map_or(first, |_| self.mark().round_up(first));
+        (cursor <= last).then_some(cursor)
     }
 }
 

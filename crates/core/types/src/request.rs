@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Head, Interval, Key, NodeId,
-    NodeStatus, Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report,
+    Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Head, History, Interval, Key,
+    NodeId, NodeStatus, Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report,
     ReportResponse, Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value, Version,
     Vote, is_collected, limits::ITEM_BYTES, testhooks::reached,
 };
@@ -203,7 +203,8 @@ pub enum RangeRequest {
     Clock(Position),
     /// A step of a restore.
     Restore(Arc<Restore>),
-    /// Asks when the books began. Answered with `Beginning`.
+    /// Asks when the books began, and which history they have. Answered with `Beginning`, by any node
+    /// that knows that for good, and otherwise by the leaseholder.
     Beginning(Position),
     /// The first step of a backup. Answered with `Contents`.
     Backup(Position),
@@ -478,8 +479,8 @@ pub enum Response {
     Loaded(usize),
     /// The cluster's name.
     Name(String),
-    /// When the books began. Nothing is stamped below it.
-    Beginning(Timestamp),
+    /// The history of the books.
+    Beginning(Box<History>),
     /// The range has logged that it will never absorb that merge data.
     MergeRefused,
     /// All of a range's history through this timestamp is published, and where the range ends.
@@ -515,6 +516,8 @@ pub enum Rejection {
     TooFarAhead,
     /// The answer lies in the archive, which has failed.
     Archive(ArchiveFault),
+    /// Another cluster has taken over the caller's addresses. Only the caller's own transport says this.
+    OtherCluster,
 }
 
 /// Why the archive was of no use. The log of the node that found out has the details.
@@ -566,6 +569,9 @@ pub enum Failure {
     /// It changed nothing, and never will.
     #[error(transparent)]
     Archive(ArchiveFault),
+    /// It changed nothing, and never will.
+    #[error("another cluster has taken over these addresses")]
+    OtherCluster,
     /// It may have taken effect, or may yet. Send it again unchanged.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Position, Record, Timestamp, Version, wire};
+use crate::{Gap, Key, Position, Record, Timestamp, Version, wire};
 
 /// A replica says that a blank range is empty only if its safe time is this fresh, since the
 /// replica might have missed a restore. A restore waits this long between shutting the ranges and
@@ -96,18 +96,23 @@ pub enum Restore {
     /// Stores items in a range that has these contents, up to the first that is not the range's.
     /// Answered with `Loaded`.
     Load(Position, Contents, Vec<Item>),
+    /// The last `Advance`, to `Restored`, which also gives the range the gaps of its history.
+    Finish(Position, Contents, Vec<Gap>),
 }
 
 impl Restore {
     /// Which range it is for.
     pub fn position(&self) -> &Position {
-        let (Self::Advance(position, _) | Self::Load(position, ..)) = self;
+        let (Self::Advance(position, _) | Self::Load(position, ..) | Self::Finish(position, ..)) =
+            self;
         position
     }
 
     /// The contents that it takes the range to, or needs the range to have.
     pub fn contents(&self) -> Contents {
-        let (Self::Advance(_, contents) | Self::Load(_, contents, _)) = self;
+        let (Self::Advance(_, contents)
+        | Self::Load(_, contents, _)
+        | Self::Finish(_, contents, _)) = self;
         *contents
     }
 }

@@ -3,7 +3,7 @@
 use std::{cell::Cell, mem, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::{Client, Error::Invalid, HistoryId, with_retries};
+use tally_client::{Client, Error::Invalid, Expected, History, with_retries};
 use tally_types::{
     COLLECTED_PREFIX, Contents, Item, Scan, ScanKind, Scanned, Span, Timestamp, Version,
 };
@@ -36,13 +36,13 @@ pub async fn backup(
 ) -> Result<Summary> {
     let cut = with_retries(|| client.cut()).await?;
     let client = if cut.is_some() { &client.salvaging() } else { client };
-    let history_id = with_retries(|| client.whole_history_id()).await?;
     for contents in with_retries(|| client.begin_backup()).await? {
         if let Contents::Loading { backup, .. } = contents {
             return Err(Error::Restoring(backup));
         }
     }
-    refuse_other_books(repository, history_id.began).await?;
+    let books = with_retries(|| client.history()).await?;
+    refuse_other_books(repository, books.began).await?;
     let below = if incremental { newest_chain(repository).await? } else { Vec::new() };
     let base = below.last();
     let (_, archived_below, _) = Part::totals(below.iter().flat_map(|layer| &layer.history));
@@ -50,14 +50,14 @@ pub async fn backup(
         return Err(Error::BaseNeedsArchive(base.timestamp));
     }
     glance_at_all(repository, below.iter().flat_map(|layer| &layer.history)).await?;
-    let uncovered = base.map_or(history_id.began, |it| it.timestamp);
-    let (cut, mut reach) = (cut.map(|cut| cut.max(history_id.began)), Some(Duration::MAX));
+    let uncovered = base.map_or(books.began, |it| it.timestamp);
+    let (cut, mut reach) = (cut.map(|cut| cut.max(books.began)), Some(Duration::MAX));
     let (manifest, claim) = loop {
         let (at, claim) = claim_a_moment(client, repository, base, cut).await?;
         let rows_since = reach.map_or(Manifest::NO_ROWS, |reach| uncovered.max(at - reach).min(at));
         let (parts, checksum) = Default::default();
         let job = Job { client, repository, progress, at, parts, checksum };
-        let error = match job.run(base, &history_id, rows_since).await {
+        let error = match job.run(base, &books, rows_since).await {
             Ok(manifest) => break (manifest, claim),
             Err(error) => error,
         };
@@ -196,7 +196,7 @@ impl Job<'_> {
     async fn run(
         &self,
         base: Option<&Manifest>,
-        history_id: &HistoryId,
+        books: &History,
         rows_since: Timestamp,
     ) -> Result<Manifest> {
         // These come first, while their old versions are still there.
@@ -207,15 +207,14 @@ impl Job<'_> {
 
         let (after, below) = base.map_or((Timestamp::ZERO, 0), |it| (it.timestamp, it.checksum));
         self.checksum.set(below);
-        let (mut history, after) = self.name_archived(&history_id.cluster, after).await?;
+        let (mut history, after) = self.name_archived(&books.cluster, after).await?;
         let scans = [(self.at, ScanKind::Versions(after)), (self.at, ScanKind::Records(after))];
         let pieces = cluster::lasting(self.client).await;
         history.extend(self.copy_all("copying history", pieces, &scans).await?);
 
         let checksum = cluster::checksum(self.client, self.at, self.progress).await?;
-        if !with_retries(|| self.client.whole_history_id()).await?.continues(history_id) {
-            return Err(Error::HistoryChanged);
-        }
+        let present = with_retries(|| self.client.history()).await?;
+        Expected::Seen(books.id().into()).check(&present.id())?;
         if checksum != self.checksum.get() {
             return Err(match (&self.repository.archive, base) {
                 (Some(url), _) => Error::OtherArchive(url.clone()),
@@ -225,8 +224,9 @@ impl Job<'_> {
         }
         Ok(Manifest {
             timestamp: self.at,
-            cluster: Some(history_id.cluster.clone()),
-            began: history_id.began,
+            cluster: Some(books.cluster.clone()),
+            began: books.began,
+            gaps: books.gaps.clone(),
             base: base.map(|it| it.timestamp),
             checksum,
             history,

@@ -132,8 +132,6 @@ pub enum Error {
          one in its stead; restore it into this cluster first, or back up to another place"
     )]
     OtherBooks(Timestamp),
-    #[error("the cluster was replaced, restored or recovered from survivors during the backup")]
-    HistoryChanged,
     #[error("the archive at {0}, or the earlier backups, lack some of this cluster's history")]
     OtherArchive(String),
     #[error("the cluster's checksum differs from the backup's, so one of them must not be used")]

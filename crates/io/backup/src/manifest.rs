@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tally_types::{Item, STORED_FORMATS, Timestamp, wire};
+use tally_types::{Gap, Item, STORED_FORMATS, Timestamp, wire};
 
 use crate::{Error, Result, archived::Archived};
 
@@ -14,6 +14,9 @@ pub struct Manifest {
     pub cluster: Option<String>,
     /// When the books in it began.
     pub began: Timestamp,
+    /// The gaps in their history.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Gap>,
     /// The backup that this is a layer on.
     pub base: Option<Timestamp>,
     /// The cluster's checksum of all that it keeps for good, up to `timestamp`.
@@ -143,6 +146,7 @@ fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
         timestamp,
         cluster: Some("east".into()),
         began: Timestamp(3),
+        gaps: Vec::new(),
         base: None,
         checksum: 5,
         history,

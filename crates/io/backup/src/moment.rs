@@ -89,6 +89,7 @@ fn a_key_that_was_written_after_the_moment_is_unknown_even_without_its_record() 
 
     let (at, rows_since) = (Timestamp(5), Timestamp(9));
     let backup = Manifest {
+        gaps: Vec::new(),
         timestamp: rows_since,
         cluster: None,
         began: Timestamp::ZERO,

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_client::{Client, refuse_before, with_retries};
-use tally_types::{BLANK_FOR, Contents, Item, MAX_BACKUP_LEAD, Timestamp};
+use tally_types::{BLANK_FOR, Contents, CursorMark, Gap, Item, MAX_BACKUP_LEAD, Timestamp};
 
 use crate::{
     Error, Progress, Repository, Result, Summary,
@@ -57,12 +57,10 @@ pub async fn restore(
     let checksum = moment.checksum.wrapping_add(job.checksum_of_rows(top, &moment).await?);
 
     // Nothing has changed so far.
-    job.fill(reached, &layers, &moment, checksum, top.began).await.map_err(
-        |error| match error {
-            Error::Cluster(error) if error.is_passing() => Error::CutShort(error),
-            other => other,
-        },
-    )?;
+    job.fill(reached, &layers, &moment, checksum, top).await.map_err(|error| match error {
+        Error::Cluster(error) if error.is_passing() => Error::CutShort(error),
+        other => other,
+    })?;
 
     let (items, archived_items, bytes) = Part::totals(layers.iter().flat_map(|it| it.parts));
     let has_keys = moment.unknown_write.is_none();
@@ -139,7 +137,7 @@ impl Job<'_> {
         layers: &[Layer<'_>],
         moment: &Moment,
         checksum: u64,
-        began: Timestamp,
+        top: &Manifest,
     ) -> Result<()> {
         let Self { client, progress, at, .. } = *self;
         if reached <= self.loading(0) {
@@ -158,7 +156,14 @@ impl Job<'_> {
         if !is_checked && cluster::checksum_of_shut(client, at, progress).await? != checksum {
             return Err(Error::Mismatch);
         }
-        self.advance(Contents::Restored { backup: at, began }).await
+        let resumed = with_retries(|| client.clock()).await?.earliest.max(at.next());
+        let parent = CursorMark::of(top.cluster.as_deref().unwrap_or_default());
+        let gaps = Gap { intact_through: at, resumed, parent }.after(&top.gaps);
+        let restored = Contents::Restored { backup: at, began: top.began };
+        match with_retries(|| client.finish_restore(restored, gaps.clone())).await? {
+            None => Ok(()),
+            Some(other) => Err(self.refuse(other, true).await),
+        }
     }
 
     /// How far an earlier try at this restore got. Fails if the cluster holds anything else.

@@ -34,9 +34,35 @@ impl<C: Cluster> Client<C> {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_ENTRIES}")).into());
         }
         if let Some(after) = after {
-            self.check_moment("after", after).await?;
+            self.check_place_in_log(account, after).await?;
         }
-        let (after, now) = (after.unwrap_or_default(), self.clock().await?.latest);
+        self.actions_after(account, after.unwrap_or_default(), limit).await
+    }
+
+    /// The log has entries in a gap, such as the restore's own, so a page can end there. The entry that it
+    /// ended with shows that the cursor is of these books.
+    async fn check_place_in_log(
+        &self,
+        account: Option<AccountId>,
+        after: Timestamp,
+    ) -> Result<(), Error> {
+        let checked = self.check_moment("after", after).await;
+        if matches!(&checked, Err(Error::HistoryChanged(doubt)) if doubt.field == "after") {
+            let page = self.actions_after(account, after.previous(), 1).await?;
+            if page.actions.first().is_some_and(|action| action.timestamp == after) {
+                return Ok(());
+            }
+        }
+        checked
+    }
+
+    async fn actions_after(
+        &self,
+        account: Option<AccountId>,
+        after: Timestamp,
+        limit: u32,
+    ) -> Result<ActionPage, Error> {
+        let now = self.clock().await?.latest;
         let mut page = ActionPage { actions: Vec::new(), through: now.max(after), has_more: false };
         if after >= now {
             return Ok(page);

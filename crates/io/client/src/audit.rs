@@ -55,7 +55,7 @@ impl<C: Cluster> Client<C> {
             let sums = sums.map_err(|error| error.at_timestamp(chosen.is_some()))?;
             sums.iter().try_for_each(|sum| audit.add(sum))?;
         }
-        if chosen.is_some() && audit.accounts == 0 {
+        if chosen.is_some() {
             self.check_moment("at", at).await?;
         }
         Ok(audit)
@@ -95,9 +95,7 @@ impl<C: Cluster> Client<C> {
             }
             rest = more;
         }
-        if accounts.is_empty() {
-            self.check_moment("at", at).await?;
-        }
+        self.check_moment_near(keys::start_of(*ids.start()), "at", at).await?;
         Ok(accounts)
     }
 

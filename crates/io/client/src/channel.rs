@@ -5,7 +5,7 @@ use std::time::Duration;
 use tally_types::{FORMATS, NodeId};
 use tonic::{
     Request, Status,
-    metadata::{AsciiMetadataValue, MetadataMap},
+    metadata::{AsciiMetadataValue, BinaryMetadataValue, MetadataMap},
     service::{Interceptor, interceptor::InterceptedService},
     transport::{self, Certificate, ClientTlsConfig, Endpoint},
 };
@@ -51,10 +51,18 @@ pub fn check_format(headers: &MetadataMap) -> Result<(), Status> {
 
 /// Names the node that answers a routing session.
 const NODE_HEADER: &str = "tallydb-node";
+/// Names that node's cluster.
+const CLUSTER_HEADER: &str = "tallydb-cluster-bin";
 
-/// Says which node is at this end of a routing session.
-pub fn state_node(headers: &mut MetadataMap, node: NodeId) {
+/// Says which node, of which cluster, is at this end of the routing service.
+pub fn state_node(headers: &mut MetadataMap, node: NodeId, cluster: &str) {
     headers.insert(NODE_HEADER, node.0.into());
+    headers.insert_bin(CLUSTER_HEADER, BinaryMetadataValue::from_bytes(cluster.as_bytes()));
+}
+
+/// The cluster at the other end of the routing service.
+pub(crate) fn stated_cluster(headers: &MetadataMap) -> Option<Vec<u8>> {
+    Some(headers.get_bin(CLUSTER_HEADER)?.to_bytes().ok()?.into())
 }
 
 /// The node at the other end of a routing session.

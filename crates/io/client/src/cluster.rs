@@ -1,13 +1,16 @@
 //! What the operations need of whatever runs them.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use tally_ledger::Error;
-use tally_types::{Failure, NodeId, Request, Response};
+use tally_types::{Failure, History, NodeId, Request, Response};
 use tokio::sync::Semaphore;
 
-use crate::Session;
+use crate::{Expected, Session};
 
 /// How many requests one operation keeps under way at once.
 pub(crate) const WINDOW: usize = 1024;
@@ -53,8 +56,13 @@ pub trait Cluster {
         join_all(requests.map(|request| self.call(request, Via::Route)))
     }
 
-    /// Where to remember [`Client::beginning`], if anywhere. It starts at the last timestamp.
-    fn cached_beginning(&self) -> Option<&AtomicU64> {
+    /// Where to remember [`Client::history`] once it is final, if this can lead to no other cluster.
+    fn final_history(&self) -> Option<&OnceLock<Arc<History>>> {
+        None
+    }
+
+    /// The history that its user expects, if any.
+    fn expected_history(&self) -> Option<&Expected> {
         None
     }
 

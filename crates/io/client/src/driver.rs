@@ -4,8 +4,8 @@ use std::{
     collections::BTreeSet,
     fmt, mem,
     sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -14,7 +14,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tally_routing::{Counters, RELAY_ABOVE, Relays, Router};
-use tally_types::{Call, Failure, Map, NodeId, Reply, Request, Response, Uptime};
+use tally_types::{Call, Failure, History, Map, NodeId, Reply, Request, Response, Uptime};
 use tokio::{
     runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
@@ -135,7 +135,7 @@ struct Shared {
     room: Arc<Semaphore>,
     max_in_flight: usize,
     on_overload: fn(),
-    beginning: AtomicU64,
+    history: OnceLock<Arc<History>>,
     /// Whether the backfill of pointers has been seen to be done.
     has_all_pointers: AtomicBool,
     runtime: Handle,
@@ -181,8 +181,8 @@ impl Lane {
         self.shared.credentials.as_ref()
     }
 
-    pub fn cached_beginning(&self) -> &AtomicU64 {
-        &self.shared.beginning
+    pub fn final_history(&self) -> &OnceLock<Arc<History>> {
+        &self.shared.history
     }
 
     pub fn has_all_pointers(&self) -> &AtomicBool {
@@ -244,7 +244,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         room: Arc::new(Semaphore::new(MAX_DELIVERED_BYTES)),
         max_in_flight,
         on_overload: settings.on_overload,
-        beginning: u64::MAX.into(),
+        history: OnceLock::new(),
         has_all_pointers: false.into(),
         runtime: Handle::current(),
         credentials,

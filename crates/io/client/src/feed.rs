@@ -23,12 +23,11 @@ use tally_ledger::{
     feed::{Cursor, Window},
     keys,
 };
-use tally_types::{ArchiveFault, Position, Scanned, Span, Timestamp};
+use tally_types::{ArchiveFault, History, Position, Scanned, Span, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::{
-    Client, Runtime, Session, Via, cluster::ARCHIVE_SCANS, history::HistoryId,
-    moments::refuse_before,
+    Client, Expected, Runtime, Session, Via, cluster::ARCHIVE_SCANS, moments::refuse_before,
 };
 
 /// The whole feed.
@@ -43,9 +42,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The ranges' bounds are looked up again after this many windows.
 const WINDOWS_PER_LOOKUP: u32 = 200;
-/// How long a feed relies on a check of its history. Replacing a cluster, or going on from the
-/// survivors of a range, stops the service for longer than this.
-const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What one feed may use.
 #[derive(Clone, Copy, Debug)]
@@ -76,8 +72,8 @@ pub struct Feed<C = Session> {
     unproven: Option<Timestamp>,
     /// `None` until the start has been checked against the beginning of the books.
     cursor: Option<Cursor>,
-    /// The history that it reads, and the uptime at which the last check of that began.
-    history: Option<(HistoryId, Duration)>,
+    /// The history that it reads, from then on.
+    history: Option<Arc<History>>,
     pieces: Vec<Span>,
     windows: u32,
     was_idle: bool,
@@ -121,6 +117,21 @@ impl<C: Runtime> Client<C> {
             unfinished: None,
         })
     }
+
+    /// The history that a feed of these accounts would read, unless it cannot go on there from `after`.
+    pub async fn history_for_feed(
+        &self,
+        accounts: &RangeInclusive<AccountId>,
+        after: Option<Timestamp>,
+    ) -> Result<Arc<History>, Error> {
+        let history = self.history_from(keys::start_of(*accounts.start()), Via::Route).await?;
+        if let Some(after) = after {
+            // A feed from the beginning can give out the moment just before it.
+            refuse_before(history.began, "after", after.next())?;
+            self.refuse_cursor(&history, after)?;
+        }
+        Ok(history)
+    }
 }
 
 impl<C: Runtime> Feed<C> {
@@ -134,30 +145,33 @@ impl<C: Runtime> Feed<C> {
         if !(1..=MAX_CHANGES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_CHANGES}")).into());
         }
-        self.start().await?;
         let max_bytes = self.budget.bytes;
         let is_enough = |cursor: &Cursor| {
             cursor.has_page(limit, max_bytes) || (!wait.is_zero() && cursor.has_changes())
         };
         let (mut called, mut paused) = (None, Duration::ZERO);
+        let mut is_over = false;
         loop {
-            self.check_history().await?;
-            if is_enough(self.cursor()) {
-                break;
+            let history = self.check_history().await?;
+            let (mark, resolved) = (history.mark(), self.cursor().resolved());
+            if is_over || is_enough(self.cursor()) {
+                // A page must end at a cursor that the consumer can come back with.
+                if history.doubt_of_cursor(resolved).is_none() {
+                    return self.cursor().page(limit, &history);
+                }
+                self.scan_window(mark.round_up(resolved)).await?;
+                continue;
             }
             let clock = self.client.clock().await?;
-            // That call may have waited through a recovery.
-            self.check_history().await?;
-            let resolved = self.cursor().resolved();
             let called = *called.get_or_insert(clock.latest);
             // The pauses are counted too, since the cluster's clock may have stopped.
             let is_late = paused.max(clock.latest - called) >= wait;
-            let until = if is_late { called } else { clock.earliest - TRAIL };
+            let until = mark.round_up(if is_late { called } else { clock.earliest - TRAIL });
             let interval = if self.was_idle { IDLE_POLL_INTERVAL } else { POLL_INTERVAL };
             if self.unproven.is_some() || (is_late && resolved < until) {
                 self.scan_window(until).await?;
             } else if is_late {
-                break;
+                is_over = true;
             } else if until - resolved >= interval / 2 {
                 self.scan_window(until).await?;
             } else {
@@ -166,7 +180,6 @@ impl<C: Runtime> Feed<C> {
                 paused += pause;
             }
         }
-        self.cursor().page(limit)
     }
 
     /// Makes the next page begin above `after`, if this feed has read that far already and has
@@ -188,39 +201,19 @@ impl<C: Runtime> Feed<C> {
         window + self.cursor.as_ref().map_or(0, Cursor::bytes)
     }
 
-    async fn start(&mut self) -> Result<(), Error> {
-        if self.cursor.is_none() {
-            let after = match self.unproven {
-                // A feed from the beginning can give out the moment just before it.
-                Some(after) => {
-                    self.client.check_moment("after", after.next()).await.map(|()| after)
-                }
-                None => self.client.beginning().await.map(Timestamp::previous),
-            };
-            self.cursor = Some(Cursor::new(after?));
-        }
-        Ok(())
-    }
-
-    /// Forgets what was read ahead if the cluster has another history by now, and refuses to go on in
-    /// books that began after the cursor. Those are empty there, until a restore fills them.
-    async fn check_history(&mut self) -> Result<(), Error> {
-        let Some(now) = self.client.cluster.uptime() else { return Ok(()) };
-        if self.history.as_ref().is_some_and(|(_, at)| now < *at + HISTORY_CHECK_INTERVAL) {
-            return Ok(());
-        }
-        if self.pieces.is_empty() {
-            let span = keys::span_of(*self.accounts.start(), *self.accounts.end());
-            self.pieces = self.client.pieces(span).await;
-        }
-        let history = self.client.history_id(self.pieces.clone()).await?;
-        let after = self.cursor().after();
-        if self.history.as_ref().is_some_and(|(known, _)| *known != history) {
-            (self.cursor, self.unfinished) = (Some(Cursor::new(after)), None);
-        }
-        refuse_before(history.began, "after", after.next())?;
-        self.history = Some((history, now));
-        Ok(())
+    /// Checks the start the first time, and after that that the history is the same. A restore fills
+    /// the time that a feed of the blank cluster has found empty.
+    async fn check_history(&mut self) -> Result<Arc<History>, Error> {
+        let history = match &self.history {
+            Some(known) => {
+                let present = self.client.history_for_feed(&self.accounts, None).await?;
+                Expected::Seen(known.id().into()).check(&present.id()).map(|()| present)?
+            }
+            None => self.client.history_for_feed(&self.accounts, self.unproven).await?,
+        };
+        let after = self.unproven.unwrap_or(history.began.previous());
+        self.cursor.get_or_insert_with(|| Cursor::new(after));
+        Ok(self.history.insert(history).clone())
     }
 
     fn cursor(&mut self) -> &mut Cursor {

@@ -1,6 +1,17 @@
 //! The transport of clients outside the cluster: one gRPC stream to each node that they use.
+//!
+//! A client keeps to the cluster that it first reached. To it, a node of another cluster is a node that is
+//! down, until none of its own is left to answer. Then every call fails.
 
-use std::{collections::BTreeMap, error::Error as _, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    error::Error as _,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, future::select_ok, stream};
 use parking_lot::Mutex;
@@ -14,13 +25,13 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use tonic::{Code, Status, Streaming};
+use tonic::{Code, Status, Streaming, metadata::MetadataMap};
 
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
 pub use crate::channel::{Bearer, Channel, channel, check_format, state_format, state_node};
 use crate::{
     Client, Credentials, Inbox, Settings, Transport,
-    channel::{CONNECT_TIMEOUT, Trouble, stated_node},
+    channel::{CONNECT_TIMEOUT, Trouble, stated_cluster, stated_node},
 };
 
 /// The messages, client and server trait generated from `routing.proto`.
@@ -40,6 +51,7 @@ const QUEUED_MESSAGES: usize = 4096;
 const RECONNECT_PAUSE: (Duration, Duration) =
     (Duration::from_millis(50), Duration::from_millis(400));
 const REFRESH_PAUSE: Duration = Duration::from_millis(250);
+const OTHER_CLUSTER: &str = "a node of another cluster is at its address";
 const NOT_PLAIN_GRPC: &str = "the port took the connection, but does not speak gRPC in the clear. A \
     secure cluster speaks only TLS, and needs its authority's certificate (--ca) and a token";
 
@@ -121,9 +133,18 @@ struct Book {
     shared: Mutex<Set<String>>,
     /// A node was not in the book, or not at its address.
     doubted: Notify,
+    /// The cluster of the first node that answered.
+    cluster: OnceLock<Option<Vec<u8>>>,
+    /// The last time that the nodes were asked, some answered for another cluster, and none for this.
+    is_replaced: AtomicBool,
 }
 
 impl Book {
+    fn is_ours(&self, headers: &MetadataMap) -> bool {
+        let stated = stated_cluster(headers);
+        *self.cluster.get_or_init(|| stated.clone()) == stated
+    }
+
     /// Asks several nodes who the members are, believes the first, and returns the ids.
     async fn refresh(&self) -> Result<Vec<NodeId>, Trouble> {
         let mut asked = self.given.clone();
@@ -135,8 +156,11 @@ impl Book {
         if asked.is_empty() {
             return Err("no address was given".into());
         }
-        let answers = select_ok(asked.into_iter().map(|address| Box::pin(self.members(address))));
-        let members = timeout(CONNECT_TIMEOUT, answers).await??.0?;
+        let met_other = &AtomicBool::new(false);
+        let answers = asked.into_iter().map(|address| Box::pin(self.members(address, met_other)));
+        let answer = timeout(CONNECT_TIMEOUT, select_ok(answers)).await;
+        self.is_replaced.store(met_other.load(Relaxed) && !matches!(answer, Ok(Ok(_))), Relaxed);
+        let members = answer??.0?;
         let mut addresses = self.addresses.lock();
         for (id, zone, address) in members {
             addresses.insert(id, address);
@@ -165,6 +189,7 @@ impl Book {
     async fn members(
         &self,
         address: String,
+        met_other: &AtomicBool,
     ) -> Result<Result<Vec<(NodeId, u16, String)>, Status>, Trouble> {
         let answer = match self.dial(&address).await?.members(MembersRequest {}).await {
             Err(status) if denial(&status).is_some() => return Ok(Err(status)),
@@ -172,8 +197,13 @@ impl Book {
             Err(status) if self.credentials.is_none() && status.source().is_some() => {
                 return Err(NOT_PLAIN_GRPC.into());
             }
-            answer => answer?.into_inner(),
+            answer => answer?,
         };
+        if !self.is_ours(answer.metadata()) {
+            met_other.store(true, Relaxed);
+            return Err(OTHER_CLUSTER.into());
+        }
+        let answer = answer.into_inner();
         let is_its_own = !self.shared.lock().contains(&address);
         let members = answer.members.into_iter().map(|member| {
             // The address that has just worked beats the one that its node advertises.
@@ -225,6 +255,11 @@ impl Link {
     async fn run(self, mut queue: mpsc::Receiver<Vec<Call>>) {
         let mut pause = RECONNECT_PAUSE.0;
         while let Some(calls) = queue.recv().await {
+            if self.book.is_replaced.load(Relaxed) {
+                self.deny(calls, &mut queue, Rejection::OtherCluster);
+                self.book.doubted.notify_one();
+                continue;
+            }
             let began = Instant::now();
             if let Err(error) = self.converse(calls, &mut queue).await {
                 tracing::debug!(node = %self.node, %error, "lost the connection");
@@ -251,10 +286,9 @@ impl Link {
     }
 
     /// Answers all the calls that wait, as the node would have.
-    fn deny(&self, first: Vec<Call>, queue: &mut mpsc::Receiver<Vec<Call>>, denial: Denial) {
+    fn deny(&self, first: Vec<Call>, queue: &mut mpsc::Receiver<Vec<Call>>, why: Rejection) {
         let calls = first.into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()).flatten());
-        let replies =
-            calls.map(|call| Reply { id: call.id, result: Err(Rejection::Denied(denial)) });
+        let replies = calls.map(|call| Reply { id: call.id, result: Err(why.clone()) });
         self.inbox.replies(self.node, replies.collect());
     }
 
@@ -272,6 +306,9 @@ impl Link {
         };
         check_format(replies.metadata())
             .inspect_err(|error| tracing::error!(node = %self.node, %error))?;
+        if !self.book.is_ours(replies.metadata()) {
+            return Err(OTHER_CLUSTER.into());
+        }
         if stated_node(replies.metadata()) == Some(self.node) {
             return Ok(Some(Ok((sender, replies.into_inner()))));
         }
@@ -293,7 +330,7 @@ impl Link {
         let (sender, mut replies) = match opened {
             Ok(session) => session,
             Err(status) => {
-                self.deny(calls, queue, denial(&status).ok_or(status)?);
+                self.deny(calls, queue, Rejection::Denied(denial(&status).ok_or(status)?));
                 return Ok(());
             }
         };

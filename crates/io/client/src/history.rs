@@ -1,95 +1,112 @@
-//! Tells one history of the books from another.
+//! Keeps a client to one [history](tally_types::History) of the books.
 //!
-//! A commit's timestamp normally names one state for good. Three things break that: a cluster is
-//! replaced at the same addresses, a backup is restored, or a range goes on from its survivors. What
-//! was read before any of them may not be true afterwards.
+//! Three checks do that, and none of them touches a transfer or a strong read:
+//!
+//! - A pool's connections lead only to the cluster that it first reached ([`grpc`](crate::grpc)).
+//! - A moment in a gap is refused, unless the client has [named](Expected::Named) this history.
+//! - A reader that began on a blank cluster asks again after it has read, since a restore gives that
+//!   cluster another history under the same name.
 
-use futures::{StreamExt, TryStreamExt, stream, try_join};
-use tally_ledger::{Error, Invalid};
-use tally_types::{Position, Span, Timestamp};
+use std::sync::Arc;
 
-use crate::{Client, Cluster, Via, cluster::WINDOW};
+use tally_ledger::{Error, Invalid, keys};
+use tally_types::{History, Position, RangeRequest, Response, Timestamp};
 
-/// Differs after each of those events. It may also differ after a merge with a revived range.
-#[derive(Debug, PartialEq, Eq)]
-pub struct HistoryId {
-    /// The cluster's name.
-    pub cluster: String,
-    /// When the books began.
-    pub began: Timestamp,
-    /// The ranges' revivals, at each position where their number changes.
-    revivals: Vec<(Position, u64)>,
+use crate::{Client, Cluster, Via, moments::spell};
+
+/// The id of the history that a caller expects. Any other is [`Error::HistoryChanged`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Expected {
+    /// The caller has seen this history. Its timestamps may still be from elsewhere, such as a
+    /// cursor that an earlier run has stored.
+    Seen(Arc<str>),
+    /// The caller's timestamps are of this history, so it may read in the gaps.
+    Named(Arc<str>),
 }
 
-impl HistoryId {
-    /// Whether none of those events has happened since `earlier`, which is of the same keys. Unlike
-    /// equality this allows for a merge, after which a range has the revivals of either half.
-    pub fn continues(&self, earlier: &Self) -> bool {
-        let is_inherited = |(index, (start, revivals)): (usize, &(Position, u64))| {
-            let end = self.revivals.get(index + 1).map_or(Position::last(), |next| next.0.clone());
-            let first = earlier.revivals.partition_point(|old| old.0 <= *start).saturating_sub(1);
-            let mut overlapping = earlier.revivals[first..].iter().take_while(|old| old.0 < end);
-            overlapping.any(|old| old.1 == *revivals)
-        };
-        (&self.cluster, self.began) == (&earlier.cluster, earlier.began)
-            && self.revivals.iter().enumerate().all(is_inherited)
+impl Expected {
+    /// The id.
+    pub fn id(&self) -> &str {
+        let (Self::Seen(id) | Self::Named(id)) = self;
+        id
+    }
+
+    /// Refuses the history with the id `present`, unless that is the one.
+    pub fn check(&self, present: &str) -> Result<(), Error> {
+        if self.id() == present {
+            return Ok(());
+        }
+        // It is a stranger's text, of any length.
+        let expected = &self.id()[..self.id().floor_char_boundary(200)];
+        let problem = format!(
+            "the cluster was replaced, restored or recovered: its history is {present}, not {expected}"
+        );
+        Err(Error::HistoryChanged(Invalid::new("history", problem)))
     }
 }
 
 impl<C: Cluster> Client<C> {
-    /// The history that all ranges but the directory have now. A long job takes it before it picks
-    /// its timestamp, and again after its last read.
-    pub async fn whole_history_id(&self) -> Result<HistoryId, Error> {
-        self.history_id(self.pieces(Span::of_schemas()).await).await
+    /// The history of the books, if it is the one that this client expects. Once that is final, the
+    /// cluster is not asked again.
+    pub async fn history(&self) -> Result<Arc<History>, Error> {
+        self.history_from(keys::span().start, Via::Route).await
     }
 
-    /// The history that `pieces` have now. It asks the leaseholders, as the directory may be behind.
-    pub(crate) async fn history_id(&self, pieces: Vec<Span>) -> Result<HistoryId, Error> {
-        let revivals = stream::iter(pieces).map(|piece| self.revivals(piece)).buffered(WINDOW);
-        let (cluster, began, mut revivals) =
-            try_join!(self.cluster_name(), self.beginning(), revivals.try_concat())?;
-        revivals.dedup_by_key(|(_, revivals)| *revivals);
-        Ok(HistoryId { cluster, began, revivals })
-    }
-
-    /// Fails if a range in `span` has gone on from its survivors since `at` was the present. Call it
-    /// after a read at that timestamp, which may otherwise contradict an earlier one.
-    pub async fn check_not_revived_since(&self, span: &Span, at: Timestamp) -> Result<(), Error> {
-        let mut position = span.start.clone();
-        while position < span.end {
-            let range = self.describe(position, Via::RouteWithRetries).await?;
-            if range.status.route.descriptor.gaps.iter().any(|gap| gap.resumed > at) {
-                let problem = "is from before a recovery from survivors; begin a new transaction";
-                return Err(Invalid::new("at", problem).into());
-            }
-            position = range.span().end.clone();
+    /// The same, from a replica of the range at `position`. So a read needs no range but its own.
+    pub async fn history_from(&self, position: Position, via: Via) -> Result<Arc<History>, Error> {
+        let cache = self.cluster.final_history();
+        let history = match cache.and_then(|cache| cache.get()) {
+            Some(history) => history.clone(),
+            None => match self.cluster.call(RangeRequest::Beginning(position).into(), via).await? {
+                Response::Beginning(history) => history.into(),
+                _ => return Err(Error::Unintelligible),
+            },
+        };
+        if let Some(cache) = cache.filter(|_| history.is_final()) {
+            cache.get_or_init(|| history.clone());
         }
-        Ok(())
-    }
-
-    async fn revivals(&self, piece: Span) -> Result<Vec<(Position, u64)>, Error> {
-        let (mut found, mut position) = (Vec::new(), piece.start);
-        while position < piece.end {
-            let range = self.describe(position.clone(), Via::RouteWithRetries).await?;
-            let descriptor = &range.status.route.descriptor;
-            found.push((position, descriptor.gaps.len() as u64));
-            position = descriptor.span.end.clone();
+        if let Some(expected) = self.cluster.expected_history() {
+            expected.check(&history.id())?;
         }
-        Ok(found)
+        Ok(history)
     }
-}
 
-#[test]
-fn a_history_continues_through_a_merge_but_not_through_a_revival() {
-    let history = |ranges: &[(u8, u64)]| {
-        let revivals = ranges.iter().map(|&(start, count)| (Span::of_prefix(start).start, count));
-        HistoryId { cluster: "a".into(), began: Timestamp(1), revivals: revivals.collect() }
-    };
-    let earlier = history(&[(1, 0), (3, 7), (5, 0)]);
-    for same in [&[(1, 0), (3, 7), (5, 0)][..], &[(1, 0), (2, 7), (5, 0)], &[(1, 7)]] {
-        assert!(history(same).continues(&earlier), "{same:?}");
+    /// Blames `field` if its `moment` lies in a gap. A read calls this once it has its answer, since it
+    /// may have waited through a restore.
+    pub(crate) fn refuse_gap(
+        &self,
+        history: &History,
+        field: &str,
+        moment: Timestamp,
+    ) -> Result<(), Error> {
+        let Some(gap) = history.gap_at(moment).filter(|_| !self.names_history()) else {
+            return Ok(());
+        };
+        let problem = format!(
+            "lies after {}, where a restore or a recovery left the books, and before the cluster \
+             opened again. The old cluster may have answered otherwise. To read these books there, \
+             name their history, {}",
+            spell(gap.intact_through),
+            history.id(),
+        );
+        Err(Error::HistoryChanged(Invalid::new(field, problem)))
     }
-    for revived in [&[(1, 8), (3, 7), (5, 0)][..], &[(1, 0), (3, 7), (5, 8)], &[(1, 8)]] {
-        assert!(!history(revived).continues(&earlier), "{revived:?}");
+
+    /// Refuses the cursor of a consumer that may have been given changes which this history lacks.
+    pub(crate) fn refuse_cursor(&self, history: &History, after: Timestamp) -> Result<(), Error> {
+        let Some(shared) = history.doubt_of_cursor(after).filter(|_| !self.names_history()) else {
+            return Ok(());
+        };
+        let problem = format!(
+            "may be from before a restore or a recovery, and its consumer may have other changes than \
+             these books do. Undo those later than {shared}, and go on from that cursor. If it is \
+             of these books, name their history, {}",
+            history.id(),
+        );
+        Err(Error::HistoryChanged(Invalid::new("after", problem)))
+    }
+
+    fn names_history(&self) -> bool {
+        self.is_salvaging || matches!(self.cluster.expected_history(), Some(Expected::Named(_)))
     }
 }

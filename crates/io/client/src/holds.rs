@@ -212,7 +212,7 @@ impl<C: Cluster> Client<C> {
         // Every step of a hold that commits writes the payer's row. Once that is read, none can
         // come at or below the read's timestamp, and those that did have their records.
         if read != payer {
-            self.balance(payer, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
+            self.read_account(payer, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
         }
         let named = self.named_captures(payer, &id, When::At(at), MAX_CAPTURES);
         let (mut endings, unnamed) = try_join(named, self.unnamed_endings(payer, &id)).await?;
@@ -251,7 +251,7 @@ impl<C: Cluster> Client<C> {
         };
         // Every ending writes the payer's row. Once that is read, not even a slow clock can date
         // one before `through`.
-        self.balance(payer, When::At(through)).await.map_err(Error::at_picked_timestamp)?;
+        self.read_account(payer, When::At(through)).await.map_err(Error::at_picked_timestamp)?;
         let named = self.named_captures(payer, id, When::At(at.max(through)), 1);
         let (named, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
         Ok([named, unnamed].concat())

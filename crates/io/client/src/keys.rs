@@ -26,6 +26,23 @@ pub struct Page {
 impl<C: Cluster> Client<C> {
     /// Reads a key.
     pub async fn get(&self, key: &[u8], when: When) -> Result<AsOf<Option<Vec<u8>>>, Error> {
+        let read = self.read_key(key, when).await?;
+        if let When::At(at) = when {
+            self.refuse_keys_in_gap(Position::of(keys::row(key)?), at).await?;
+        }
+        Ok(read)
+    }
+
+    async fn refuse_keys_in_gap(&self, position: Position, at: Timestamp) -> Result<(), Error> {
+        self.refuse_gap(&*self.history_from(position, Via::Route).await?, "at", at)
+    }
+
+    /// As [`Self::get`], at a moment that is known to be of this history.
+    pub(crate) async fn read_key(
+        &self,
+        key: &[u8],
+        when: When,
+    ) -> Result<AsOf<Option<Vec<u8>>>, Error> {
         let Response::Row { at, head } =
             self.call(DataRequest::Read { key: keys::row(key)?, when }).await?
         else {
@@ -42,7 +59,8 @@ impl<C: Cluster> Client<C> {
     ) -> Result<AsOf<Vec<Option<Vec<u8>>>>, Error> {
         let first = keys.first().ok_or_else(|| Invalid::new("keys", "must not be empty"))?;
         let AsOf { timestamp, value } = self.get(first, when).await?;
-        let rest = stream::iter(1..keys.len()).map(|i| self.get(&keys[i], When::At(timestamp)));
+        let rest =
+            stream::iter(1..keys.len()).map(|i| self.read_key(&keys[i], When::At(timestamp)));
         let rest = rest.buffered(WINDOW).map_ok(|read| read.value);
         // The first read has shown that a node accepts the timestamp, whoever supplied it.
         let rest: Vec<_> = rest.map_err(Error::at_picked_timestamp).try_collect().await?;
@@ -60,6 +78,18 @@ impl<C: Cluster> Client<C> {
 
     /// Reads the first `limit` keys of a range as of `at`, or fewer if they pass about a megabyte.
     pub async fn page(&self, range: &KeyRange, at: Timestamp, limit: u32) -> Result<Page, Error> {
+        let page = self.read_page(range, at, limit).await?;
+        self.refuse_keys_in_gap(range.span()?.unwrap_or_else(keys::span).start, at).await?;
+        Ok(page)
+    }
+
+    /// As [`Self::page`], at a moment that is known to be of this history.
+    pub(crate) async fn read_page(
+        &self,
+        range: &KeyRange,
+        at: Timestamp,
+        limit: u32,
+    ) -> Result<Page, Error> {
         if !(1..=MAX_PAGE).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_PAGE}")).into());
         }

@@ -67,7 +67,7 @@ pub use actions::ActionPage;
 pub use admin::{Comparison, RangeInfo};
 pub use cluster::{Client, Cluster, Via};
 pub use driver::{Inbox, Transport};
-pub use history::HistoryId;
+pub use history::Expected;
 pub use keys::Page;
 pub use moments::{parse_date, parse_moment, refuse_before};
 pub use open_holds::HoldPage;
@@ -85,5 +85,5 @@ pub use tally_ledger::{
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};
-pub use tally_types::{Denial, NodeId, RangeId, Timestamp, When};
+pub use tally_types::{Denial, History, NodeId, RangeId, Timestamp, When};
 pub use transaction::{Runtime, Transaction, Unfinished};

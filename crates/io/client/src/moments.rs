@@ -2,16 +2,13 @@
 //!
 //! Nothing existed before the books began, so a read of such a moment would find no account, and an
 //! audit would balance. That is true, but nobody means to ask it: it comes from a timestamp in the
-//! wrong unit. A read that finds an account has proved its moment, so only an empty answer is
-//! checked.
-
-use std::sync::atomic::Ordering::Relaxed;
+//! wrong unit.
 
 use chrono::{DateTime, SecondsFormat};
 use tally_ledger::{Error, Invalid, keys, wrong_unit};
-use tally_types::{RangeRequest, Response, Timestamp};
+use tally_types::{Position, Timestamp};
 
-use crate::{Client, Cluster};
+use crate::{Client, Cluster, Via};
 
 const MOMENT_FORMATS: &str =
     "nanoseconds since 1970, or an RFC 3339 time such as 2027-01-04T09:30:00Z";
@@ -59,34 +56,38 @@ pub fn refuse_before(began: Timestamp, field: &str, moment: Timestamp) -> Result
     if moment >= began {
         return Ok(());
     }
-    let time = DateTime::from_timestamp_nanos(began.0.try_into().unwrap_or(i64::MAX));
-    let time = time.to_rfc3339_opts(SecondsFormat::Nanos, true);
+    let time = spell(began);
     let hint = wrong_unit(moment).unwrap_or_default();
     Err(Invalid::new(field, format!("is before the books began, at {time}{hint}")))
 }
 
+/// A moment as people read it, and as [`parse_moment`] takes it back.
+pub(crate) fn spell(moment: Timestamp) -> String {
+    let time = DateTime::from_timestamp_nanos(moment.0.try_into().unwrap_or(i64::MAX));
+    time.to_rfc3339_opts(SecondsFormat::Nanos, true)
+}
+
 impl<C: Cluster> Client<C> {
-    /// When the books began: when the cluster first served, or if it was restored from a backup,
-    /// when the books in that backup began.
+    /// When the [books began](tally_types::History::began).
     pub async fn beginning(&self) -> Result<Timestamp, Error> {
-        let Response::Beginning(began) =
-            self.call(RangeRequest::Beginning(keys::span().start)).await?
-        else {
-            return Err(Error::Unintelligible);
-        };
-        if let Some(cache) = self.cluster.cached_beginning() {
-            cache.store(began.0, Relaxed);
-        }
-        Ok(began)
+        Ok(self.history().await?.began)
     }
 
-    /// Blames `field` if its `moment` is before the books began.
+    /// Blames `field` if its `moment` is before the books began, or in a gap of their history.
     pub async fn check_moment(&self, field: &str, moment: Timestamp) -> Result<(), Error> {
-        // A restore can move the beginning back, so the cache is never a reason to refuse.
-        if self.cluster.cached_beginning().is_some_and(|began| moment.0 >= began.load(Relaxed)) {
-            return Ok(());
-        }
-        Ok(refuse_before(self.beginning().await?, field, moment)?)
+        self.check_moment_near(keys::span().start, field, moment).await
+    }
+
+    /// The same, for a read that needs only the range at `position`.
+    pub(crate) async fn check_moment_near(
+        &self,
+        position: Position,
+        field: &str,
+        moment: Timestamp,
+    ) -> Result<(), Error> {
+        let history = self.history_from(position, Via::Route).await?;
+        refuse_before(history.began, field, moment)?;
+        self.refuse_gap(&history, field, moment)
     }
 }
 

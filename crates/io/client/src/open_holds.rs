@@ -34,7 +34,7 @@ impl<C: Cluster> Client<C> {
     ) -> Result<AsOf<Option<HoldPage>>, Error> {
         check_limit(limit)?;
         if let Some(cursor) = cursor {
-            self.check_moment("cursor", cursor).await?;
+            self.check_cursor(account, cursor).await?;
         }
         let read = DataRequest::Read { key: keys::account(account), when: When::Now };
         let Response::Row { at, head } = self.call(read).await? else {

@@ -144,14 +144,23 @@ impl<C: Cluster> Client<C> {
     }
 
     /// Reads an account: `None` if it did not exist at that moment. Here and in every other read, a
-    /// moment before the books began is invalid.
+    /// moment before the books began is invalid, and one in a gap needs its history [named](crate::Expected).
     pub async fn balance(&self, id: AccountId, when: When) -> Result<AsOf<Option<Account>>, Error> {
-        let response = self.call(Account::request(id, when)).await;
-        let read = Account::from_response(id, response.map_err(|error| error.blaming("at"))?)?;
-        if let (When::At(at), None) = (when, &read.value) {
-            self.check_moment("at", at).await?;
+        let read = self.read_account(id, when).await?;
+        if let When::At(at) = when {
+            self.check_moment_near(Position::of(keys::account(id)), "at", at).await?;
         }
         Ok(read)
+    }
+
+    /// As [`Self::balance`], at a moment that is known to be of this history.
+    pub(crate) async fn read_account(
+        &self,
+        id: AccountId,
+        when: When,
+    ) -> Result<AsOf<Option<Account>>, Error> {
+        let response = self.call(Account::request(id, when)).await;
+        Account::from_response(id, response.map_err(|error| error.blaming("at"))?)
     }
 
     /// Reads accounts at one moment, in the order given: `None` for each that did not exist.
@@ -181,8 +190,8 @@ impl<C: Cluster> Client<C> {
                 value.push(Account::from_response(*id, result.map_err(blame)?)?.value);
             }
         }
-        if matches!(when, When::At(_)) && value.iter().all(Option::is_none) {
-            self.check_moment("at", timestamp).await?;
+        if let When::At(at) = when {
+            self.check_moment_near(Position::of(keys::account(first)), "at", at).await?;
         }
         Ok(AsOf { timestamp, value })
     }

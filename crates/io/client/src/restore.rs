@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tally_ledger::Error;
 use tally_types::{
-    Contents, Item, Position, RangeRequest, Request, Response, Restore, Span, Timestamp,
+    Contents, Gap, Item, Position, RangeRequest, Request, Response, Restore, Span, Timestamp,
 };
 
 use crate::{Client, Cluster, Via};
@@ -48,6 +48,24 @@ impl<C: Cluster> Client<C> {
     pub async fn advance_restore(&self, next: Contents) -> Result<Option<Contents>, Error> {
         let reached = self.walk(advance(next), |found| found == next).await?;
         Ok(reached.last().copied().filter(|last| *last != next))
+    }
+
+    /// The same for the last step, to `restored`, which gives the ranges the `gaps` of their history. If the
+    /// first range has been given others, by a rival or an earlier try, all ranges get those.
+    pub async fn finish_restore(
+        &self,
+        restored: Contents,
+        gaps: Vec<Gap>,
+    ) -> Result<Option<Contents>, Error> {
+        let finish = |gaps: Vec<Gap>| {
+            move |at| RangeRequest::Restore(Arc::new(Restore::Finish(at, restored, gaps.clone())))
+        };
+        let mut reached = self.walk(finish(gaps), |_| false).await?;
+        if reached == [restored] {
+            let first = self.history_from(Span::of_schemas().start, Via::RouteWithRetries).await?;
+            reached = self.walk(finish(first.gaps.clone()), |found| found == restored).await?;
+        }
+        Ok(reached.last().copied().filter(|last| *last != restored))
     }
 
     /// Opens whichever ranges a restore has shut but not begun to load. Only for a cluster that is

@@ -3,10 +3,7 @@
 mod backfill;
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -16,11 +13,11 @@ use tally_ledger::{
     Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer, pointer,
 };
 use tally_routing::Counters;
-use tally_types::{Failure, NodeId, Request, Response, When};
+use tally_types::{Failure, History, NodeId, Request, Response, When};
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    Client, Cluster, Credentials, Inbox, Transport, Via,
+    Client, Cluster, Credentials, Expected, Inbox, Transport, Via,
     driver::{self, Completion, Lane, Submission},
 };
 
@@ -72,11 +69,12 @@ pub struct Session {
     lane: Arc<Lane>,
     timeout: Option<Duration>,
     deadline: Option<Instant>,
+    expected: Option<Expected>,
 }
 
 impl Session {
     fn new(lane: Lane) -> Self {
-        Self { lane: Arc::new(lane), timeout: None, deadline: None }
+        Self { lane: Arc::new(lane), timeout: None, deadline: None, expected: None }
     }
 
     fn submit(&self, request: Request, via: Via, completion: Completion) {
@@ -138,8 +136,12 @@ impl Cluster for Session {
         async move { receiver.await.expect("a gathering always sends") }
     }
 
-    fn cached_beginning(&self) -> Option<&AtomicU64> {
-        Some(self.lane.cached_beginning())
+    fn final_history(&self) -> Option<&OnceLock<Arc<History>>> {
+        Some(self.lane.final_history())
+    }
+
+    fn expected_history(&self) -> Option<&Expected> {
+        self.expected.as_ref()
     }
 
     fn large_reads(&self) -> Option<&Semaphore> {
@@ -195,6 +197,13 @@ impl Client {
     /// A clone whose operations also give up at `deadline`, however many requests they take.
     pub fn with_deadline(&self, deadline: impl Into<Instant>) -> Self {
         Self::over(Session { deadline: Some(deadline.into()), ..self.cluster.clone() })
+    }
+
+    /// The same client, whose reads of the past and whose feeds expect this history, if any. Call
+    /// [`Self::history`] to check that before a write.
+    pub fn expecting(mut self, expected: Option<Expected>) -> Self {
+        self.cluster.expected = expected;
+        self
     }
 
     /// What it connected with.

@@ -39,7 +39,7 @@ impl<C: Cluster> Client<C> {
         limit: u32,
         cursor: Option<Timestamp>,
     ) -> Result<Option<Statement>, Error> {
-        let after = self.check_period(after, through).await?;
+        let after = self.check_period(id, after, through).await?;
         let Some(cursor) = cursor else {
             check_limit(limit)?;
             let AsOf { timestamp, value: Some(_) } = self.upper_bound(id, through).await? else {
@@ -56,8 +56,9 @@ impl<C: Cluster> Client<C> {
             _ => ("cursor", cursor),
         };
         let page = self.entries(id, limit, after, newest).await.map_err(|it| it.blaming(field))?;
-        if page.is_none() {
-            self.check_moment(field, newest).await?;
+        match field {
+            "cursor" => self.check_cursor(id, cursor).await?,
+            _ => self.check_moment_near(row_of(id), field, newest).await?,
         }
         Ok(page)
     }
@@ -92,7 +93,7 @@ impl<C: Cluster> Client<C> {
     /// Whether `moment` is in the far future by the leaseholder's clock. Its refusal to read there is
     /// slow to come, since it first has its peers confirm that clock.
     async fn seems_far_ahead(&self, id: AccountId, moment: Timestamp) -> bool {
-        let request = RangeRequest::Clock(Position::of(keys::account(id)));
+        let request = RangeRequest::Clock(row_of(id));
         let clock = self.cluster.call(request.into(), Via::RouteBriefly).await;
         matches!(clock, Ok(Response::Clock(now)) if moment - now.latest > FAR_FUTURE)
     }
@@ -110,9 +111,9 @@ impl<C: Cluster> Client<C> {
         cursor: Option<Timestamp>,
     ) -> Result<Option<Statement>, Error> {
         check_limit(limit)?;
-        let after = self.check_period(after, through).await?;
+        let after = self.check_period(id, after, through).await?;
         if let Some(cursor) = cursor {
-            self.check_moment("cursor", cursor).await?;
+            self.check_cursor(id, cursor).await?;
         }
         let read = self.upper_bound(id, through).await?;
         if read.value.is_none() {
@@ -124,10 +125,11 @@ impl<C: Cluster> Client<C> {
             done = self.beginning().await?.previous();
         }
         let (mut entries, mut stretch, mut sparse_reads) = (Vec::new(), u64::MAX, 0);
+        let mut last_written = done;
         let probe = (2 * limit).clamp(16, MAX_ENTRIES + 1);
         while done < read.timestamp && !Statement::overflows(&entries, limit as usize) {
             if sparse_reads == MAX_SPARSE_READS {
-                let next = Some(Timestamp(done.0 + 1));
+                let next = Some(last_written.next());
                 return Ok(Some(Statement { entries, next, through }));
             }
             let end = read.timestamp.min(Timestamp(done.0.saturating_add(stretch)));
@@ -141,6 +143,7 @@ impl<C: Cluster> Client<C> {
             let inside = versions.partition_point(|version| version.head.written > done);
             let before = entries.len();
             for version in versions[..inside].iter().rev() {
+                last_written = version.head.written;
                 entries.extend(Entry::from_version(version)?.into_iter().rev());
             }
             sparse_reads += usize::from(entries.len() - before < inside);
@@ -171,18 +174,32 @@ impl<C: Cluster> Client<C> {
         Ok(Statement { entries, next, through })
     }
 
+    /// Checks the cursor of a page about one account. A recovered cluster has entries in its gap, and so gives
+    /// out cursors there. Each is at or next to a version of the account, which shows that it is of these books.
+    pub(crate) async fn check_cursor(&self, id: AccountId, cursor: Timestamp) -> Result<(), Error> {
+        let checked = self.check_moment_near(row_of(id), "cursor", cursor).await;
+        if matches!(&checked, Err(Error::HistoryChanged(doubt)) if doubt.field == "cursor") {
+            let (newest, _) = self.versions(id, (Timestamp::ZERO, cursor.next()), 1).await?;
+            if newest.first().is_some_and(|it| it.head.written >= cursor.previous()) {
+                return Ok(());
+            }
+        }
+        checked
+    }
+
     /// Checks a statement's bounds, and returns the lower one.
     async fn check_period(
         &self,
+        id: AccountId,
         after: Option<Timestamp>,
         through: Option<Timestamp>,
     ) -> Result<Timestamp, Error> {
         if let Some(after) = after {
-            self.check_moment("after", after).await?;
+            self.check_moment_near(row_of(id), "after", after).await?;
         }
         let after = after.unwrap_or_default();
         if let Some(through) = through.filter(|through| *through < after) {
-            self.check_moment("through", through).await?;
+            self.check_moment_near(row_of(id), "through", through).await?;
             return Err(Invalid::new("through", "must not be before `after`").into());
         }
         Ok(after)
@@ -242,9 +259,13 @@ impl<C: Cluster> Client<C> {
         }
         let exists = seen > 0
             || (after > Timestamp::ZERO
-                && self.balance(id, When::At(newest)).await?.value.is_some());
+                && self.read_account(id, When::At(newest)).await?.value.is_some());
         Ok(exists.then(|| Statement::page(entries, limit as usize)))
     }
+}
+
+fn row_of(id: AccountId) -> Position {
+    Position::of(keys::account(id))
 }
 
 /// The bound that was `used`, if another was `asked` for.

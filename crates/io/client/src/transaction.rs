@@ -3,12 +3,7 @@
 //! A transaction is a closure. It reads from one MVCC snapshot and buffers its writes. The commit
 //! validates that nothing that was read has changed, and after a conflict the closure is run again.
 
-use std::{
-    collections::BTreeMap,
-    mem,
-    sync::{Arc, LazyLock},
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
@@ -31,11 +26,6 @@ pub trait Runtime: Cluster + Clone {
 
     /// A number that nobody else will draw.
     fn random(&self) -> u128;
-
-    /// A monotonic clock. Without one, a feed never checks that its history is still the cluster's.
-    fn uptime(&self) -> Option<Duration> {
-        None
-    }
 }
 
 impl Runtime for Session {
@@ -46,11 +36,6 @@ impl Runtime for Session {
 
     fn random(&self) -> u128 {
         rand::random()
-    }
-
-    fn uptime(&self) -> Option<Duration> {
-        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-        Some(START.elapsed())
     }
 }
 
@@ -171,7 +156,7 @@ impl<C: Cluster> Transaction<C> {
             return Ok(value);
         };
         drop(picking);
-        let read = self.client.get(key, When::At(snapshot)).await;
+        let read = self.client.read_key(key, When::At(snapshot)).await;
         Ok(read.map_err(Error::at_picked_timestamp)?.value)
     }
 
@@ -186,8 +171,11 @@ impl<C: Cluster> Transaction<C> {
         let (mut items, mut rest) = (BTreeMap::new(), Some(range));
         while let Some(range) = rest.filter(|_| items.len() < limit) {
             let wanted = (limit - items.len()).min(MAX_PAGE as usize) as u32;
-            let page =
-                self.client.page(&range, at, wanted).await.map_err(Error::at_picked_timestamp)?;
+            let page = self
+                .client
+                .read_page(&range, at, wanted)
+                .await
+                .map_err(Error::at_picked_timestamp)?;
             items.extend(page.items);
             let (seen, mut draft) = (range.before(page.rest.as_ref()), self.shared.draft.lock());
             for (key, value) in draft.writes().filter(|(key, _)| seen.contains(key)) {

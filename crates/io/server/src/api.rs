@@ -32,6 +32,7 @@ use crate::{
     Config,
     access::{Authorizer, Caller},
     health::Health,
+    history::{self, KnownHistory},
     metrics::Metrics,
     proto::Problem,
     slots::{Slot, Slots},
@@ -50,6 +51,7 @@ pub struct Api {
     pub authorizer: Authorizer,
     pub health: Health,
     pub metrics: Metrics,
+    pub history: Arc<KnownHistory>,
     gateway: Client,
     feeds: changes::Feeds,
     batches: Windows,
@@ -82,6 +84,7 @@ impl Api {
             authorizer,
             health,
             metrics,
+            history: KnownHistory::start(for_feeds, config),
             gateway,
             feeds,
             batches,
@@ -96,7 +99,7 @@ impl Api {
     /// The gateway, for one request. The deadline is the router's to keep, since only it knows
     /// whether a request that ran out of time can still take effect.
     fn client(&self) -> Client {
-        self.gateway.with_deadline(Instant::now() + self.timeout)
+        self.gateway.with_deadline(Instant::now() + self.timeout).expecting(history::expected())
     }
 
     /// The same, for a request that reads many rows and changes nothing.
@@ -119,7 +122,8 @@ impl Api {
     /// The gateway, for an audit or an operator's order.
     fn long_running_client(&self) -> Client {
         let timeout = LONG_TIMEOUT_FACTOR * self.timeout;
-        self.gateway.with_timeout(timeout).with_deadline(Instant::now() + timeout)
+        let client = self.gateway.with_timeout(timeout).with_deadline(Instant::now() + timeout);
+        client.expecting(history::expected())
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
-use tally_client::{Client, Credentials, Error, Invalid, Token};
+use tally_client::{Client, Credentials, Error, Expected, Invalid, Token};
 use tally_security::Role;
 
 use crate::Config;
@@ -39,6 +39,11 @@ pub struct ClusterArgs {
     #[arg(long, global = true, env = "TALLYDB_TOKEN", hide_env_values = true)]
     #[arg(help_heading = "Cluster")]
     pub token: Option<Token>,
+    /// Fail unless the books have this history, which `status` shows. It lets a moment lie in the
+    /// gap that a restore or a recovery has left
+    #[arg(long, global = true, env = "TALLYDB_HISTORY", value_name = "ID")]
+    #[arg(help_heading = "Cluster")]
+    pub history: Option<String>,
 }
 
 impl ClusterArgs {
@@ -77,7 +82,12 @@ impl ClusterArgs {
 
     /// A client of the cluster.
     pub async fn connect(&self) -> anyhow::Result<Client> {
-        Ok(Client::connect_as(self.addresses()?, self.credentials()?).await?)
+        let client = Client::connect_as(self.addresses()?, self.credentials()?).await?;
+        let client = client.expecting(self.history.as_deref().map(|id| Expected::Named(id.into())));
+        if self.history.is_some() {
+            client.history().await?;
+        }
+        Ok(client)
     }
 }
 

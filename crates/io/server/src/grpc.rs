@@ -21,12 +21,18 @@ use crate::{
     access::{self, Caller},
     api::Api,
     body::{MAX_MESSAGE_BYTES, SMALL_BODY},
+    history::WithHistory,
+    port::Site,
     proto::{
         actions_server::*, cluster_server::*, keys_server::*, ledger_server::*, tokens_server::*, *,
     },
 };
 
-pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow::Result<Router> {
+pub async fn router(
+    api: Arc<Api>,
+    config: &Config,
+    routing: Routing,
+) -> anyhow::Result<impl Site + use<>> {
     let (reporter, health) = tonic_health::server::health_reporter();
     report_health(&reporter, ServingStatus::NotServing).await;
     tokio::spawn(watch_health(reporter, api.clone()));
@@ -53,7 +59,8 @@ pub async fn router(api: Arc<Api>, config: &Config, routing: Routing) -> anyhow:
     let router = routes.into_axum_router().route(stream::PATH, exchange);
     let router = limits::layer(router, config.client_timeout);
     // Giving it its state builds each route now, and not for each request.
-    Ok(access::layers::grpc(router, &api.authorizer).with_state(()))
+    let site: Router = access::layers::grpc(router, &api.authorizer).with_state(());
+    Ok(WithHistory { site, known: api.history.clone(), is_grpc: true })
 }
 
 /// Keeps the health service in step with `/readyz`.

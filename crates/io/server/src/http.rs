@@ -27,14 +27,16 @@ use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::shortcut::Shortcut;
-use crate::{Config, access, api::Api, body, port::Site, proto::Problem};
+use crate::{Config, access, api::Api, body, history::WithHistory, port::Site, proto::Problem};
 
 type Answer<T> = Result<Json<T>, Problem>;
 
 const ABOUT: &str = "Any node takes any request. Account ids, amounts and timestamps are written as \
     decimal strings, and may be sent as numbers too. Amounts are minor units, negative for a debit. \
     Timestamps are nanoseconds since the Unix epoch. A moment to read may also be an RFC 3339 time, \
-    and one before the books began is invalid. So is a query parameter that is unknown or repeated.";
+    and one before the books began is invalid. So is a query parameter that is unknown or repeated. \
+    Replies name the history of the books in the header `tallydb-history`. A request may send it back, \
+    and is refused as `history_changed` if the cluster has another. A moment in a gap needs it.";
 
 #[derive(OpenApi)]
 #[openapi(info(title = "TallyDB", description = ABOUT), components(schemas(Problem)))]
@@ -71,7 +73,8 @@ pub fn router(api: Arc<Api>, config: &Config, other_routes: Router) -> impl Site
         .layer(Extension(extract::BodyTimeout(config.client_timeout)));
     let router = access::layers::http(router, &api.authorizer).layer(from_fn(body::read_leftovers));
     // Giving it its state builds each route now, and not for each request.
-    Shortcut::new(api, router.with_state(()))
+    let known = api.history.clone();
+    WithHistory { site: Shortcut::new(api, router.with_state(())), known, is_grpc: false }
 }
 
 /// Answers while the process is alive.

@@ -66,6 +66,7 @@ mod faults;
 mod gateway;
 mod grpc;
 mod health;
+mod history;
 mod http;
 mod inbox;
 mod lab;

@@ -204,6 +204,7 @@ impl Server {
         let http = self.http.serve(site, gate.clone(), stop.clone());
         let routing = grpc::Routing {
             me: NodeId(config.id),
+            cluster: config.cluster.clone(),
             peers: peers.clone(),
             sessions: sessions.clone(),
             validator: grpc::WriteValidator::new(gateway.clone()),

@@ -23,7 +23,9 @@ pub enum Error {
     Encoding(u8),
     #[error("unrecognized configuration parameter \"{0}\"")]
     NoSetting(String),
-    #[error("tallydb.as_of must be set before the transaction's first query; end it first")]
+    #[error(
+        "tallydb.as_of and tallydb.history must be set before the transaction's first query; end it first"
+    )]
     SnapshotTaken,
     #[error("current transaction is aborted, commands ignored until end of transaction block")]
     Aborted,
@@ -115,6 +117,8 @@ fn cluster_code(error: &tally_client::Error) -> &'static str {
         tally_client::Error::Invalid(_) => "22023",
         tally_client::Error::Denied(Denial::Unauthenticated) => "28000",
         tally_client::Error::Denied(Denial::Forbidden) => "42501",
+        // PostgreSQL's "snapshot too old".
+        tally_client::Error::HistoryChanged(_) => "72000",
         tally_client::Error::Unintelligible => "XX000",
         // Worth trying again.
         _ => "57P03",

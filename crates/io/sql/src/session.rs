@@ -1,18 +1,15 @@
 //! A session's settings, its transaction block, and so the timestamp that each query sees.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use pgwire::messages::response::TransactionStatus;
-use tally_client::{Client, Timestamp};
+use tally_client::{Client, Expected, Timestamp};
 use tokio::sync::OnceCell;
 
 use crate::{
     dialect::Zone,
     error::{Error, Result},
-    settings::{AS_OF, Settings},
+    settings::{AS_OF, HISTORY, Settings},
 };
 
 /// Shows the timestamp that queries see.
@@ -25,17 +22,30 @@ pub struct Snapshot {
     pub client: Client,
     /// The moment that the user chose, if any.
     pub as_of: Option<Timestamp>,
-    /// When its first query began.
-    pub began: Instant,
+    /// The history that the user named, if any.
+    named: Option<Arc<str>>,
+    /// The first history that the session saw.
+    seen: Arc<OnceCell<Arc<str>>>,
     at: OnceCell<Timestamp>,
 }
 
 impl Snapshot {
+    /// A client that keeps to the session's history.
+    pub async fn reader(&self) -> Result<Client, tally_client::Error> {
+        let find = || async { self.client.history().await.map(|it| it.id().into()) };
+        let expected = match &self.named {
+            Some(id) => Expected::Named(id.clone()),
+            None => Expected::Seen(self.seen.get_or_try_init(find).await?.clone()),
+        };
+        Ok(self.client.clone().expecting(Some(expected)))
+    }
+
     pub async fn timestamp(&self) -> Result<Timestamp, tally_client::Error> {
         let decide = || async {
+            let client = self.reader().await?;
             match self.as_of {
-                Some(at) => self.client.check_moment(AS_OF, at).await.map(|()| at),
-                None => Ok(self.client.clock().await?.latest),
+                Some(at) => client.check_moment(AS_OF, at).await.map(|()| at),
+                None => Ok(client.clock().await?.latest),
             }
         };
         self.at.get_or_try_init(decide).await.copied()
@@ -68,6 +78,8 @@ struct Savepoint {
 
 pub struct Session {
     client: Client,
+    /// The id of the first history that it saw.
+    seen: Arc<OnceCell<Arc<str>>>,
     /// As they were given at login.
     defaults: Settings,
     settings: Settings,
@@ -81,7 +93,7 @@ impl Session {
     pub fn new(client: Client, given: &[(String, String)]) -> Result<Self> {
         let defaults = Settings::at_login(given)?;
         let (settings, committed) = (defaults.clone(), defaults.clone());
-        Ok(Self { client, defaults, settings, committed, block: None })
+        Ok(Self { client, seen: Arc::default(), defaults, settings, committed, block: None })
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -117,9 +129,13 @@ impl Session {
 
     /// What the next query sees.
     pub fn snapshot(&mut self) -> Arc<Snapshot> {
-        let (as_of, at) = (self.settings.as_of, OnceCell::new());
-        let fresh =
-            Arc::new(Snapshot { client: self.client.clone(), as_of, began: Instant::now(), at });
+        let fresh = Arc::new(Snapshot {
+            client: self.client.clone(),
+            as_of: self.settings.as_of,
+            named: self.settings.history.clone(),
+            seen: self.seen.clone(),
+            at: OnceCell::new(),
+        });
         match &mut self.block {
             Some(block) => block.snapshot.get_or_insert(fresh).clone(),
             None => fresh,
@@ -160,7 +176,7 @@ impl Session {
         let block = self.block.as_mut().ok_or(Error::NoBlock("ROLLBACK TO SAVEPOINT"))?;
         let position = block.find(name)?;
         let Savepoint { settings, on_commit, .. } = &block.savepoints[position];
-        if block.snapshot.is_some() && settings.as_of != self.settings.as_of {
+        if block.snapshot.is_some() && !settings.sees_as(&self.settings) {
             return Err(Error::SnapshotTaken);
         }
         (self.settings, block.on_commit) = (settings.clone(), on_commit.clone());
@@ -195,7 +211,7 @@ impl Session {
         let mut settings = self.settings.clone();
         change(&mut settings)?;
         match &mut self.block {
-            Some(block) if block.snapshot.is_some() && settings.as_of != self.settings.as_of => {
+            Some(block) if block.snapshot.is_some() && !settings.sees_as(&self.settings) => {
                 return Err(Error::SnapshotTaken);
             }
             Some(block) if !local => change(&mut block.on_commit)?,
@@ -225,6 +241,7 @@ impl Session {
     pub async fn show(&mut self, name: &str) -> Result<String> {
         match name {
             SNAPSHOT => Ok(self.snapshot().timestamp().await?.to_string()),
+            HISTORY => Ok(self.snapshot().reader().await?.history().await?.id()),
             _ => self.settings.show(name),
         }
     }

@@ -3,7 +3,7 @@
 //! Drivers set many that cannot change an answer here, and those are only kept. One that would change
 //! PostgreSQL's answer is obeyed, or else refused, whether it comes at login or by `SET`.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use datafusion::arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use tally_client::Timestamp;
@@ -15,6 +15,7 @@ use crate::{
 };
 
 pub const AS_OF: &str = "tallydb.as_of";
+pub const HISTORY: &str = "tallydb.history";
 const DATE_STYLE: &str = "datestyle";
 const ENCODING: &str = "client_encoding";
 const TIMEOUT: &str = "statement_timeout";
@@ -49,6 +50,7 @@ pub fn fixed(name: &str) -> Option<&'static str> {
 #[derive(Clone, Default)]
 pub struct Settings {
     pub as_of: Option<Timestamp>,
+    pub history: Option<Arc<str>>,
     pub timeout: Option<Duration>,
     /// `None` for UTC.
     pub zone: Option<Zone>,
@@ -79,6 +81,7 @@ impl Settings {
         }
         match name {
             AS_OF => self.as_of = None,
+            HISTORY => self.history = None,
             TIMEOUT => self.timeout = None,
             ZONE => self.zone = None,
             _ => refuse_misspelt(name)?,
@@ -92,7 +95,10 @@ impl Settings {
         let refused = |advice: &str| Error::Unsupported(format!("{name} = '{value}'{advice}"));
         let mut text = value.to_owned();
         match name {
-            AS_OF | TIMEOUT if value.is_empty() => return self.reset(name, &Self::default()),
+            AS_OF | HISTORY | TIMEOUT if value.is_empty() => {
+                return self.reset(name, &Self::default());
+            }
+            HISTORY => self.history = Some(value.into()),
             AS_OF => {
                 let problem = "expected nanoseconds since 1970, or an RFC 3339 time";
                 self.as_of = Some(parse_time(value).ok_or(invalid(problem))?);
@@ -118,6 +124,11 @@ impl Settings {
         }
         self.texts.insert(name.into(), text);
         Ok(())
+    }
+
+    /// Whether queries see the same books under both.
+    pub fn sees_as(&self, other: &Self) -> bool {
+        (self.as_of, &self.history) == (other.as_of, &other.history)
     }
 
     pub fn show(&self, name: &str) -> Result<String> {

@@ -1,6 +1,6 @@
 //! What all tables have in common: typed columns, and scans in parallel.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, sync::Arc};
 
 use async_trait::async_trait;
 use datafusion::{
@@ -35,8 +35,6 @@ use crate::{bounds, error::from_scan, session::Snapshot};
 
 /// How many ranges one scan reads at once. Each has one page on its way.
 const PARALLEL_SCANS: usize = 8;
-/// No range can lose its majority and go on from its survivors in this time.
-const QUICKER_THAN_A_RECOVERY: Duration = Duration::from_secs(1);
 
 /// A column's type, and how to get it from a `T`.
 pub enum Column<T> {
@@ -144,7 +142,7 @@ impl<T: Send + 'static> Table<T> {
             }
         };
         let (at, user_supplied) = (snapshot.timestamp().await?, snapshot.as_of.is_some());
-        let began = snapshot.began;
+        let client = snapshot.reader().await?;
         // The engine reads only the part of history that lies in the scan's span of time.
         let (earliest, latest) = bounds::of_time(filters).map_or((0, 0), |it| it.into_inner());
         let (kind, through) = (kind(Timestamp(earliest).previous()), at.min(Timestamp(latest)));
@@ -156,14 +154,10 @@ impl<T: Send + 'static> Table<T> {
                 let client = client.clone();
                 let pages = stream::iter(share.clone()).flat_map(move |piece| {
                     let client = client.clone();
-                    client.clone().pages(piece.clone(), through, kind).and_then(move |page| {
-                        let (client, piece) = (client.clone(), piece.clone());
-                        async move {
-                            if !user_supplied && began.elapsed() > QUICKER_THAN_A_RECOVERY {
-                                client.check_not_revived_since(&piece, at).await?;
-                            }
-                            Ok(page)
-                        }
+                    client.clone().pages(piece, through, kind).and_then(move |page| {
+                        let client = client.clone();
+                        // A blank cluster may have been restored meanwhile. Any other is not asked.
+                        async move { client.history().await.map(|_| page) }
                     })
                 });
                 pages

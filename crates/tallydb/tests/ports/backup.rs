@@ -1,5 +1,6 @@
 //! `tallydb backup` and `tallydb restore`, between real clusters.
 
+mod gaps;
 mod histories;
 
 use std::{

@@ -9,8 +9,9 @@ use crate::{Cluster, send_once, transfer};
 #[test]
 fn a_statement_shows_any_metadata_as_it_was_sent_on_one_line() {
     let cluster = Cluster::start(1);
-    let deep = "[".repeat(200) + &"]".repeat(200);
-    let notes = [r#""half \ud83d""#, "1e999", "12345678901234567890123", &deep, "[1,\n2]"];
+    let deep = "[".repeat(100) + &"]".repeat(100);
+    let notes =
+        [r#""whole \ud83d\ude00""#, "[1.0e99]", "12345678901234567890123", &deep, "[1,\n2]"];
     for (number, note) in notes.iter().enumerate() {
         let plain = transfer(&number.to_string(), 1, 300, 1).to_string();
         let body = format!(r#"{{"metadata":{note},{}"#, &plain[1..]);

@@ -3,7 +3,9 @@
 use tally_client::{AccountId, Cluster, Commit, Ending, Error, KeyRange, NewAccount, Via};
 use tally_ledger::{Account, keys, user_keys};
 use tally_sim::{Layout, RecordingClient, Rng, World, ms};
-use tally_types::{BLANK_FOR, Contents, Head, Item, NodeId, Row, Timestamp, Value, Version, When};
+use tally_types::{
+    BLANK_FOR, Contents, CursorMark, Gap, Head, Item, NodeId, Row, Timestamp, Value, Version, When,
+};
 
 const ALICE: AccountId = AccountId(10);
 const BOB: AccountId = AccountId(20);
@@ -43,7 +45,15 @@ impl Target {
     }
 
     fn advance(&mut self, next: Contents) -> Option<Contents> {
-        self.ask(async move |client| client.raw.advance_restore(next).await).unwrap()
+        let advanced = self.ask(async move |client| match next {
+            RESTORED => {
+                let resumed = client.raw.clock().await?.earliest;
+                let gap = Gap { intact_through: BACKUP, resumed, parent: CursorMark::of("old") };
+                client.raw.finish_restore(next, vec![gap]).await
+            }
+            _ => client.raw.advance_restore(next).await,
+        });
+        advanced.unwrap()
     }
 
     fn load(&mut self, layer: u32, items: Vec<Item>) -> Result<(), Error> {

@@ -144,6 +144,7 @@ pub fn failure(error: &Error) -> Failure {
         Error::IdConflict(_) => Failure::Conflict,
         Error::Invalid(_)
         | Error::Denied(_)
+        | Error::HistoryChanged(_)
         | Error::Overloaded
         | Error::Unavailable
         | Error::Archive(_)

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, collections::BinaryHeap, mem, time::Duration};
 
-use tally_types::{Committed, CommittedBody, Timestamp};
+use tally_types::{Committed, CommittedBody, History, Timestamp};
 
 use super::{Event, Window};
 use crate::Error;
@@ -133,13 +133,20 @@ impl Cursor {
     }
 
     /// Gives out up to `limit` changes, or more if that keeps those with one timestamp together,
-    /// since `through` cannot point between them.
-    pub fn page(&mut self, limit: u32) -> Result<Page, Error> {
+    /// since `through` cannot point between them. In a gap of the `history`, the same goes for those
+    /// with no marked cursor between them, and the history must not doubt [`Self::resolved`].
+    pub fn page(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
         let mut events = Vec::with_capacity(self.ahead.len().min(limit as usize));
         let (mut through, mut bytes) = (self.after, 0);
-        while let Some(oldest) = self.oldest()
-            && (oldest == through || (events.len() < limit as usize && bytes < MAX_PAGE_BYTES))
-        {
+        while let Some(oldest) = self.oldest() {
+            let is_full = events.len() >= limit as usize || bytes >= MAX_PAGE_BYTES;
+            if is_full
+                && oldest > through
+                && let Some(cursor) = history.cursor_within(through, oldest.previous())
+            {
+                through = cursor;
+                break;
+            }
             let commit = self.pop().expect("it was just seen");
             // Start afresh, so that asking again cannot pass over what was taken for this page.
             let event = Event::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
@@ -149,7 +156,10 @@ impl Cursor {
         // The transfers of an atomic batch share a timestamp, and go in the batch's order.
         events.sort_by_key(|event| (event.timestamp, event.place_in_batch()));
         if self.ahead.is_empty() {
-            (through, self.ahead) = (self.resolved, BinaryHeap::new());
+            let marked = history.mark().round_down(self.resolved);
+            let will_do = (through..=self.resolved).contains(&marked) && marked > self.after;
+            through = if will_do { marked } else { self.resolved };
+            self.ahead = BinaryHeap::new();
         }
         self.after = through;
         Ok(Page { events, through })

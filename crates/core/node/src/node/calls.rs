@@ -8,12 +8,13 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use tally_directory::Task;
-use tally_range::{RangeEffect, TenureId, timing};
+use tally_range::{RangeEffect, Replica, TenureId, timing};
 use tally_storage::{Inquiry, Query};
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
-    Call, DataRequest, Failure, Forward, Interval, NodeId, Overload, Position, ProtocolRequest,
-    RangeId, Rejection, Reply, Request, Response, Timestamp, Uptime, When,
+    Call, DataRequest, Failure, Forward, History, Interval, NodeId, Overload, Position,
+    ProtocolRequest, RangeId, RangeRequest, Rejection, Reply, Request, Response, Timestamp, Uptime,
+    When,
     limits::MAX_READ_AHEAD,
     testhooks::{Bug, planted},
 };
@@ -163,6 +164,9 @@ impl Node {
                 Reveals::NOTHING,
             ),
             (Request::VerifyFile(file), _) => self.verify_file(caller, &file),
+            (Request::Range(request @ RangeRequest::Beginning(_)), range) => {
+                self.tell_history(caller, request, range);
+            }
             (request, None) => self.answer_without_replica(caller, request),
             (Request::Directory(request), _) => self.ask_directory_leader(caller, request),
             (Request::Report(report), _) => self.tell_directory_leader(caller, report),
@@ -182,6 +186,26 @@ impl Node {
             (Request::Reshape { position, change }, Some(range)) => {
                 self.with(range, |replica, host| replica.reshape(caller, position, change, host));
             }
+        }
+    }
+
+    /// A history that is final is the same in every range, so any replica can tell it, even with no
+    /// majority. Only a leaseholder can say that the cluster is blank still.
+    fn tell_history(&mut self, caller: Caller, request: RangeRequest, range: Option<RangeId>) {
+        let is_leaseholder = range.is_some_and(|range| {
+            self.with(range, |replica, host| replica.holds_lease(host)) == Some(true)
+        });
+        let of = |replica: &Replica| replica.state().history(&self.config.cluster);
+        let current = || of(self.replicas.replica(range?)?).filter(|_| is_leaseholder);
+        let known = self.replicas.iter().filter_map(of).find(History::is_final).or_else(current);
+        match (known, range) {
+            (Some(history), _) => {
+                self.reply(caller, Ok(Response::Beginning(history.into())), Reveals::NOTHING);
+            }
+            (None, Some(range)) => {
+                self.with(range, |replica, host| replica.serve_range(caller, request, host));
+            }
+            (None, None) => self.answer_without_replica(caller, request.into()),
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tally_txn::Caller;
 use tally_types::{
-    Contents, Descriptor, MERGE_LIMIT, MIN_VOTERS, NodeId, Position, RangeId, RangeRequest,
+    Contents, Descriptor, Gap, MERGE_LIMIT, MIN_VOTERS, NodeId, Position, RangeId, RangeRequest,
     Rejection, Request, Reshape, Response, Restore, Size, Timestamp, Uptime, is_collected, wire,
 };
 
@@ -42,6 +42,8 @@ pub(crate) enum AdminGoal {
     Shape(Reshape),
     /// To have got this far in a restore.
     Contents(Contents),
+    /// To have finished a restore, which made a history with these gaps.
+    Restored(Contents, Vec<Gap>),
     /// To be open after a recovery, from this timestamp on unless it was opened before.
     Resumed(Timestamp),
 }
@@ -52,6 +54,9 @@ impl AdminRequest {
         let Self { caller, position, goal, .. } = self;
         let request = match goal {
             AdminGoal::Shape(change) => Request::Reshape { position, change: Box::new(change) },
+            AdminGoal::Restored(next, gaps) => {
+                RangeRequest::Restore(Arc::new(Restore::Finish(position, next, gaps))).into()
+            }
             AdminGoal::Contents(next) => {
                 RangeRequest::Restore(Arc::new(Restore::Advance(position, next))).into()
             }
@@ -116,7 +121,10 @@ impl Planner<'_> {
         match goal {
             _ if !self.state.descriptor.span.contains(position) => NextStep::Elsewhere,
             AdminGoal::Shape(change) => self.reshape(position, change),
-            AdminGoal::Contents(next) => self.advance(*next),
+            AdminGoal::Contents(next) => self.advance(*next, Command::Advance(*next)),
+            AdminGoal::Restored(next, gaps) => {
+                self.advance(*next, Command::Finish(*next, gaps.clone()))
+            }
             AdminGoal::Resumed(at) => self.resume(*at),
         }
     }
@@ -160,13 +168,13 @@ impl Planner<'_> {
         }
     }
 
-    fn advance(&self, next: Contents) -> NextStep {
+    fn advance(&self, next: Contents, command: Command) -> NextStep {
         let RangeState { contents, descriptor, .. } = self.state;
         if descriptor.is_unverified() {
             return invalid("a recovered cluster takes no restore");
         }
         if contents.leads_to(next) {
-            return log(Command::Advance(next));
+            return log(command);
         }
         let end = Box::new(descriptor.span.end.clone());
         NextStep::Answer(Box::new(Response::Contents { contents: *contents, end }))

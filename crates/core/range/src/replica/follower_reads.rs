@@ -83,7 +83,9 @@ impl Replica {
             When::Within(age) if is_within(age) => safe,
             _ => return None,
         };
-        if !span.contains_at(key, at) {
+        // The caller could not read again at a moment that was picked in a gap.
+        let is_in_gap = || self.descriptor().gaps.iter().any(|gap| gap.contains(at));
+        if !span.contains_at(key, at) || (matches!(when, When::Within(_)) && is_in_gap()) {
             return None;
         }
         reached("read below the safe time");

@@ -78,7 +78,8 @@ impl Replica {
         let result = match request {
             RangeRequest::Describe(_) => Ok(Response::Ranges(self.status().into_iter().collect())),
             RangeRequest::Clock(_) => return self.hold_strong_read(caller, request.into(), host),
-            RangeRequest::Beginning(_) => Ok(Response::Beginning(state.beginning())),
+            // The node answers this, unless the range cannot tell its history.
+            RangeRequest::Beginning(_) => Err(Rejection::Unavailable),
             RangeRequest::Archived(_) => {
                 let through = self.unarchived_after().unwrap_or(self.safe_time());
                 Ok(Response::Archived { through, end: self.descriptor().span.end.clone().into() })
@@ -98,6 +99,10 @@ impl Replica {
                         AdminGoal::Contents(*next),
                         host,
                     );
+                }
+                Restore::Finish(position, next, gaps) => {
+                    let goal = AdminGoal::Restored(*next, gaps.clone());
+                    return self.admin_request(caller, position.clone(), goal, host);
                 }
                 Restore::Load(_, layer, _) if *layer != state.contents || !layer.is_shut() => {
                     Err(Rejection::Invalid("restore: the range is not taking that layer".into()))
@@ -131,6 +136,11 @@ impl Replica {
                 leader.log_within_tenure(ctx, |group| _ = group.propose(&command));
             });
         }
+    }
+
+    /// Whether it has a tenure whose lease covers the clock's present reading.
+    pub fn holds_lease(&mut self, host: &mut Host) -> bool {
+        self.leaseholder(host).is_some()
     }
 
     /// The leader, if it has a tenure whose lease covers the clock's present reading.

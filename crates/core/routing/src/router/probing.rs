@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tally_types::{
-    DirectoryRequest, Key, NodeId, Position, RangeId, RangeRequest, Rejection, Request, Route,
-    Serial, Uptime,
+    DirectoryRequest, Failure, Key, NodeId, Position, RangeId, RangeRequest, Rejection, Request,
+    Route, Serial, Uptime,
 };
 
 use super::Router;
@@ -121,11 +121,16 @@ impl<T> Router<T> {
     ) {
         let Some(target) = target else { return };
         let Some(search) = self.searches.get_mut(&target) else { return };
-        if let Some((_, &Rejection::Denied(denial))) = answer {
-            // A token that may not even probe would be refused wherever the search led.
+        let refusal = answer.and_then(|(_, rejection)| match rejection {
+            Rejection::Denied(denial) => Some(Failure::Denied(*denial)),
+            Rejection::OtherCluster => Some(Failure::OtherCluster),
+            _ => None,
+        });
+        if let Some(refusal) = refusal {
+            // A caller that may not even probe would be refused wherever the search led.
             let waiting = std::mem::take(&mut search.waiting);
             self.searches.remove(&target);
-            return waiting.into_iter().for_each(|serial| self.deny(now, serial, denial));
+            return waiting.into_iter().for_each(|serial| self.deny(now, serial, refusal.clone()));
         }
         // An older probe of a gap was for a key that may have a route by now.
         let is_apt = search.version.is_some() || search.probe == Some(probe);

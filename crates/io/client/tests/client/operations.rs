@@ -80,7 +80,12 @@ impl Cluster for Shifting {
             }
             Request::Directory(_) => Response::Routes(layout),
             Request::Range(RangeRequest::Describe(_)) => Response::Ranges(vec![status(holder)]),
-            Request::Range(RangeRequest::Beginning(_)) => Response::Beginning(Timestamp::ZERO),
+            Request::Range(RangeRequest::Beginning(_)) => {
+                let (cluster, began, gaps) = Default::default();
+                Response::Beginning(
+                    tally_types::History { cluster, began, gaps, is_blank: false }.into(),
+                )
+            }
             Request::Range(RangeRequest::Clock(_)) => {
                 let now = self.pick(When::Now);
                 Response::Clock(Interval { earliest: now, latest: now })

@@ -36,13 +36,15 @@ impl Routing for Service {
                 Ok(Batch { payload: wire::encode(&replies).into() })
             })));
         tally_client::grpc::state_format(response.metadata_mut());
-        tally_client::grpc::state_node(response.metadata_mut(), node);
+        tally_client::grpc::state_node(response.metadata_mut(), node, "test");
         Ok(response)
     }
 
     async fn members(&self, _: Request<MembersRequest>) -> Answer<MembersResponse> {
         let members = vec![MemberAddress { id: 1, zone: 1, grpc: self.2.lock().clone() }];
-        Ok(Response::new(MembersResponse { node: self.0.0.into(), members }))
+        let mut response = Response::new(MembersResponse { node: self.0.0.into(), members });
+        tally_client::grpc::state_node(response.metadata_mut(), self.0, "test");
+        Ok(response)
     }
 }
 

@@ -15,7 +15,7 @@ use std::{
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use tally_client::{
-    self as client, AccountId, Error, Timestamp,
+    self as client, AccountId, Error, Expected, Timestamp,
     feed::{Event, Feed, Kind, MAX_CHANGES, Page},
 };
 use tally_types::Overload;
@@ -30,6 +30,7 @@ use super::{
 };
 use crate::{
     access::Grant,
+    history,
     proto::*,
     slots::{Slot, Slots},
 };
@@ -93,10 +94,12 @@ impl Feeds {
         &self,
         accounts: RangeInclusive<AccountId>,
         after: Option<u64>,
+        expected: Option<Expected>,
     ) -> std::result::Result<Opened, Error> {
-        let after = after.map(Timestamp);
-        let feed = self.gateway.feed(accounts.clone(), after)?;
-        let began = self.gateway.beginning().await?;
+        let (after, client) = (after.map(Timestamp), self.gateway.clone().expecting(expected));
+        let feed = client.feed(accounts.clone(), after)?;
+        // A parked feed would go on from any cursor that it has passed.
+        let began = client.history_for_feed(&accounts, after).await?.began;
         // An earlier poll from the beginning may have left its first window unfinished.
         let after = after.unwrap_or(began.previous());
         let mut parked = self.parked.lock();
@@ -156,7 +159,8 @@ impl Api {
             }
             let _slot = admit(grant.as_ref())?;
             let page = async {
-                let opened = self.feeds.open(accounts(first_account, last_account), after).await?;
+                let accounts = accounts(first_account, last_account);
+                let opened = self.feeds.open(accounts, after, history::expected()).await?;
                 let mut polled = Polled { feeds: &self.feeds, opened: Some(opened) };
                 let feed = &mut polled.opened.as_mut().expect("it was just opened").feed;
                 self.next_page(feed, limit.unwrap_or(DEFAULT_LIMIT), wait).await
@@ -180,7 +184,8 @@ impl Api {
         // This refuses a span that is empty before the stream begins.
         let span = accounts(request.first_account, request.last_account);
         self.feeds.gateway.feed(span, None).map_err(Error::from)?;
-        let follower = Follower { api: self, request, grant, _slot: slot };
+        let expected = history::expected();
+        let follower = Follower { api: self, request, grant, expected, _slot: slot };
         Ok(stream::try_unfold(follower, async |mut follower| {
             Ok(Some((follower.next().await?, follower)))
         }))
@@ -221,16 +226,17 @@ struct Follower {
     /// Its `after` moves on with each page.
     request: FollowRequest,
     grant: Option<Grant>,
+    expected: Option<Expected>,
     _slot: Slot,
 }
 
 impl Follower {
     async fn next(&mut self) -> Result<ChangePage> {
-        let Self { api, request, grant, .. } = self;
+        let Self { api, request, grant, expected, .. } = self;
         let accounts = accounts(request.first_account, request.last_account);
         let limit = request.limit.unwrap_or(MAX_CHANGES);
         let page = async {
-            let open = || api.feeds.open(accounts.clone(), request.after);
+            let open = || api.feeds.open(accounts.clone(), request.after, expected.clone());
             let mut opened = loop {
                 match open().await {
                     Err(error) if error.is_passing() => sleep(RETRY_PAUSE).await,

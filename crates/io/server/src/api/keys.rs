@@ -57,6 +57,7 @@ impl Api {
 
     pub async fn commit_keys(&self, request: CommitRequest) -> Result<CommitResponse> {
         let commit = async {
+            let snapshot = request.snapshot.map(Timestamp);
             let commit = build_commit(&self.client(), request).await?;
             let payer = commit.transfer().map(|transfer| transfer.payer().0);
             let done = |status: &str, at: Timestamp| {
@@ -71,7 +72,16 @@ impl Api {
                         Receipt::new("committed", declined);
                     Ok(CommitResponse { status, timestamp, reason, payer, account })
                 }
-                Ending::Conflict => Err(Problem::conflict()),
+                // Reads from before a gap's end always conflict. Only now is it sure that this is no retry.
+                Ending::Conflict => match snapshot {
+                    Some(at)
+                        if let Err(doubt @ client::Error::HistoryChanged(_)) =
+                            self.client().check_moment("snapshot", at).await =>
+                    {
+                        Err(doubt.into())
+                    }
+                    _ => Err(Problem::conflict()),
+                },
             }
         };
         self.metrics.observe("commit_keys", commit).await

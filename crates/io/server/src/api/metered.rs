@@ -11,13 +11,13 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tally_client::{Client, Cluster, Session, Via};
+use tally_client::{Client, Cluster, Expected, History, Session, Via};
 use tally_types::{DataRequest, Failure, Overload, Request, Response, wire};
 use tokio::{
     sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
@@ -161,8 +161,12 @@ impl<C: Cluster> Cluster for Metered<C> {
         results
     }
 
-    fn cached_beginning(&self) -> Option<&AtomicU64> {
-        self.session().cached_beginning()
+    fn final_history(&self) -> Option<&OnceLock<Arc<History>>> {
+        self.session().final_history()
+    }
+
+    fn expected_history(&self) -> Option<&Expected> {
+        self.session().expected_history()
     }
 
     fn large_reads(&self) -> Option<&Semaphore> {

@@ -89,6 +89,7 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let (status, field) = match &error {
             Error::Invalid(invalid) => (StatusCode::BAD_REQUEST, Some(invalid.field.clone())),
+            Error::HistoryChanged(doubt) => (StatusCode::GONE, Some(doubt.field.clone())),
             Error::IdConflict(_) => (StatusCode::CONFLICT, None),
             Error::Denied(Denial::Unauthenticated) => (StatusCode::UNAUTHORIZED, None),
             Error::Denied(Denial::Forbidden) => (StatusCode::FORBIDDEN, None),
@@ -142,6 +143,7 @@ impl From<Problem> for tonic::Status {
             StatusCode::FORBIDDEN => Code::PermissionDenied,
             StatusCode::NOT_FOUND => Code::NotFound,
             StatusCode::CONFLICT => Code::AlreadyExists,
+            StatusCode::GONE => Code::FailedPrecondition,
             StatusCode::PRECONDITION_FAILED => Code::Aborted,
             StatusCode::TOO_MANY_REQUESTS => Code::ResourceExhausted,
             StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,

@@ -9,7 +9,7 @@
 
 use std::{sync::Arc, time::Instant};
 
-use tally_client::{AccountId, When};
+use tally_client::{AccountId, Expected, When};
 use tally_security::Permission;
 use tally_types::{Denial, Overload, limits::transaction_weight};
 use tokio::sync::mpsc;
@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     access::{Caller, explain, rules},
+    history,
     proto::{stream_answer::Reply, stream_request::Call, *},
     unsent::{Charge, Reader},
 };
@@ -41,6 +42,8 @@ pub fn windows(gateway: usize) -> Windows {
 pub struct Window {
     api: Arc<Api>,
     caller: Caller,
+    /// The history that the stream was opened with.
+    expected: Option<Expected>,
     reader: Arc<Reader>,
     weight: WindowWeight,
     /// The window is what bounds this channel.
@@ -101,7 +104,15 @@ fn append(tag: u64, result: Result<Reply>, message: &mut Vec<u8>) {
 impl Window {
     pub fn new(api: Arc<Api>, caller: Caller, reader: Arc<Reader>) -> Self {
         let (sender, finished) = mpsc::unbounded_channel();
-        Self { weight: api.streams.open(), api, caller, reader, sender, finished }
+        Self {
+            weight: api.streams.open(),
+            api,
+            caller,
+            expected: history::expected(),
+            reader,
+            sender,
+            finished,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -137,9 +148,10 @@ impl Window {
             Some(call) => {
                 let (api, caller) = (self.api.clone(), self.caller.clone());
                 let is_read = rules::of_stream_call(&call) == Permission::Read;
-                let reader = self.reader.clone();
+                let (reader, expected) = (self.reader.clone(), self.expected.clone());
                 tokio::spawn(async move {
-                    ticket.answer_encoded(run(&api, &caller, call).await, is_read, &reader);
+                    let reply = history::expecting(expected, run(&api, &caller, call)).await;
+                    ticket.answer_encoded(reply, is_read, &reader);
                 });
             }
         }

@@ -37,6 +37,7 @@ const MAX_SMALL_CALL_BYTES: usize = 128 << 10;
 
 pub struct Routing {
     pub me: NodeId,
+    pub cluster: String,
     pub peers: Arc<Peers>,
     pub sessions: Arc<Sessions>,
     pub validator: WriteValidator,
@@ -85,7 +86,7 @@ impl routing_server::Routing for Routing {
         let mut response = Response::new(error.boxed());
         set_replies_aside(response.extensions_mut(), replies);
         state_format(response.metadata_mut());
-        state_node(response.metadata_mut(), self.me);
+        state_node(response.metadata_mut(), self.me, &self.cluster);
         Ok(response)
     }
 
@@ -99,7 +100,10 @@ impl routing_server::Routing for Routing {
             zone: member.zone.into(),
             grpc: member.grpc,
         });
-        Ok(Response::new(MembersResponse { node: self.me.0.into(), members: members.collect() }))
+        let members = MembersResponse { node: self.me.0.into(), members: members.collect() };
+        let mut response = Response::new(members);
+        state_node(response.metadata_mut(), self.me, &self.cluster);
+        Ok(response)
     }
 }
 
@@ -149,7 +153,8 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
             Restore::Advance(_, Contents::Blank) => "asks whether the cluster can be restored into",
             Restore::Advance(_, Contents::Written) => "calls a restore off",
             Restore::Advance(_, Contents::Loading { .. } | Contents::Restored { .. })
-            | Restore::Load(..) => "restores a backup",
+            | Restore::Load(..)
+            | Restore::Finish(..) => "restores a backup",
         }),
         Range(RangeRequest::Resume(..)) => Some("opens a recovered cluster"),
         Salvage(_) => Some("reads a cluster that has yet to be verified"),

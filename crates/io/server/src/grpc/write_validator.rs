@@ -11,7 +11,7 @@ use tally_client::{Client, Cluster, Error};
 use tally_ledger::{Premise, actions::Operation};
 use tally_types::{
     Call, Contents, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection, Reply, Request,
-    Timestamp,
+    Restore, Timestamp, limits::MAX_READ_AHEAD,
 };
 use tokio::sync::{Mutex, Semaphore};
 
@@ -69,6 +69,13 @@ impl WriteValidator {
         caller.account_for(&mut call.request, is_repeat, &self.gateway).await.map_err(rejection)?;
         if let Request::Range(RangeRequest::Restore(step)) = &call.request {
             self.check_step(step.contents()).await?;
+            if let Restore::Finish(.., gaps) = &**step {
+                // The range will stamp above these.
+                let clock = self.gateway.clock().await.or(Err(Rejection::Unavailable))?;
+                if gaps.iter().any(|gap| gap.resumed > clock.latest + MAX_READ_AHEAD) {
+                    return Err(Rejection::Invalid("restore: a gap ends in the future".into()));
+                }
+            }
         }
         caller.confirm().map_err(|error| match error {
             Error::Denied(denial) => Rejection::Denied(denial),

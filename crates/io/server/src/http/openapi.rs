@@ -11,7 +11,7 @@ use utoipa::openapi::{
 use crate::access::rules::OPERATIONS;
 
 const PROBLEMS: &str =
-    "400, 401, 403, 404, 409, 413, 429, 503 or 504. Only after 504 may it take effect.";
+    "400, 401, 403, 404, 409, 410, 413, 429, 503 or 504. Only after 504 may it take effect.";
 const DIGITS: &str = "^[0-9]{1,20}$";
 const MOMENTS: [&str; 4] = ["at", "after", "through", "cursor"];
 const TOKEN: &str = "token";

@@ -7,11 +7,11 @@ use tally_client::{
     feed::{ALL_ACCOUNTS, Feed, Page},
 };
 use tally_sim::{BANK, Layout, Rng, Scene, SimClient, World, ms};
-use tally_types::{Failure, Request, Response, Timestamp};
+use tally_types::{Failure, Request, Response};
 
 use super::cells::*;
 
-/// A client with a clock, as a real one has. Another cluster can take over its addresses.
+/// A client whose addresses another cluster can take over.
 #[derive(Clone)]
 struct Addresses(Rc<RefCell<SimClient>>);
 
@@ -35,10 +35,6 @@ impl Runtime for Addresses {
     fn random(&self) -> u128 {
         self.client().random()
     }
-
-    fn uptime(&self) -> Option<Duration> {
-        Some(self.client().time() - Timestamp::ZERO)
-    }
 }
 
 /// A feed that has given out the first of three new transfers, and has read the others ahead.
@@ -60,14 +56,14 @@ fn next(world: &mut World, mut feed: Feed<Addresses>) -> (Feed<Addresses>, Resul
 }
 
 #[test]
-fn a_feed_forgets_what_it_read_ahead_of_a_range_that_went_back() {
+fn a_feed_gives_out_nothing_that_it_read_ahead_before_a_recovery() {
     let mut scene = cluster();
     fall_behind(&mut scene);
     let (_, feed) = feed_that_is_behind(&mut scene);
     go_on_without(&mut scene, &[1, 2, 3]);
     assert_eq!(scene.balance(CAROL), 0);
-    let again = scene.pay(BANK.0, CAROL, 2).result.unwrap().timestamp;
-    assert_eq!(next(&mut scene, feed).1.unwrap().events[0].timestamp, again);
+    let (_, page) = next(&mut scene, feed);
+    assert!(matches!(page, Err(Error::HistoryChanged(_))), "{page:?}");
 }
 
 #[test]
@@ -96,25 +92,71 @@ fn a_feed_does_not_go_on_in_a_cluster_that_was_founded_after_its_cursor() {
     for _ in 0..3 {
         let page;
         (feed, page) = next(&mut new, feed);
-        assert!(matches!(page, Err(Error::Invalid(_))), "{page:?}");
+        assert!(matches!(page, Err(Error::HistoryChanged(_))), "{page:?}");
     }
 }
 
 /// A SQL session with `tallydb.as_of` reads like this.
 #[test]
-#[should_panic(expected = "one timestamp had two balances")]
-fn known_issue_191_two_reads_at_one_timestamp_agree_across_a_recovery() {
+fn two_reads_at_one_timestamp_never_disagree_across_a_recovery() {
     let mut scene = cluster();
+    let kept = scene.pay(BANK.0, CAROL, 5).result.unwrap().timestamp;
+    scene.run_for(ms(3000));
     fall_behind(&mut scene);
-    let at = When::At(scene.pay(BANK.0, CAROL, 1).result.unwrap().timestamp);
+    let lost = scene.pay(BANK.0, CAROL, 1).result.unwrap().timestamp;
     let client = scene.client.raw.clone();
-    let read = |scene: &mut Scene| {
+    let read = |scene: &mut Scene, at| {
         let client = client.clone();
-        let read = scene.finish(async move { client.balances(&[AccountId(CAROL)], at).await });
-        read.map(|read| read.value)
+        let read = async move { client.balances(&[AccountId(CAROL)], When::At(at)).await };
+        scene.finish(read).map(|read| read.value[0].unwrap().balance)
     };
-    let before = read(&mut scene).unwrap();
+    assert_eq!([kept, lost].map(|at| read(&mut scene, at)), [Ok(5), Ok(6)]);
     go_on_without(&mut scene, &[1, 2, 3]);
-    // A refusal would be right too.
-    assert!(read(&mut scene).ok().is_none_or(|it| it == before), "one timestamp had two balances");
+    assert_eq!(read(&mut scene, kept), Ok(5));
+    let again = read(&mut scene, lost);
+    assert!(matches!(again, Err(Error::HistoryChanged(_))), "{again:?}");
+}
+
+/// The other cell went on committing, so the gap has changes and entries, and pages must end among them.
+#[test]
+fn readers_that_follow_their_cursors_get_through_a_gap_that_has_commits() {
+    let mut scene = cluster();
+    split(&mut scene, CAROL);
+    let sound = scene.range_of(ALICE);
+    move_over(&mut scene, sound, 1..=5);
+    scene.pay(BANK.0, ALICE, 6).result.unwrap();
+    fall_behind(&mut scene);
+    scene.run_for(ms(1000));
+    let paid = [1, 2, 3].map(|amount| scene.pay(ALICE, BOB, amount).result.unwrap().timestamp);
+    go_on_without(&mut scene, &[1, 2, 3]);
+    let client = scene.client.raw.clone();
+    scene.finish(async move {
+        let history = client.history().await.unwrap();
+        assert!(paid.iter().all(|at| history.gap_at(*at).is_some()));
+        let page = async |after| client.feed(ALL_ACCOUNTS, after)?.next(1, Duration::ZERO).await;
+        assert!(matches!(page(Some(paid[0])).await, Err(Error::HistoryChanged(_))));
+        let (mut after, mut changes) = (None, Vec::new());
+        while let Page { events, through } = page(after).await.unwrap()
+            && !events.is_empty()
+        {
+            changes.extend(events.iter().map(|event| event.timestamp));
+            after = Some(through);
+        }
+        assert!(changes.ends_with(&paid) && changes.is_sorted_by(|a, b| a < b));
+
+        for is_oldest_first in [false, true] {
+            let (mut cursor, mut entries, bob) = (None, Vec::new(), AccountId(BOB));
+            while cursor.is_some() || entries.is_empty() {
+                let page = match is_oldest_first {
+                    true => client.statement_from_oldest(bob, (None, None), 1, cursor).await,
+                    false => client.statement(bob, 1, cursor).await,
+                };
+                let page = page.unwrap().unwrap();
+                entries.extend(page.entries.iter().map(|entry| entry.timestamp));
+                cursor = page.next;
+            }
+            entries.sort();
+            assert!(entries.ends_with(&paid));
+        }
+    });
 }

@@ -98,6 +98,11 @@ public final class Client implements AutoCloseable {
     return connection.address();
   }
 
+  /** The history of the books that the client keeps to, or null until a node has answered. */
+  public String history() {
+    return connection.history();
+  }
+
   /** Ends the calls under way, and all later ones, as closed or with an unknown outcome. */
   @Override
   public void close() {

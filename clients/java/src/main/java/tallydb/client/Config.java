@@ -14,6 +14,8 @@ import java.util.List;
  * @param timeout how long a call may take, with all its retries
  * @param silenceTimeout the client leaves a node that has owed answers this long, and has sent no
  *     useful one
+ * @param history the {@link Client#history} that the program's times and cursors are of, or null.
+ *     They may then lie in the gap that a restore or a recovery has left.
  */
 public record Config(
     List<String> addresses,
@@ -21,12 +23,24 @@ public record Config(
     Path ca,
     String token,
     Duration timeout,
-    Duration silenceTimeout) {
+    Duration silenceTimeout,
+    String history) {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(24);
 
   public Config {
     addresses = List.copyOf(addresses);
     silenceTimeout = capped(silenceTimeout);
+  }
+
+  /** With no history named. */
+  public Config(
+      List<String> addresses,
+      boolean tls,
+      Path ca,
+      String token,
+      Duration timeout,
+      Duration silenceTimeout) {
+    this(addresses, tls, ca, token, timeout, silenceTimeout, null);
   }
 
   /** So that no sum of timeouts overflows. */
@@ -43,19 +57,23 @@ public record Config(
   // is given certificates; turn it on for every cluster that has them. Neither its gain nor its
   // cost to a client was measured. See journal/security.md.
   public Config withTls(Path ca) {
-    return new Config(addresses, true, ca, token, timeout, silenceTimeout);
+    return new Config(addresses, true, ca, token, timeout, silenceTimeout, history);
   }
 
   public Config withToken(String token) {
-    return new Config(addresses, tls, ca, token, timeout, silenceTimeout);
+    return new Config(addresses, tls, ca, token, timeout, silenceTimeout, history);
   }
 
   public Config withTimeout(Duration timeout) {
-    return new Config(addresses, tls, ca, token, timeout, silenceTimeout);
+    return new Config(addresses, tls, ca, token, timeout, silenceTimeout, history);
   }
 
   public Config withSilenceTimeout(Duration silenceTimeout) {
-    return new Config(addresses, tls, ca, token, timeout, silenceTimeout);
+    return new Config(addresses, tls, ca, token, timeout, silenceTimeout, history);
+  }
+
+  public Config withHistory(String history) {
+    return new Config(addresses, tls, ca, token, timeout, silenceTimeout, history);
   }
 
   /** Leaves the token out, so that it is not logged. */

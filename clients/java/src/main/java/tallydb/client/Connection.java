@@ -76,6 +76,10 @@ final class Connection {
     return nodes.address(streamNode);
   }
 
+  String history() {
+    return nodes.history();
+  }
+
   void close() {
     loop.execute(
         () -> {
@@ -191,6 +195,7 @@ final class Connection {
     /** Headers show that the node has taken the token, so a refusal leaves no request in doubt. */
     @Override
     public void onHeaders(Metadata headers) {
+      nodes.opened(headers);
       isOpen = true;
       refusal = null;
       stopWatchdog();

@@ -43,6 +43,9 @@ final class Nodes {
   private final Config config;
   private final List<ManagedChannel> channels = new ArrayList<>();
 
+  /** The first history that a node has named. */
+  private volatile String seenHistory;
+
   Nodes(Config config) throws IOException {
     if (config.addresses().isEmpty()) throw new IllegalArgumentException("no address is given");
     if (config.token() != null && !config.tls()) {
@@ -63,6 +66,15 @@ final class Nodes {
 
   int next(int node) {
     return (node + 1) % channels.size();
+  }
+
+  String history() {
+    return config.history() != null ? config.history() : seenHistory;
+  }
+
+  /** Takes the headers with which a node has opened a stream. */
+  synchronized void opened(Metadata headers) {
+    if (seenHistory == null) seenHistory = headers.get(key("tallydb-history"));
   }
 
   void close() {
@@ -86,6 +98,8 @@ final class Nodes {
             .setFullMethodName("tallydb.v1." + name);
     var headers = new Metadata();
     if (config.token() != null) headers.put(key("authorization"), "Bearer " + config.token());
+    if (config.history() != null) headers.put(key("tallydb-history"), config.history());
+    else if (seenHistory != null) headers.put(key("tallydb-history-seen"), seenHistory);
     var rpc = channel.newCall(method.build(), options);
     rpc.start(listener, headers);
     rpc.request(1);

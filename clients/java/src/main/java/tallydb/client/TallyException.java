@@ -22,6 +22,8 @@ public final class TallyException extends RuntimeException {
     TOO_LARGE,
     NOT_FOUND,
     ID_CONFLICT,
+    /** The cluster was replaced, restored or recovered since the caller saw it. */
+    HISTORY_CHANGED,
     UNAUTHENTICATED,
     FORBIDDEN,
     /** The client has been closed. */

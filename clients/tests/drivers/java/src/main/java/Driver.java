@@ -19,6 +19,7 @@ public class Driver {
       boolean tls,
       String ca,
       String token,
+      String history,
       long silenceTimeoutMs,
       long account,
       List<Long> accounts,
@@ -86,6 +87,7 @@ public class Driver {
         var config =
             Config.of(r.addresses)
                 .withToken(r.token)
+                .withHistory(r.history)
                 .withSilenceTimeout(Duration.ofMillis(r.silenceTimeoutMs));
         current =
             Client.connect(r.tls ? config.withTls(r.ca == null ? null : Path.of(r.ca)) : config);
@@ -95,6 +97,7 @@ public class Driver {
         client.close();
         yield null;
       }
+      case "history" -> client.history();
       case "address" -> client.address();
       case "newId" -> Client.newId();
       case "openAccount" ->
