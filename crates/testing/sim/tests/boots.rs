@@ -64,6 +64,21 @@ fn a_store_keeps_its_id_through_a_restart_but_not_through_a_reboot() {
     scene.verify();
 }
 
+/// No leader vouches for the run that writes the token, so only the token needs the log to list it.
+#[test]
+fn starts_that_fail_do_not_turn_a_boot_token_against_its_own_store() {
+    let mut scene = five_nodes();
+    pay_unwitnessed(&mut scene);
+    for node in [N1, N2, N3] {
+        scene.start(node);
+        scene.kill(node);
+        (0..100).for_each(|_| scene.fail_to_start(node));
+    }
+    start(&mut scene, &[N1, N2, N3]);
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);
+    assert_paid(scene);
+}
+
 #[test]
 fn any_three_processes_serve_after_all_five_were_killed() {
     for three in [[N1, N2, N3], [N3, N4, N5], [N1, N4, N5]] {

@@ -185,14 +185,15 @@ impl LogRecord {
 
     /// Adds the run that makes `self.mark`. To make room it forgets a run whose marks nobody holds,
     /// if there is one, so that a crash loop cannot wipe out the evidence of a rollback.
-    fn begin_run(&mut self, in_engine: Option<EngineRecord>) {
+    ///
+    /// `named` are the runs of the engine's record and of the boot token. A start that fails renews neither.
+    fn begin_run(&mut self, named: [Option<u32>; 2]) {
         let Mark { run: id, count: first, .. } = self.mark;
         self.runs.push(ListedRun { id, first, is_shown: false });
         if self.runs.len() <= MAX_RUNS {
             return;
         }
-        let is_held =
-            |run: &ListedRun| run.is_shown || in_engine.is_some_and(|it| it.mark.run == run.id);
+        let is_held = |run: &ListedRun| run.is_shown || named.contains(&Some(run.id));
         match self.runs[..MAX_RUNS].iter().position(|run| !is_held(run)) {
             Some(place) => {
                 let forgotten = self.runs.remove(place);
@@ -355,7 +356,7 @@ impl Identity {
         }
         record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
         record.cluster = cluster;
-        record.begin_run(in_engine);
+        record.begin_run([in_engine.map(|it| it.mark.run), config.boot_token.map(|it| it.run)]);
         log.write(&record.save(), true)?;
         let (unsynced, unflushed, dismissed, heard) = Default::default();
         let identity = Self {
