@@ -61,6 +61,14 @@ One mistake got as far as a real node. `--trust-disk` was hidden from the settin
 
 ## What it costs
 
+A founding takes longer, since the directory is adopted first, and then the other ranges. At first each wait also met the limit of one flush a second, which is now lifted while ranges wait.
+These are three runs each, on a busy machine, and compare a debug build with 0.1.0's release build:
+
+| Seconds until it serves | 0.1.0 | With the limit | Without it |
+|---|---|---|---|
+| `lab up`, five nodes | 1.9 to 2.0 | 8.0 to 8.2 | 2.9 to 3.3 |
+| `dev` | 0.9 to 1.0 | 1.9 to 3.1 | 1.1 to 1.3 |
+
 - A cluster of two nodes cannot be founded with `init`, and a cluster of one grows only by a recovery, which stops it.
 - Until a new cluster has served, its founder's disk is its only one. If that is lost, `init` is run again.
 - A cluster whose files are copied to other machines, all at once, needs `recover`. So does a cluster of one, but not `tallydb dev`.

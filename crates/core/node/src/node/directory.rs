@@ -179,8 +179,9 @@ impl Node {
         is_gathering(replica) || replica.leaderless_for(&self.host) > STRAY_AFTER
     }
 
-    /// Hastens the rescues by which a new cluster's ranges reach their voters. Call it at each heartbeat.
+    /// Hastens the rescues and flushes by which a new cluster's ranges are adopted. Call it at each heartbeat.
     pub(super) fn gather_voters(&mut self) {
+        self.engine.is_founding = self.replicas.iter().any(|it| it.state().awaits_voters);
         if self.replica(RangeId::DIRECTORY).is_some_and(is_gathering) {
             self.rescue(RangeId::DIRECTORY);
         }
