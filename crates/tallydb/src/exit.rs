@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use tally_client::{Client, Error, Expected, Invalid, TransferId, grpc::ConnectError};
+use tally_server::IdInUse;
 
 pub const HELP: &str = "\
 Exit codes:
@@ -13,6 +14,7 @@ Exit codes:
   4  the cluster could not serve it; nothing changed, so try again
   5  the outcome is unknown, or only part is done; run the same command again, with the same --id
   6  the token is missing, wrong or revoked, or its role does not allow this
+  7  `start` only: another process has this node's id; do not start it again
 
 TALLYDB_LOG sets what is logged to standard error, such as `debug` or `tally_server=trace`.";
 
@@ -74,6 +76,7 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,
         None if error.is::<No>() => 3,
+        None if error.is::<IdInUse>() => IdInUse::EXIT_CODE,
         None if error.is::<Unfinished>() => 5,
         None => match error.downcast_ref().map(ConnectError::denial) {
             Some(Some(_)) => 6,

@@ -223,7 +223,7 @@ fn a_clone_of_a_live_node_stops_and_does_no_harm() {
 
     let mut tallydb = Command::new(env!("CARGO_BIN_EXE_tallydb"));
     let output = tallydb.args(["start", "--config"]).arg(file).output().unwrap();
-    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(output.status.code(), Some(7));
     assert!(String::from_utf8_lossy(&output.stderr).contains("node 3 is already running"));
     lab.ask("range verify");
     assert_eq!(lab.balance(2), "1000");

@@ -2,6 +2,7 @@
 
 mod answers;
 mod changes;
+mod leavers;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -84,6 +85,7 @@ pub struct DirectoryLeader<C> {
     active_at: Uptime,
     /// When the silent nodes are next greeted.
     greet_at: Uptime,
+    review_leavers_at: Uptime,
 
     requests: Vec<(Task, Request)>,
     replies: Vec<(C, Result<Response, Rejection>)>,
@@ -115,6 +117,7 @@ impl<C: Copy> DirectoryLeader<C> {
             planned_at: now,
             active_at: now,
             greet_at: now + REPORT_TTL,
+            review_leavers_at: now,
             requests: Vec::new(),
             replies: Vec::new(),
         };
@@ -176,6 +179,7 @@ impl<C: Copy> DirectoryLeader<C> {
     pub fn tick(&mut self, now: Uptime) {
         self.expire(now);
         self.run_orders(now);
+        self.review_leavers(now);
         self.place(now);
         self.sync_rows(now);
         for (caller, query, asked) in std::mem::take(&mut self.queries) {
@@ -225,7 +229,11 @@ impl<C: Copy> DirectoryLeader<C> {
     /// Takes a fact that a predecessor stored. Reports that came in meanwhile are newer.
     fn restore_fact(&mut self, now: Uptime, fact: Fact) {
         match fact {
-            Fact::Duty(node, duty) => self.node_table.get_or_insert(node).duty = duty,
+            Fact::Duty(node, duty) => self.node_table.assign(node, duty),
+            Fact::Left(node) => {
+                self.node_table.assign(node, Duty::Decommission);
+                self.node_table.set_has_left(node, true);
+            }
             // Uptimes mean nothing on another node, so the period starts over.
             Fact::ManualPlacement(range) => self.mark_manual(now, range),
             Fact::Member(member) => {

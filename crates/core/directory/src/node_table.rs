@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_types::{Duty, Health, Member, NodeId, RangeStatus, Uptime, wire};
+use tally_types::{Duty, Health, Member, Membership, NodeId, RangeStatus, Uptime, wire};
 
 /// Nodes report every second. A report older than this no longer says how things are.
 pub const REPORT_TTL: Duration = Duration::from_secs(3);
@@ -13,6 +13,8 @@ pub struct Node {
     /// `None` for a founder that descriptors name, but that has never reported.
     pub member: Option<Member>,
     pub duty: Duty,
+    /// It is decommissioned: it was told to leave, and no range has it.
+    pub has_left: bool,
     /// When the node last reported to this directory leader, and its health then.
     pub heard: Option<(Uptime, Health)>,
     /// When it last reported a disk that works.
@@ -67,6 +69,18 @@ impl NodeTable {
         }
     }
 
+    pub fn assign(&mut self, id: NodeId, duty: Duty) {
+        self.get_or_insert(id).duty = duty;
+        if duty == Duty::Serve {
+            self.set_has_left(id, false);
+        }
+    }
+
+    pub fn set_has_left(&mut self, id: NodeId, has_left: bool) {
+        self.get_or_insert(id).has_left = has_left;
+        self.digest = None;
+    }
+
     pub fn has_changed(&self) -> bool {
         !self.changed.is_empty()
     }
@@ -80,15 +94,18 @@ impl NodeTable {
         self.nodes.iter().map(|(id, node)| (*id, node))
     }
 
-    pub fn members(&self) -> Vec<Member> {
-        self.nodes.values().filter_map(|node| node.member.clone()).collect()
+    pub fn membership(&self) -> Membership {
+        Membership {
+            members: self.nodes.values().filter_map(|node| node.member.clone()).collect(),
+            decommissioned: self.iter().filter(|(_, it)| it.has_left).map(|(id, _)| id).collect(),
+        }
     }
 
-    /// A digest of the members. It is never zero, and every directory leader computes the same
+    /// A digest of the membership. It is never zero, and every directory leader computes the same
     /// digest.
     pub fn digest(&mut self) -> u64 {
         let digest = self.digest.unwrap_or_else(|| {
-            let bytes = wire::encode(&self.members());
+            let bytes = wire::encode(&self.membership());
             (bytes.len() as u64) << 32 | u64::from(crc32fast::hash(&bytes))
         });
         *self.digest.insert(digest)

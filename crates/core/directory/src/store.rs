@@ -53,12 +53,14 @@ pub enum Fact {
     ManualPlacement(RangeId),
     Member(Member),
     Route(Descriptor),
+    /// The node was told to leave, and no range has it. This takes the place of its duty.
+    Left(NodeId),
 }
 
 impl Fact {
     fn slot(&self) -> Slot {
         match self {
-            Self::Duty(node, _) => Slot::Duty(*node),
+            Self::Duty(node, _) | Self::Left(node) => Slot::Duty(*node),
             Self::ManualPlacement(range) => Slot::ManualPlacement(*range),
             Self::Member(member) => Slot::Member(member.id),
             Self::Route(descriptor) => Slot::Route(descriptor.id),

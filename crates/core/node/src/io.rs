@@ -4,7 +4,7 @@ use std::time::Duration;
 
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
-use tally_types::{Call, Member, NodeId, OverloadCounts, Position, Reply, Uptime};
+use tally_types::{Call, Membership, NodeId, OverloadCounts, Position, Reply, Uptime};
 
 use crate::{Frame, Timings};
 
@@ -99,7 +99,7 @@ pub struct Output {
     /// that on, and then what [`query_archive`](tally_storage::Engine::query_archive) answers.
     pub queries: Vec<(u64, Query)>,
     /// The cluster's members, when they have changed.
-    pub members: Option<Vec<Member>>,
+    pub members: Option<Membership>,
     /// The calls that the node has refused as overloaded since the last poll.
     pub overloads: OverloadCounts,
     /// When to poll again if nothing happens first.

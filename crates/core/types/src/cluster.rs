@@ -41,6 +41,15 @@ pub struct Member {
     pub http: String,
 }
 
+/// The cluster's nodes, as the directory lists them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Every node that has ever reported, in order of id.
+    pub members: Vec<Member>,
+    /// Those that have left, and that the others must refuse.
+    pub decommissioned: Vec<NodeId>,
+}
+
 /// What an operator wants of a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Duty {
@@ -125,7 +134,7 @@ pub struct ReportResponse {
     /// A digest of the list of members.
     pub members_digest: u64,
     /// The list of members, unless the report showed that the node has it.
-    pub members: Option<Vec<Member>>,
+    pub members: Option<Membership>,
     /// For a node that is recovering, the ranges that it is a member of. `None` until every range
     /// has answered a roll call that began after the node's start, since any range could have moved
     /// to the node.

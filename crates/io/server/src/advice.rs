@@ -49,20 +49,21 @@ pub(crate) fn on_awaited_voters(voters: &[NodeId]) -> String {
     )
 }
 
-/// For a node that has halted.
-pub(crate) fn on_halt(halt: Halt) -> &'static str {
+/// For a node that its peers refuse because it has left.
+pub(crate) const DECOMMISSIONED: &str = "the node is decommissioned, so the other nodes refuse it. \
+    Stop it, or have it serve again with `tallydb node recommission`";
+
+/// Why a node that has halted starts again, if it does.
+pub(crate) fn on_restart(halt: Halt) -> Option<&'static str> {
     match halt {
-        Halt::Forgotten => {
+        Halt::Forgotten => Some(
             "a peer has heard from this node since the moment that its store is from, so the disk \
-             was rolled back or moved back"
-        }
-        Halt::Superseded => {
-            "this node has had another store since this one, so the disk was rolled back or moved back"
-        }
-        Halt::Replaced => {
-            "another process has replaced this one under its node id. Leave this machine off, or \
-             give it a new id and an empty `data_dir`"
-        }
+             was rolled back or moved back",
+        ),
+        Halt::Superseded => Some(
+            "this node has had another store since this one, so the disk was rolled back or moved back",
+        ),
+        Halt::Replaced => None,
     }
 }
 

@@ -7,6 +7,8 @@
 //! | `identity.copy` | The same, in case that is damaged. |
 //! | `identity.proposed` | What both would say, if they are lost and the store is this node's. |
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
+//! | `decommissioned` | The cluster's name, and the nodes that it refuses. |
+//! | `replaced` | Another process has taken this node's id, so the node does not start. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
 //! | `corrupt` | Says why release 0.1.0 did not trust the store, which is then never used again. |
@@ -32,9 +34,9 @@ mod recovery;
 
 use std::{
     fmt,
-    fs::{self, File, TryLockError},
+    fs::{self, File, Permissions, TryLockError},
     io::{self, ErrorKind, Write},
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant, UNIX_EPOCH},
@@ -42,9 +44,9 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
-use tally_types::{Formats, STORED_FORMATS};
+use tally_types::{Formats, NodeId, STORED_FORMATS};
 
-use crate::{Seed, store::check_formats};
+use crate::{IdInUse, Seed, store::check_formats};
 
 /// The copy guard lies inside the store, so that a store that is restored alone is detected too.
 const COPY_GUARD: &str = "store/seal";
@@ -107,6 +109,7 @@ impl DataDir {
     pub fn open(path: &Path, cluster: &str, node: u16) -> anyhow::Result<Self> {
         let open = || {
             fs::create_dir_all(path)?;
+            make_private(path)?;
             File::open(path.join(".."))?.sync_all()?;
             let (_lock, is_guard_cleared) = (lock(&path.join("lock"))?, Mutex::new(false));
             let dir = Self { path: path.to_owned(), _lock, is_guard_cleared };
@@ -171,6 +174,27 @@ impl DataDir {
 
     pub fn write_addresses(&self, nodes: &[Seed]) -> io::Result<()> {
         self.write("addresses", &nodes.iter().map(|node| format!("{node}\n")).collect::<String>())
+    }
+
+    /// The nodes that `cluster` last refused. A cluster that was recovered from it refuses none.
+    pub fn decommissioned(&self, cluster: &str) -> Vec<NodeId> {
+        let text = read(&self.path.join("decommissioned")).ok().flatten().unwrap_or_default();
+        let ids = text.strip_prefix(&format!("{cluster:?}\n")).unwrap_or_default();
+        ids.lines().filter_map(|id| id.parse().ok().map(NodeId)).collect()
+    }
+
+    pub fn write_decommissioned(&self, cluster: &str, nodes: &[NodeId]) -> io::Result<()> {
+        let ids: String = nodes.iter().map(|node| format!("{node}\n")).collect();
+        self.write("decommissioned", &format!("{cluster:?}\n{ids}"))
+    }
+
+    /// Keeps the node from starting here again, until an operator has deleted the mark.
+    pub fn mark_replaced(&self) -> io::Result<()> {
+        self.write("replaced", &format!("{IdInUse}\n"))
+    }
+
+    pub fn is_replaced(&self) -> bool {
+        self.path.join("replaced").exists()
     }
 
     /// Notes that this process stops for damage which it cannot repair.
@@ -365,6 +389,16 @@ fn read(path: &Path) -> io::Result<Option<String>> {
         Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error),
+    }
+}
+
+/// Closes a folder, and so whatever is in it already, to everyone but its owner.
+fn make_private(path: &Path) -> io::Result<()> {
+    let mode = fs::metadata(path)?.mode() & !0o077;
+    match fs::set_permissions(path, Permissions::from_mode(mode)) {
+        // The root of a volume may be another user's. The node's own files are private all the same.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        result => result,
     }
 }
 

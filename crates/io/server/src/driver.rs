@@ -30,7 +30,7 @@ use crate::{
     data_dir::{DataDir, Seal},
     inbox::{Batch, Inbox},
     peer::Peers,
-    process,
+    process, replaced,
     store::{DiskHealth, Store},
     transit::{InTransit, Transit},
 };
@@ -217,17 +217,14 @@ impl Driver {
 
     /// Does what a node that has halted asks for.
     fn halt(&self, halt: Halt) -> ! {
-        let reason = advice::on_halt(halt);
         let noted = self.dir.break_copy_guard();
-        match (noted, halt) {
-            (Err(error), _) => tracing::error!(%error, "stopping: {reason}"),
-            (Ok(()), Halt::Replaced) => tracing::error!("stopping: {reason}"),
-            (Ok(()), _) => {
-                tracing::warn!("restarting: {reason}");
-                process::restart()
-            }
+        let Some(reason) = advice::on_restart(halt) else { replaced::exit_for_good(&self.dir) };
+        if let Err(error) = noted {
+            tracing::error!(%error, "stopping: {reason}");
+            process::exit(1);
         }
-        process::exit(1)
+        tracing::warn!("restarting: {reason}");
+        process::restart()
     }
 
     fn run(mut self, mut node: Node, store: Arc<Store>) {

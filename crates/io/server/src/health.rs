@@ -70,6 +70,11 @@ impl Health {
         }
     }
 
+    /// Whether the node has no replica, and no directory has answered it.
+    pub async fn has_no_data(&self) -> bool {
+        self.inbox.status().await.is_some_and(|status| status.seeks_cluster)
+    }
+
     pub fn clock(&self) -> Result<Interval, Error> {
         self.clock.now().interval.ok_or(Error::ClockUncertain)
     }
@@ -100,6 +105,7 @@ impl Health {
             return Err(Problem::because(Error::ClockUncertain, reason));
         }
         let reason = match status {
+            _ if self.peers.is_decommissioned() => advice::DECOMMISSIONED,
             _ if self.draining.load(Ordering::Relaxed) => "the node is draining",
             Some(Status { ready: true, .. }) if self.authorizer.is_ready() => return Ok(()),
             Some(Status { ready: true, .. }) => "the node cannot read the list of tokens",

@@ -38,7 +38,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use tally_node::{ClusterId, Frame, Input};
 use tally_security::Identity;
-use tally_types::{Map, Member, NodeId, limits::Sizes};
+use tally_types::{Map, Member, Membership, NodeId, limits::Sizes};
 use tokio::{
     runtime::Handle,
     sync::{Notify, mpsc},
@@ -156,11 +156,20 @@ impl Peers {
         }
     }
 
+    /// Whether peers refuse this node because it is decommissioned.
+    pub fn is_decommissioned(&self) -> bool {
+        self.refusals.is_decommissioned(Instant::now())
+    }
+
     /// Takes the addresses that the last process left in `dir`, and keeps them up to date there. So a
     /// cluster that restarts needs no seed. They are only hints, and a failure to write them is ignored.
+    ///
+    /// Likewise for the nodes that are decommissioned, which must be refused before the directory answers.
     pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) {
         let mut written = dir.addresses();
         self.book.write().recall(&self.me, written.clone());
+        let mut refused = dir.decommissioned(&self.cluster);
+        self.book.write().refuse(refused.clone());
         let (peers, dir) = (Arc::downgrade(self), Arc::downgrade(dir));
         process::spawn("addresses", move || {
             loop {
@@ -171,13 +180,17 @@ impl Peers {
                 if record.len() > 1 && record != written && dir.write_addresses(&record).is_ok() {
                     written = record;
                 }
+                let nodes = peers.book.read().decommissioned().to_vec();
+                if nodes != refused && dir.write_decommissioned(&peers.cluster, &nodes).is_ok() {
+                    refused = nodes;
+                }
             }
         });
     }
 
     /// Takes the directory's list of members.
-    pub fn list(&self, members: Vec<Member>) {
-        self.book.write().list(members);
+    pub fn list(&self, membership: Membership) {
+        self.book.write().list(membership);
     }
 
     /// Every node that this one has heard of, itself included, in order of id.

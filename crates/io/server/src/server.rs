@@ -16,7 +16,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config,
+    Config, IdInUse,
     access::Authorizer,
     advice,
     api::Api,
@@ -35,7 +35,7 @@ use crate::{
     metrics::Metrics,
     peer::Peers,
     port::{Gate, IDLE_TIMEOUT_FACTOR, Port},
-    process,
+    process, replaced,
     sessions::Sessions,
     store::{DiskHealth, Store},
     unsent::AnswerBudget,
@@ -93,6 +93,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     process::prepare();
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
     let boot_token = TokenFile::open(&config)?;
+    ensure!(!dir.is_replaced(), IdInUse);
     let cores = usize::from(config.member().cores);
     // One thread is enough, and several spend much of their time waking each other.
     let frames = process::runtime("frames", 1)?;
@@ -216,7 +217,7 @@ impl Server {
 
         tokio::spawn(logging::log_status_changes(inbox.clone()));
         let replies = deliver_replies(sessions);
-        let is_alone = config.is_alone;
+        let (is_alone, data_dir) = (config.is_alone, dir.clone());
         let finishing = config.request_timeout + LINGER;
         let (clock, gateway) = (self.clock, (gateway, tokio::runtime::Handle::current()));
         Driver {
@@ -234,7 +235,10 @@ impl Server {
 
         tokio::select! {
             ended = &mut ports => return Ok(ended.map(drop)?),
-            () = peers.prove_duplicate() => bail!("another process is running with this node's id"),
+            () = peers.prove_duplicate() => match api.health.has_no_data().await {
+                true => replaced::exit_for_now(),
+                false => replaced::exit_for_good(&data_dir),
+            },
             () = peers.prove_unwanted() => bail!(advice::NEVER_GROWS),
             () = self.signals.next() => tracing::info!("handing leases away"),
         }

@@ -43,3 +43,10 @@ fn chrony_takes_its_configuration() {
     let output = Command::new("chronyd").args(["-p", "-f", path]).output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn the_unit_restarts_a_node_however_it_ends_unless_it_was_replaced() {
+    let unit = example("tallydb.service");
+    let replaced = format!("RestartPreventExitStatus={}", tally_server::IdInUse::EXIT_CODE);
+    assert!(["Restart=always", &replaced].iter().all(|line| unit.lines().any(|it| it == *line)));
+}

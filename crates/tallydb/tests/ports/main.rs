@@ -13,6 +13,7 @@ mod grpc;
 mod holds;
 mod http;
 mod keys;
+mod leavers;
 mod leg_order;
 mod metadata;
 mod moments;

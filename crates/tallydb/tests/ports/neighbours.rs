@@ -78,4 +78,10 @@ fn a_data_directory_and_a_backup_are_their_owners_alone() {
     run_with_usual_umask(&["backup", "--to", backups.to_str().unwrap()], lab);
     assert!(fs::read_dir(&backups).unwrap().count() > 0);
     assert_eq!([&backups, &data_dir].map(|it| shared_files(it)).concat(), [] as [PathBuf; 0]);
+
+    // As 0.1.0 left it.
+    run_with_usual_umask(&["lab", "down"], lab);
+    fs::set_permissions(&data_dir, fs::Permissions::from_mode(0o755)).unwrap();
+    run_with_usual_umask(&["lab", "up"], lab);
+    assert_eq!(shared_files(&data_dir), [] as [PathBuf; 0]);
 }

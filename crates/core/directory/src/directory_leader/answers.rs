@@ -8,7 +8,7 @@ use tally_types::{
 };
 
 use super::DirectoryLeader;
-use crate::{leaderless, node_table::REPORT_TTL, range_table::RangeEntry};
+use crate::{leaderless, node_table::REPORT_TTL};
 
 /// How long a query waits for a report that would complete its answer.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -91,7 +91,7 @@ impl<C: Copy> DirectoryLeader<C> {
                 .then(|| expected.map(|range| (range.id, range.span.clone())).collect()),
             roll_call: self.roll_call,
             members_digest: digest,
-            members: (digest != members_digest).then(|| self.node_table.members()),
+            members: (digest != members_digest).then(|| self.node_table.membership()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
             stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
             ..report_response
@@ -174,10 +174,9 @@ impl<C: Copy> DirectoryLeader<C> {
             }
         }
         // An operator removes a leaving node once it has no replicas, so that count errs high.
-        let is_in_doubt = !self.knows_every_range(now);
         for (id, node) in &mut nodes {
             if node.duty == Duty::Decommission && node.replicas == 0 {
-                node.replicas = u32::from(is_in_doubt || self.is_moving_to(*id));
+                node.replicas = u32::from(!self.has_left(*id));
             }
         }
         let mut reporting = nodes.values_mut().filter_map(|node| node.health.as_mut());
@@ -193,15 +192,5 @@ impl<C: Copy> DirectoryLeader<C> {
             return None;
         }
         leaderless::advice(now, &self.node_table, &self.range_table)
-    }
-
-    /// Whether every range is listed, and has been reported lately.
-    fn knows_every_range(&self, now: Uptime) -> bool {
-        let is_heard = |entry: &RangeEntry| entry.heard.is_some_and(|at| now - at <= REPORT_TTL);
-        self.range_table.iter().all(is_heard) && self.range_table.is_whole()
-    }
-
-    fn is_moving_to(&self, node: NodeId) -> bool {
-        self.jobs.values().any(|job| job.kind.targets().contains(&node))
     }
 }

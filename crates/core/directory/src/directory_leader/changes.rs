@@ -9,7 +9,7 @@ use crate::{
     node_table::REPORT_TTL,
     placement::{self, ChangeKind, Freedom, NodeState, NodeView, PlannedChange, RangeView, View},
     range_table::RangeEntry,
-    store::{Fact, Slot},
+    store::Slot,
 };
 
 /// Placement runs on the node's one thread, so the more ranges there are, the less often it runs.
@@ -45,8 +45,8 @@ impl<C: Copy> DirectoryLeader<C> {
             }
         }
         for (node, duty) in self.orders.due_duties(now, &self.node_table) {
-            self.node_table.get_or_insert(node).duty = duty;
-            self.store.force_put(Fact::Duty(node, duty));
+            self.node_table.assign(node, duty);
+            self.store.force_put(self.fact_of_duty(node));
             self.orders.started(&Order::Assign(node, duty));
         }
     }

@@ -95,7 +95,7 @@ fn a_late_report_changes_nothing() {
 fn a_report_response_has_the_members_when_they_are_news_and_the_route_for_a_stray() {
     let mut toy = manual(6);
     let first = report(&mut toy, |_| ());
-    assert_eq!(first.members.unwrap().len(), 6);
+    assert_eq!(first.members.unwrap().members.len(), 6);
 
     let stray = toy.range(DATA).route.descriptor.clone();
     toy.order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }).unwrap();
@@ -353,6 +353,7 @@ fn a_leaving_node_is_not_called_empty_while_a_range_is_missing_from_the_list() {
     toy.node(5).unheard = false;
     toy.run(seconds(2));
     toy.order(shift(right)).unwrap();
+    toy.run(seconds(1));
     assert_eq!(nodes(&mut toy)[0].replicas, 0);
 }
 
@@ -381,6 +382,29 @@ fn a_leaving_node_is_not_called_empty_while_a_replica_is_on_its_way_to_it() {
     toy.run(seconds(1));
     assert!(toy.range(DATA).descriptor().voters.contains(&NodeId(6)));
     assert_eq!((node.duty, node.replicas), (Duty::Decommission, 1));
+}
+
+#[test]
+fn a_node_stays_decommissioned_though_the_next_directory_leader_misses_a_range() {
+    let refused = |toy: &mut Toy| report(toy, |_| ()).members.unwrap().decommissioned;
+    let mut toy = manual(6);
+    toy.order(Order::Lease { range: DATA, to: NodeId(5) }).unwrap();
+    for node in [1, 6] {
+        toy.order(Order::Assign(NodeId(node), Duty::Decommission)).unwrap();
+    }
+    toy.run(seconds(2));
+    assert_eq!(refused(&mut toy), [NodeId(6)], "node 1 still has replicas");
+
+    toy.node(5).unheard = true;
+    toy.replace_directory_leader();
+    toy.order(Order::Assign(NodeId(6), Duty::Decommission)).unwrap();
+    assert_eq!((refused(&mut toy), nodes(&mut toy)[5].replicas), (vec![NodeId(6)], 0));
+
+    toy.order(Order::Assign(NodeId(6), Duty::Serve)).unwrap();
+    assert_eq!(refused(&mut toy), []);
+    toy.replace_directory_leader();
+    toy.run(seconds(2));
+    assert_eq!(refused(&mut toy), []);
 }
 
 #[test]

@@ -94,14 +94,15 @@ impl Node {
         if lacks_list || (self.lacks_lane() && self.identity.is_vouched()) {
             self.reporter.ask_again_soon();
         }
-        if let Some(members) = response.members {
+        if let Some(membership) = response.members {
+            let members = &membership.members;
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
             let Config { member, relay_above, .. } = &self.config;
             self.router.set_relays(Relays::new(member.zone, zones, *relay_above));
             self.outbox.pacer.set_large(members.len() > *relay_above);
-            self.start_route_prefetch(&members);
-            self.reporter.members = Some(members);
+            self.start_route_prefetch(members);
+            self.reporter.members = Some(membership);
         }
         self.note_ended_joints(&response.routes);
         for route in &response.routes {

@@ -6,9 +6,9 @@ use std::{
 };
 
 use rand::seq::IteratorRandom;
-use tally_types::{Map, Member, NodeId};
+use tally_types::{Map, Member, Membership, NodeId};
 
-use super::claim::Claim;
+use super::{claim::Claim, codec::Refusal};
 use crate::Seed;
 
 /// Addresses come from the seeds, then the directory, then nodes' own hellos. A seed is asked about
@@ -23,12 +23,14 @@ pub struct AddressBook {
     /// As they last described themselves. A node that moved says so before the directory knows.
     heard: Map<NodeId, Member>,
     claims: Map<NodeId, Weak<Claim>>,
+    /// As the directory last listed them, to this process or to an earlier one.
+    decommissioned: Vec<NodeId>,
 }
 
 impl AddressBook {
     pub fn new(seeds: &[Seed]) -> Self {
-        let (recalled, listed, heard, claims) = Default::default();
-        Self { seeds: seeds.to_vec(), recalled, listed, heard, claims }
+        let (recalled, listed, heard, claims, decommissioned) = Default::default();
+        Self { seeds: seeds.to_vec(), recalled, listed, heard, claims, decommissioned }
     }
 
     /// Takes what [`Self::record`] gave an earlier process. If `me` was elsewhere then, the disk may
@@ -57,9 +59,22 @@ impl AddressBook {
     }
 
     /// Takes the directory's list.
-    pub fn list(&mut self, members: Vec<Member>) {
+    pub fn list(&mut self, Membership { members, decommissioned }: Membership) {
+        self.refuse(decommissioned);
         self.listed = members.into_iter().map(|member| (member.id, member)).collect();
         self.recalled.clear();
+    }
+
+    /// Ends these nodes' connections, and hears no more from them. Others are heard again.
+    pub fn refuse(&mut self, decommissioned: Vec<NodeId>) {
+        for claim in decommissioned.iter().filter_map(|node| self.claim(*node)) {
+            claim.end("it is decommissioned");
+        }
+        self.decommissioned = decommissioned;
+    }
+
+    pub fn decommissioned(&self) -> &[NodeId] {
+        &self.decommissioned
     }
 
     /// Takes from a seed's list those that the directory has not listed.
@@ -70,14 +85,18 @@ impl AddressBook {
     }
 
     /// Records what a process said of itself in its hello, and returns its claim to its node id.
-    /// Fails with the address of the process that has the id, if that is another.
-    pub fn hear(&mut self, process: u64, member: Member) -> Result<Arc<Claim>, String> {
+    pub fn hear(&mut self, process: u64, member: Member) -> Result<Arc<Claim>, Refusal> {
+        if self.decommissioned.contains(&member.id) {
+            return Err(Refusal::Decommissioned(member.id));
+        }
         let now = Instant::now();
         match self.claim(member.id) {
             Some(claim) if claim.process == process && claim.renew(now).is_ok() => {
                 return Ok(claim);
             }
-            Some(claim) if !claim.yield_to(&member, now) => return Err(claim.member.peer.clone()),
+            Some(claim) if !claim.yield_to(&member, now) => {
+                return Err(Refusal::IdTaken { node: member.id, owner: claim.member.peer.clone() });
+            }
             _ => {}
         }
         let claim = Arc::new(Claim::new(process, member.clone(), now));

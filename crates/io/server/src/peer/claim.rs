@@ -31,26 +31,30 @@ const PROBATION: Duration = Duration::from_secs(60);
 pub struct Claim {
     pub process: u64,
     pub member: Member,
-    /// When the process was last heard. `None` once another has taken over.
-    heard: Mutex<Option<Instant>>,
+    /// When the process was last heard, or else why the claim has ended.
+    heard: Mutex<Result<Instant, &'static str>>,
 }
 
 impl Claim {
     pub fn new(process: u64, member: Member, now: Instant) -> Self {
-        Self { process, member, heard: Mutex::new(Some(now)) }
+        Self { process, member, heard: Mutex::new(Ok(now)) }
     }
 
-    /// Notes a message from the process. Fails if the claim has been taken over.
+    /// Notes a message from the process. Fails if the claim has ended.
     pub fn renew(&self, now: Instant) -> io::Result<()> {
         let mut heard = self.heard.lock();
-        let heard = heard.as_mut().ok_or_else(|| invalid("another process has taken its id"))?;
+        let heard = heard.as_mut().map_err(|reason| invalid(*reason))?;
         *heard = now;
         Ok(())
     }
 
-    /// Fails if the claim has been taken over.
+    /// Fails if the claim has ended.
     pub fn check(&self) -> io::Result<()> {
-        self.heard.lock().map(drop).ok_or_else(|| invalid("another process has taken its id"))
+        self.heard.lock().map(drop).map_err(invalid)
+    }
+
+    pub fn end(&self, reason: &'static str) {
+        *self.heard.lock() = Err(reason);
     }
 
     /// Ends the claim in favour of `rival`, if it has lapsed. Returns whether it had.
@@ -58,22 +62,27 @@ impl Claim {
         let is_restart = rival.peer == self.member.peer;
         let timeout = if is_restart { RESTART_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
         let mut heard = self.heard.lock();
-        heard.take_if(|at| now.saturating_duration_since(*at) > timeout);
-        heard.is_none()
+        if heard.is_ok_and(|at| now.saturating_duration_since(at) > timeout) {
+            *heard = Err("another process has taken its id");
+        }
+        heard.is_err()
     }
 }
 
-/// The refusals that this process has met, because another has its id.
+/// The refusals that this process has met.
 pub struct Refusals {
     started: Instant,
-    /// The first and the last of the latest unbroken run of refusals.
+    /// The first and the last of the latest unbroken run of refusals because another has its id.
     run: Mutex<Option<(Instant, Instant)>>,
     is_duplicate: Notify,
+    /// When a peer last said that this node is decommissioned.
+    decommissioned: Mutex<Option<Instant>>,
 }
 
 impl Refusals {
     pub fn new(now: Instant) -> Self {
-        Self { started: now, run: Mutex::new(None), is_duplicate: Notify::new() }
+        let (run, is_duplicate, decommissioned) = Default::default();
+        Self { started: now, run, is_duplicate, decommissioned }
     }
 
     /// `is_accepted` says that some other node does have a connection with this process.
@@ -85,6 +94,15 @@ impl Refusals {
         if now - first > REFUSAL_TIMEOUT && (now - self.started < PROBATION || !is_accepted) {
             self.is_duplicate.notify_one();
         }
+    }
+
+    pub fn note_decommissioned(&self, now: Instant) {
+        *self.decommissioned.lock() = Some(now);
+    }
+
+    /// A node that is refused keeps dialling, so the refusals cease once it is recommissioned.
+    pub fn is_decommissioned(&self, now: Instant) -> bool {
+        self.decommissioned.lock().is_some_and(|at| now - at < SILENCE_TIMEOUT)
     }
 
     /// Waits until this process is known to be a duplicate.

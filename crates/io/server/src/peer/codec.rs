@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use bytes::{Buf, BytesMut};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_node::ClusterId;
-use tally_types::{FORMATS, Member, limits::MAX_MESSAGE_BYTES, wire};
+use tally_types::{FORMATS, Member, NodeId, limits::MAX_MESSAGE_BYTES, wire};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const MAGIC: [u8; 7] = *b"tallydb";
@@ -27,12 +27,21 @@ pub struct Hello {
     pub purpose: Purpose,
     /// A random number that tells this process from any other with the same node id.
     pub process: u64,
-    /// In an answer, refuses the dialler: its node id belongs to the process at this address.
-    pub id_taken_by: Option<String>,
+    /// In an answer, why the dialler may not use its node id.
+    pub refusal: Option<Refusal>,
     /// Tells the cluster from others of its name, if the node knows it yet.
     pub cluster_id: Option<ClusterId>,
     /// The node is a cluster of one, and so takes no peer.
     pub is_alone: bool,
+}
+
+/// Why a process may not use its node id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("node {node} is already running, at {owner}")]
+    IdTaken { node: NodeId, owner: String },
+    #[error("node {0} is decommissioned")]
+    Decommissioned(NodeId),
 }
 
 /// What a connection carries. Calls have their own, so that backpressure on calls delays no frame.

@@ -22,7 +22,7 @@ use tokio::{
 
 use super::{
     Connection, Peers, Purpose, REDIAL_PAUSE,
-    codec::{Hello, invalid},
+    codec::{Hello, Refusal, invalid},
     connection::{self, Path},
     link::{self, Link},
 };
@@ -33,13 +33,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Permits for connections that have yet to show that they come from a node. Further connections
 /// wait to be accepted.
 static PENDING_HANDSHAKES: Semaphore = Semaphore::const_new(1024);
-
-#[derive(Debug, thiserror::Error)]
-#[error("node {node} is already running, at {owner}")]
-struct IdTaken {
-    node: NodeId,
-    owner: String,
-}
 
 impl Peers {
     /// Tries each address that a node may have.
@@ -91,9 +84,13 @@ impl Peers {
         if hello.member.id != to {
             return Err(invalid(format!("{address} is node {}", hello.member.id)));
         }
-        if let Some(owner) = hello.id_taken_by {
-            self.refusals.note(Instant::now(), self.book.read().hears_anyone());
-            return Err(io::Error::other(IdTaken { node: self.me.id, owner }));
+        if let Some(refusal) = hello.refusal {
+            let now = Instant::now();
+            match refusal {
+                Refusal::IdTaken { .. } => self.refusals.note(now, self.book.read().hears_anyone()),
+                Refusal::Decommissioned(_) => self.refusals.note_decommissioned(now),
+            }
+            return Err(io::Error::other(refusal));
         }
         self.meet(hello, cluster_id)?.attach(socket)
     }
@@ -107,7 +104,7 @@ impl Peers {
         let (cluster, member) = (self.cluster.clone(), self.me.clone());
         let cluster_id = self.cluster_id.get().copied();
         let (process, is_alone) = (self.process, self.is_alone.load(Ordering::Relaxed));
-        Hello { cluster, member, purpose, process, id_taken_by: None, cluster_id, is_alone }
+        Hello { cluster, member, purpose, process, refusal: None, cluster_id, is_alone }
     }
 
     /// Checks who is at the other end, and remembers where it lives.
@@ -138,8 +135,7 @@ impl Peers {
         if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(invalid(format!("it claims to be node {}", member.id)));
         }
-        let claim = self.book.write().hear(process, member.clone());
-        let claim = claim.map_err(|owner| io::Error::other(IdTaken { node: member.id, owner }))?;
+        let claim = self.book.write().hear(process, member.clone()).map_err(io::Error::other)?;
         let crosses_zones = member.zone != self.me.zone;
         let unchecked = own.is_none().then(|| (self.cluster_id.clone(), cluster_id));
         Ok(Path { remote: member, claim, crosses_zones, faults: self.faults.clone(), unchecked })
@@ -184,9 +180,8 @@ impl Peers {
         let own = self.hello(purpose);
         let path = self.meet(hello, own.cluster_id);
         // Even a node that is refused gets a hello, so that it can tell its operator.
-        let taken = path.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
-        let id_taken_by = taken.map(|taken: &IdTaken| taken.owner.clone());
-        self.greet(&mut socket, Hello { id_taken_by, ..own }).await?;
+        let refusal = path.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+        self.greet(&mut socket, Hello { refusal: refusal.cloned(), ..own }).await?;
         let path = path?;
         match purpose {
             Purpose::Frames if path.remote.id < self.me.id => {

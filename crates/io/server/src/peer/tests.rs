@@ -53,6 +53,11 @@ impl TestNode {
         Ok(())
     }
 
+    /// A list of members that has only this node.
+    fn listed(&self) -> Membership {
+        Membership { members: vec![self.peers.me.clone()], decommissioned: Vec::new() }
+    }
+
     fn received(&self) -> Vec<u64> {
         let mut batch = Batch::default();
         self.peers.inbox.take(&mut batch, Duration::ZERO);
@@ -75,13 +80,33 @@ async fn a_newcomer_can_be_answered_before_the_directory_knows_it() {
 }
 
 #[tokio::test]
+async fn a_decommissioned_node_is_cut_off_and_told_why_until_it_is_recommissioned() {
+    let member = TestNode::start("east", 1, &[]).await;
+    let leaver = TestNode::start("east", 2, &[&member.seed]).await;
+    let (mut incoming, outgoing) = leaver.peers.dial(member.seed.id, Purpose::Calls).await.unwrap();
+    member.peers.list(Membership { decommissioned: vec![leaver.seed.id], ..leaver.listed() });
+
+    let call = Sent::now(vec![Call::new(CallId(1), Request::Ping)]);
+    outgoing.send_all(stream::iter([call])).await.unwrap();
+    incoming.next::<()>().await.unwrap_err();
+    for refused in [leaver.call(&member, &[2]).await, member.call(&leaver, &[3]).await] {
+        assert_eq!(refused.unwrap_err().to_string(), "node 2 is decommissioned");
+    }
+    assert!(leaver.peers.is_decommissioned() && !member.peers.is_decommissioned());
+
+    member.peers.list(leaver.listed());
+    leaver.call(&member, &[4]).await.unwrap();
+    assert_eq!([member.received(), leaver.received()], [vec![4], vec![]]);
+}
+
+#[tokio::test]
 async fn a_node_that_restarts_with_no_seed_finds_its_peers_unless_it_is_a_clone() {
     let home = tempfile::tempdir().unwrap();
     let dir = Arc::new(DataDir::open(home.path(), "east", 2).unwrap());
     let peer = TestNode::start("east", 3, &[]).await;
     let first = TestNode::start("east", 2, &[]).await;
     first.peers.keep_addresses(&dir);
-    first.peers.list(vec![peer.peers.me.clone()]);
+    first.peers.list(peer.listed());
     while dir.addresses().is_empty() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
@@ -157,7 +182,7 @@ async fn a_second_process_with_a_live_id_is_refused_until_the_first_is_gone() {
     assert_eq!((seed.received(), address_of_two()), (vec![2], second.seed.address.clone()));
 
     // A process that has gone again does not outweigh the directory in what clients are told.
-    seed.peers.list(vec![first.peers.me.clone()]);
+    seed.peers.list(first.listed());
     let deadline = Instant::now() + Duration::from_secs(30);
     while address_of_two() != first.seed.address {
         assert!(Instant::now() < deadline, "clients are still sent to the process that left");
