@@ -53,9 +53,7 @@ pub fn of_write(kind: &str, id: &TransferId, error: Error) -> anyhow::Error {
 /// The outcomes of several writes, or else the error whose exit code is true of them all.
 pub fn all_of<T>(results: Vec<Result<T, Error>>) -> anyhow::Result<Vec<T>> {
     let errors = || results.iter().filter_map(|result| result.as_ref().err());
-    let in_doubt = errors().find(|it| {
-        matches!(it, Error::OutcomeUnknown | Error::Unintelligible | Error::Unverifiable(_))
-    });
+    let in_doubt = errors().find(|it| matches!(it, Error::OutcomeUnknown | Error::Unintelligible));
     match (in_doubt, errors().find(|error| error.is_passing())) {
         (Some(error), _) => Err(error.clone().into()),
         (_, Some(error)) if results.iter().any(Result::is_ok) => {
@@ -71,7 +69,7 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         Some(
             Error::Overloaded | Error::Unavailable | Error::ClockUncertain | Error::Archive(_),
         ) => 4,
-        Some(Error::OutcomeUnknown | Error::Unintelligible | Error::Unverifiable(_)) => 5,
+        Some(Error::OutcomeUnknown | Error::Unintelligible) => 5,
         Some(Error::HistoryChanged(_)) => 3,
         Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Key, Op, Outcome, Record, Request, Response, Transaction, wire,
 };
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo,
@@ -57,8 +56,6 @@ impl Membership {
 pub struct AtomicBatch {
     transfers: Vec<Transfer>,
     digest: [u8; 16],
-    /// Its digest in stored format 6. Another batch can be crafted to share that.
-    old_digest: [u8; 16],
     transaction: Arc<Transaction>,
     /// Set if two of its transfers have one id, and share a debited account but not their payer, or if one
     /// has unreadable metadata. Such a batch cannot run. It can only be the retry of one that is stored.
@@ -77,8 +74,7 @@ impl AtomicBatch {
     pub fn new(transfers: Vec<Transfer>) -> Result<Self, Invalid> {
         check(&transfers)?;
         let ids: Vec<_> = transfers.iter().map(|it| keys::transfer(it.payer(), it.id())).collect();
-        let identities = identities(&transfers);
-        let (digest, old_digest) = (memo::digest(&identities), xxh3_128(&identities).to_le_bytes());
+        let digest = memo::digest(&identities(&transfers));
         let mut steps = vec![BTreeMap::new(); transfers.len()];
         let mut ops = Vec::new();
         for (parts, number) in by_row(&transfers).iter().zip(0..) {
@@ -98,7 +94,7 @@ impl AtomicBatch {
         ops.extend(transfers.iter().flat_map(Transfer::claims));
         let transaction = Arc::new(Transaction { id, memo, ops, scanned: None });
         let obstacle = clash(&transfers).or_else(|| unreadable(&transfers));
-        Ok(Self { transfers, digest, old_digest, transaction, obstacle })
+        Ok(Self { transfers, digest, transaction, obstacle })
     }
 
     /// The batch that `transaction` stands for, if its memos are to be believed.
@@ -129,8 +125,8 @@ impl AtomicBatch {
         }
     }
 
-    /// Reads the answer to [`Self::request`]. `None` if the batch was declined, or its record is of
-    /// format 6. Each transfer's [outcome](Self::decline) must then be looked up. It is a conflict if any transfer has an
+    /// Reads the answer to [`Self::request`]. `None` if the batch was declined. Each transfer's
+    /// [outcome](Self::decline) must then be looked up. It is a conflict if any transfer has an
     /// outcome that is not this batch's.
     pub fn receipts(&self, response: Response) -> Result<Option<Vec<Receipt>>, Error> {
         let record = match (response, &self.obstacle) {
@@ -139,28 +135,27 @@ impl AtomicBatch {
             (Response::IdTaken(_), _) => return Err(Error::IdConflict(Difference::Batch)),
             _ => return Err(Error::Unintelligible),
         };
-        let is_proved = self.check_owns(&record)? == self.digest;
+        self.check_owns(&record)?;
         let (timestamp, status) = (record.timestamp, Status::Committed);
         let receipts =
             self.transfers.iter().map(|it| Receipt { payer: it.payer(), timestamp, status });
-        Ok((is_proved && record.outcome == Outcome::Committed).then(|| receipts.collect()))
+        Ok((record.outcome == Outcome::Committed).then(|| receipts.collect()))
     }
 
     /// Reads the look-up of one of its transfers, once the batch is known to have an outcome.
     pub fn decline(&self, transfer: &Transfer, response: Response) -> Result<Receipt, Error> {
         match &response {
-            Response::Record(Some(record)) => self.check_owns(record).map(drop)?,
+            Response::Record(Some(record)) => self.check_owns(record)?,
             Response::Record(None) => return Err(Error::IdConflict(Difference::Batch)),
             _ => return Err(Error::Unintelligible),
         }
         transfer.receipt(response)
     }
 
-    /// Returns the digest that the record has.
-    fn check_owns(&self, record: &Record) -> Result<[u8; 16], Error> {
+    fn check_owns(&self, record: &Record) -> Result<(), Error> {
         let extras = memo::take_extras(&mut &record.memo[..]).or(Err(Error::Unintelligible))?;
         match extras.and_then(|it| it.batch) {
-            Some(it) if [self.digest, self.old_digest].contains(&it.digest) => Ok(it.digest),
+            Some(it) if it.digest == self.digest => Ok(()),
             _ => Err(Error::IdConflict(Difference::Batch)),
         }
     }
@@ -182,10 +177,9 @@ pub(crate) fn are_whole(mut transfers: Vec<Transfer>) -> bool {
         batch.map(|batch| (batch.digest, batch.place)).expect("it is one of a batch")
     };
     transfers.sort_by_key(membership);
-    transfers.chunk_by(|a, b| membership(a).0 == membership(b).0).all(|batch| {
-        let (identities, (digest, _)) = (identities(batch), membership(&batch[0]));
-        digest == memo::digest(&identities) || digest == xxh3_128(&identities).to_le_bytes()
-    })
+    transfers
+        .chunk_by(|a, b| membership(a).0 == membership(b).0)
+        .all(|batch| membership(&batch[0]).0 == memo::digest(&identities(batch)))
 }
 
 fn check(transfers: &[Transfer]) -> Result<(), Invalid> {

@@ -197,13 +197,9 @@ impl CrossCheck {
             }
             (parts.id, parts.has_commit) = (Some(key.clone()), true);
             parts.traces.is_general |= written.is_some();
-            match written {
-                Some(KeysWritten::Counted { count, read_others }) => {
-                    parts.traces.missing_keys += i64::from(count);
-                    parts.traces.read_other_keys |= read_others;
-                }
-                Some(KeysWritten::Unknown) => parts.traces.lacks_count = true,
-                None => {}
+            if let Some(KeysWritten { count, read_others }) = written {
+                parts.traces.missing_keys += i64::from(count);
+                parts.traces.read_other_keys |= read_others;
             }
             parts.traces.is_change |= is_change;
             parts.add_companions(&ops, batched, record);

@@ -1,6 +1,6 @@
 //! Why an operation has no answer. A decline is an answer, and is not here.
 
-use tally_types::{ArchiveFault, Denial, Failure, Timestamp};
+use tally_types::{ArchiveFault, Denial, Failure};
 
 use crate::AccountId;
 
@@ -86,13 +86,6 @@ pub enum Error {
     /// A node's answer makes no sense under this schema. The operation may have taken effect.
     #[error("the cluster's answer could not be understood")]
     Unintelligible,
-    /// A general transaction with this identity committed at this timestamp, and was then restored
-    /// from a backup of format 6. It may be this one, and a retry cannot tell either.
-    #[error(
-        "a transaction with this identity committed at {0}, but its record is of format 6, and \
-         cannot prove that it was this one; sending it again will not tell, so read its keys"
-    )]
-    Unverifiable(Timestamp),
 }
 
 impl Error {
@@ -107,9 +100,7 @@ impl Error {
             Self::Overloaded => "overloaded",
             Self::Unavailable | Self::Archive(_) => "unavailable",
             Self::ClockUncertain => "clock_uncertain",
-            Self::OutcomeUnknown | Self::Unintelligible | Self::Unverifiable(_) => {
-                "outcome_unknown"
-            }
+            Self::OutcomeUnknown | Self::Unintelligible => "outcome_unknown",
         }
     }
 

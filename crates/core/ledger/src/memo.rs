@@ -21,12 +21,6 @@ use crate::{
 /// Never a byte of text. What follows it in a memo is not the ledger's, but belongs to the general
 /// transaction that held the transfer.
 pub const END_OF_METADATA: u8 = 0xfe;
-/// The same in stored format 6, whose digests were XXH3.
-pub(crate) const OLD_END_OF_METADATA: u8 = 0xff;
-
-pub(crate) fn ends_metadata(byte: &u8) -> bool {
-    matches!(*byte, END_OF_METADATA | OLD_END_OF_METADATA)
-}
 
 /// Tells a retry from another request under the same id. Clients choose what is hashed, so the hash
 /// must be a cryptographic one.
@@ -68,7 +62,7 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Option<(Legs, &str)> {
         let currency = if named { decode_currency(&mut bytes)? } else { Currency::USD };
         legs.push(Leg { account: AccountId(account), amount, currency });
     }
-    let metadata = bytes.split(ends_metadata).next()?;
+    let metadata = bytes.split(|byte| *byte == END_OF_METADATA).next()?;
     Some((legs, str::from_utf8(metadata).ok()?))
 }
 

@@ -54,12 +54,9 @@ fn sha256(bytes: &[u8]) -> String {
     hex::encode(ring::digest::digest(&ring::digest::SHA256, bytes))
 }
 
-/// A manifest's checksum. From format 7 on, it covers the format's number too.
+/// A manifest's checksum, which covers the format's number too.
 fn checksum(format: u8, text: &str) -> String {
-    match format {
-        ..=6 => sha256(text.as_bytes()),
-        _ => sha256(format!("{format}{text}").as_bytes()),
-    }
+    sha256(format!("{format}{text}").as_bytes())
 }
 
 pub fn damaged(file: impl ToString, problem: &'static str) -> Error {

@@ -4,15 +4,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::user_keys::{Commit, Ending, KeyRange, keys};
 use tally_ledger::{AsOf, Error, Invalid, MAX_PAGE};
 use tally_types::{
-    DataRequest, Head, Order, Position, RangeRequest, Response, ScanKind, Scanned, Timestamp, When,
+    DataRequest, Order, Position, RangeRequest, Response, ScanKind, Scanned, Timestamp, When,
 };
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
 
 /// A page goes on into the next range only while it is smaller than this.
 const PAGE_BYTES: usize = 1 << 20;
-/// How many keys are read at once to verify a commit. The largest values then take a megabyte.
-const VERIFY_WINDOW: usize = 16;
 
 /// The start of a range of keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -120,26 +118,7 @@ impl<C: Cluster> Client<C> {
     /// Sends a commit. Idempotent: sending it again is how an unknown outcome is found out.
     pub async fn commit(&self, commit: &Commit) -> Result<Ending, Error> {
         let response = self.call(commit.request()).await.map_err(Error::at_picked_timestamp)?;
-        match commit.ending(response) {
-            Err(Error::Unverifiable(at)) => self.verify(commit, at).await,
-            ending => ending,
-        }
-    }
-
-    /// Compares `commit` with what was written at `at`.
-    async fn verify(&self, commit: &Commit, at: Timestamp) -> Result<Ending, Error> {
-        let mut reads =
-            stream::iter(commit.evidence()).map(|it| self.call(it)).buffered(VERIFY_WINDOW);
-        let mut heads = Vec::new();
-        while let Some(response) = reads.next().await {
-            // It may have committed, so no other error would be true.
-            let Ok(Response::Row { head, .. }) = response else {
-                return Err(Error::OutcomeUnknown);
-            };
-            // What one transaction wrote is bounded, but what others have written since is not.
-            heads.push(if head.written == at { head } else { Head::default() });
-        }
-        commit.verify(at, &heads)
+        commit.ending(response)
     }
 
     /// Returns once a range starts at `key`. It will not merge by itself.

@@ -59,7 +59,7 @@ pub enum Unfinished<E = Error> {
     #[error("{0}")]
     Failed(Error),
     /// It may have committed, or may yet. Do not run the closure again, but give this to
-    /// [`Client::commit`] until that returns an [`Ending`], or [`Error::Unverifiable`].
+    /// [`Client::commit`] until that returns an [`Ending`].
     #[error("the outcome is unknown; send the commit again")]
     InDoubt(Commit),
 }
@@ -133,9 +133,7 @@ impl<C: Runtime> Client<C> {
             Ok(Ending::Conflict) => Ok(None),
             Ok(Ending::Declined(receipt)) => Err(Unfinished::Declined(receipt)),
             Ok(Ending::Duplicate(timestamp)) => Err(Unfinished::Duplicate(timestamp)),
-            Err(Error::OutcomeUnknown | Error::Unintelligible | Error::Unverifiable(_)) => {
-                Err(Unfinished::InDoubt(commit))
-            }
+            Err(Error::OutcomeUnknown | Error::Unintelligible) => Err(Unfinished::InDoubt(commit)),
             Err(error) => Err(Unfinished::Failed(error)),
         }
     }

@@ -50,7 +50,7 @@ impl Exposure {
     /// after `counted_after`.
     pub(super) fn is_torn(&self, at: Timestamp, traces: Traces, counted_after: Timestamp) -> bool {
         let needs_action = traces.is_change && self.actions_after.is_some_and(|after| at > after);
-        let is_counted = at > counted_after && !traces.lacks_count;
+        let is_counted = at > counted_after;
         (needs_action && !traces.is_in_action_log) || (is_counted && traces.missing_keys != 0)
     }
 
@@ -64,11 +64,8 @@ impl Exposure {
         let may_rest_on_loss =
             traces.read_other_keys && self.reads_after.is_some_and(|after| after < at);
         // A deletion that lost its record leaves no trace. Any use of users' keys makes one possible.
-        self.keys_after.filter(|after| {
-            may_rest_on_loss
-                || (traces.is_general && *after < counted_after)
-                || (traces.lacks_count && *after < at)
-        })
+        self.keys_after
+            .filter(|after| may_rest_on_loss || (traces.is_general && *after < counted_after))
     }
 }
 
@@ -81,8 +78,6 @@ pub(super) struct Traces {
     pub missing_keys: i64,
     /// It read users' keys that it did not write.
     pub read_other_keys: bool,
-    /// A record of an older format, which does not say.
-    pub lacks_count: bool,
     pub is_change: bool,
     pub is_in_action_log: bool,
 }
@@ -104,14 +99,5 @@ mod tests {
             AFTER_10.is_torn(Timestamp(at), traces, Timestamp::MAX)
         };
         assert_eq!([(10, false), (11, false), (12, true)].map(lacks_row), [false, true, false]);
-    }
-
-    #[test]
-    fn a_record_without_a_count_is_in_doubt_if_it_is_late_enough_to_have_lost_keys() {
-        let traces =
-            Traces { is_general: true, lacks_count: true, missing_keys: -1, ..Traces::default() };
-        let doubt = |at| AFTER_10.doubt(Timestamp(at), traces, Timestamp::ZERO);
-        assert_eq!([10, 11].map(doubt), [None, Some(Timestamp(10))]);
-        assert!(!AFTER_10.is_torn(Timestamp(11), traces, Timestamp::ZERO));
     }
 }

@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use crate::{Error, Invalid, Receipt, Status, Transfer, metadata};
 use tally_types::{
-    Action, DataRequest, Expect, Head, Op, Outcome, Record, Request, Response, ScannedSpans,
-    Timestamp, Transaction, Value, When, wire,
+    Action, DataRequest, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp,
+    Transaction, Value, wire,
 };
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{memo, pointer, user_keys::keys};
 
 /// A record's memo ends with a mark and a digest, which tell a repeated commit from another that
 /// has the same identity. The mark is never part of a transfer's metadata, which comes before it.
-/// From stored format 9 on, another mark and the [number of keys written](keys_written) lie between.
+/// Another mark and the [number of keys written](keys_written) lie between.
 pub(crate) const DIGEST_SUFFIX_BYTES: usize = 17;
 /// Set in that number if the transaction scanned, or read a key that it did not write.
 const ONLY_READS: u16 = 1 << 15;
@@ -86,23 +85,7 @@ impl Commit {
         self.transfer.as_ref().map_or("", |transfer| transfer.metadata())
     }
 
-    fn user_ops(&self) -> impl Iterator<Item = &Op> {
-        self.transaction.ops.iter().filter(|op| keys::parse_row(&op.key).is_some())
-    }
-
-    /// Whether a record of stored format 6 has its digest. Another transaction can be crafted to
-    /// share that.
-    fn has_old_digest(&self, record: &Record) -> bool {
-        let Transaction { id, scanned, .. } = &*self.transaction;
-        let ops = Vec::from_iter(self.user_ops());
-        let digest = xxh3_128(&wire::encode(&(ops, scanned))).to_le_bytes();
-        let rest = record.memo.strip_suffix(&digest);
-        rest.is_some_and(|it| it.ends_with(&[memo::OLD_END_OF_METADATA]))
-            && may_have_written(id, record)
-    }
-
-    /// Reads the answer to [`Self::request`]. After [`Error::Unverifiable`], the
-    /// [evidence](Self::evidence) may still tell.
+    /// Reads the answer to [`Self::request`].
     pub fn ending(&self, response: Response) -> Result<Ending, Error> {
         metadata::refuse_if_new(&response, self.metadata())?;
         let record = &match (response, &self.transfer) {
@@ -115,13 +98,8 @@ impl Commit {
         let own = &self.transaction;
         let is_own = !is_general(own)
             || record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..]);
-        let ending = if is_own {
-            Ok(Ending::Committed(record.timestamp))
-        } else if self.has_old_digest(record) {
-            Err(Error::Unverifiable(record.timestamp))
-        } else {
-            Ok(Ending::Duplicate(record.timestamp))
-        };
+        let at = record.timestamp;
+        let ending = Ok(if is_own { Ending::Committed(at) } else { Ending::Duplicate(at) });
         match &self.transfer {
             Some(transfer) => transfer.receipt(response).and_then(|receipt| match receipt.status {
                 Status::Committed => ending,
@@ -130,34 +108,6 @@ impl Commit {
             None if record.outcome == Outcome::Committed => ending,
             None => Err(Error::Unintelligible),
         }
-    }
-
-    /// A read of each of its keys, for [`Self::verify`].
-    pub fn evidence(&self) -> Vec<DataRequest> {
-        let read = |op: &Op| DataRequest::Read { key: op.key.clone(), when: When::Now };
-        self.user_ops().map(read).collect()
-    }
-
-    /// Tells whether it is the transaction that committed at `at`, from the answers to
-    /// [`Self::evidence`], in order.
-    ///
-    /// A restore keeps only each key's last version. So this proves a write only until its key is
-    /// written again, and never that what was read was still true at `at`.
-    pub fn verify(&self, at: Timestamp, heads: &[Head]) -> Result<Ending, Error> {
-        let ops = Vec::from_iter(self.user_ops());
-        let mut is_proved = heads.len() == ops.len() && self.transaction.scanned.is_none();
-        for (op, head) in ops.into_iter().zip(heads) {
-            let is_same = match (&op.action, &head.row) {
-                (Action::Put { value, .. }, Some(row)) => *value == row.value,
-                (Action::Delete, None) => true,
-                _ => false,
-            };
-            if head.written == at && !is_same {
-                return Ok(Ending::Duplicate(at));
-            }
-            is_proved &= head.written == at && op.expect == Expect::Anything;
-        }
-        if is_proved { Ok(Ending::Committed(at)) } else { Err(Error::Unverifiable(at)) }
     }
 }
 
@@ -169,17 +119,16 @@ pub fn may_have_written(key: &[u8], record: &Record) -> bool {
 
 /// How many users' keys a general transaction put or deleted. Each got a version at its timestamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum KeysWritten {
-    /// With whether it read others, which leaves no version.
-    Counted { count: u16, read_others: bool },
-    /// Its record is older than stored format 9.
-    Unknown,
+pub(crate) struct KeysWritten {
+    pub count: u16,
+    /// Whether it read others, which leaves no version.
+    pub read_others: bool,
 }
 
 /// `None` unless this is the record of a general transaction that committed.
 pub(crate) fn keys_written(key: &[u8], record: &Record) -> Option<KeysWritten> {
     let (rest, suffix) = record.memo.split_at(record.memo.len().checked_sub(DIGEST_SUFFIX_BYTES)?);
-    if record.outcome != Outcome::Committed || !memo::ends_metadata(&suffix[0]) {
+    if record.outcome != Outcome::Committed || suffix[0] != crate::END_OF_METADATA {
         return None;
     }
     // The same byte can lie there by chance. Only the mark has a transfer's whole memo before it.
@@ -188,13 +137,9 @@ pub(crate) fn keys_written(key: &[u8], record: &Record) -> Option<KeysWritten> {
         None if key.first() == Some(&keys::RECORD_PREFIX) => rest,
         None => return None,
     };
-    Some(match *between {
-        [_mark, low, high] => {
-            let both = u16::from_le_bytes([low, high]);
-            KeysWritten::Counted { count: both & !ONLY_READS, read_others: both & ONLY_READS != 0 }
-        }
-        _ => KeysWritten::Unknown,
-    })
+    let [_mark, low, high] = *between else { return None };
+    let both = u16::from_le_bytes([low, high]);
+    Some(KeysWritten { count: both & !ONLY_READS, read_others: both & ONLY_READS != 0 })
 }
 
 /// Whether a transaction touches users' keys, and not only the ledger's. Only claims come after

@@ -4,5 +4,4 @@ mod batches;
 mod nodes;
 mod operations;
 mod pool;
-mod restored_commits;
 mod streams;

@@ -97,9 +97,7 @@ impl From<Error> for Problem {
             Error::Unavailable | Error::ClockUncertain | Error::Archive(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, None)
             }
-            Error::OutcomeUnknown | Error::Unintelligible | Error::Unverifiable(_) => {
-                (StatusCode::GATEWAY_TIMEOUT, None)
-            }
+            Error::OutcomeUnknown | Error::Unintelligible => (StatusCode::GATEWAY_TIMEOUT, None),
         };
         Self { field, ..Self::new(status, error.code(), &error) }
     }
