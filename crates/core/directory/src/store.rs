@@ -101,7 +101,7 @@ impl Row {
 
     fn decode(value: &Value) -> Self {
         let stored = versioned::decode::<Stored, format9::Stored>(value);
-        let stored = stored.expect("only directory leaders write the directory's rows");
+        let stored = stored.expect(tally_types::wire::ANOTHER_FORMAT);
         Self { stored, value: value.clone() }
     }
 }

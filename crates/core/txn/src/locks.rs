@@ -135,7 +135,7 @@ impl Locks {
             let first = table.names.len() as u64;
             table.segments.push(SegmentSummary { first, current: 0, bytes: segment.len() });
             for change in Decoder::new(segment) {
-                let (change, bytes) = change.expect("a leader encoded it");
+                let (change, bytes) = change.expect(tally_types::wire::ANOTHER_FORMAT);
                 table.apply(change, bytes);
             }
         }

@@ -22,6 +22,9 @@ pub enum Malformed {
     Format(u8),
 }
 
+/// What a node says as it stops, if a log entry, a row or a snapshot does not decode.
+pub const ANOTHER_FORMAT: &str = "stored data is of another format, and not damaged";
+
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::new();

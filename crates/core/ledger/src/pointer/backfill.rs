@@ -128,3 +128,13 @@ fn debited_jointly(transaction: &Transaction) -> Vec<AccountId> {
     accounts.dedup();
     accounts
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::newly_stored::<Progress>("backfill-progress");
+    }
+}

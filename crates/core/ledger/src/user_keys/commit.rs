@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::{Error, Invalid, Receipt, Status, Transfer, metadata};
 use tally_types::{
-    Action, DataRequest, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp,
-    Transaction, Value, wire,
+    Action, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp, Transaction, Value,
+    wire,
 };
 
 use crate::{memo, pointer, user_keys::keys};

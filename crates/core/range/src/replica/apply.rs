@@ -35,14 +35,14 @@ impl Replica {
             }
             self.state.applied = LogPoint { index: entry.index, term: entry.term };
             if is_member_change {
-                let promised = wire::decode(&entry.context).expect("a leader encoded it");
+                let promised = wire::decode(&entry.context).expect(wire::ANOTHER_FORMAT);
                 self.state.set_members(&self.group.apply_member_change(&entry), promised);
                 if !self.descriptor().members().any(|member| member == host.id) {
                     self.group.sync_commit(host);
                     return ControlFlow::Break(Event::Obsolete);
                 }
             } else if !data.is_empty() {
-                let command = Command::decode(&data).expect("a leader encoded it");
+                let command = Command::decode(&data).expect(wire::ANOTHER_FORMAT);
                 self.apply_command(command, host, &may_absorb)?;
             }
             // An effect may wait for any of a command's entries. If the fragments were dropped, the

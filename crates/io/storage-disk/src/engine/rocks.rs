@@ -196,6 +196,10 @@ impl BlockStore for RocksStore {
 
 /// The engine's newest manifest, read without writing to any file.
 pub fn peek_at_manifest(dir: &Path) -> Result<Option<Vec<u8>>> {
+    // Even a read-only open would make the folder.
+    if !dir.try_exists().map_err(io_error)? {
+        return Ok(None);
+    }
     let family = ColumnFamilyDescriptor::new(DEFAULT_COLUMN_FAMILY_NAME, family_options());
     let db = DB::open_cf_descriptors_read_only(&database_options()?, dir, [family], false);
     let db = db.map_err(engine_error)?;

@@ -140,8 +140,8 @@ impl Receiver {
         let is_awaited =
             |next: &&mut IncomingSnapshot| next.number == number && next.asked.is_some();
         let Some(incoming) = self.0.get_mut(&key).filter(is_awaited) else { return };
-        let both = incoming.own.zip(RangeState::decode(&state).ok());
-        let Some((own, theirs)) = both.filter(|(own, theirs)| own.applied == theirs.applied) else {
+        let theirs = RangeState::decode(&state).expect(tally_types::wire::ANOTHER_FORMAT);
+        let Some(own) = incoming.own.filter(|own| own.applied == theirs.applied) else {
             return self.0.remove(&key).expect("it was just seen").abandon(key, context);
         };
         (incoming.number, incoming.asked, incoming.state) = (number + 1, None, Some(state));
@@ -226,7 +226,9 @@ impl Receiver {
         incoming.release_own(context);
         context.tell(from, id, SnapshotStep::End);
         let state = match incoming.state {
-            Some(state) if staged => RangeState::decode(&state).ok(),
+            Some(state) if staged => {
+                Some(RangeState::decode(&state).expect(tally_types::wire::ANOTHER_FORMAT))
+            }
             _ => None,
         };
         if state.is_none() {
