@@ -41,7 +41,8 @@ pub struct ClusterArgs {
     pub token: Option<Token>,
     /// Fail unless the books have this history, which `status` shows. It lets a moment lie in the
     /// gap that a restore or a recovery has left
-    #[arg(long, global = true, env = "TALLYDB_HISTORY", value_name = "ID")]
+    #[arg(id = "history_id", long = "history-id", global = true)]
+    #[arg(env = "TALLYDB_HISTORY", value_name = "ID")]
     #[arg(help_heading = "Cluster")]
     pub history: Option<String>,
 }

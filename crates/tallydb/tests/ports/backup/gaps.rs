@@ -172,8 +172,8 @@ fn a_read_in_the_gap_must_name_its_history() {
     assert_eq!(read.unwrap().value.unwrap().balance, 0);
 
     assert_eq!(new.run(&format!("audit --at {lost}")).unwrap_err().0, NO);
-    new.run(&format!("audit --at {lost} --history {history}")).unwrap();
-    assert_eq!(new.run(&format!("account open 9 --history {parent}")).unwrap_err().0, NO);
+    new.run(&format!("audit --at {lost} --history-id {history}")).unwrap();
+    assert_eq!(new.run(&format!("account open 9 --history-id {parent}")).unwrap_err().0, NO);
     new.get("/v1/accounts/9").expect(404);
 }
 
