@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -16,18 +17,19 @@ import (
 type access struct {
 	tls   *tls.Config // nil unless it is secure
 	admin string
+	named atomic.Value // the id of the history that requests name, if they do
 	http  *http.Client // never sends a POST twice, so one call is one attempt
 	grpc  sync.Map     // connections, by address
 
 	mu        sync.Mutex
-	exchanges map[[2]string]*exchange // by address and token
+	exchanges map[[3]string]*exchange // by address, token and history
 }
 
 var accesses sync.Map // by address
 
 // Introduce says how to reach a cluster's ports: in the clear, or given an authority, over TLS.
 func Introduce(addresses []string, caFile, admin string) error {
-	a := &access{admin: admin, exchanges: map[[2]string]*exchange{}}
+	a := &access{admin: admin, exchanges: map[[3]string]*exchange{}}
 	if caFile != "" {
 		pem, err := os.ReadFile(caFile)
 		if err != nil {
@@ -55,6 +57,20 @@ func (a *access) scheme() string {
 	return "http://"
 }
 
+// HistoryHeader has the id of a history. Every reply names its own, and a request may name the one that it is meant for.
+const HistoryHeader = "tallydb-history"
+
+// SQLHistoryChanged is the SQLSTATE of `history_changed`.
+const SQLHistoryChanged = "72000"
+
+// NameHistory has every later request to the node's cluster name a history, or with "", none.
+func (n Node) NameHistory(id string) { accessTo(string(n)).named.Store(id) }
+
+func (a *access) history() string {
+	id, _ := a.named.Load().(string)
+	return id
+}
+
 // Admin is the token that requests show unless told otherwise.
 func (n Node) Admin() string { return accessTo(string(n)).admin }
 
@@ -70,7 +86,13 @@ func OpenSession(address, token string) (Session, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), LongDeadline)
 	defer cancel()
 	conn, err := pgconn.ConnectConfig(ctx, config)
-	return Session{conn}, err
+	session := Session{conn}
+	if id := accessTo(address).history(); err == nil && id != "" {
+		if _, err = session.Query(fmt.Sprintf("SET tallydb.history = '%s'", id)); err != nil {
+			session.Close()
+		}
+	}
+	return session, err
 }
 
 // Query returns the rows of one statement as text, with "" for null.

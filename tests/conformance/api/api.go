@@ -75,6 +75,9 @@ func (n Node) sendAs(token, method, path string, body []byte) Reply {
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
+	if id := access.history(); id != "" {
+		request.Header.Set(HistoryHeader, id)
+	}
 	response, err := access.http.Do(request)
 	if err != nil {
 		return Reply{Err: err}

@@ -62,6 +62,8 @@ func DialSlowly(address string) *grpc.ClientConn {
 	return dial(address, grpc.WithInitialWindowSize(1<<16), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<26)))
 }
 
+const resolver = "passthrough:///"
+
 func dial(address string, options ...grpc.DialOption) *grpc.ClientConn {
 	a, transport := accessTo(address), insecure.NewCredentials()
 	if a.tls != nil {
@@ -70,7 +72,7 @@ func dial(address string, options ...grpc.DialOption) *grpc.ClientConn {
 	const redial = 200 * time.Millisecond
 	options = append(options, grpc.WithTransportCredentials(transport), grpc.WithNoProxy(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: redial, Multiplier: 1, MaxDelay: redial}, MinConnectTimeout: Deadline}))
-	conn, err := grpc.NewClient("passthrough:///"+address, options...)
+	conn, err := grpc.NewClient(resolver+address, options...)
 	if err != nil {
 		panic(err)
 	}
@@ -81,7 +83,7 @@ var grpcStatusOf = map[string]codes.Code{
 	"invalid": codes.InvalidArgument, "too_large": codes.OutOfRange, "not_found": codes.NotFound,
 	"id_conflict": codes.AlreadyExists, "overloaded": codes.ResourceExhausted, "unavailable": codes.Unavailable,
 	"clock_uncertain": codes.Unavailable, "outcome_unknown": codes.DeadlineExceeded,
-	"unauthenticated": codes.Unauthenticated, "forbidden": codes.PermissionDenied,
+	"unauthenticated": codes.Unauthenticated, "forbidden": codes.PermissionDenied, "history_changed": codes.FailedPrecondition,
 }
 
 // Aborted stands for a transaction's conflict, which HTTP does not have.
@@ -96,7 +98,7 @@ func Call(address, token, name string, body any) Reply {
 	defer cancel()
 	defer time.AfterFunc(Deadline, cancel).Stop()
 	var trailer metadata.MD
-	err := connect(address).Invoke(bearing(ctx, token), pathOf(method), request, response, grpc.Trailer(&trailer))
+	err := connect(address).Invoke(bearing(naming(ctx, address), token), pathOf(method), request, response, grpc.Trailer(&trailer))
 	switch {
 	case err == nil:
 		return answerReply(response)
@@ -135,6 +137,13 @@ func bearing(ctx context.Context, token string) context.Context {
 		return ctx
 	}
 	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+}
+
+func naming(ctx context.Context, address string) context.Context {
+	if id := accessTo(address).history(); id != "" {
+		return metadata.AppendToOutgoingContext(ctx, HistoryHeader, id)
+	}
+	return ctx
 }
 
 func answerReply(response *dynamicpb.Message) Reply {

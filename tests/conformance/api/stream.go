@@ -30,7 +30,7 @@ func OpenStreamOn(conn *grpc.ClientConn, token, name string, headers ...string) 
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(context.Background(), headers...))
 	defer time.AfterFunc(Deadline, cancel).Stop()
 	kind := &grpc.StreamDesc{ServerStreams: true, ClientStreams: method.IsStreamingClient()}
-	stream, err := conn.NewStream(bearing(ctx, token), kind, pathOf(method))
+	stream, err := conn.NewStream(bearing(naming(ctx, conn.Target()[len(resolver):]), token), kind, pathOf(method))
 	if err != nil {
 		cancel()
 	}
@@ -91,7 +91,8 @@ func Exchange(address, token, call string, body any) Reply {
 }
 
 func exchangeWith(address, token string) (*exchange, error) {
-	a, key := accessTo(address), [2]string{address, token}
+	a := accessTo(address)
+	key := [3]string{address, token, a.history()}
 	a.mu.Lock()
 	e := a.exchanges[key]
 	a.mu.Unlock()

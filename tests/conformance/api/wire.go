@@ -156,7 +156,7 @@ type Problem struct {
 
 var statusOf = map[string]int{
 	"invalid": 400, "unauthenticated": 401, "forbidden": 403,
-	"not_found": 404, "method_not_allowed": 405, "id_conflict": 409, "too_large": 413,
+	"not_found": 404, "method_not_allowed": 405, "id_conflict": 409, "history_changed": 410, "too_large": 413,
 	"overloaded": 429, "unavailable": 503, "clock_uncertain": 503, "outcome_unknown": 504,
 }
 

@@ -24,8 +24,8 @@ func changes(some ...history.Change) []history.Change { return some }
 
 // judged checks a last reading and one more page, once an edit has been made to them.
 func judged(edit func(final, page *Op)) check.Violations {
-	final := Op{history.Attempt{Call: 40, Result: history.Answered}, "HTTP", whole(0, 10), Page{changes(opened, a, b, c, d), 40}, true, 0}
-	page := Op{history.Attempt{Call: 25, Result: history.Answered}, "HTTP", whole(5, 10), Page{changes(a, b, c), 25}, false, 0}
+	final := Op{history.Attempt{Call: 40, Result: history.Answered}, "HTTP", whole(0, 10), Page{changes(opened, a, b, c, d), 40}, true, 0, false}
+	page := Op{history.Attempt{Call: 25, Result: history.Answered}, "HTTP", whole(5, 10), Page{changes(a, b, c), 25}, false, 0, false}
 	edit(&final, &page)
 	found, _ := Check([]Op{final, page}, commits, openings)
 	return found
@@ -33,11 +33,12 @@ func judged(edit func(final, page *Op)) check.Violations {
 
 func TestSoundPagesPass(t *testing.T) {
 	for name, edit := range map[string]func(final, page *Op){
-		"a page":                 func(_, _ *Op) {},
-		"a span":                 func(_, page *Op) { page.Last, page.Changes = 1, changes(a, c) },
-		"a batch over the limit": func(_, page *Op) { page.Limit = 2 },
-		"a long poll":            func(_, page *Op) { page.WaitMs, page.Page = 1, Page{changes(a), 10} },
-		"a restored cluster":     func(_, page *Op) { page.Restored, page.Through, page.Call = 20, 99, 99 },
+		"a page":                       func(_, _ *Op) {},
+		"a span":                       func(_, page *Op) { page.Last, page.Changes = 1, changes(a, c) },
+		"a batch over the limit":       func(_, page *Op) { page.Limit = 2 },
+		"a page that runs on in a gap": func(_, page *Op) { page.Limit, page.HasGap = 1, true },
+		"a long poll":                  func(_, page *Op) { page.WaitMs, page.Page = 1, Page{changes(a), 10} },
+		"a restored cluster":           func(_, page *Op) { page.Restored, page.Through, page.Call = 20, 99, 99 },
 	} {
 		if found := judged(edit); len(found) > 0 {
 			t.Errorf("%s: %v", name, found)

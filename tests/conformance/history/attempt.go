@@ -41,7 +41,10 @@ func (r *Recorder) Try(node int, answer any, send func() api.Reply) Attempt {
 	a := Attempt{Node: node, Call: r.Now()}
 	reply := send()
 	a.Return = r.Now()
-	if a.Result = classify(reply, answer); a.Result != Answered {
+	if a.Result = classify(reply, answer); reply.Status == http.StatusGone {
+		a.Result = r.OfChangedHistory(a.Call)
+	}
+	if a.Result != Answered {
 		a.Detail = reply.String()
 	}
 	return a
@@ -97,6 +100,8 @@ func (r *Recorder) TrySQL(node int, run func() error) Attempt {
 		a.Result = Unknown
 	case strings.HasPrefix(refusal.Code, "57P"):
 		a.Result = Refused
+	case refusal.Code == api.SQLHistoryChanged:
+		a.Result = r.OfChangedHistory(a.Call)
 	case strings.HasPrefix(refusal.Code, "28") || refusal.Code == "42501":
 		a.Result = Denied
 	default:

@@ -4,8 +4,10 @@ package history
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallydb/conformance/api"
@@ -88,6 +90,26 @@ type Recorder struct {
 	began time.Time
 	mu    sync.Mutex
 	ops   []Op
+
+	changing atomic.Int64 // until when a request may begin that gets `history_changed`
+}
+
+// ChangeHistory says that the cluster is about to be recovered. Until the result is called, its clients cannot
+// be expected to name the new history, so `history_changed` is a refusal like any other. At other times it is malformed.
+func (r *Recorder) ChangeHistory() (named func()) {
+	r.changing.Store(math.MaxInt64)
+	return func() { r.changing.Store(int64(r.Now())) }
+}
+
+// HasGap says whether a recovery has begun.
+func (r *Recorder) HasGap() bool { return r.changing.Load() != 0 }
+
+// OfChangedHistory is the result of a request that began at a moment, and got `history_changed`.
+func (r *Recorder) OfChangedHistory(call time.Duration) Result {
+	if int64(call) <= r.changing.Load() {
+		return Refused
+	}
+	return Malformed
 }
 
 func NewRecorder() *Recorder { return &Recorder{began: time.Now()} }

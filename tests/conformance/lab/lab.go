@@ -7,6 +7,7 @@ package lab
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -32,8 +33,9 @@ type Node struct {
 type Lab struct {
 	Binary, Dir string
 
-	mu   sync.Mutex
-	file file
+	mu    sync.Mutex
+	file  file
+	named string // the history that clients name
 }
 
 // A file is lab.json.
@@ -93,7 +95,7 @@ func (l *Lab) TryWith(environment []string, verb string, args ...any) error {
 	command := exec.CommandContext(ctx, l.Binary, words...)
 	command.Env = append(os.Environ(), environment...)
 	output, err := command.CombinedOutput()
-	if unread := l.read(verb == "up" || verb == "add"); err == nil {
+	if unread := l.read(verb == "up" || verb == "add" || verb == "recover"); err == nil {
 		return unread
 	}
 	return fmt.Errorf("%s: %w: %s", strings.Join(words, " "), err, output)
@@ -111,6 +113,7 @@ func (l *Lab) read(newAddresses bool) error {
 	if err == nil {
 		l.mu.Lock()
 		l.file = file
+		file.Nodes[0].HTTP.NameHistory(l.named)
 		l.mu.Unlock()
 	}
 	return err
@@ -122,6 +125,26 @@ func (f file) introduce() error {
 		addresses = append(addresses, string(node.HTTP), node.GRPC, node.PG)
 	}
 	return api.Introduce(addresses, f.CA, f.Tokens["admin"])
+}
+
+// NameHistory has every later request name a history, or with "", none.
+func (l *Lab) NameHistory(id string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.named = id
+	l.file.Nodes[0].HTTP.NameHistory(id)
+}
+
+// History is the id that a node names when it answers a read.
+func (n Node) History() (id string) {
+	Await("a reply that names its history", func() error {
+		reply := n.HTTP.Post("/v1/audits", "{}")
+		if id = reply.Header.Get(api.HistoryHeader); !reply.OK() || id == "" {
+			return errors.New(reply.String())
+		}
+		return nil
+	})
+	return id
 }
 
 // Token is the lab's own for a role, or "" if it is not secure.

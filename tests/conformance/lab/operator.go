@@ -3,7 +3,6 @@ package lab
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -77,25 +76,6 @@ func (l *Lab) Rename(name string) {
 // StartAs starts a dead node outside the lab, with another cluster's name in its file. It has to be killed.
 func (l *Lab) StartAs(id int, name, dataDir string) (started Node, kill func()) {
 	return l.launch(l.Node(id), "--cluster", name, "--data-dir", dataDir)
-}
-
-// StartWith starts a dead node with more flags, this once. `lab up` could do that only for a cluster that then serves.
-func (l *Lab) StartWith(node int, flags ...string) {
-	l.setFlags(flags)
-	defer l.setFlags([]string{})
-	l.Run("start", node)
-}
-
-func (l *Lab) setFlags(flags []string) {
-	path, fields := filepath.Join(l.Dir, "lab.json"), map[string]json.RawMessage{}
-	text, err := os.ReadFile(path)
-	Must(err)
-	Must(json.Unmarshal(text, &fields))
-	fields["flags"], err = json.Marshal(flags)
-	Must(err)
-	text, err = json.Marshal(fields)
-	Must(err)
-	Must(os.WriteFile(path, text, 0o644))
 }
 
 // StartInVain starts a dead node with an HTTP port that is taken, so that it has to exit. It returns what the node logged.

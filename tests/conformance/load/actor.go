@@ -141,7 +141,7 @@ func (a *actor) trade(size int) {
 		case roll < 30:
 			to = a.Base + Merchant
 		case roll < 50:
-			from = a.Base + mint
+			from = a.Base + Mint
 		case roll < 55:
 			from, amount = a.Base+Merchant, 12*amount
 		case roll < 58:
@@ -155,7 +155,7 @@ func (a *actor) trade(size int) {
 }
 
 func (a *actor) watchMarket() {
-	accounts := []uint64{a.Base + Merchant, a.Base + mint, a.Base + newcomers + a.opened.Load()}
+	accounts := []uint64{a.Base + Merchant, a.Base + Mint, a.Base + newcomers + a.opened.Load()}
 	a.read(append(accounts, a.market[a.Intn(marketSize):]...))
 }
 

@@ -33,7 +33,7 @@ func (c client) send(op *history.Op, path string, body any) (reply api.Reply) {
 }
 
 // classify sets the operation's result, and decodes the answer if there is one.
-func classify(op *history.Op, reply api.Reply, answer any) {
+func (c client) classify(op *history.Op, reply api.Reply, answer any) {
 	var err error
 	switch {
 	case reply.NeverSent():
@@ -47,14 +47,14 @@ func classify(op *history.Op, reply api.Reply, answer any) {
 	default:
 		var problem api.Problem
 		problem, err = reply.Problem()
-		op.Result, op.Detail = resultOf(op, problem), problem.Code
+		op.Result, op.Detail = c.resultOf(op, problem), problem.Code
 	}
 	if err != nil || op.Result == history.Malformed {
 		op.Result, op.Detail = history.Malformed, reply.String()
 	}
 }
 
-func resultOf(op *history.Op, problem api.Problem) history.Result {
+func (c client) resultOf(op *history.Op, problem api.Problem) history.Result {
 	switch {
 	case problem.Status == http.StatusNotFound && op.Kind == history.Lookup:
 		return history.Missing
@@ -62,6 +62,8 @@ func resultOf(op *history.Op, problem api.Problem) history.Result {
 		return history.Conflict
 	case problem.Status == http.StatusTooManyRequests || problem.Status == http.StatusServiceUnavailable:
 		return history.Refused
+	case problem.Status == http.StatusGone:
+		return c.History.OfChangedHistory(op.Call)
 	case problem.Status == http.StatusGatewayTimeout:
 		return history.Unknown
 	}
@@ -69,7 +71,7 @@ func resultOf(op *history.Op, problem api.Problem) history.Result {
 }
 
 func (c client) do(op history.Op, path string, body, answer any) history.Op {
-	classify(&op, c.send(&op, path, body), answer)
+	c.classify(&op, c.send(&op, path, body), answer)
 	return c.History.Add(op)
 }
 
@@ -86,7 +88,7 @@ func attemptAt(transfer api.Transfer) history.Op {
 func (c client) transfer(transfer api.Transfer) history.Op {
 	op := attemptAt(transfer)
 	reply := c.send(&op, "/v1/transfers", transfer)
-	classify(&op, reply, op.Receipt)
+	c.classify(&op, reply, op.Receipt)
 	if op.Result == history.Answered && op.Receipt.Committed() != reply.OK() {
 		op.Result, op.Detail = history.Malformed, reply.String()
 	}
@@ -97,7 +99,7 @@ func (c client) transfer(transfer api.Transfer) history.Op {
 func (c client) batch(transfers []api.Transfer) {
 	whole := history.Op{Kind: history.Transfer}
 	var answer struct{ Results []json.RawMessage }
-	classify(&whole, c.send(&whole, "/v1/transfers/batch", map[string]any{"transfers": transfers}), &answer)
+	c.classify(&whole, c.send(&whole, "/v1/transfers/batch", map[string]any{"transfers": transfers}), &answer)
 	if whole.Result == history.Answered && len(answer.Results) != len(transfers) {
 		whole.Result, whole.Detail = history.Malformed, "the wrong number of results"
 	}
@@ -108,7 +110,7 @@ func (c client) batch(transfers []api.Transfer) {
 			var problem api.Problem
 			op.Result, op.Detail = history.Malformed, string(answer.Results[i])
 			if json.Unmarshal(answer.Results[i], &problem) == nil && problem.Documented() {
-				op.Result, op.Detail = resultOf(&op, problem), problem.Code
+				op.Result, op.Detail = c.resultOf(&op, problem), problem.Code
 			}
 		}
 		c.History.Add(op)
@@ -118,7 +120,7 @@ func (c client) batch(transfers []api.Transfer) {
 func (c client) lookup(identity api.Identity) history.Op {
 	var record api.Record
 	op := history.Op{Kind: history.Lookup, Identity: &identity, Receipt: &record.Receipt}
-	classify(&op, c.send(&op, identity.Path(), nil), &record)
+	c.classify(&op, c.send(&op, identity.Path(), nil), &record)
 	op.Legs = record.Legs
 	return c.History.Add(op)
 }
@@ -142,7 +144,7 @@ func (c client) account(id uint64) history.Op {
 		Balance, Timestamp int64  `json:",string"`
 	}
 	op := history.Op{Kind: history.Balances, Accounts: []uint64{id}}
-	classify(&op, c.send(&op, fmt.Sprint("/v1/accounts/", id), nil), &answer)
+	c.classify(&op, c.send(&op, fmt.Sprint("/v1/accounts/", id), nil), &answer)
 	op.Snapshot = &api.Snapshot{Timestamp: answer.Timestamp, Balances: []api.Balance{{Account: answer.ID, Balance: &answer.Balance}}}
 	return c.History.Add(op)
 }
@@ -173,7 +175,7 @@ func (c client) audit(at int64) history.Op {
 // clock reads the node's interval. One that the lab has ordered to be wrong is left out, and is zero.
 func (c client) clock() history.Op {
 	op := history.Op{Kind: history.Clock, Interval: new(api.Interval)}
-	classify(&op, c.send(&op, "/v1/clock", nil), op.Interval)
+	c.classify(&op, c.send(&op, "/v1/clock", nil), op.Interval)
 	if c.clockLiedSince(c.node, op.Call) {
 		return history.Op{Kind: history.Clock, Interval: new(api.Interval)}
 	}
@@ -183,7 +185,7 @@ func (c client) clock() history.Op {
 func (c client) ranges() history.Op {
 	var answer struct{ Ranges []api.Range }
 	op := history.Op{Kind: history.Ranges}
-	classify(&op, c.send(&op, "/v1/ranges", nil), &answer)
+	c.classify(&op, c.send(&op, "/v1/ranges", nil), &answer)
 	op.Ranges = answer.Ranges
 	return c.History.Add(op)
 }

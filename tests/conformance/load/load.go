@@ -28,7 +28,7 @@ const (
 
 	groupCount = 12
 	marketSize = 200
-	mint       = 500 // the market's source of money
+	Mint       = 500 // the market's source of money
 	Merchant   = 2500
 	euros      = 3500
 	newcomers  = 1_000_000 // from here up, accounts are opened under load
@@ -70,7 +70,7 @@ func New(cluster *lab.Lab, seed int64, base uint64) *Load {
 }
 
 func (l *Load) accounts() []api.Account {
-	all := []api.Account{{ID: l.Base + mint, AllowNegative: true}, {ID: l.Base + Merchant}, {ID: l.Base + euros, Currency: "EUR"}}
+	all := []api.Account{{ID: l.Base + Mint, AllowNegative: true}, {ID: l.Base + Merchant}, {ID: l.Base + euros, Currency: "EUR"}}
 	for _, group := range l.Groups {
 		for member, id := range group {
 			all = append(all, api.Account{ID: id, AllowNegative: member == 0})
@@ -152,7 +152,7 @@ func (l *Load) Flood(node int) {
 }
 
 func (l *Load) acrossBands() api.Transfer {
-	transfer := api.Transfer{ID: l.newID(), Legs: []api.Leg{{Account: l.Base + mint, Amount: -int64(Bands)}}}
+	transfer := api.Transfer{ID: l.newID(), Legs: []api.Leg{{Account: l.Base + Mint, Amount: -int64(Bands)}}}
 	for _, id := range l.market[:Bands] {
 		transfer.Legs = append(transfer.Legs, api.Leg{Account: id, Amount: 1})
 	}

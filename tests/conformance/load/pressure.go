@@ -74,7 +74,7 @@ func (l *Load) openCrowd() {
 	if l.crowd != nil {
 		return
 	}
-	funding := api.Transfer{ID: l.newID(), Legs: []api.Leg{{Account: l.Base + mint, Amount: -crowdSize * crowdFunds}}}
+	funding := api.Transfer{ID: l.newID(), Legs: []api.Leg{{Account: l.Base + Mint, Amount: -crowdSize * crowdFunds}}}
 	for i := 0; i < crowdSize; i++ {
 		id := l.Base + uint64(i%Bands*BandWidth+crowdFirst+i)
 		l.crowd, funding.Legs = append(l.crowd, id), append(funding.Legs, api.Leg{Account: id, Amount: crowdFunds})
@@ -167,7 +167,7 @@ func (l *Load) Steady(duration time.Duration) (attempts []history.Op) {
 		time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
 		batch := make([]api.Transfer, 20)
 		for j := range batch {
-			batch[j] = l.Payment(l.Base+mint, l.Base+Merchant, 1)
+			batch[j] = l.Payment(l.Base+Mint, l.Base+Merchant, 1)
 			sent[batch[j].Identity()] = true
 		}
 		running.Add(1)

@@ -36,7 +36,11 @@ func (l *Load) Send(node int, transfer api.Transfer) history.Op {
 
 // Pay sends a payment until it has an outcome.
 func (l *Load) Pay(node int, from, to uint64, amount int64) {
-	transfer := l.Payment(from, to, amount)
+	l.Deliver(node, l.Payment(from, to, amount))
+}
+
+// Deliver sends a transfer until it has an outcome.
+func (l *Load) Deliver(node int, transfer api.Transfer) {
 	client{l, node}.insist(func() history.Op { return l.Send(node, transfer) })
 }
 
@@ -54,10 +58,10 @@ func (l *Load) Ambush(node int, accounts []uint64) {
 		l.spawn(node, func(*actor) { c.balances(accounts, 0, 0) })
 		l.spawn(node, func(*actor) { c.page(id, 3, nil) })
 	}
-	for _, id := range append([]uint64{l.Base + mint, l.Base + Merchant}, l.market[:4*Bands]...) {
+	for _, id := range append([]uint64{l.Base + Mint, l.Base + Merchant}, l.market[:4*Bands]...) {
 		id := id
 		l.spawn(node, func(*actor) { c.account(id) })
-		l.spawn(node, func(*actor) { c.balances([]uint64{id, l.Base + mint}, 0, 0) })
+		l.spawn(node, func(*actor) { c.balances([]uint64{id, l.Base + Mint}, 0, 0) })
 		l.spawn(node, func(*actor) { c.page(id, 3, nil) })
 		l.spawn(node, func(*actor) { c.transfer(l.acrossBands()) })
 	}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -20,6 +21,8 @@ const (
 )
 
 func (r *run) objectStore() string { return filepath.Join(r.lab.Dir, "objects") }
+
+func withArchive(r *run) { plain(5, "--archive", r.objectStore(), "--archive-after", archiveAge)(r) }
 
 // archiveFiles waits until the archive has some history.
 func (r *run) archiveFiles() (paths []string) {
@@ -101,6 +104,23 @@ func (spoil spoiler) during(inner fault) fault {
 		r.load.AwaitProgress(r.anyNode())
 		r.burst(r.everyNode()...)
 		r.sleep(2000, 4000)
+	}
+}
+
+// unmoved wants every file of the archive to be where it was, and as it was, some time after a fault.
+func unmoved(inner fault) fault {
+	return func(r *run) {
+		files := map[string][]byte{}
+		for _, path := range r.archiveFiles() {
+			files[path], _ = os.ReadFile(path)
+		}
+		inner(r)
+		time.Sleep(2 * archiveAge)
+		for path, before := range files {
+			if after, err := os.ReadFile(path); err != nil || !bytes.Equal(before, after) {
+				r.found.Add(check.Archive, "%s has moved or changed: %v", path, err)
+			}
+		}
 	}
 }
 

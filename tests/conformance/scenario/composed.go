@@ -45,6 +45,7 @@ var WithComposition = []Composed{
 	composing("composed-disk", 5, oldDisk(frozenCopy), allRestartOneOld, wipeInTurn, loneWitness(noCopy, false), inPlace(turncoat)),
 	composing("composed-reboot", 5, rebootMinority, rebootInTurn, blackout, blackoutWithStandIns(2), threeOfFiveRestart,
 		unnoticed(rebooted(rolledBack))),
+	composing("composed-recover", 5, relabel(0), relabel(1), relabel(2)),
 	composing("composed-reshape", 7, skewed(split), skewed(handOver), skewed(move), moveKeys, mergeBack, mergeWhileKilling,
 		skew(250*time.Millisecond), reshapeWhileKilling, outdated),
 	composing("composed-storm", 5, storm, skewed(storm)),
@@ -56,6 +57,7 @@ var WithComposition = []Composed{
 		aged(deleted.during(oldDisk(noCopy))), aged(mixedUp.during(killAll))).archiving(),
 	composing("archive-reshape", 7, aged(split), aged(move), aged(mergeBack), aged(mergeWhileKilling), reshapeWhileKilling, aged(outdated),
 		spoiler(unreachable).during(mergeBack), spoiler(unreachable).during(move)).archiving(),
+	composing("archive-recover", 5, aged(unmoved(relabel(0))), aged(unmoved(relabel(2))), spoiler(unreachable).during(blackout)).archiving(),
 	composing("archive-restore", 5, aged(backUpDuring(killLeader)), aged(backUpDuring(oldDisk(noCopy))), aged(backUpDuring(split)),
 		aged(spoiler(unreachable).during(killAll))).archiving().retaining(),
 }

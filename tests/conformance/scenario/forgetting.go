@@ -99,31 +99,6 @@ func (r *run) restartAnyway(node int, copied string) {
 	r.start(node)
 }
 
-// growFromOne founds a cluster on one node, keeps a copy of its disk, and adds four.
-func growFromOne(r *run) {
-	plain(1)(r)
-	r.load.OpenAccounts()
-	r.command("stop", 1)
-	r.kept = liveCopy(r, 1)
-	r.start(1)
-	for len(r.lab.Nodes()) < 5 {
-		r.command("add")
-	}
-	r.lab.AwaitReady()
-	r.awaitVoters("five voters in every range", 2, func(voters []int) bool { return len(voters) == 5 })
-}
-
-// founderForgets puts the founder back, cut off, on the disk by which it is the only voter.
-func founderForgets(r *run) {
-	witness := r.load.Witness(2)
-	r.command("partition", 1)
-	r.restartOn(1, r.kept)
-	r.question(witness, 10*time.Second, 1)
-	r.command("heal")
-	r.question(witness, 5*time.Second, 1)
-	r.revive(1)
-}
-
 // replacedProcessWakes replaces a frozen node under its id. The replacement helps to commit, and crashes.
 // The old process then wakes beside the two nodes that lack those commits.
 func replacedProcessWakes(r *run) {

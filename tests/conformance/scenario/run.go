@@ -69,6 +69,7 @@ var All = []Scenario{
 	{"decommission", 7, []fault{decommission}},
 	{"moved-back", 5, []fault{oldDisk(setAside), loneWitness(setAside, false), loneWitness(setAside, true)}},
 	{"rebooted", 5, []fault{rebooting(twoForget(setAside, setAside)), rebooting(twoForget(setAside, noCopy)), blackout}},
+	{"recover", 7, []fault{churning(repeated(2, relabel(0))), churning(repeated(2, relabel(2)))}},
 	{"restart", 5, restarts},
 	{"reboot", 5, reboots},
 	{"blackout", 5, []fault{blackoutWithStandIns(1), blackoutWithStandIns(2)}},

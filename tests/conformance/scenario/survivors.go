@@ -1,8 +1,8 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"tallydb/conformance/api"
@@ -10,7 +10,7 @@ import (
 	"tallydb/conformance/lab"
 )
 
-// This file follows the runbook's "Go on from the survivors", after nodes 1 to 3 have lost their disks. That may lose
+// This file recovers a cluster from its survivors, after nodes 1 to 3 have lost their disks. That may lose
 // the commits which only they held. So the scenarios see to it that there are none, and the whole history has to hold.
 
 var (
@@ -67,40 +67,92 @@ func startsAt(account uint64) func(api.Range) bool {
 	return func(held api.Range) bool { return held.Start != nil && *held.Start == account }
 }
 
-// goOnFromSurvivors wants the doomed nodes dead.
-func (r *run) goOnFromSurvivors() {
-	for _, node := range doomed {
-		r.replaceDisk(node, "")
+// recover has the lab's disks, but for the lost ones, go on as a new cluster. Its clients then name the new history.
+// `between` is called before they do.
+func (r *run) recover(between func(), flags ...any) {
+	named := r.load.History.ChangeHistory()
+	r.oldName = r.lab.Name()
+	r.command("recover", flags...)
+	if r.lab.Name() == r.oldName {
+		r.found.Add(check.Histories, "the recovered cluster kept the name %s", r.oldName)
 	}
-	r.revive(survivors...)
-	r.start(doomed...)
-	for _, node := range doomed {
-		lab.Await(fmt.Sprint("node ", node, " to copy something"), func() error {
-			if count, _ := r.lab.Node(node).Metric("", "replicas"); count == 0 {
-				return errors.New("it has no replica")
-			}
-			return nil
-		})
-	}
-	r.command("stop", doomed[0])
-	r.note("start %d with --trust-disk", doomed[0])
-	r.lab.StartWith(doomed[0], "--trust-disk")
+	between()
+	r.lab.NameHistory("")
+	r.lab.NameHistory(r.lab.Node(1).History())
+	named()
 }
 
-// survivorsInStep loses the three disks one after another, so that every commit's majority had both survivors.
-func survivorsInStep(r *run) {
+// goOnFromSurvivors wants the doomed nodes dead.
+func (r *run) goOnFromSurvivors() {
+	r.spoiled = append(r.spoiled, doomed...)
+	r.recover(func() {}, "--lost", side(doomed...))
+}
+
+// loseInStep loses the three disks one after another, so that every commit's majority had both survivors.
+func (r *run) loseInStep() (witness api.Identity) {
 	r.kill(doomed[:2]...)
 	r.load.AwaitProgress(survivors[0])
 	r.sleep(2000, 3000)
-	witness := r.load.Witness(doomed[2])
+	witness = r.load.Witness(doomed[2])
 	r.kill(doomed[2])
-	r.goOnFromSurvivors()
-	r.question(witness, 5*time.Second, r.everyNode()...)
-	r.lab.AwaitReady()
-	r.terminate(doomed[0]) // which takes the flag away
+	return witness
 }
 
-// awaitVerdict waits for the runbook's checks to pass. Until they do, it has applications kept away.
+func survivorsInStep(r *run) {
+	witness := r.loseInStep()
+	r.goOnFromSurvivors()
+	r.question(witness, 5*time.Second, r.everyNode()...)
+	r.awaitVerdict()
+}
+
+// lostDisksReturn has the three disks turn up after all, and start at their old addresses. Under the new name they must
+// not. Under the old one they are a majority of the old cluster, and must answer no request that names the new history.
+func lostDisksReturn(r *run) {
+	witness := r.loseInStep()
+	r.goOnFromSurvivors()
+	r.lab.AwaitReady()
+	r.kill(doomed...)
+	var kills []func()
+	for _, node := range doomed {
+		dir := r.lab.Node(node).DataDir
+		lab.Must(os.Rename(dir, dir+".recovered"))
+		lab.Must(os.Rename(dir+".lost-1", dir))
+		r.wantStartRefused(node)
+	}
+	named := r.load.History.ChangeHistory()
+	for _, node := range doomed {
+		_, kill := r.lab.StartAs(node, r.oldName, r.lab.Node(node).DataDir)
+		defer kill()
+		kills = append(kills, kill)
+	}
+	r.question(witness, 5*time.Second, r.everyNode()...)
+	r.outage("three nodes of the old cluster beside two of the new")
+	for i, node := range doomed {
+		kills[i]()
+		r.replaceDisk(node, r.lab.Node(node).DataDir+".recovered")
+	}
+	named()
+	r.start(doomed...)
+	r.wantServed(witness, r.everyNode()...)
+}
+
+// relabel recovers a cluster that has lost no more than a minority, from disks that were killed in mid-flight.
+func relabel(lost int) fault {
+	return func(r *run) {
+		nodes := r.shuffled()
+		witness := r.load.Witness(nodes[0])
+		r.kill(nodes...)
+		if lost == 0 {
+			r.recover(func() {})
+		} else {
+			r.spoiled = append(r.spoiled, nodes[:lost]...)
+			r.recover(func() {}, "--lost", side(nodes[:lost]...))
+		}
+		r.wantServed(witness, nodes...)
+	}
+}
+
+// awaitVerdict waits for the operator's checks to pass.
 // No scenario here misses a merge or loses a commit, so the runbook gives the cluster no reason to refuse.
 func (r *run) awaitVerdict() {
 	lab.Await("the runbook's checks", func() (err error) {
@@ -166,6 +218,20 @@ func (r *run) spendEverywhere(paid []int) []int {
 		lab.Must(errLost)
 	}
 	return paid
+}
+
+// soundCellGoesOn loses three disks of the cell that has only idle accounts, while the other goes on committing for a while.
+// None of those commits may be lost, though they lie above all that the survivors know of.
+func soundCellGoesOn(r *run) {
+	r.nearIf(startsAt(banker))
+	r.load.Pay(1, banker, spender, 5)
+	r.sleep(2000, 2000) // The survivors have that commit.
+	r.kill(doomed...)
+	r.sleep(5000, 5000)
+	witness := r.load.Witness(farCell[0])
+	r.goOnFromSurvivors()
+	r.wantServed(witness, r.everyNode()...)
+	r.spendEverywhere(nil)
 }
 
 // directoryGoesBack has every account in the far cell, which has no fault. The directory's survivors miss the id of a new range.
