@@ -5,6 +5,6 @@ set -euo pipefail
 scenarios=(
     forgetful-storm rebooted reboot blackout restart
     unnoticed-rollbacks rollbacks-without-reboot rollbacks-in-blackout forged-tokens
-    shared-ids
+    init-everywhere lone-founder survivors lost-disks-return rehearsal all-on-copies shared-ids
 )
 SCENARIOS=${scenarios[*]} LABS=${LABS:-$((($(nproc) + 5) / 6))} exec "$(dirname "$0")/parallel.sh" "$1" "${2:-1}"
