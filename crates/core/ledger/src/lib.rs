@@ -14,7 +14,7 @@
 //! **Idempotent transfers.** A transfer has an id that the client chooses (an idempotency key), and
 //! each account can be debited once under an id. The first outcome is kept as a *record* under the id
 //! and the *payer*, which is the debited account with the lowest number. The other debited accounts get
-//! a [`pointer`] to it. Every retry is answered from the record. The record keeps
+//! a [`pointer`](mod@pointer) to it. Every retry is answered from the record. The record keeps
 //! the legs, so an id that is reused with other legs is an [`Error::IdConflict`]. See Pat Helland,
 //! [Idempotence Is Not a Medical Condition][helland], 2012. Many payment APIs forget a key after a
 //! while. Our records never expire, and a decline is remembered just as a commit is.
@@ -37,7 +37,7 @@
 //! | [`Account`] | A row. Its counter is the balance, and its value is the currency and [`State`] |
 //! | [`Transfer`] | A transaction with one bounded addition for each leg |
 //! | [`Receipt`] | The transaction's record, which lies next to the payer's row |
-//! | A [`pointer`] | The record of an id that the transaction claims under another debited account |
+//! | A [`pointer`](mod@pointer) | The record of an id that the transaction claims under another debited account |
 //! | [`Hold`] | A reservation in each row that it debits |
 //! | [`Reference`] | A row that the transfer makes, and that must not exist before |
 //! | A [reversal](Transfer::reversing) | A transfer that also spends from its original's allowances |

@@ -1,5 +1,5 @@
 //! What each command does to a range's state and to its data, whether a replica applies it or a
-//! recovery [replays](crate::replay) it.
+//! recovery [replays](crate::replay()) it.
 
 use std::sync::Arc;
 

@@ -9,7 +9,7 @@
 //! |---|---|---|
 //! | [`Inspection::of`] | On each store | Lists its replicas, as of the ends of their logs |
 //! | [`Plan::new`] | Anywhere | Chooses, for every key, the replica with its newest history |
-//! | [`apply`] | On each store | Makes the chosen replicas the new cluster's first ranges |
+//! | [`apply()`] | On each store | Makes the chosen replicas the new cluster's first ranges |
 //!
 //! The new cluster is *shut*: its ranges may have gone back by different amounts, and so hold parts
 //! of transactions. `tally_client`'s `verify_recovery` opens it if none is torn.

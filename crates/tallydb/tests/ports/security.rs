@@ -434,7 +434,8 @@ fn nothing_listens_beyond_loopback_in_the_clear_unless_told_to() {
     let (started, said) = run("time-server --source reference --listen 0.0.0.0:0");
     assert!(!started && said.contains("--insecure"), "{said}");
 
-    assert!(run(&format!("init {node} --http-listen 192.0.2.1:7400 --insecure")).0);
+    let founder = node.replace("--cluster a", "--name a --data-dir founder");
+    assert!(run(&format!("init {founder} --http-listen 192.0.2.1:7400 --insecure")).0);
     assert!(run("cert ca --out ca").0 && run("cert node --ca ca --id 2 --host a --out two").0);
     let (started, said) = run(&format!("start {node} --certs two"));
     assert!(!started && said.contains("no identity of node1"), "{said}");

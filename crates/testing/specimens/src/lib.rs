@@ -2,7 +2,7 @@
 //!
 //! [`wire`] is positional, so a field that is added or moved changes the meaning of old bytes, and the
 //! compiler says nothing. Each type that is decoded by itself therefore has a test, named `specimens`,
-//! which calls one of these functions. The [`generator`] makes values that cover all of its variants, and
+//! which calls one of these functions. The `generator` makes values that cover all of its variants, and
 //! they are compared with a file in `tests/formats/specimens`. That has each value as JSON, which says
 //! what it means, and then in hex, as it is encoded:
 //!
