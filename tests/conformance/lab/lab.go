@@ -24,6 +24,7 @@ const WaitTimeout = 90 * time.Second
 
 type Node struct {
 	ID, Zone, PID  int
+	Started        uint64 // in ticks since the machine booted
 	DataDir        string `json:"data_dir"`
 	BootToken      string `json:"boot_token"`
 	HTTP           api.Node

@@ -12,11 +12,23 @@ import (
 	"syscall"
 )
 
-// Alive says whether any thread of the process is left. A zombie has only its first.
+// Alive says whether any thread of the process is left. A zombie has only its first. On a busy machine
+// a dead node's id soon names another process, which began at another moment.
 func (n Node) Alive() bool {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
-	zombie := bytes.Contains(status, []byte("State:\tZ")) && bytes.Contains(status, []byte("Threads:\t1\n"))
-	return err == nil && !zombie
+	state, threads, started := stat(n.PID)
+	return state != "" && started == n.Started && !(state == "Z" && threads == 1)
+}
+
+// stat reads some of what proc(5) says of a process. The state is "" if there is none.
+func stat(pid int) (state string, threads int, started uint64) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:])) // from the third on
+	if len(fields) < 20 {
+		return "", 0, 0
+	}
+	_, err := fmt.Sscan(fields[17]+" "+fields[19], &threads, &started)
+	Must(err)
+	return fields[0], threads, started
 }
 
 func (n Node) mustBeAlive() {

@@ -107,6 +107,7 @@ func (l *Lab) launch(n Node, flags ...string) (started Node, kill func()) {
 	process.Stderr = log
 	Must(process.Start())
 	n.PID = process.Process.Pid
+	_, _, n.Started = stat(n.PID)
 	return n, func() { // Neither step can fail, but for a process that has ended.
 		_ = process.Process.Kill()
 		_ = process.Wait()
