@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"tallydb/conformance/api"
 )
 
 // Alive says whether any thread of the process is left. A zombie has only its first. On a busy machine
@@ -42,10 +44,19 @@ func (n Node) Signal(signal syscall.Signal) {
 	Must(syscall.Kill(n.PID, signal))
 }
 
-func (n Node) AwaitReady() {
-	Await(fmt.Sprint("node ", n.ID, " to be ready"), func() error {
+func (n Node) AwaitReady() { n.awaitReadiness("be ready", api.Reply.OK) }
+
+// AwaitRejoined is AwaitReady for a node that may be decommissioned. It is then never ready, and has to say why.
+func (n Node) AwaitRejoined() {
+	n.awaitReadiness("be ready, or to hear that it is decommissioned", func(reply api.Reply) bool {
+		return reply.OK() || bytes.Contains(reply.Body, []byte("decommissioned"))
+	})
+}
+
+func (n Node) awaitReadiness(what string, wanted func(api.Reply) bool) {
+	Await(fmt.Sprint("node ", n.ID, " to ", what), func() error {
 		n.mustBeAlive()
-		if reply := n.HTTP.Get("/readyz"); !reply.OK() {
+		if reply := n.HTTP.Get("/readyz"); !wanted(reply) {
 			return errors.New(reply.String())
 		}
 		return nil

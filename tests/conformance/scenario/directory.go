@@ -33,7 +33,7 @@ func strandHolders(lose loss, save copier) fault {
 		r.splitAt(r.anyAccount())
 		for _, node := range left {
 			r.restartOn(node, copies[node])
-			r.lab.Node(node).AwaitReady()
+			r.lab.Node(node).AwaitRejoined()
 		}
 
 		heal := severed(r, old, heirs)

@@ -59,7 +59,7 @@ func decommission(r *run) {
 	r.signal(syscall.SIGSTOP, heir)
 	time.Sleep(3 * time.Second)
 	r.signal(syscall.SIGCONT, heir)
-	r.awaitGone([]int{leaving}, r.anyNode())
+	r.awaitGone([]int{leaving}, heir)
 	// Now it counts for nothing, so two more can go with it.
 	_, rest := r.zoneOf(leaving)
 	gone := []int{leaving, heir, rest[len(rest)-2]}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tallydb/conformance/check"
+	"tallydb/conformance/history"
+	"tallydb/conformance/load"
 )
 
 // mostInOneZone counts the voters of the zone that has most.
@@ -55,6 +57,20 @@ func retireZone(r *run) {
 	time.Sleep(20 * time.Second)
 	r.awaitVoters("a voter in each of five zones", rest[0], func(voters []int) bool { return r.mostInOneZone(voters) == 1 })
 	r.start(leaving...)
+	r.wantRefusedByPeers(leaving...)
+	for _, node := range leaving {
+		r.admin("recommission", func() body { return body{"node": node} })
+	}
+}
+
+// wantRefusedByPeers wants nodes that were decommissioned long ago to get no transfer through.
+func (r *run) wantRefusedByPeers(nodes ...int) {
+	for _, node := range nodes {
+		r.lab.Node(node).AwaitRejoined()
+		if op := r.load.Send(node, r.load.Payment(load.Mint, load.Merchant, 1)); op.Result == history.Answered {
+			r.found.Add(check.Confined, "a decommissioned node passed on %v", op)
+		}
+	}
 }
 
 // restartWithDirectoryElsewhere moves the directory off the founders, who are the seeds, and restarts every node.
