@@ -85,6 +85,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 **Knowing that it is right**
 
 - [checking-histories.md](checking-histories.md): checking every answer of a long run
+- [checking-the-new-recovery.md](checking-the-new-recovery.md): black-box scenarios of reboots and recoveries, and which fail on 0.1.0
 - [simulator.md](simulator.md): seeds, faults and planted bugs
 - [model-overlapping-leases.md](model-overlapping-leases.md): checking every schedule of a commit, whatever the clocks say
 - [lucky-scenarios.md](lucky-scenarios.md): scenarios that passed only by their seed
