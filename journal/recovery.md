@@ -38,7 +38,7 @@ and is ranked by those, key by key. A second wrong guess was to rank two logs of
 
 Keys whose newest range has no replica left come from any older replica that has them, under a new id if need be. The old design refused that, and the operator needed a backup.
 
-A range has lost nothing if most of its voters were inspected, on stores that it had admitted. That fails for a range that is subsumed, whose neighbour may have served its keys since. Any other range may lack what came after its closed timestamp.
+A range has lost nothing if most of its voters were inspected, on stores that it had admitted and that their boot tokens prove ([bug 214](bug-214-snapshots-pass-for-a-majority.md)). That fails for a range that is subsumed, whose neighbour may have served its keys since. Any other range may lack what came after its closed timestamp.
 
 ## Replicas that were not chosen
 
@@ -97,4 +97,4 @@ The first runs of the sweep also found that a server refused the gate's scans of
 - Nodes that were named as lost, and are only cut off, go on as the old cluster. The new one takes nothing from them. An application that reaches both, and names no history, gets answers from both.
 - A torn cluster needs a full restore. Truncating the engine at the cut would be much quicker.
 - A transaction that only read users' keys, within a range's last unclosed moments, keeps a sound cluster shut ([bug 193](bug-193-payment-on-a-lost-write.md)).
-- The check believes a majority of stores that the range has admitted. If one of a bare majority was rolled back unnoticed, the plan says that nothing is lost. The cross-check still runs, from the least closed timestamp of all.
+- A range that lost nothing is checked as if it had, once most of its machines have rebooted. So it too can set the cut, or cast doubt on readers of users' keys.

@@ -110,9 +110,9 @@ impl RangeState {
         self.stores = StoreTable::default();
     }
 
-    /// Whether the range counts `store` as that of `node`, or as a later boot of it.
-    pub fn has_admitted_lineage(&self, node: NodeId, store: StoreId) -> bool {
-        matches!(self.stores.disk_of(node, store), Some(Disk::Own | Disk::Restored))
+    /// Whether the range counts `store` as that of `node`.
+    pub fn has_admitted(&self, node: NodeId, store: StoreId) -> bool {
+        self.stores.disk_of(node, store) == Some(Disk::Own)
     }
 
     pub(crate) fn end_licence(&mut self) {

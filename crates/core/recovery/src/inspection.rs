@@ -24,6 +24,8 @@ pub struct Inspection {
     pub peers: Vec<NodeId>,
     /// Its id, unless it is known to have forgotten something.
     pub store: Option<StoreId>,
+    /// Whether its boot token shows that it is no old image of itself.
+    pub is_current: bool,
     /// Rises whenever a node runs on it. It is zero if none has since it was given to its cluster.
     pub runs: u64,
     /// Its replicas, in key order, as of the ends of their logs.
@@ -44,7 +46,7 @@ impl Inspection {
         engine: &dyn Engine,
         emit: &mut dyn FnMut(Write),
     ) -> Result<Self> {
-        let Survey { cluster: founded, store, runs, states, logs } =
+        let Survey { cluster: founded, store, is_current, runs, states, logs } =
             Survey::of(log, engine, config)?;
         let mut logs = logs.into_iter().collect();
         let replicas =
@@ -61,6 +63,7 @@ impl Inspection {
             seeds,
             peers: Vec::new(),
             store,
+            is_current,
             runs,
             replicas,
             orphans,

@@ -277,12 +277,14 @@ impl<'a> Survivors<'a> {
 
     /// Whether the best log of a range has all that was ever committed for its span. It has if most
     /// voters are here on stores that the range admitted, since each commit is on one of those.
+    /// A store that has been through a reboot since may be an old snapshot, so it counts only in a cluster of one.
     fn has_every_commit(&self, best: &Replayed) -> bool {
         let Descriptor { id, voters, outgoing, .. } = &*best.state.descriptor;
         let remembers = |node: &&NodeId| {
             self.by_range[id].iter().any(|(store, replica)| {
-                let is_admitted = |id| best.state.has_admitted_lineage(store.node, id);
+                let is_admitted = |id| best.state.has_admitted(store.node, id);
                 store.node == **node
+                    && (store.is_current || voters.len() == 1)
                     && !replica.is_cut_short
                     && store.store.is_some_and(is_admitted)
             })

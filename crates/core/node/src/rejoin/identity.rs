@@ -252,7 +252,7 @@ impl Records {
             .or_else(|| self.contents.has_gap().then_some("the engine is older than the log"))
     }
 
-    fn proof(&self, config: &Config) -> Proof {
+    pub(super) fn proof(&self, config: &Config) -> Proof {
         match (&self.in_log, self.in_engine) {
             (Some(log), Some(engine)) => {
                 log.proof(config.boot_token, self.syncs, engine.mark.store)

@@ -4,7 +4,10 @@ use tally_range::{Command, RangeState, StoreId};
 use tally_storage::{Engine, Entry, Error, Log, Result, StoredLog};
 use tally_types::{RangeId, format9, versioned, wire::Malformed};
 
-use super::identity::{ClusterId, EngineRecord, LogRecord, Records, STORE_RECORD};
+use super::{
+    boot_token::Proof,
+    identity::{ClusterId, EngineRecord, LogRecord, Records, STORE_RECORD},
+};
 use crate::Config;
 
 /// What a store holds, and whether it can be believed.
@@ -14,6 +17,8 @@ pub struct Survey {
     pub cluster: Option<ClusterId>,
     /// Its id, unless it is known to have forgotten something.
     pub store: Option<StoreId>,
+    /// Whether its boot token shows that it is no old image of itself.
+    pub is_current: bool,
     /// Rises whenever a node runs on it. It is zero if none has since it was [relabelled](crate::relabel).
     pub runs: u64,
     /// Its replicas, as the engine has them.
@@ -31,10 +36,11 @@ impl Survey {
         }
         let (cluster, loss) = (records.cluster()?, records.loss(config));
         let store = records.in_engine.filter(|_| loss.is_none()).map(|record| record.mark.store);
+        let is_current = records.proof(config) == Proof::Current;
         let counts = [records.in_log.map(|it| it.mark), records.in_engine.map(|it| it.mark)];
         let runs = counts.into_iter().flatten().map(|mark| mark.count).max().unwrap_or(0);
         let (states, logs) = (records.contents.states, records.contents.logs);
-        Ok(Self { cluster, store, runs, states, logs })
+        Ok(Self { cluster, store, is_current, runs, states, logs })
     }
 
     /// Fails unless `state` is something that the engine may hold for `range`.

@@ -54,6 +54,7 @@ fn store(node: u16, replicas: &[&Replayed]) -> Inspection {
         seeds: Vec::new(),
         peers: Vec::new(),
         store: Some(StoreId::FOUNDING),
+        is_current: true,
         runs: 1,
         replicas: replicas.iter().copied().cloned().collect(),
         orphans: Vec::new(),
@@ -102,7 +103,9 @@ fn a_range_has_every_commit_only_if_most_voters_have_stores_that_remember() {
     assert_eq!(lost_after(store(3, &[&replica(2, "az", 1, (1, 2))])), None);
     let cut_short = Replayed { is_cut_short: true, ..range.clone() };
     let forgetful = Inspection { store: None, ..store(3, &[&range]) };
-    for third in [forgetful, store(3, &[&cut_short]), store(3, &[]), store(6, &[&range])] {
+    let rebooted = Inspection { is_current: false, ..store(3, &[&range]) };
+    for third in [forgetful, rebooted, store(3, &[&cut_short]), store(3, &[]), store(6, &[&range])]
+    {
         assert_eq!(lost_after(third), Some(second(7)));
     }
 }

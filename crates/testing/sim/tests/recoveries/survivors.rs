@@ -316,3 +316,31 @@ fn nodes_that_were_declared_lost_never_serve_in_the_new_cluster() {
     assert_eq!(read.unwrap().value.unwrap().balance, 3);
     assert_eq!(scene.balance(BANK.0), -Scene::FUNDS - 5);
 }
+
+/// Bug 214: three old snapshots pass for a majority, while another range sets a later cut.
+#[test]
+fn old_snapshots_of_a_majority_do_not_vouch_for_their_range() {
+    for have_run in [false, true] {
+        let mut scene = cluster();
+        let right = split(&mut scene, BOB);
+        move_over(&mut scene, right, 1..=5);
+        scene.run_for(ms(3000));
+        let snapshots = Vec::from_iter(nodes(1..=3).map(|node| (node, scene.copy_disk(node))));
+        let torn = scene.pay(ALICE, BOB, 1).result.unwrap().timestamp;
+        for _ in 0..5 {
+            scene.run_for(ms(1000));
+            scene.pay(BOB, CAROL, 1).result.unwrap();
+        }
+        nodes(1..=5).for_each(|node| scene.kill(node));
+        for (node, snapshot) in snapshots {
+            scene.swap_disk(node, snapshot);
+            if have_run {
+                scene.start(node);
+            }
+        }
+        scene.run_for(ms(3000));
+        let (_, verification) = scene.recover(&[4, 5, 6, 7, 8]).unwrap();
+        let Verification::Shut(gap, _) = verification else { panic!("{verification:?}") };
+        assert!(gap.intact_through < torn);
+    }
+}
