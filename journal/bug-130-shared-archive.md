@@ -64,3 +64,8 @@ On real nodes a copy ran beside its original, through six restarts of each. They
 
 The claim was at first written before anything had checked that the store was the right one. So a node whose directory had been moved away made it again, and the real one could not be renamed back.
 A node with a wrong URL would have claimed that place too. Now a cluster claims no store that lacks its newest file.
+
+## Attempts to break the inheritance
+
+Five labs with an archive were recovered under load, four of them three times, with splits in between. One had been made by release 0.1.0. In each of the four, the archive was away during the second recovery.
+An ancestor's count of files stayed the same through later recoveries. The feed, every retry's receipt and a restored backup all agreed with what had been sent.

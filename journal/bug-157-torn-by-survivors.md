@@ -103,3 +103,18 @@ The check begins at the cut, and not with all history. A closed timestamp in eac
 `tests/faults/torn_survivors.py`, go through the gate. `tests/runbook/test.sh` follows the way out.
 
 **What is left.** A backup that release 0.1.0 took of a torn cluster is still torn. `range verify --transactions` finds its transfers, but not a lost key.
+
+## Attempts to break the gate
+
+On real processes, old snapshots of a majority got a torn cluster past it: [bug 214](bug-214-snapshots-pass-for-a-majority.md). These held:
+
+| Tried | What happened |
+|---|---|
+| Ten nodes under `bench`. Two fell behind, and three others were lost | 615 transactions were torn, and it stayed shut. Its backup was restored, and of 5,540 transfers that were sent again each paid once. So too after that cluster's backup was restored in turn |
+| The same on five nodes, three times over | It opened each time. 605 to 710 acknowledged transfers were lost, all after the moment that it named, and each paid once when sent again |
+| Transactions that read users' keys up to the loss, with a `--retention` of 4 s | It stayed shut. The restored cluster had the key's value as of the cut |
+| A second plan, after one disk had taken the first and the other's machine had rebooted | It opened, and every balance was right |
+| A damaged page on one of two survivors | It opened, and every balance was right |
+| A damaged page on the only survivor, or on the only one that was not behind | `verify` kept exiting with 4, and blamed the directory. In the first case `status` was asked, and named the damage. In the second, a plan without that node gave a shut cluster, with a cut |
+
+Not tried on real processes: a merge that never committed, and a backup that has lost its users' keys.

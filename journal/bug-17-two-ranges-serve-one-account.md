@@ -113,3 +113,7 @@ The black-box suite's four *survivors* scenarios passed on real nodes. They used
 After these fixes, 200 more random recoveries broke no check, nor did 300 that also decommissioned nodes and killed new leaders. One of those showed
 [bug 128](bug-128-leaderless-newer-directory.md). On real nodes, a cluster grew from one node to five, lost one, and gained five more. Decommissioning three of
 the first stopped at two new votes, with the reason in `status`, and finished within seconds of the dead node's being decommissioned.
+
+## Attempts to break the new name
+
+In four recovered labs, a lost node was started on its old disk. It exited each time.

@@ -26,3 +26,8 @@ A recovered or restored cluster has a history of its own, and a gap in which a r
 
 `two_reads_at_one_timestamp_never_disagree_across_a_recovery` was the expected failure. For a restore there are `a_read_in_the_gap_must_name_its_history`, `sql_reads_in_the_gap_only_once_the_history_is_named` and
 `whoever_read_a_blank_cluster_is_refused_once_it_is_restored`.
+
+## Attempts to break it
+
+After 12 recoveries of real labs that opened, and after restores of their backups, a moment in the gap was sent as `at`, `after`, `through` or `cursor` over HTTP, as `tallydb.as_of`, to four commands, and to the Python library.
+Each was refused, and was answered once it named the history. A transfer that expected the old history was refused.

@@ -21,3 +21,8 @@ A restore records its gap in every range, and a cursor that is in it, or that ha
 ## Tests
 
 `crates/tallydb/tests/ports/backup/gaps.rs`, through HTTP, gRPC, Rust and the command line, and `clients/tests/histories.py` through the four libraries.
+
+## Attempts to break it
+
+After 12 recoveries of real labs that opened, and after restores of their backups, the feed was followed from its beginning in pages of 97 or 500, and statements in pages of 7 both ways.
+The feed had every transfer once, and the statements summed to the balances. The old cluster's last three cursors were refused if they lay beyond the cut, and taken otherwise.
