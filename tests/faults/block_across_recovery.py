@@ -38,10 +38,10 @@ with Rig(fs=None) as rig:
         psql.stdin.write("BEGIN;\n")
         if (payer := balance(psql, 1)) != "-500":
             undecided(payer)
-        # The operator overlooks the gateway, whose seeds then answer for the new cluster.
+        # The operator overlooks the gateway. Its seeds are then of the new cluster, and refuse it.
         del rig.nodes[gateway.id]
         go_on_without(rig, lost=(1, 2, 3, gateway.id))
-        if not (payee := balance(psql, 2)).startswith("ERROR"):
+        if "no leaseholder could serve" not in (payee := balance(psql, 2)):
             broken(f"the block saw the payer at {payer}, and the payee at {payee}")
 
         psql.kill(), gateway.kill(), gateway.empty(), gateway.start()

@@ -209,8 +209,19 @@ mod tests {
         for voter in [1, 2, 3] {
             meetings.hear(NodeId(voter), Some(&[1, 2, 3].map(|it| Process::new(NodeId(it), 0))));
         }
-        for nodes in ["ddd--", "dddr-", "dddrb", "ddddd"] {
-            assert!(is_safe_after(&meetings, &five(), nodes), "{nodes}");
+        let is_safe = |nodes: &str| is_safe_after(&meetings, &five(), nodes);
+        let kinds = ["t", "d", "r", "b", "-"];
+        let longer = |all: Vec<String>, _| {
+            Vec::from_iter(all.iter().flat_map(|nodes| kinds.map(|kind| nodes.clone() + kind)))
+        };
+        assert!(is_safe("ddd--"));
+        for quorum in (0..5).fold(vec![String::new()], longer).iter().filter(|it| is_safe(it)) {
+            for ((place, _), kind) in
+                quorum.match_indices('-').flat_map(|it| kinds.map(|k| (it, k)))
+            {
+                let more = [&quorum[..place], kind, &quorum[place + 1..]].concat();
+                assert!(is_safe(&more), "{quorum} is a quorum, and {more} is not");
+            }
         }
     }
 

@@ -223,17 +223,36 @@ fn a_node_of_another_cluster_with_the_same_name_does_no_harm() {
     Outage::BOTH.into_iter().for_each(assert_a_namesake_does_no_harm);
 }
 
+/// A disk of a cluster that has served, and has had more terms than a new one.
+fn disk_of_another_cluster() -> Disk {
+    let mut other = founding();
+    other.nodes().into_iter().for_each(|node| other.rename(node, "other"));
+    swap_all(&mut other, |world, node| match node {
+        N1 => world.founders_disk("other"),
+        _ => Disk::default(),
+    });
+    other.settle();
+    for node in other.nodes().repeat(2) {
+        let client = other.client(None).raw;
+        other.finish(async move { client.move_lease(RangeId::FIRST_DATA, node).await }).unwrap();
+    }
+    other.copy_disk(N5)
+}
+
 fn assert_a_namesake_does_no_harm(outage: Outage) {
     let mut world = founding();
     world.settle();
-    let other = world.founders_disk("other");
-    world.swap_disk(N5, other);
-    world.ignore_invariants();
+    world.swap_disk(N5, disk_of_another_cluster());
     let client = world.client(None);
     let bank = NewAccount { allow_negative: true, ..NewAccount::new(BANK) };
     world.finish(async move { client.open(bank).await }).unwrap();
     outage.strike(&mut world, &[N1, N2, N3, N4, N5]);
-    world.nodes().into_iter().rev().for_each(|node| world.start(node));
+    // The namesake replays its own entries, under the same ranges' ids.
+    world.forget_logs();
+    world.start(N5);
+    world.run_for(ms(1000));
+    world.forget_logs();
+    [N4, N3, N2, N1].into_iter().for_each(|node| world.start(node));
     world.run_for(ms(10_000));
     let status = world.status(N5).unwrap();
     assert!(status.leaderless == status.replicas && !status.ready, "{status:?}");

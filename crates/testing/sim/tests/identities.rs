@@ -33,7 +33,8 @@ fn pay_without_4_and_5(scene: &mut Scene) {
 }
 
 /// Nodes 1, 2 and 3 commit. Then every node stops, and all but node 3 come back, 1 and 2 on the disks
-/// that `spoil` gives them. They must wait for node 3.
+/// that `spoil` gives them. They must wait for node 3. Any four would after a blackout, so only their
+/// refusal beside an empty node 3 shows that the two disks have been found out.
 fn assert_waits_for_node_3(scene: &mut Scene, mut spoil: impl FnMut(&mut Scene, NodeId) -> Disk) {
     pay_without_4_and_5(scene);
     scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
@@ -44,6 +45,11 @@ fn assert_waits_for_node_3(scene: &mut Scene, mut spoil: impl FnMut(&mut Scene, 
     scene.network.heal();
     [N1, N2, N4, N5].into_iter().for_each(|node| scene.start(node));
     assert_nobody_serves(scene);
+    let own = scene.copy_disk(N3);
+    scene.swap_disk(N3, Disk::default());
+    scene.start(N3);
+    assert_nobody_serves(scene);
+    scene.swap_disk(N3, own);
     scene.start(N3);
     scene.verify();
     assert_eq!(scene.balance(BOB), Scene::FUNDS + 5);

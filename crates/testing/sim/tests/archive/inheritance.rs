@@ -87,6 +87,7 @@ fn a_second_recovery_from_newer_disks_has_all_their_files_even_across_a_split() 
     split_at(&mut scene, keys::account(AccountId(6)));
     scene.run_for(ms(60_000));
     let (newer, parent) = (copy_disks(&mut scene), scene.archive.clone());
+    let published = parent.files();
 
     for (disks, expected) in [(older, [1, 0]), (newer, [1, 1])] {
         for (node, disk) in disks {
@@ -99,6 +100,7 @@ fn a_second_recovery_from_newer_disks_has_all_their_files_even_across_a_split() 
         let copies = [first, second].map(|paid| records_at(scene.archive.history(), paid));
         assert_eq!(copies, expected, "other programs miscount the transfers");
     }
+    assert!(parent.files() == published, "the old cluster's files are not as they were");
 }
 
 #[test]

@@ -123,6 +123,28 @@ fn meet_leftovers(seed: u64, trace: Trace) -> &'static str {
     if count <= 2 { "served" } else { "outnumbered" }
 }
 
+/// Node 2 is empty, and of its cell hears only the leftover. The other cell is down.
+#[test]
+fn an_empty_disk_takes_no_range_from_a_rehearsal() {
+    let mut scene = cluster();
+    scene.ignore_invariants();
+    let real = stop(&mut scene);
+    let rehearsal = go_on_without(&mut scene, &[1, 2, 3]).cluster;
+    let leftover = stop(&mut scene).swap_remove(0);
+    put_in(&mut scene, real, Layout::CLUSTER);
+    put_in(&mut scene, vec![leftover], &rehearsal);
+    scene.swap_disk(NodeId(2), Disk::default());
+    scene.network.cut(&[NodeId(2)], &Vec::from_iter(nodes(3..=5)));
+    nodes(1..=5).for_each(|node| scene.start(node));
+    scene.run_for(ms(20_000));
+    assert_eq!(replicas(&mut scene, &[NodeId(2)]), [], "the rehearsal's ranges have spread");
+
+    scene.network.heal();
+    put_in(&mut scene, vec![(NodeId(1), Disk::default())], Layout::CLUSTER);
+    start_all(&mut scene);
+    scene.verify();
+}
+
 #[test]
 fn no_disk_of_a_rehearsal_harms_the_real_cluster() {
     sweep("LEFTOVERS", meet_leftovers);

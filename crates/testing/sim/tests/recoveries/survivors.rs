@@ -2,7 +2,7 @@
 
 use tally_client::{AccountId, Verification, When};
 use tally_recovery::{Applied, Orders, Refusal};
-use tally_sim::{BANK, Disk, Layout, Scene, ms};
+use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
 use tally_types::{NodeId, RangeId};
 
 use super::cells::*;
@@ -92,6 +92,27 @@ fn a_range_that_missed_a_move_and_some_terms_is_routed_to_again() {
     }
     go_on_without(&mut scene, &[8, 1, 2]);
     split(&mut scene, CAROL);
+    scene.verify();
+}
+
+/// The survivors hold the range as it was between two tenures. The simulator itself compares the leases.
+#[test]
+fn a_recovered_range_starts_above_all_that_its_lost_tenures_served() {
+    let mut scene = cluster();
+    let (range, client) = (scene.range_of(BOB), scene.client.raw.clone());
+    let order = async move { client.move_lease(range, NodeId(2)).await };
+    let order = scene.client.runtime().spawn(order);
+    let is_closed = |world: &mut World| {
+        let applied = |node| world.replica(NodeId(node), range).unwrap().state().applied;
+        let leader = world.replica(NodeId(2), range).unwrap();
+        leader.leads() && [4, 5].map(applied) == [applied(2); 2]
+    };
+    assert!(scene.run_until(ms(1) / 20, ms(3000), is_closed));
+    nodes(4..=5).for_each(|node| scene.kill(node));
+    scene.finish(order).unwrap();
+    scene.run_for(ms(1000));
+    assert_eq!(scene.balance(BOB), 5);
+    go_on_without(&mut scene, &[1, 2, 3]);
     scene.verify();
 }
 
@@ -304,6 +325,8 @@ fn nodes_that_were_declared_lost_never_serve_in_the_new_cluster() {
         scene.start(node);
     }
     scene.run_for(ms(30_000));
+    let serves = |node| scene.replica(node, right).is_some_and(|it| it.tenure().is_some());
+    assert!(nodes(6..=10).any(serves), "the old cluster has not gone on");
     assert!(nodes(1..=5).all(|node| scene.replica(node, right).is_none()));
     assert!(nodes(1..=5).all(|node| scene.replica(node, range).is_some()));
     let (ranges, read) = scene.finish(async move {
