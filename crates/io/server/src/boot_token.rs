@@ -28,7 +28,7 @@ use crate::{Config, data_dir::await_lock};
 
 const EXTENSION: &str = "token";
 /// The boot's id and the token are padded to this length, and then get a checksum.
-const CONTENT_BYTES: usize = 96;
+const CONTENT_BYTES: usize = 128;
 /// What `statfs` calls tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// A token whose data dir is gone is deleted at this age. Until then the volume may only be away.
@@ -157,7 +157,8 @@ mod tests {
 
     fn token() -> BootToken {
         // The largest that there is.
-        wire::decode(&wire::encode(&(u64::MAX, u64::MAX, u32::MAX, u64::MAX))).unwrap()
+        let (store, syncs) = ((u64::MAX, u64::MAX), u64::MAX);
+        wire::decode(&wire::encode(&(store, u32::MAX, syncs, true, Some((store, syncs))))).unwrap()
     }
 
     fn in_memory() -> TempDir {

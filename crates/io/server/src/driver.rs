@@ -94,7 +94,8 @@ pub fn node_config(
     node.is_copy = !is_guarded && !config.is_alone;
     node.has_moved = seal.address.is_some_and(|it| it != node.member.peer) && !config.is_alone;
     node.sealed = seal.synced;
-    if let Some(file) = boot_token.filter(|_| is_guarded) {
+    // The token is not of such a copy. No other copy is saved by it.
+    if let Some(file) = boot_token.filter(|_| is_guarded || node.is_copy) {
         node.boot_token = file.read()?;
     }
     Ok(node)

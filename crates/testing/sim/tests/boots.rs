@@ -79,6 +79,26 @@ fn starts_that_fail_do_not_turn_a_boot_token_against_its_own_store() {
     assert_paid(scene);
 }
 
+/// An operator whose snapshots do not serve may well try them again, or try empty disks in between.
+#[test]
+fn a_majority_that_is_rolled_back_again_with_no_reboot_still_refuses() {
+    let mut scene = five_nodes();
+    scene.network.cut(&[N1, N2, N3], &[N4, N5]);
+    scene.run_for(ms(2000));
+    let images = |scene: &mut Scene| [N1, N2, N3].map(|node| scene.copy_disk(node));
+    let (first, second) = (images(&mut scene), images(&mut scene));
+    pay_unwitnessed(&mut scene);
+    scene.ignore_invariants();
+    for disks in [first, Default::default(), second] {
+        Outage::Kill.strike(&mut scene, &ALL);
+        for (node, disk) in ALL.into_iter().zip(disks) {
+            scene.swap_disk_without_reboot(node, disk);
+        }
+        start(&mut scene, &ALL);
+        assert_nobody_serves(&mut scene);
+    }
+}
+
 #[test]
 fn any_three_processes_serve_after_all_five_were_killed() {
     for three in [[N1, N2, N3], [N3, N4, N5], [N1, N4, N5]] {

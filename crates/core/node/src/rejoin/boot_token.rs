@@ -30,6 +30,11 @@ pub struct BootToken {
     pub(super) run: u32,
     /// How many batches the log had synced, over all its runs.
     pub(super) syncs: u64,
+    /// A leader has vouched for the store in this boot, so it may have acknowledged entries.
+    pub(super) is_vouched: bool,
+    /// The last such store before this one, and how many batches its log had synced. Without it, the
+    /// start that notices a rollback would erase the proof, and the same image would pass a second time.
+    earlier: Option<(StoreId, u64)>,
 }
 
 /// What a boot token says of the store that a node starts on.
@@ -44,6 +49,21 @@ pub(super) enum Proof {
 }
 
 impl BootToken {
+    /// The token of a run that begins, in place of the one that it `found`.
+    pub(super) fn succeeding(found: Option<Self>, store: StoreId, run: u32, syncs: u64) -> Self {
+        let (is_vouched, earlier) = match found {
+            Some(old) if old.store == store => (old.is_vouched, old.earlier),
+            Some(old) if old.is_vouched => (false, Some((old.store, old.syncs))),
+            _ => (false, found.and_then(|old| old.earlier)),
+        };
+        Self { store, run, syncs, is_vouched, earlier }
+    }
+
+    /// Whether `store` ran earlier in this boot, and its log got beyond `syncs`.
+    pub(super) fn recalls_more_of(self, store: StoreId, syncs: u64) -> bool {
+        self.earlier.is_some_and(|(earlier, reached)| earlier == store && reached > syncs)
+    }
+
     /// The count that the log holds. The store's record is in no Raft group, so the count takes the
     /// place of a term, which costs less to write than an entry.
     pub(super) fn syncs_in(record: &StoredLog) -> u64 {

@@ -175,6 +175,9 @@ impl LogRecord {
         if planted(Bug::OldDiskVotes) {
             return Proof::Current;
         }
+        if token.is_some_and(|it| it.recalls_more_of(self.mark.store, syncs)) {
+            return Proof::Behind;
+        }
         let Some(token) = token.filter(|it| it.store == self.mark.store) else {
             return Proof::Absent;
         };
@@ -361,7 +364,7 @@ impl Identity {
         let (unsynced, unflushed, dismissed, heard) = Default::default();
         let identity = Self {
             synced: record.mark,
-            boot_token: BootToken { store, run, syncs },
+            boot_token: BootToken::succeeding(config.boot_token, store, run, syncs),
             record,
             unsynced,
             unflushed,
@@ -432,6 +435,7 @@ impl Identity {
         if self.vouched_from.is_none() {
             self.record.runs.last_mut().expect("this run is listed").is_shown = true;
             self.record.vouched = Some(self.record.mark.generation);
+            self.boot_token.is_vouched = true;
             self.save_in_log(batch);
             self.vouched_from = Some(self.record.mark.count);
         }
