@@ -98,3 +98,21 @@ Each of these changes fails a scenario in `crates/testing/sim/tests/boots.rs`: a
 an address that is not compared, and a reboot that loses its readiness.
 
 One mistake reached main. `status` names the missing node of any range that has no leaseholder, and the console shares that code. But the console asks no leaseholder, so with one node down it said that no range could serve.
+
+## Attempts to break it
+
+A reader who had not written it found two bugs: [212](bug-212-failed-starts-condemn-a-store.md) and [217](bug-217-second-rollback.md). The rest of this held. Real processes ran in a debug build, on plain directories, and a reboot was a kill and the loss of the token.
+
+| On real processes | What happened |
+|---|---|
+| 22 rounds on six nodes and 20 on three, amid transfers, splits and merges, and on six also moves. In each, a minority was emptied, copied or rolled back: as a whole, or only the log or the engine, to images of that boot or earlier ones. Further blackouts followed within seconds, and some starts had clocks 30 s or a year off | No balance was wrong, and no two commits shared a timestamp, of 58,711. All nodes were ready again each time |
+| A blackout with four up | They refused, and `/readyz` and `status` named the fifth. With a fifth whose clock was a year off they still refused, and only that node's `/readyz` blamed a clock |
+| Five blackouts, each with one or two empty nodes at new addresses, seeds among them | Each served within six seconds |
+| Two machines were replaced in turn, and came back frozen or with their tokens, beside a node that had missed it all | They did not serve |
+| An upgrade from 0.1.0 with two volumes rolled back. Then four more rollbacks to images of format 9, with and without a reboot | Four refused each time, and five had every commit |
+| A `runtime_dir` that was full, read-only, on a disk, or a file | The start was refused, with the reason. With a full default the node warned, and each start counted as a reboot |
+| The runtime directory was removed under a running node, which was then rolled back | It made no majority |
+| Two labs that swapped directories | Both resumed |
+
+In the simulator, 3,400 blackouts struck in two waves at a random step of a split, a merge, or a move of a range or of the directory, and up to two nodes came back empty. Every range served again.
+So did the directory when its leader's disk was lost just as a voter left, whether that voter had heard, was cut off, or was emptied. Neither script was kept.

@@ -141,3 +141,7 @@ The first two expected failures are now `two_volumes_that_no_peer_can_contradict
 
 The third case has two of *three* voters forget, and leaves no copy of the entry. It is outside the fault model, and stays as that sentence's test:
 `a_damaged_entry_beside_a_rollback_that_nobody_can_show_is_outside_the_fault_model`. With no reboot the token shows it, and the range refuses.
+
+## Attempts to break it
+
+Rollbacks of every kind were tried on real processes: see [boot-tokens.md](boot-tokens.md#attempts-to-break-it).

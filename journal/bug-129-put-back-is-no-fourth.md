@@ -40,3 +40,7 @@ the lagging nodes can prove the rollback would not be safe either: of two snapsh
 ## Tried and failed
 
 For a while the step brought the third node back, empty, before it asked for service. All four scenarios then passed. But the old step was not wrong, and the new one was less strict, so the old one is back.
+
+## Attempts to break it
+
+Restarts beside disks that were put back were tried on real processes: see [boot-tokens.md](boot-tokens.md#attempts-to-break-it).

@@ -37,3 +37,7 @@ One pass over each engine batch's list of writes.
 
 The first scenario staged the turn once, and failed on only 9 of 17 world seeds without the fix. Presumably the sync that it waits for is often one that an offer of a snapshot asked for, with no mark in it.
 It now stages the turn twelve times.
+
+## Attempts to break it
+
+Crashes amid snapshots, and engines that were really rolled back, were tried on real processes: see [boot-tokens.md](boot-tokens.md#attempts-to-break-it).

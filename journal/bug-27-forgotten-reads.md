@@ -150,3 +150,5 @@ One high-water mark for each node was not built. One timestamp from a fast clock
 - No roll call was found that waits for a write. In 400 simulated runs, a cluster twice lost power amid transfers, splits, merges and moves, and started on trusted copies. Each took writes again.
   So did a real, secure cluster: on five copies, and then on three with the other two nodes decommissioned.
 - In 100 simulated runs with crashes, emptied disks and declared restores, no node took itself for rolled back.
+
+The attempts to break lanes are in [timestamp-lanes.md](timestamp-lanes.md#attempts-to-break-it).

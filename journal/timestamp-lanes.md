@@ -59,3 +59,9 @@ The first form of the invariant failed five seeds, as far as I could tell wrongl
 
 The model lets a replaced store commit nowhere once its node's ranges have admitted its successor. In the code, a replaced process that still runs could be given a replica by nodes that have never met that successor.
 It changes lanes as soon as the directory answers it. A tie would need it to lead that range first, while its old lane, which is the last to be granted again, has a new holder that stamps in the same microsecond. No scenario stages that.
+
+## Attempts to break it
+
+The [rounds of rollbacks and wrong clocks](boot-tokens.md#attempts-to-break-it) gave no tie. Ten real nodes in two cells then had six blackouts while one cell lacked a machine. The other cell took writes after each,
+and once an empty node stood in, 1,013 lanes were free again. With the directory's cell stuck, four nodes of the other cell rebooted in turn. Each said that it waited for a lane, and the fifth took the writes.
+Lanes were not made to run out on real nodes.
