@@ -32,7 +32,7 @@ fn nothing_can_be_done_through_a_decommissioned_node_until_it_is_recommissioned(
         eventually(|| says_so().then_some(()));
         let token = json!({"name": id, "role": "admin"});
         assert_ne!(ask(LEAVER, "POST /v1/transfers", transfer(id, 1, 2, 5)).status, 200);
-        assert_ne!(ask(LEAVER, "POST /v1/tokens", token).status, 200);
+        assert_ne!(ask(LEAVER, "POST /v1/admin/tokens", token).status, 200);
     };
     let has_heard = |node: u16| {
         let file = secure.0.node(node).data_dir.join("decommissioned");

@@ -97,10 +97,12 @@ impl Manifest {
                 continue;
             }
             let created: CreatedToken = retry(TOKEN_TIMEOUT, || {
+                // The first node may be decommissioned. None is ready before a recovery is verified.
+                let gateway = self.nodes.iter().find(|it| it.is_ready()).unwrap_or(&self.nodes[0]);
                 // An earlier try may have taken the name, and its answer been lost.
-                let _ = self.nodes[0].post("/v1/admin/tokens/revoke", json!({"name": role}));
+                let _ = gateway.post("/v1/admin/tokens/revoke", json!({"name": role}));
                 let request = json!({"name": role, "role": role});
-                Ok(self.nodes[0].post("/v1/admin/tokens", request)?.read_json()?)
+                Ok(gateway.post("/v1/admin/tokens", request)?.read_json()?)
             })?;
             tokens.insert(role, created.token.parse()?);
         }

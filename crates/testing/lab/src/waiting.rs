@@ -23,16 +23,22 @@ impl Manifest {
 
     pub(crate) fn await_serving(&self) -> anyhow::Result<()> {
         self.await_unless_dead(&self.nodes, || {
-            for node in &self.nodes {
-                ensure!(node.is_ready(), "node {} is not ready", node.id);
+            let (ready, unready): (Vec<_>, Vec<_>) =
+                self.nodes.iter().partition(|it| it.is_ready());
+            let gateway = ready.first().context("no node is ready")?;
+            let Nodes { nodes } = gateway.get("/v1/nodes")?;
+            for Node { id, .. } in unready {
+                // The others refuse a decommissioned node, so it is never ready.
+                let listed = nodes.iter().find(|it| it.id == u32::from(id.0));
+                let has_left = listed.is_some_and(|it| it.duty != "serve" && it.replicas == 0);
+                ensure!(has_left, "node {id} is not ready");
             }
-            let Nodes { nodes } = self.nodes[0].get("/v1/nodes")?;
             ensure!(nodes.len() >= self.nodes.len(), "the directory does not know every node");
             let staying = |zone| {
                 nodes.iter().filter(move |it| it.zone == u32::from(zone) && it.duty == "serve")
             };
             let voters = voters_for((1..=self.zones).map(|zone| staying(zone).count()));
-            let Ranges { ranges } = self.nodes[0].get("/v1/ranges")?;
+            let Ranges { ranges } = gateway.get("/v1/ranges")?;
             let whole = |range: &Range| range.leader.is_some() && range.replicas.len() >= voters;
             ensure!(!ranges.is_empty() && ranges.iter().all(whole), "a range is not whole");
             Ok(())
