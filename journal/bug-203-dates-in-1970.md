@@ -13,7 +13,7 @@ A moment to read is refused if it is before the books began. A business date may
 ## Fix
 
 A new business date must be from 1971 on. Seconds, milliseconds, microseconds and dates that are written as digits all lie in 1970 when they are read as nanoseconds, and the error says which it looks like.
-The check is in `Transfer::with_effective_at`, which every interface passes, and again where a node validates a routing client's request. Stored records are read as before.
+A transfer with such a date is sent as a look-up of its id, as one with [unreadable metadata](bug-204-unreadable-metadata.md) is, and is refused only if it is new. A node checks a routing client's request again. Stored records are read as before.
 
 - **Guessing the unit** was rejected. `20261231093000` is both a date and a count of milliseconds, and a wrong guess is kept for good.
 - **Allowing 1970 when it is written out** was rejected too. JavaScript's `new Date(seconds)` is a well-formed time in January 1970, and gRPC cannot tell how a date was written.
@@ -30,3 +30,10 @@ A duration has no such trap that can be detected: 900 is as likely in millisecon
 ## Cost
 
 No business date can be in 1970.
+
+## Attempts to break it
+
+Twenty-nine ways of writing a date went to a transfer and to an atomic batch, and five wrong units to twelve parameters that take a moment. All were read rightly or refused, but for .NET's ticks, which are a valid count of nanoseconds in 1990.
+
+One attempt succeeded. The check was first made when a transfer was built, so after an upgrade the unchanged retry of a transfer that 0.1.0 had *committed* was `invalid`. Its sender could conclude that nothing was paid.
+The look-up above mends that, and the test has both kinds of retry.

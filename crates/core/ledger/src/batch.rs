@@ -17,7 +17,7 @@ use tally_types::{
 
 use crate::{
     Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo,
-    metadata, pointer,
+    pointer,
 };
 
 /// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.
@@ -58,7 +58,7 @@ pub struct AtomicBatch {
     digest: [u8; 16],
     transaction: Arc<Transaction>,
     /// Set if two of its transfers have one id, and share a debited account but not their payer, or if one
-    /// has unreadable metadata. Such a batch cannot run. It can only be the retry of one that is stored.
+    /// is unfit to be new. Such a batch cannot run. It can only be the retry of one that is stored.
     obstacle: Option<Invalid>,
 }
 
@@ -93,7 +93,7 @@ impl AtomicBatch {
         ops.extend(records.map(claim));
         ops.extend(transfers.iter().flat_map(Transfer::claims));
         let transaction = Arc::new(Transaction { id, memo, ops, scanned: None });
-        let obstacle = clash(&transfers).or_else(|| unreadable(&transfers));
+        let obstacle = clash(&transfers).or_else(|| unfit(&transfers));
         Ok(Self { transfers, digest, transaction, obstacle })
     }
 
@@ -200,11 +200,11 @@ fn check(transfers: &[Transfer]) -> Result<(), Invalid> {
     Err(Invalid::new("transfers", problem))
 }
 
-/// Blames the first transfer whose metadata some reader could not read.
-fn unreadable(transfers: &[Transfer]) -> Option<Invalid> {
+/// Blames the first transfer that can only be a [retry](crate::retry).
+fn unfit(transfers: &[Transfer]) -> Option<Invalid> {
     transfers.iter().enumerate().find_map(|(place, transfer)| {
-        let problem = metadata::check(transfer.metadata()).err()?.problem;
-        Some(Invalid::new(format!("transfers[{place}].metadata"), problem))
+        let Invalid { field, problem, .. } = transfer.fitness().err()?;
+        Some(Invalid::new(format!("transfers[{place}].{field}"), problem))
     })
 }
 

@@ -18,7 +18,7 @@ use crate::{
     check_metadata, hold,
     keys::{self, Step},
     memo::{self, Special},
-    metadata, row_value,
+    metadata, retry, row_value,
 };
 
 /// What to do to an account. Nothing can be done to a closed account.
@@ -158,7 +158,7 @@ impl Amendment {
 
     /// The request that makes it.
     pub fn request(&self) -> Request {
-        metadata::request(Arc::new(self.transaction()), self.new_metadata())
+        retry::request(Arc::new(self.transaction()), metadata::check(self.new_metadata()))
     }
 
     fn new_metadata(&self) -> &str {
@@ -167,7 +167,7 @@ impl Amendment {
 
     /// Reads the answer to [`Self::request`]. To find the account in the state wanted is success.
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
-        metadata::refuse_if_new(&response, self.new_metadata())?;
+        retry::refuse_if_new(&response, || metadata::check(self.new_metadata()))?;
         let record = hold::record(response)?.ok_or(Error::Unintelligible)?;
         let first = Self::from_memo(self.account, self.id.clone(), &record.memo);
         match (&record.outcome, self.states()) {

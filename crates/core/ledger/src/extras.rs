@@ -108,9 +108,9 @@ impl Transfer {
     }
 
     /// Gives it a business date, from 1971 to 2262. Like metadata, that is only kept, and is no part
-    /// of its identity.
+    /// of its identity. A date in 1970 is refused when the transfer is sent, unless that is a retry.
     pub fn with_effective_at(mut self, date: Timestamp) -> Result<Self, Invalid> {
-        check_new_date(date)?;
+        check_date(date).or_else(|_| check_new_date(date))?;
         self.extras.get_or_insert_default().effective_at = Some(date);
         Ok(self)
     }
@@ -247,5 +247,6 @@ fn a_stored_date_in_1970_is_read_but_a_new_one_is_refused() {
     let mut old = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap();
     old.extras.get_or_insert_default().effective_at = Some(Timestamp(20_261_231));
     assert_eq!(Transfer::from_memo(old.id().clone(), &old.memo()).as_ref(), Ok(&old));
-    assert_eq!(crate::admit(&old.request()).unwrap_err().field, "effective_at");
+    let commit = DataRequest::Commit(old.transaction().into()).into();
+    assert_eq!(crate::admit(&commit).unwrap_err().field, "effective_at");
 }

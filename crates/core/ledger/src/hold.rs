@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::ending::{Capture, HoldEnding, MAX_CAPTURES, Portion};
 use crate::{
     Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId, keys,
-    memo::Special, metadata, pointer,
+    memo::Special, pointer, retry,
 };
 
 /// The longest that a hold can last.
@@ -83,12 +83,12 @@ impl Hold {
 
     /// The request that places it.
     pub fn request(&self) -> Request {
-        metadata::request(Arc::new(self.transaction()), self.transfer.metadata())
+        retry::request(Arc::new(self.transaction()), self.transfer.fitness())
     }
 
     /// Reads the answer to [`Self::request`].
     pub fn placed(&self, response: Response) -> Result<Placed, Error> {
-        metadata::refuse_if_new(&response, self.transfer.metadata())?;
+        retry::refuse_if_new(&response, || self.transfer.fitness())?;
         let record = pointer::own_record(self.transfer.payer(), response)?;
         let placed = Placed::found(self.transfer.id(), Response::Record(Some(record)))?;
         let placed = placed.ok_or(Error::IdConflict(Difference::Kind))?;

@@ -115,6 +115,7 @@ pub mod metadata;
 pub mod pointer;
 mod premise;
 mod receipt;
+mod retry;
 mod statement;
 mod transfer;
 pub mod user_keys;

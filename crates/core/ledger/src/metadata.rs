@@ -6,10 +6,9 @@
 //!
 //! Release 0.1.0 stored anything. Where metadata is shown as JSON, it passes through [`readable`].
 
-use std::{borrow::Cow, ops::Range, sync::Arc};
+use std::{borrow::Cow, ops::Range};
 
 use serde_json::{Value, value::RawValue};
-use tally_types::{DataRequest, Request, Response, Transaction};
 
 use crate::Invalid;
 
@@ -18,20 +17,6 @@ use crate::Invalid;
 pub const MAX_DEPTH: usize = 100;
 /// The most digits that a number may have, and its largest exponent. Every double fits.
 const MAX_DIGITS: usize = 400;
-
-/// The request for a write that has this `metadata`. If that is unreadable, the write can only be the retry
-/// of one that is stored, and so is only looked up.
-pub(crate) fn request(transaction: Arc<Transaction>, metadata: &str) -> Request {
-    match check(metadata) {
-        Ok(()) => DataRequest::Commit(transaction).into(),
-        Err(_) => DataRequest::Find(transaction.id.clone()).into(),
-    }
-}
-
-/// Refuses the write if its [`request`] was a look-up that found nothing.
-pub(crate) fn refuse_if_new(response: &Response, metadata: &str) -> Result<(), Invalid> {
-    if matches!(response, Response::Record(None)) { check(metadata) } else { Ok(()) }
-}
 
 /// Refuses metadata that some reader could not read.
 pub fn check(text: &str) -> Result<(), Invalid> {

@@ -15,7 +15,7 @@ use crate::{
     keys::{self, Step},
     memo, metadata, pointer,
     receipt::Blame,
-    row_value,
+    retry, row_value,
 };
 
 /// The most legs that a transfer can have.
@@ -216,12 +216,18 @@ impl Transfer {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        metadata::request(Arc::new(self.transaction()), &self.metadata)
+        retry::request(Arc::new(self.transaction()), self.fitness())
+    }
+
+    /// Why it can only be a [`retry`], if that is so.
+    pub(crate) fn fitness(&self) -> Result<(), Invalid> {
+        self.check_new()?;
+        metadata::check(&self.metadata)
     }
 
     /// Reads the answer to [`Self::request`].
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
-        metadata::refuse_if_new(&response, &self.metadata)?;
+        retry::refuse_if_new(&response, || self.fitness())?;
         let record = pointer::own_record(self.payer(), response)?;
         if memo::is_special(&record.memo) {
             return Err(Error::IdConflict(Difference::Kind));

@@ -214,6 +214,15 @@ fn a_business_date_is_read_as_it_was_meant_or_refused_with_the_cause() {
         let found = cluster.get(&format!("/v1/accounts/2/transfers/{id}")).ok();
         assert_eq!(rfc3339(nanos(&found["effective_at"])), meant);
     }
+    // Release 0.1.0 took such a date, so it may come in a retry.
+    assert_eq!(send("2026-12-31", &json!("20261231")).ok()["status"], "committed");
+    let in_batch = |date: &str| {
+        let mut transfer = crate::transfer("in-batch", 2, 300, 1);
+        transfer["effective_at"] = json!(date);
+        cluster.post("/v1/transfers/batch", json!({"mode": "atomic", "transfers": [transfer]}))
+    };
+    assert_eq!(in_batch("20261231").problem(400, "invalid"), "transfers[0].effective_at");
+    assert_eq!(in_batch("2026-12-31").ok(), in_batch("20261231").ok());
     for (moment, cause) in [("2026-12-31", "whole day"), ("2026-12-31T23:30:00", "no time zone")] {
         for (field, answer) in ask_everywhere(&cluster, moment) {
             assert!(answer.text.contains(cause), "{moment}: {}", answer.text);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Error, Invalid, Receipt, Status, Transfer, metadata};
+use crate::{Error, Invalid, Receipt, Status, Transfer, retry};
 use tally_types::{
     Action, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp, Transaction, Value,
     wire,
@@ -78,16 +78,16 @@ impl Commit {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        metadata::request(self.transaction.clone(), self.metadata())
+        retry::request(self.transaction.clone(), self.fitness())
     }
 
-    fn metadata(&self) -> &str {
-        self.transfer.as_ref().map_or("", |transfer| transfer.metadata())
+    fn fitness(&self) -> Result<(), Invalid> {
+        self.transfer.as_ref().map_or(Ok(()), |transfer| transfer.fitness())
     }
 
     /// Reads the answer to [`Self::request`].
     pub fn ending(&self, response: Response) -> Result<Ending, Error> {
-        metadata::refuse_if_new(&response, self.metadata())?;
+        retry::refuse_if_new(&response, || self.fitness())?;
         let record = &match (response, &self.transfer) {
             (Response::Conflict, _) => return Ok(Ending::Conflict),
             (response, Some(transfer)) => pointer::own_record(transfer.payer(), response)?,
