@@ -56,3 +56,7 @@ are set aside only once the other three serve. All eight tests failed without th
 - A node with a store that it cannot open rejoins at least 3 s later. In a blackout it waits for the others, which wait for it, until an operator moves its store away.
 - A page that bad memory spoiled *before* its checksum was made now stops its node, where a peer would have replaced the replica. The runbook says to replace such a node.
 - Pages, and commands that fill several entries, are not read by the first look. If only those are foreign, the node stops when it meets them, after it has written to its store and marked its data dir.
+
+## Attempts to break it
+
+Five nodes were started on disks that 0.1.0 had written. They served the books, and set no store aside. Foreign bytes were not tried again beyond the tests above.

@@ -17,3 +17,12 @@ An id is taken under every debited account. [one-id-for-each-account.md](one-id-
 ## Tests
 
 `ports/shared_ids.rs` through HTTP, gRPC and the command line; `batches/shared_ids.rs` in the simulator, with races, crashes and splits; `shared_ids` in `fixtures.rs`, on every store and backup of format 9; and the history checker on every seed.
+
+## Attempts to break it
+
+On five nodes, of which one was killed or paused every few seconds, 2,144 ids were each sent four ways at once: as transfers, holds and atomic batches, through different pools or none, all debiting one customer.
+Each id had exactly one outcome, which every retry and a look-up under the customer gave again. No loser left a record, the balances were right, and no transaction was torn.
+In the same run 1,234 named captures of holds with two debits raced their expiries. The 973 that committed did so before the expiry, and 261 were declined.
+
+Books of 0.1.0 with clashing transfers, holds and batches, and a named capture, were upgraded, and restored from their backup. Each retry got its first outcome, and the committed ids were refused through another pool.
+Refunds through either debited account shared one allowance. The id of an old decline was free under its second account, as the changelog says. Nothing was sent while a long backfill ran.

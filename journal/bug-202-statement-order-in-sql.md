@@ -33,3 +33,7 @@ Holds, accounts and actions need none: they are in no batch, and no value of the
 ## Tests
 
 `the_guides_statement_and_export_follow_an_atomic_batch_in_order` takes its queries from the guide. The archive's test compares the two orders.
+
+## Attempts to break it
+
+The guide's order was right for the sale, its fee and its payout, on a release build.

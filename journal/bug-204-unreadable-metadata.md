@@ -43,3 +43,8 @@ A routing client that builds its transactions by hand can still store such metad
 ## Tests
 
 `crates/tallydb/tests/ports/metadata.rs`, and a property test that a strict parser takes whatever is shown.
+
+## Attempts to break it
+
+Release 0.1.0 stored ten kinds of awkward metadata, among them 1,500 levels and 3,000 digits, and bad metadata on a hold, an account and a batch. After the upgrade every retry got its first outcome, the guarded search
+and a scan of every table worked, and the feed and statements were valid JSON. Half of a surrogate pair was refused in a new id, reference, hold, batch and account's metadata.

@@ -24,7 +24,7 @@ A command still makes up an id unless it is given one, as each run of it is a ne
 | Making or revoking a token | The gateway's own retries spare a later token of that name. A caller's retry is a new request by name, as `tokens.proto` says |
 | Split, move, lease, drain, decommission, recommission | Asks for a state, and does nothing if the cluster is in it. Sent after an opposite order, it is a new order. None changes the books, and the action log has each |
 
-The last two kinds have no id. Requiring one would break every operator's script, to guard against two operators who give opposite orders at once.
+The last two kinds have no id. Requiring one would break every operator's script, to guard against two operators who give opposite orders at once. They are open, as [bug 216](bug-216-orders-have-no-id.md).
 
 ## Test
 
@@ -33,3 +33,8 @@ The last two kinds have no id. Requiring one would break every operator's script
 ## Cost
 
 A program that sent no `id` gets `invalid` until it does.
+
+## Attempts to break it
+
+All five changes were refused with no id. A `freeze` or an `unfreeze` that was sent again after its opposite changed nothing.
+Tokens and orders did take effect again, which is [bug 216](bug-216-orders-have-no-id.md).

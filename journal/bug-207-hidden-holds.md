@@ -22,3 +22,8 @@ Two more answers misled. A look-up of a transfer by a hold's reference now says 
 ## Cost
 
 A page takes five to seven small reads for each hold.
+
+## Attempts to break it
+
+After [the races of bug 201](bug-201-one-id-charged-twice.md#attempts-to-break-it), each customer's list, in pages of seven, was exactly the holds that had been placed. Holds of 0.1.0 were listed under their second account,
+after an upgrade and after a restore, even where two had one id. The libraries were read, and not run.

@@ -38,3 +38,8 @@ Debian's default file backs off to 1,024 s, which gives about 200 ms.
 
 In `crates/io/clock`, with a real chronyd: `a_chrony_that_only_repeats_the_machines_clock_gives_no_time` and `the_bound_widens_by_the_full_drift_once_chrony_has_lost_its_source`. Both failed without the fix.
 `a_server_is_found_behind_addresses_that_are_silent_or_refuse` covers the addresses, but not the resolver.
+
+## Attempts to break it
+
+Seven nodes each followed a real chronyd. Those with no source, with `local orphan`, or with a time set by hand got no time. Where the source was killed (with or without `local` to fall back on) or deleted,
+or chronyd itself was killed, ε grew from under 0.5 ms to between 5.1 and 5.4 ms in 25 s, which is 200 ppm.

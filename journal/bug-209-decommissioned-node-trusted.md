@@ -37,3 +37,8 @@ connections, refuses new ones of every kind, and says why in its hello, so that 
 ## Tests
 
 `nothing_can_be_done_through_a_decommissioned_node_until_it_is_recommissioned`, on a secure lab, and a unit test each of the peers and of the directory.
+
+## Attempts to break it
+
+A node was decommissioned under 0.1.0, and started after the upgrade with a root token of its own. It paid nothing, made no token, read no balance and could not recommission itself over HTTP, and the command line and SQL got nothing through it either.
+A node that was decommissioned while it was down was refused too. Resuming that lab failed, which is [bug 215](bug-215-lab-waits-for-a-leaver.md).

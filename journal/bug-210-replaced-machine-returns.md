@@ -29,3 +29,7 @@ The replacement is then the one that is refused, and marked. No test runs system
 ## Tests
 
 `a_replaced_machine_does_not_take_its_id_back_while_its_replacement_is_down`, `a_node_and_a_time_server_go_on_after_sighup` and `the_unit_restarts_a_node_however_it_ends_unless_it_was_replaced`.
+
+## Attempts to break it
+
+Three nodes and their time servers went on after SIGHUP. Replacements were not tried beyond the test above.

@@ -33,3 +33,8 @@ A client of an insecure node that uses a name which the node does not know gets 
 ## Tests
 
 `crates/tallydb/tests/ports/neighbours.rs`, and the unit tests of `origins.rs`.
+
+## Attempts to break it
+
+Eight routes on both client ports answered 403 to a foreign `Host`, and to an `Origin` that was foreign, `null` or another local port. Under a umask of 022, nothing in a new lab or a backup was open to others.
+An upgrade closed the data directories of 0.1.0.
