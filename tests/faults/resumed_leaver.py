@@ -1,4 +1,4 @@
-"""A lab's first node is decommissioned, so that it is never ready again. `lab up` must still resume the lab, and secure it."""
+"""A lab's first node is decommissioned, and so is never ready. `lab up` must still resume the lab, and secure it."""
 
 from lab import Lab, broken, holds, undecided, until
 

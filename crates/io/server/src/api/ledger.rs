@@ -148,7 +148,10 @@ impl Api {
         let transfers = try_join_all(resolving.collect::<Vec<_>>()).await?;
         let receipts = match &transfers[..] {
             [] => Vec::new(),
-            [only] => vec![client.transfer(only).await?],
+            [only] => {
+                let receipt = client.transfer(only).await.map_err(Problem::from);
+                vec![receipt.map_err(|problem| problem.within("transfers[0]"))?]
+            }
             _ => client.transfer_atomically(&AtomicBatch::new(transfers)?).await?,
         };
         Ok(receipts.into_iter().map(|receipt| Ok(Receipt::new("committed", receipt))).collect())
