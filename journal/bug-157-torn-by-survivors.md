@@ -113,6 +113,7 @@ On real processes, old snapshots of a majority got a torn cluster past it: [bug 
 | Ten nodes under `bench`. Two fell behind, and three others were lost | 615 transactions were torn, and it stayed shut. Its backup was restored, and of 5,540 transfers that were sent again each paid once. So too after that cluster's backup was restored in turn |
 | The same on five nodes, three times over | It opened each time. 605 to 710 acknowledged transfers were lost, all after the moment that it named, and each paid once when sent again |
 | Transactions that read users' keys up to the loss, with a `--retention` of 4 s | It stayed shut. The restored cluster had the key's value as of the cut |
+| Copies of all five disks, as in a move, stopped 0.2 s after a transaction that read a user's key | It stayed shut in 4 runs of 8, though nothing was lost: a copy cannot show that it is the latest. After waiting out a sixteenth of the retention, as the runbook says, 3 of 3 opened |
 | A second plan, after one disk had taken the first and the other's machine had rebooted | It opened, and every balance was right |
 | A damaged page on one of two survivors | It opened, and every balance was right |
 | A damaged page on the only survivor, or on the only one that was not behind | `verify` kept exiting with 4, and blamed the directory. In the first case `status` was asked, and named the damage. In the second, a plan without that node gave a shut cluster, with a cut |
