@@ -53,7 +53,7 @@ These were only reasoned about. `lab recover` kills all nodes together to keep t
 ## The directory begins empty
 
 It may have gone back in time with its routes, grants of lanes and tokens, and it may be gone altogether. Founding it anew handles all of that in one way, and it refills from the nodes' reports.
-The price is that every token must be made again, and that orders to decommission are forgotten.
+The price is that every token must be made again, and that orders to decommission are forgotten. Its rows of the action log [are kept](bug-213-recovery-drops-actions.md).
 
 ## A log without its engine
 

@@ -1,5 +1,6 @@
 //! Carries out one store's part of a plan.
 
+use tally_ledger::actions;
 use tally_node::{ClusterId, Config, relabel};
 use tally_range::RangeState;
 use tally_storage::{Engine, Log, Result, Write};
@@ -40,7 +41,15 @@ pub fn apply(plan: &Plan, config: &Config, log: &dyn Log, engine: &dyn Engine) -
 fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
     let (id, span) = (state.descriptor.id, state.descriptor.span.clone());
     if id == RangeId::DIRECTORY {
-        return vec![Write::Clear(span), Write::State(id, None)];
+        let actions = actions::cluster_span();
+        let cleared = match plan.directory_holders.contains(&node) {
+            true => vec![
+                Span { start: span.start, end: actions.start },
+                Span { start: actions.end, end: span.end },
+            ],
+            false => vec![span],
+        };
+        return cleared.into_iter().map(Write::Clear).chain([Write::State(id, None)]).collect();
     }
     state.archive.inherit(&plan.parent, &span);
     let first = plan.ranges.partition_point(|range| range.span.end <= span.start);
@@ -69,10 +78,10 @@ fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
 }
 
 /// The old directory may have gone back in time, with its routes, its grants and its tokens. The new one
-/// has none, and learns of the nodes and ranges from their reports.
+/// has none, and learns of the nodes and ranges from their reports. It keeps only its rows of the action log.
 fn found_directory(plan: &Plan, node: NodeId) -> Option<Write> {
     let [mut state, _] = RangeState::founding(&plan.directory);
     let span = state.descriptor.span.clone();
     state.adopt(&plan.adoption, (RangeId::DIRECTORY, span), &plan.directory, None);
-    plan.directory.contains(&node).then(|| state.save())
+    plan.directory_holders.contains(&node).then(|| state.save())
 }

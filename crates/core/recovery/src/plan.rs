@@ -37,8 +37,10 @@ pub struct Plan {
     pub cluster: String,
     /// The [digest](Inspection::digest) of each store that was inspected.
     pub stores: BTreeMap<NodeId, u128>,
-    /// The voters of the directory, which begins empty.
+    /// The voters of the directory, which begins with nothing but its part of the action log.
     pub directory: Vec<NodeId>,
+    /// Those that it begins on. They have the old directory's best log, if any store has one.
+    pub directory_holders: Vec<NodeId>,
     /// All other ranges, in key order.
     pub ranges: Vec<PlannedRange>,
     /// The logs that stores must replay after their own.
@@ -104,6 +106,7 @@ impl Plan {
         let least_closed = pieces.iter().map(|piece| piece.source.state.intact_through()).min();
         let intact_through = ranges.iter().filter_map(|it| it.lost_after).min().or(least_closed);
         let states = survivors.replicas().map(|(_, replica)| &replica.state);
+        let (directory, directory_holders) = survivors.plan_directory(&ranges);
         let parent = inspections[0].cluster.clone();
         let adoption =
             Adoption::new(states, &parent, intact_through.expect("some range holds the data"));
@@ -112,7 +115,8 @@ impl Plan {
             parent,
             cluster,
             stores,
-            directory: survivors.directory_voters(&ranges),
+            directory,
+            directory_holders,
             ranges,
             orphans,
             adoption,
@@ -258,9 +262,9 @@ impl<'a> Survivors<'a> {
         Ok(voters)
     }
 
-    /// As many as the first range has. Seeds come first, since a node that is empty, or has a new address,
+    /// The directory's voters, and those of them that it begins on. There are as many voters as the first range has. Seeds come first, since a node that is empty, or has a new address,
     /// can reach no others until the directory serves.
-    fn directory_voters(&self, ranges: &[PlannedRange]) -> Vec<NodeId> {
+    fn plan_directory(&self, ranges: &[PlannedRange]) -> (Vec<NodeId>, Vec<NodeId>) {
         let (first, needed) =
             (&ranges[0], BTreeSet::from_iter(ranges.iter().flat_map(|it| &it.voters)));
         let is_seed = |node: &NodeId| self.stores.values().all(|store| store.seeds.contains(node));
@@ -268,11 +272,22 @@ impl<'a> Survivors<'a> {
         voters.sort_by_key(|node| (!is_seed(node), !first.voters.contains(node), *node));
         voters.dedup();
         voters.truncate(first.voters.len());
-        if !voters.iter().any(|node| self.stores.contains_key(node)) {
-            voters[first.voters.len() - 1] = first.holders[0];
+
+        let replicas = self.by_range.get(&RangeId::DIRECTORY).map_or(&[][..], Vec::as_slice);
+        let best = replicas.iter().max_by_key(|(_, it)| in_raft_order(it.state.applied));
+        let (mut holders, spare) = match best {
+            Some((store, best)) => {
+                let holders = replicas.iter().filter(|(_, it)| is_same(it, best));
+                (Vec::from_iter(holders.map(|(store, _)| store.node)), store.node)
+            }
+            None => (self.stores.keys().copied().collect(), first.holders[0]),
+        };
+        if !voters.iter().any(|node| holders.contains(node)) {
+            voters[first.voters.len() - 1] = spare;
         }
+        holders.retain(|node| voters.contains(node));
         voters.sort();
-        voters
+        (voters, holders)
     }
 
     /// Whether the best log of a range has all that was ever committed for its span. It has if most

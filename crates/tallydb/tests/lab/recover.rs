@@ -193,3 +193,21 @@ fn no_node_starts_on_a_disk_whose_plan_was_cut_short_until_it_is_applied_again()
     lab.ask("recover verify");
     assert_eq!(lab.balance(2), "1000");
 }
+
+#[test]
+fn the_action_log_is_taken_from_the_survivor_that_has_most_of_it() {
+    let lab = Lab::funded("--nodes 5");
+    lab.ask("range split 2");
+    lab.run("lab kill 4");
+    lab.ask("range split 300");
+    let actions = || lab.by_hand(0, "actions --dir . --json");
+    let before = actions();
+    assert_eq!(before.matches(r#""split""#).count(), 2, "{before}");
+    // Node 5 is in every quorum from now on.
+    lab.run("lab kill 3");
+    lab.ask("range split 301");
+
+    lab.run("lab recover --lost 1,2,3");
+    assert_eq!(actions().matches(r#""split""#).count(), 3);
+    lab.ask("range verify");
+}
