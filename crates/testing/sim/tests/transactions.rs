@@ -198,6 +198,48 @@ fn what_a_declined_transfer_read_stays_unchanged_up_to_its_timestamp() {
     assert!(decline.timestamp < changed);
 }
 
+/// Bob is debited too, so the id is claimed under his account, later than Alice's row refuses. Her row is
+/// then asked again, and the decline gets a timestamp above the one at which the reads were checked.
+#[test]
+fn a_decline_that_is_confirmed_above_a_claim_rests_on_no_stale_read() {
+    const CAROL: u64 = 4;
+    for scans in [true, false] {
+        let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 2), (BOB, 3), (CAROL, 1)]);
+        let mut declined = 0;
+        for step in 0..120 {
+            let order = build_commit(&mut scene, async move |txn| {
+                match scans {
+                    true => drop(txn.scan(KeyRange::prefix("price"), 10).await?),
+                    false => drop(txn.get("price").await?),
+                }
+                let legs = [(ALICE, -Scene::FUNDS - 1), (BOB, -1), (CAROL, Scene::FUNDS + 2)];
+                let legs = legs.map(|(account, amount)| Leg::new(AccountId(account), amount));
+                let id = TransferId::new(&format!("order-{step}")).unwrap();
+                txn.transfer(Transfer::new(id, legs).unwrap())
+            });
+            let change = build_commit(&mut scene, async |txn| txn.put("price", "5"));
+            let send_after = |delay, commit: Commit| {
+                let (client, runtime) = (scene.client.raw.clone(), scene.client.runtime().clone());
+                scene.client.runtime().spawn(async move {
+                    runtime.sleep(delay).await;
+                    client.commit(&commit).await
+                })
+            };
+            let (sent, change) = (send_after(ms(10), order), send_after(ms(step) / 4, change));
+            let Ok(Ending::Committed(changed)) = scene.finish(change) else { panic!() };
+            match scene.finish(sent).unwrap() {
+                Ending::Conflict => {}
+                Ending::Declined(decline) => {
+                    assert!(decline.timestamp < changed, "scans: {scans}, step {step}");
+                    declined += 1;
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        assert!((1..120).contains(&declined), "the write must fall on both sides: {declined}");
+    }
+}
+
 /// All its rows have intents before the scan is checked, so a successor must not go by those.
 #[test]
 fn a_stale_scan_is_not_committed_by_the_successor_of_its_coordinator() {

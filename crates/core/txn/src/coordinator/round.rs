@@ -6,7 +6,7 @@
 //! First ─▶ Local ─┬─▶ (record)                  every row is in this range
 //!                 ├─▶ Remote ─▶ (record)        parallel commit
 //!                 ├─▶ Declining ─▶ (record)     a row has refused, and the claims are still to vote
-//!                 ├─▶ ... ─▶ Confirming ─▶ (record)       a claim lies above the refusal
+//!                 ├─▶ ... ─▶ Confirming ─▶ Rechecking ─▶ (record)     a claim lies above the refusal
 //!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, or has claims and a deadline
 //! Recovery ─▶ (record)
 //! ```
@@ -288,7 +288,8 @@ impl Round {
         if (self.phase, self.missing) == (Phase::Local, 0) {
             self.ask_others(context);
         }
-        if (self.phase, self.missing) == (Phase::Unstaged, 0) {
+        // A refusal that is confirmed has a later timestamp, at which the scans must still hold.
+        if matches!((self.phase, self.missing), (Phase::Unstaged | Phase::Confirming, 0)) {
             (self.phase, self.missing) = (Phase::Rechecking, self.recheck(context));
         }
     }

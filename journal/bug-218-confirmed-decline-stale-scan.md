@@ -1,0 +1,25 @@
+# Bug 218: a transaction was declined on a scan that had gone stale
+
+Found by: the black-box suite, with no fault. The fix of [bug 201](bug-201-one-id-charged-twice.md) brought it, and no release had it.
+
+## How it showed
+
+A general transaction scanned some keys, and had a transfer with two debits. It was declined at a timestamp 2 ms after a key in its scan had changed. That must be a conflict, which leaves the id free.
+A scenario that aims at the race gave 33 wrong declines in 444, all after scans and none after plain reads.
+
+## Cause
+
+Such a transfer claims its id under the second account. If the claim is stamped above the refusal, the refusing row is asked again, and the decline takes that later timestamp.
+The scans had been checked at the earlier one. Only atomic batches had claims before, and they cannot scan, so the two steps had never met.
+
+## Fix
+
+The scans are checked again after a refusal is confirmed (`txn/src/coordinator/round.rs`). That is one more round trip, only for such declines.
+
+## What let it through
+
+About 1,000 seeds of the simulator passed with this bug, and so did an attack on bug 201 that used only transfers and holds. When a change gives an old mechanism a new user, list what else that user can have.
+
+## Test
+
+`a_decline_that_is_confirmed_above_a_claim_rests_on_no_stale_read`, and the black-box scenario *declined-readers*.
