@@ -23,3 +23,4 @@ About 1,000 seeds of the simulator passed with this bug, and so did an attack on
 ## Test
 
 `a_decline_that_is_confirmed_above_a_claim_rests_on_no_stale_read`, and the black-box scenario *declined-readers*.
+The first draft of the scenario passed without the fix: a claim lies above the refusal only if something has read its id first. With look-ups beside it, it fails without the fix.

@@ -225,6 +225,16 @@ fn a_decline_that_is_confirmed_above_a_claim_rests_on_no_stale_read() {
                     client.commit(&commit).await
                 })
             };
+            // A look-up that finds nothing has the claim stamped above it.
+            for moment in 0..20 {
+                let (client, runtime) = (scene.client.raw.clone(), scene.client.runtime().clone());
+                let id = TransferId::new(&format!("order-{step}")).unwrap();
+                let look_up = async move {
+                    runtime.sleep(ms(moment)).await;
+                    client.find_transfer(AccountId(BOB), &id).await
+                };
+                scene.client.runtime().spawn(look_up).forget();
+            }
             let (sent, change) = (send_after(ms(10), order), send_after(ms(step) / 4, change));
             let Ok(Ending::Committed(changed)) = scene.finish(change) else { panic!() };
             match scene.finish(sent).unwrap() {
