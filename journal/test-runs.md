@@ -85,6 +85,82 @@ Both of those were mended, and everything was run again with new seeds. All of 1
   scenario needs a check that can finish, such as verifying the order of timestamps as a witness before any search.
 - **`archive-restore`** found nothing wrong, but fails a run in which no request needed the archive while it was down, and none did. I did not look into why.
 
+### From 4ba760e to eb0a907a
+
+The list of promises had the results of **commit eb0a907a,** with seed 20270117. Each of the 110 scenarios ran once, and 109 passed.
+They were run seven at a time, with their data in tmpfs, on 32 cores at a load average of up to 290.
+The bugs that the rows name are the [known issues](../README.md#known-issues), but for 181, whose fix is what breaks P122. All of them are in that commit.
+
+These cases of tests/faults also held on it, without their controls: `power_loss.py`, `sql_under_faults.py`, `absent_founder.py`, `exit_codes.py`, `torn_survivors.py key later`, `block_across_recovery.py`.
+The others that the rows name were last run for this list on f7ef9afc, and `libraries.py` on e5496256. A promise that has no other check counts as not checked.
+P107, P108, P109 and P124 were checked by hand, on real processes, with scripts that are not in the project.
+After the counts below were made, every case of tests/faults was run on it, with the controls. All held, `libraries.py` too, but for `abandoned_polls.py` (bug 71). The counts leave out that bug and bug 194.
+A separate load and checker, also not in the project, found no violation in 98,757 requests through 67 faults.
+
+| | 4ba760e, before the fixes | bc50d0c | ed3e34b | e8bf4211 and 5698ff31 | a6c6265f | 7b710af5 | c3a6ff71 | e5496256 | f7ef9afc | eb0a907a |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Scenarios run | 54 | 89 | 106 | 106 | 106 | 106 | 110 | 110 | 110 | 110 |
+| Passed | 23 | 89 | 105 | 103 | 106, four in a weaker form | 102 | 110 | 110 | 110 | 109 |
+| Failed | 31 | 0 | 1: *silent-node*, by [bug 123](bug-123-unlisted-voter.md) | 3: see below | 0 | 4, by bug 129 | 0 | 0 | 0 | 1, by a race in the suite |
+| Faults | 193 | 352 | 370 | 359 | 368 | 354 | 377 | 377 | 375 | 372 |
+| Requests | 14.7 million | 23.7 million | 31.5 million | 28.5 million | 26.8 million | 25.9 million | 24.7 million | 29.4 million | 24.6 million | 27.5 million |
+
+On eb0a907a, ***directory-moved-back* failed `interface`,** and passed every other check. It was not run again. Its step `move` ordered the range of an account moved, and then looked that account up again.
+Placement split the range in between. The recorded lists of ranges show that the range which was named did move, and that its new right half stayed.
+The step did not record the account, so that it was in that half is inferred. The step has since been changed to judge the range that was ordered.
+
+On 7b710af5, *rollback*, *rewind*, *moved-back* and *features-disk* failed `recovers`, and lost nothing.
+Four scenarios were then added, and passed on it: *composed-lying-clock*, *currencies*, *spoiled-backups* and *listed-as-gone*.
+Two of them first failed for asking more than is promised: for an ordered batch's timestamps to rise while clocks lie, and for a restore to check a file that it has no use for.
+
+On e8bf4211 and 5698ff31:
+
+- ***rollback* and *rewind* failed `recovers`.** They wanted service from four nodes, of which one was on an old copy and one had restarted. The cluster refused until
+  the fifth was back, and lost nothing. That is [bug 129](bug-129-put-back-is-no-fourth.md): the four cannot tell this from two
+  rollbacks, after which serving loses a commit. For the run on a6c6265f, the step brought the fifth node back empty first.
+  *moved-back* and *features-disk* have that step too, and ran only in that form. The step is now as it was, and the four have passed with it since that bug was narrowed.
+- ***other-formats* failed,** because a node started on a `FORMAT` of another release whose copy was still its own. That broke P75, and 6c87f1b4 fixed it.
+
+| Counting the known issues | Held, in whole or in part | Broken | Not checked |
+|---|---|---|---|
+| P1 to P85 | 67 | 16: P4, P5, P6, P8, P15, P16, P24, P31, P50, P57, P69, P72, P76, P77, P78 and P85 | 2: P13 and P61 |
+| All 133 | 93 | 28: those, P89, P90, P102, P105, P110, P112, P113, P115, P117, P119, P122 and P132 | 12: P13, P61, P120, P123, P125, P126, P127, P128, P129, P130, P131 and P133 |
+
+Those are broken in cases that no scenario here makes. A lost commit also shows in every read and retry that should have found it, but those promises are not counted again.
+Nor are the other promises about reads at one timestamp, such as P30, P66 and P104, for bug 191.
+
+On 4ba760e the suite broke P1, P4, P8, P14 to P16, P21, P30, P31, P35, P43, P46, P66, P69, P72, P74, P78, P82, P85, P86, P88, P89, P93 to P95, P98 and P102.
+
+Nine later scenarios were run on it too, and all fail there:
+
+| Scenario | Bug | How it fails on 4ba760e |
+|---|---|---|
+| *failed-read*, *failed-sync* | 9, 10 | `durable`: all five stores are set aside |
+| *second-copies* | 102 | `durable`: three stores are set aside |
+| *resumed-restore* | 14 | `backups`, `snapshots`: the cluster serves half a ledger |
+| *survivors-missed-move* | 17 | `decisions`: the same money is paid twice |
+| *survivors-directory* | 18 | `recovers`: a node that lost nothing dies |
+| *survivors-missed-split* | 19 | `recovers`: a replaced node is never ready |
+| *blackout-on-fast-clocks* | 27 | `snapshots`: a past balance changes |
+| *suspended-leader* | 29 | `real-time-order`: strong reads are stale |
+
+On bc50d0c, seventeen scenarios, nearly all of lost or damaged data, were also run on a real disk, and passed. The control *trusted-old-disks* failed with `durable`, as it must.
+
+### After the new recovery
+
+The suite grew to 139 scenarios, [written from the design](checking-the-new-recovery.md). These runs were made while the last fixes were landing, and each was stopped when a newer binary came.
+Each lab had a network namespace of its own and its data in tmpfs, on 32 cores at a load average of up to 225.
+
+| Commit | Seed | Scenarios | Faults | Requests | Failed |
+|---|---|---|---|---|---|
+| 9a25bc82, a debug build | 20270201 | 18 | 48 | 4.6 million | *directory*, by a reused process id in the suite; *archive-restore*, by bug 218 |
+| 9a8abf85 | 20270202 | 58 | 186 | 15.4 million | *thirty-nodes*, by [bug 218](bug-218-confirmed-decline-stale-scan.md) |
+| 0b9dfa58 | 20270203 | 18 | 41 | 5.5 million | *thirty-nodes* and *declined-readers*, by bug 218; *composed-recover* and *archive-recover*, by a check that asked too much |
+
+That check wanted a rival for every conflict. The five conflicts that had none were of transactions that had read before a recovery, which the documents say must conflict. It now excuses only those.
+
+Bug 218 first showed in *archive-restore*, and that failure was overlooked until *thirty-nodes* had shown it again.
+
 ## The long runs
 
 | | Commit | Result |
