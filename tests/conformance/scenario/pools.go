@@ -5,10 +5,12 @@ import (
 	"math/rand"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"tallydb/conformance/api"
 	"tallydb/conformance/check"
 	"tallydb/conformance/history"
+	"tallydb/conformance/keys"
 	"tallydb/conformance/lab"
 )
 
@@ -56,9 +58,12 @@ func (c charge) request() (path string, fields body) {
 	return "/v1/transfers", fields
 }
 
+// anyNodeAtRandom may be called from any goroutine.
+func (r *run) anyNodeAtRandom() lab.Node { return r.lab.Node(1 + rand.Intn(len(r.lab.Nodes()))) }
+
 // raceCharges sends one id through every pool at once, and returns what is wrong with the outcome.
 func (r *run) raceCharges(random *rand.Rand, id string) (found check.Violations) {
-	anyAddress := func() api.Node { return r.lab.Node(1 + rand.Intn(len(r.lab.Nodes()))).HTTP }
+	anyAddress := func() api.Node { return r.anyNodeAtRandom().HTTP }
 	done := make(chan charge, pools)
 	for n := 0; n < pools; n++ {
 		go func(c charge) {
@@ -120,4 +125,58 @@ func chargeThroughFaults(r *run) {
 		r.found.Add(check.Once, "%d ids left the customer with %d", ids.Load(), account.Available)
 	}
 	fmt.Printf("  %d operations under shared ids\n", pools*ids.Load())
+}
+
+// pauper has no money, and a lower number than every pool.
+const pauper = remote - 1
+
+// raceDecline reads or scans a key, and commits a transfer with two debits that has to be declined, just as another
+// client writes that key. A decline must lie below that write, since it uses the id up on the strength of what was read.
+func (r *run) raceDecline(random *rand.Rand, id string, declines *atomic.Int64) (found check.Violations) {
+	call := func(name string, request, answer any) bool {
+		return api.Call(r.anyNodeAtRandom().GRPC, "", name, request).Into(answer) == nil
+	}
+	key := []byte(id)
+	var read, written, decided api.Receipt
+	if !call("Keys.Get", keys.Read{Keys: [][]byte{key}}, &read) {
+		return nil
+	}
+	legs := []api.Leg{{Account: pauper, Amount: -1}, {Account: pool(random.Intn(pools)), Amount: -1}, {Account: shop, Amount: 2}}
+	commit := keys.Commit{Snapshot: read.Timestamp, Reads: [][]byte{key}, Transfer: &api.Transfer{ID: id, Legs: legs}}
+	if random.Intn(2) == 0 {
+		commit.Reads, commit.Scans = nil, []keys.Span{{Start: key, End: []byte(id + "\x00")}}
+	}
+	done := make(chan bool)
+	time.AfterFunc(time.Duration(random.Int63n(int64(150*time.Millisecond))), func() {
+		done <- call("Keys.Commit", keys.Commit{ID: id, Writes: []keys.Item{{Key: key, Value: key}}}, &written)
+	})
+	go r.anyNodeAtRandom().HTTP.Get(api.Identity{Payer: legs[1].Account, ID: id}.Path()) // which raises the floor of that id
+	isDecided := call("Keys.Commit", commit, &decided)
+	if isWritten := <-done; isWritten && isDecided && written.Timestamp <= decided.Timestamp {
+		found.Add(check.Serializable, "%s got %+v, though its key was written at %d", history.JSON(commit), decided, written.Timestamp)
+	}
+	if isDecided {
+		declines.Add(1)
+	}
+	return found
+}
+
+func declineThroughFaults(r *run) {
+	var (
+		found         history.Log[check.Violations]
+		ids, declines atomic.Int64
+	)
+	r.load.Open([]api.Account{{ID: pauper}})
+	r.skewAll(20 * time.Millisecond) // so that the second debit's id is often claimed above the refusal
+	r.amidFaults([]uint64{pauper, pool(0), pauper, pool(1)}, func(random *rand.Rand) {
+		found.Add(r.raceDecline(random, fmt.Sprint("decline", ids.Add(1)), &declines))
+	})
+	r.command("clock")
+	for _, some := range found.Ops() {
+		r.found = append(r.found, some...)
+	}
+	fmt.Printf("  %d operations that race with a write, of which %d were declined\n", ids.Load(), declines.Load())
+	if declines.Load() == 0 {
+		r.found.Add(check.Exercised, "no transaction was declined")
+	}
 }

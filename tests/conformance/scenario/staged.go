@@ -77,6 +77,7 @@ var WithStage = []Staged{
 	{"hopeless-merge", twoCells, mergeIntoDeadNeighbour},
 	{"reused-ids", withSale, reuseIDs},
 	{"shared-ids", withPools, chargeThroughFaults},
+	{"declined-readers", withPools, declineThroughFaults},
 	{"trespass", withSale, trespass},
 	{"other-formats", plain(5), otherFormats},
 	{"currencies", withCurrencies, exchangeThroughFaults},
