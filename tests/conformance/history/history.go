@@ -104,6 +104,11 @@ func (r *Recorder) ChangeHistory() (named func()) {
 // HasGap says whether a recovery has begun.
 func (r *Recorder) HasGap() bool { return r.changing.Load() != 0 }
 
+// Predates says whether a timestamp is from before the end of the latest recovery.
+func (r *Recorder) Predates(timestamp int64) bool {
+	return r.HasGap() && timestamp-r.began.UnixNano() < r.changing.Load()
+}
+
 // OfChangedHistory is the result of a request that began at a moment, and got `history_changed`.
 func (r *Recorder) OfChangedHistory(call time.Duration) Result {
 	if int64(call) <= r.changing.Load() {

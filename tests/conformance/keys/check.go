@@ -124,7 +124,7 @@ func (s *store) apply(f *fate) {
 	}
 }
 
-// judgeConflict wants a newer version from a commit that had been sent by then, or an old snapshot.
+// judgeConflict wants a newer version from a commit that had been sent by then, or a snapshot that is old or from before a recovery.
 func (s *store) judgeConflict(f *fate) {
 	for _, key := range s.keys {
 		versions := s.versions[key]
@@ -134,7 +134,7 @@ func (s *store) judgeConflict(f *fate) {
 			}
 		}
 	}
-	if f.Commit.Snapshot == 0 || !s.mayBeCollected(f.Commit.Snapshot, f.Op) {
+	if f.Commit.Snapshot == 0 || !f.OfOldHistory && !s.mayBeCollected(f.Commit.Snapshot, f.Op) {
 		s.found.Add(check.Serializable, "a conflict with nothing: %v", f.Op)
 	}
 }

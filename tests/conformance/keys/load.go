@@ -88,6 +88,7 @@ func (a actor) send(op Op) Op {
 	op.Attempt = a.load.History.Try(a.node.ID, &op.Answer, func() api.Reply {
 		return api.Call(a.node.GRPC, a.node.HTTP.Admin(), method, body)
 	})
+	op.OfOldHistory = op.Result == history.Aborted && op.Commit != nil && a.load.History.Predates(op.Commit.Snapshot)
 	if op.Result == history.TooOld || op.Result == history.Aborted {
 		op.Latest = a.load.Clock(a.node.ID).Latest
 	}

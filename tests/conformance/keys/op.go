@@ -78,6 +78,8 @@ type Op struct {
 	Answer Answer
 	// After a conflict or a read that was too old, a time that was then still to come, if one was had.
 	Latest int64 `json:",omitempty"`
+	// OfOldHistory says that a commit had read before a recovery. It may then conflict with no rival.
+	OfOldHistory bool `json:",omitempty"`
 }
 
 func (op Op) String() string { return history.JSON(op) }
