@@ -31,6 +31,9 @@ def map_case(context, case):
         # test.sh gives a transfer and a hold the last word of their paths as their references.
         if "reference" in (case.query or {}):
             case.query["reference"] = case.path.rsplit("/", 1)[-1]
+        # Changes to an account share its ids, and the generator draws the same few for all of them.
+        if case.path.startswith("/v1/accounts/{account}/") and isinstance(case.body, dict) and "id" in case.body:
+            case.body["id"] = f"change-{dice}"
         bend(case.body, dice)
     return case
 
