@@ -267,3 +267,24 @@ of 35 ms. Debited, it had a p99 of 543 ms.
 | From commit to a feed's consumer, p99 | 500; 150 ms | 262 and 261 ms | met |
 | One consumer's rate | 150,000; 500,000/s | 580,000 and 533,000, reading again with no load | aim met |
 | Cost of the archive and one full feed | 15; 5% | 36 and 35% of CPU, with an age of 10 s; p99 19 and 20 ms against 17 | **missed** |
+
+## What boot tokens, lanes and the history's id cost
+
+Commit 1053b3a0 (0.1.0) against 1b617ff5, built without SQL, and timed alternately three times each on 32 AMD EPYC cores. Each rate had a new lab of five nodes:
+
+    tallydb bench --dir D --workload standard --accounts 5000000 --rate R --seconds 20 --warmup 3 --seed 1 --json
+
+| Offered/s | Commit | CPU for a transfer with its reads, µs | p50, ms | p99, ms | Reads' p99, ms |
+|---|---|---|---|---|---|
+| 5,000 | 1053b3a0 | 1,295, 1,223, 1,297 | 11.5, 11.4, 11.5 | 16.3, 15.7, 15.6 | 25.7, 25.2, 25.1 |
+| | 1b617ff5 | 1,301, 1,248, 1,427 | 11.4, 11.5, 11.5 | 15.6, 17.0, 16.0 | 24.8, 25.4, 26.3 |
+| 100,000 | 1053b3a0 | 136.9, 143.8, 141.6 | 14.7, 15.2, 18.1 | 41.8, 53.2, 46.0 | 51.9, 58.2, 61.2 |
+| | 1b617ff5 | 142.2, 144.0, 145.1 | 14.4, 15.0, 15.1 | 102.7, 59.7, 75.9 | 100.9, 62.8, 79.3 |
+| 200,000 | 1053b3a0 | 76.0, 77.7, 77.4 | 29.8, 24.9, 28.7 | 71.8, 51.1, 87.7 | 128.8, 109.7, 137.5 |
+| | 1b617ff5 | 78.9, 79.4, 79.0 | 24.3, 25.2, 24.0 | 46.3, 53.7, 45.3 | 116.5, 140.9, 122.8 |
+
+Every answer was checked and right, and no request failed. The median CPU rose by 0.5 to 2%.
+
+**At 100,000 a second, every run of the new commit has a worse p99 than any run of the old.** The cause was not looked for. The p50 did not move, and the p99 at twice the rate is lower, so it looks
+like a few stalls and not a cost of each commit. That is a guess. The lower p99 at 200,000 is no gain: the cores waited for the host for 26, 3 and 42 s in the old commit's runs, and for 3 to 5 s in the new one's.
+The changes were timed only together.
