@@ -190,6 +190,10 @@ impl Manifest {
         }
         let config = Config { cluster: String::new(), ..self.config(&founders[0], founders) };
         self.cluster = tally_server::init("lab", config)?;
+        // A boot token's path depends on the cluster's name.
+        for index in 0..self.nodes.len() {
+            self.nodes[index].boot_token = self.boot_token(self.nodes[index].id);
+        }
         self.founded = true;
         self.save()
     }
