@@ -148,16 +148,20 @@ On bc50d0c, seventeen scenarios, nearly all of lost or damaged data, were also r
 
 ### After the new recovery
 
-The suite grew to 139 scenarios, [written from the design](checking-the-new-recovery.md). These runs were made while the last fixes were landing, and each was stopped when a newer binary came.
-Each lab had a network namespace of its own and its data in tmpfs, on 32 cores at a load average of up to 225.
+The suite grew to 139 scenarios, [written from the design](checking-the-new-recovery.md). The first three runs were made while the last fixes were landing, and none of them was of every scenario.
+Each lab had a network namespace of its own and its data in tmpfs, on 32 cores at a load average of up to 257.
 
 | Commit | Seed | Scenarios | Faults | Requests | Failed |
 |---|---|---|---|---|---|
 | 9a25bc82, a debug build | 20270201 | 18 | 48 | 4.6 million | *directory*, by a reused process id in the suite; *archive-restore*, by bug 218 |
 | 9a8abf85 | 20270202 | 58 | 186 | 15.4 million | *thirty-nodes*, by [bug 218](bug-218-confirmed-decline-stale-scan.md) |
 | 0b9dfa58 | 20270203 | 18 | 41 | 5.5 million | *thirty-nodes* and *declined-readers*, by bug 218; *composed-recover* and *archive-recover*, by a check that asked too much |
+| c3dd6f2b | 20270204 | All 139 | 426 | 32.0 million | The control *forged-tokens*, by bug 219 |
 
-That check wanted a rival for every conflict. The five conflicts that had none were of transactions that had read before a recovery, which the documents say must conflict. It now excuses only those.
+Bug 219: a new lab wrote the paths of its boot tokens into `lab.json` before `init` had drawn the name that they depend on. Only the control reads that field, and it had last run before `init` changed.
+With the path taken from the node's open files it lost its commit, as it must. The lab was mended in 7085dfd7.
+
+The check that asked too much wanted a rival for every conflict. The five conflicts that had none were of transactions that had read before a recovery, which the documents say must conflict. It now excuses only those.
 
 Bug 218 first showed in *archive-restore*, and that failure was overlooked until *thirty-nodes* had shown it again.
 
