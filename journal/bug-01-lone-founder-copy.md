@@ -8,7 +8,24 @@ A volume that is left from a cluster which grew in release 0.1.0 refuses to star
 Until then it serves its old books, since it was made before this rule. Delete such images. At first it refused those calls and served on, for good: `a_cluster_of_one_takes_no_peer_and_stops_once_one_shows_that_it_had_grown`.
 Tests: `a_cluster_of_one_never_grows`, `no_range_falls_below_three_voters` and `a_cluster_of_one_grows_and_its_old_volume_is_no_part_of_it`.
 
-The rest of this entry is from before that. The tests that it names went with the mechanisms.
+## What is left, and what was wrongly thought to be
+
+Serving *before* any call is outside the fault model. When the image was made its ranges had one voter, so a majority was rolled back with nothing to show it: sentences 3 and 5. Its bytes and its file are
+those of a true cluster of one that is being upgraded, which must open, so the proof below still holds for it.
+
+Serving *after* a call breaks sentence 4, and it did so in two ways. We grew a real lab from one node on 0.1.0, paid, upgraded it, and started node 1 on the image with its old `seeds`, three times:
+
+| Start | Before | Now |
+|---|---|---|
+| Its peers are up | It exited | It exits |
+| Again, as the unit would | It gave a balance of 5 for as long as it ran, where its peers gave 10. They had connected while it opened its store, and only a new handshake was checked | It exits |
+| Again, with its peers down | It gave 5: nothing recorded the proof | It serves nothing |
+
+The node now keeps the cluster ids that callers have shown, and compares them once its store is open. On a match it breaks its copy guard, so the store is blank from then on (`server/src/peer/solitude.rs`).
+A file that an operator could delete, like `replaced`, would be a flag that overrides the quorum rule. If such a store is wanted after all, `recover` opens it under a new name.
+Test: `a_lone_store_never_serves_if_a_peer_showed_that_it_had_grown_before_it_was_open`.
+
+The rest of this entry is from before one name had one history. The tests that it names went with the mechanisms.
 
 ## How it showed
 

@@ -31,3 +31,18 @@ A recovered or restored cluster has a history of its own, and a gap in which a r
 
 After 12 recoveries of real labs that opened, and after restores of their backups, a moment in the gap was sent as `at`, `after`, `through` or `cursor` over HTTP, as `tallydb.as_of`, to four commands, and to the Python library.
 Each was refused, and was answered once it named the history. A transfer that expected the old history was refused.
+
+## What is left, and why it is no wrong answer
+
+A timestamp later than the new cluster's opening is not refused. The answer is then exactly the commits at or before it of the cluster that was asked, and the reply names that history. Each cluster keeps promise 3.
+Only a caller that carries the timestamp from one cluster to the other, and names neither, sees two answers. There are two ways for the old cluster to have given out such a timestamp:
+
+- **It ran on** past the opening.
+- **Its clock lied,** by more than the time from its stop to the opening. A recovery opens above all that its survivors logged, but nothing is known of what only lost disks had, or of what came after a backup.
+  The promises named only the first way, and now name both.
+
+There is no third. With honest clocks, a cluster that has stopped gave out nothing more than 2ε beyond that moment, which is 1 s at the limit. A restore waits 2 s between shutting its ranges and opening them (`BLANK_FOR`).
+A recovered node serves no sooner than 1.4 s after its start, as any restarted node does (`max_lease_ahead`).
+
+No fix is small. The request is byte for byte that of a program which got the timestamp from the new cluster, or from its own clock, and which 0.1.0 promised to serve. Refusing it would take `at` away from every plain
+program, for good, after one restore. Marking all timestamps as cursors are marked would refuse one honest read in a million, and their low bits are taken by lanes.

@@ -235,13 +235,15 @@ impl Driver {
             );
             process::exit(1);
         }
-        if node.is_alone() {
+        if let Some(cluster) = node.cluster().filter(|_| node.is_alone()) {
             // The store may be an old volume, of a cluster that grew in an earlier release.
             if self.config.seeds.iter().any(|seed| seed.id.0 != self.config.id) {
                 tracing::error!("stopping: `seeds` names other nodes, but {}", advice::NEVER_GROWS);
                 process::exit(1);
             }
-            self.peers.stay_alone();
+            if !self.peers.stay_alone(cluster, self.dir.clone()) {
+                process::exit(1);
+            }
         }
         let seal = Seal { synced: node.synced_count(), address: Some(self.address()) };
         let seal = copy_guard::keep_renewing(&self.dir, seal);

@@ -10,8 +10,8 @@
 //!
 //! `handshake` makes the connections, `link` adds TLS, `codec` delimits and checksums messages, and
 //! `book` knows the other nodes' addresses. `claim` keeps out a second process with a live node's
-//! id. `queue` cuts frames to size, and gives heartbeats
-//! priority.
+//! id, and `solitude` finds out a lone store whose cluster has grown. `queue` cuts frames to size, and
+//! gives heartbeats priority.
 
 mod book;
 mod claim;
@@ -20,16 +20,14 @@ mod connection;
 mod handshake;
 mod link;
 mod queue;
+mod solitude;
 #[cfg(test)]
 mod tests;
 
 use std::{
     io,
     pin::pin,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -49,6 +47,7 @@ use self::{
     book::AddressBook,
     claim::Refusals,
     queue::{FrameQueue, FrameSender, frame_queue},
+    solitude::Solitude,
 };
 pub use self::{
     codec::Purpose,
@@ -75,7 +74,7 @@ pub struct Peers {
     /// Names this process in its hellos.
     process: u64,
     refusals: Refusals,
-    is_alone: AtomicBool,
+    solitude: Mutex<Solitude>,
     unwanted: Notify,
     identity: Option<Identity>,
     inbox: Arc<Inbox>,
@@ -112,7 +111,7 @@ impl Peers {
             me: config.member(),
             process: rand::random(),
             refusals: Refusals::new(Instant::now()),
-            is_alone: AtomicBool::new(false),
+            solitude: Mutex::default(),
             unwanted: Notify::new(),
             identity,
             inbox,
@@ -144,9 +143,10 @@ impl Peers {
         self.unwanted.notified().await;
     }
 
-    /// Refuses every peer from now on. See [`tally_node::Node::is_alone`].
-    pub fn stay_alone(&self) {
-        self.is_alone.store(true, Ordering::Relaxed);
+    /// Refuses every peer from now on. See [`tally_node::Node::is_alone`]. Returns false if a peer has
+    /// already shown that the cluster grew.
+    pub fn stay_alone(&self, cluster: ClusterId, dir: Arc<DataDir>) -> bool {
+        !self.solitude.lock().begin(cluster, dir)
     }
 
     /// Takes the id of the node's cluster, if it has one. Other clusters' nodes are then refused.

@@ -6,7 +6,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -103,7 +103,7 @@ impl Peers {
     pub(super) fn hello(&self, purpose: Purpose) -> Hello {
         let (cluster, member) = (self.cluster.clone(), self.me.clone());
         let cluster_id = self.cluster_id.get().copied();
-        let (process, is_alone) = (self.process, self.is_alone.load(Ordering::Relaxed));
+        let (process, is_alone) = (self.process, self.solitude.lock().is_alone());
         Hello { cluster, member, purpose, process, refusal: None, cluster_id, is_alone }
     }
 
@@ -120,16 +120,12 @@ impl Peers {
                  the one that is not wanted, and empty their data directories"
             )));
         }
-        let stays_alone = self.is_alone.load(Ordering::Relaxed);
-        // A cluster of one tells nobody its id, so only one that grew in release 0.1.0 has such a peer.
-        let has_grown = stays_alone && own.is_some() && own == cluster_id;
-        if has_grown {
-            tracing::error!(peer = %member.id, "the store is from before its cluster grew; empty `data_dir`");
-        }
+        let shown = cluster_id.filter(|_| !is_alone && member.id != self.me.id);
+        let has_grown = shown.is_some_and(|id| self.solitude.lock().meet(id));
         if has_grown || (is_alone && own.is_none()) {
             self.unwanted.notify_one();
         }
-        if is_alone || stays_alone {
+        if is_alone || self.solitude.lock().is_alone() {
             return Err(invalid(advice::NEVER_GROWS));
         }
         if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {

@@ -235,11 +235,21 @@ async fn a_second_cluster_whose_seeds_name_a_node_of_the_first_does_not_stop_it(
     }
 }
 
+/// A data dir whose copy guard matches.
+fn sealed_dir() -> (tempfile::TempDir, Arc<DataDir>) {
+    let home = tempfile::tempdir().unwrap();
+    let dir = DataDir::open(home.path(), "east", 1).unwrap();
+    std::fs::create_dir_all(home.path().join("store")).unwrap();
+    dir.renew_copy_guard(&Default::default()).unwrap();
+    (home, Arc::new(dir))
+}
+
 #[tokio::test]
 async fn a_cluster_of_one_takes_no_peer_and_stops_once_one_shows_that_it_had_grown() {
     let lone = TestNode::start("east", 1, &[]).await;
     lone.peers.join(Some(ClusterId(1)));
-    lone.peers.stay_alone();
+    let (_home, dir) = sealed_dir();
+    assert!(lone.peers.stay_alone(ClusterId(1), dir.clone()));
     for (id, cluster) in [(2, None), (3, Some(ClusterId(1)))] {
         let other = TestNode::start("east", id, &[&lone.seed]).await;
         other.peers.join(cluster);
@@ -247,8 +257,21 @@ async fn a_cluster_of_one_takes_no_peer_and_stops_once_one_shows_that_it_had_gro
         assert!(refusal.contains("never grows"), "{refusal}");
         assert_eq!(other.peers.prove_unwanted().now_or_never().is_some(), cluster.is_none());
         assert_eq!(lone.peers.prove_unwanted().now_or_never().is_some(), cluster.is_some());
+        assert_eq!(dir.copy_guard_matches().unwrap(), cluster.is_none());
     }
     assert!(lone.received().is_empty());
+}
+
+/// Bug 1. Peers dial twenty times a second, so this is the usual order.
+#[tokio::test]
+async fn a_lone_store_never_serves_if_a_peer_showed_that_it_had_grown_before_it_was_open() {
+    let lone = TestNode::start("east", 1, &[]).await;
+    let other = TestNode::start("east", 2, &[&lone.seed]).await;
+    other.peers.join(Some(ClusterId(1)));
+    other.call(&lone, &[]).await.unwrap();
+    let (_home, dir) = sealed_dir();
+    assert!(!lone.peers.stay_alone(ClusterId(1), dir.clone()));
+    assert!(!dir.copy_guard_matches().unwrap());
 }
 
 #[tokio::test]
