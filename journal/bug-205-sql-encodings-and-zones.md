@@ -42,3 +42,9 @@ One pass over each query's text. A JDBC program that relied on UTC changes its d
 ## Test
 
 `encodings_and_the_settings_of_a_login_agree_with_postgres_or_are_errors`. The tests of eight tools, and of JDBC, pass unchanged.
+
+## Attempts to break it
+
+About forty sessions of psql, psycopg and an asyncpg pool gave no wrong answer. A login's zone came back after `RESET`, `RESET ALL`, `DISCARD ALL`, `SET ... TO DEFAULT`, `SET LOCAL`, a rollback and a pool's reset,
+and a prepared statement followed a later `SET`. With a zone that is not supported, `COPY` failed too, and so did a query after `RESET ALL`.
+Latin-1 was an error by `SET NAMES`, by psql's `\encoding`, under `SQL_ASCII`, and as a byte escape such as `E'caf\xe9'`. `SET TIME ZONE LOCAL`, and byte escapes that do spell UTF-8, are refused as well.

@@ -23,3 +23,8 @@ The log keeps the token's run, as it keeps the engine's.
 ## Test
 
 `starts_that_fail_do_not_turn_a_boot_token_against_its_own_store` fails without the fix, when node 1 doubts the only disk that it ever had. `World::fail_to_start` stages such a start.
+
+## Attempts to break it
+
+On five real processes, all were killed under load. Three were then started and killed 70 times, at random moments up to 0.6 s into the start. That was done three times over.
+Each time those three served by themselves, with every balance right, and none doubted its store.

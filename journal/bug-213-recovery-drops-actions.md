@@ -26,3 +26,8 @@ Entries that only the lost disks held are lost, as commits are, and all of them 
 ## Test
 
 `the_action_log_is_taken_from_the_survivor_that_has_most_of_it`, and the black-box scenarios *composed-recover* and *archive-recover*, which failed without the fix.
+
+## Attempts to break it
+
+A secure lab of four nodes with an archive logged a token, a split, a freeze, a decommissioning and a backup. It was then recovered three times in a row with `lab recover`: with no node lost, with two, and with a third.
+After each, and after a restart, `tallydb actions` had every earlier entry unchanged, and none twice.

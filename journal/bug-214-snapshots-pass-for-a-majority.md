@@ -29,3 +29,14 @@ A cluster of one needs no token, since it believes its disk at every start too.
 ## Test
 
 `old_snapshots_of_a_majority_do_not_vouch_for_their_range`, with snapshots that have run and ones that have not.
+
+## Attempts to break it
+
+Ten real processes had a payer's range on one cell and its payee's on the other. One cell was put back to before a transfer between them, and `recover` was told that no node was lost.
+
+| That cell's five disks | `recover verify` |
+|---|---|
+| Rolled back, and rebooted | Named the torn transfer, and kept the cluster shut |
+| Rolled back, with no reboot | The same |
+| Copies of the old files, in the payee's cell | The same |
+| Four rolled back, one sound, all rebooted | Opened, with the transfer whole |

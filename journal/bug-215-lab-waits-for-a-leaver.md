@@ -19,3 +19,8 @@ Leaving that node stopped was rejected: the lab cannot know of it before the dir
 ## Test
 
 `tests/faults/resumed_leaver.py`, which failed without the fix.
+
+## Attempts to break it
+
+On a secure lab whose first node was decommissioned, these all worked: `lab stop`, `start`, `clock`, `partition`, `heal`, `status`, `power-off`, `down`, `up` and `recover`, and `backup` and `audit` with `--dir`.
+The recovery put that node back in service, as the runbook warns.

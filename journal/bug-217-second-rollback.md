@@ -30,3 +30,8 @@ one `tallydb dev` directory share a lineage, and may take turns at one path. So 
 ## What remains
 
 Only one earlier store is remembered. An image from before two stores that leaders vouched for, all in one boot, counts as rebooted unless a peer can show otherwise. That is within the fault model for any minority.
+
+## Attempts to break it
+
+On five real processes, three that alone had some commits were rolled back to the same images five times, with no reboot. In between they ran on empty directories, on copies of the files, and through 40 starts that were killed within 0.3 s.
+All five refused each time. With the good disks back, they served every commit.

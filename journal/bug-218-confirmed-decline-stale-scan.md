@@ -24,3 +24,9 @@ About 1,000 seeds of the simulator passed with this bug, and so did an attack on
 
 `a_decline_that_is_confirmed_above_a_claim_rests_on_no_stale_read`, and the black-box scenario *declined-readers*.
 The first draft of the scenario passed without the fix: a claim lies above the refusal only if something has read its id first. With look-ups beside it, it fails without the fix.
+
+## Attempts to break it
+
+4,000 general transactions went through gRPC, on three nodes with clocks 20 ms fast and slow. Each scanned a span, while another client put or deleted a key in it and a third looked its id up.
+Each had a transfer with two or three debits, which was bound to commit, or to be declined: for want of money in the payer or in another account, for a frozen or an unknown account, a taken reference, or too large a reversal.
+2,298 were declined and 316 committed, all below the rival's write, and a retry of each got the same answer. The other 1,386 were conflicts, and left their ids free.
