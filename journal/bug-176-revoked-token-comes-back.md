@@ -14,7 +14,9 @@ The same loop could revoke a later token of the name that it had revoked already
 ## Fix
 
 Each revision makes or revokes one token. If the table differs by fewer tokens than revisions, one has come and gone, and a maker that does not find its own answers `outcome_unknown`.
-A revocation removes only the token that it first saw (`server/src/access/token_table.rs`).
+A revocation removes only the token that it first saw.
+
+[Bug 216](bug-216-orders-have-no-id.md) replaced both rules, and with them the cost below. The swap is now a transaction, so every copy of it has the one outcome (`server/src/access/token_orders.rs`).
 
 ## Test
 

@@ -21,10 +21,7 @@ A command still makes up an id unless it is given one, as each run of it is a ne
 |---|---|
 | Transfer, hold, capture, void, general transaction | Has an id, or is one of a kind for its hold |
 | Opening an account | Finds the account, and changes nothing |
-| Making or revoking a token | The gateway's own retries spare a later token of that name. A caller's retry is a new request by name, as `tokens.proto` says |
-| Split, move, lease, drain, decommission, recommission | Asks for a state, and does nothing if the cluster is in it. Sent after an opposite order, it is a new order. None changes the books, and the action log has each |
-
-The last two kinds have no id. Requiring one would break every operator's script, to guard against two operators who give opposite orders at once. They are open, as [bug 216](bug-216-orders-have-no-id.md).
+| Tokens, and orders to the cluster | See [bug 216](bug-216-orders-have-no-id.md) |
 
 ## Test
 

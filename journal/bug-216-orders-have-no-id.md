@@ -1,31 +1,55 @@
-# Bug 216: an order that is sent again after its opposite takes effect again
+# Bug 216: an order that was sent again after its opposite took effect again
 
-Found by: an attempt to break the fix of [bug 206](bug-206-change-made-twice.md). **Open.**
+Found by: an attempt to break the fix of [bug 206](bug-206-change-made-twice.md).
 
-## How it shows
+## How it showed
 
 | Sent | Then | The first, sent again |
 |---|---|---|
-| Revoke the token `till` | Make a new `till` | Revokes the new one, whose holder is locked out |
-| Make `till` | Revoke it | Makes another, with a new secret. The revoked secret stays dead |
-| Decommission a node | Recommission it | Decommissions it again |
-
-By reading, a move, a lease or a split does the same. None changes the books, and the action log has each. A gateway's own retries of a token's change are safe ([bug 176](bug-176-revoked-token-comes-back.md)).
+| Revoke the token `till` | Make a new `till` | Revoked the new one, whose holder was locked out |
+| Make `till` | Revoke it | Made another, with a new secret |
+| Decommission a node | Recommission it | Decommissioned it again |
 
 ## Cause
 
-These requests name a token or a node, and not themselves. A retry is the same bytes as a new order, so no node can tell them apart.
+These requests named a token or a node, and not themselves. A retry was the same bytes as a new order.
+
+## Fix
+
+Each of the four may have an `id`. Each token's name and each node has a history of its last 256 orders and their outcomes (`types/src/order_history.rs`), which is written
+atomically with its state. A node's history is in the row of its duty. A name's has a row of its own, which one transaction swaps together with the table of tokens
+(`server/src/access/token_orders.rs`). Orders that changed nothing are kept too, or a late copy of a revocation that found no token would end the next one.
+
+An order with no id is known by the directory's clock as it was sent, so the copies that a router makes are one order. It is refused if it would change something, and an equal
+order with no id changed something in the last ten minutes. The commands draw an id, as they do for a change to an account. The Rust client's `decommission` and `recommission` do not,
+since their caller could not repeat it. Its `assign` takes one.
 
 ## Options
 
-None was built.
+Only the last was built.
 
-| Option | Why not yet |
+| Option | Verdict |
 |---|---|
-| Require an id, as bug 206 did | Every script that follows the guide of 0.1.0 would be refused, and that includes the one that revokes a stolen token. A refused revocation is worse than a repeated one |
-| An optional id, or a revocation that may name the token's hash | It breaks nothing, and is the likely next step. But it protects only those who send it. An id also needs a stored list of past orders, and a rule for forgetting them |
-| Never give a token's name out twice | It needs no new field. But the remedy for a lost answer is to revoke the name and ask again, and the row that every node reads each second would grow for ever |
+| Require an id, as bug 206 did | Every script that follows the guide of 0.1.0 would be refused, even the one that revokes a stolen token |
+| An optional id, and nothing else | Protects only those who send it |
+| Never give a token's name out twice | The remedy for a lost answer is to revoke the name and ask again |
+| Trust an order with no id from whoever gave the opposite one | Breaks no script. But it misses a proxy's late copy, and two operators who share a token |
+| The histories in the table of tokens | Needs no transaction. But every node reads that row each second, so it could keep only a few orders, and those on other names would push them out |
+| **An optional id, and refusing an order with none while it is ambiguous** | Safe with no id, for a retry within ten minutes |
+
+## What has no id
+
+A split, a merge, a move, a lease and a drain only say where data lies. No answer depends on that, and placement and restarts change it unasked. So each is a request for a state,
+which does nothing if the cluster is in it, and is carried out again if the cluster has left it.
 
 ## Test
 
-`tests/faults/repeated_orders.py`, which is expected to fail in each of the three ways.
+`tests/faults/repeated_orders.py`, `crates/tallydb/tests/ports/orders.rs`, and `a_duty_that_is_sent_again_after_its_opposite_changes_nothing_under_any_directory_leader`.
+
+No server could have passed the first of those as it was written. Its `revoke` case needed "make, revoke, make" to make a token, and its `create` case needed the same three requests not to.
+The third request of the `revoke` case now has an id. The copy that it checks still has none.
+
+## Cost
+
+For the same reason, one recipe of 0.1.0 could not be kept: "if the answer is lost, revoke the name and ask again" needs an id, or else ten minutes. The refusal says so.
+An order with no id takes one more round trip, for the clock. Each order on a token leaves a record in the directory's range for good, beside its entry in the action log.

@@ -1,6 +1,6 @@
 """An administrator sends an order, its opposite, and the first again, as after a lost answer. That must change nothing.
 
-The argument names the order: `create`, `revoke` or `decommission`.
+The first argument names the order: `create`, `revoke` or `decommission`. With a second, `ids`, each order has an id.
 """
 
 import sys
@@ -11,11 +11,17 @@ from lab import Lab, broken, holds, undecided
 Order = tuple[str, dict[str, Any]]
 
 CREATE: Order = "/v1/admin/tokens", {"name": "till", "role": "app"}
+# Without its id, this would be the very copy that `create` sends.
+CREATE_ANEW: Order = "/v1/admin/tokens", {"name": "till", "role": "app", "id": "anew"}
 REVOKE: Order = "/v1/admin/tokens/revoke", {"name": "till"}
 DECOMMISSION: Order = "/v1/admin/decommission", {"node": 3}
 RECOMMISSION: Order = "/v1/admin/recommission", {"node": 3}
 # The last but one of each list is the order that is sent again.
-ORDERS = {"create": [CREATE, REVOKE], "revoke": [CREATE, REVOKE, CREATE], "decommission": [DECOMMISSION, RECOMMISSION]}
+ORDERS = {
+    "create": [CREATE, REVOKE],
+    "revoke": [CREATE, REVOKE, CREATE_ANEW],
+    "decommission": [DECOMMISSION, RECOMMISSION],
+}
 
 
 def tokens_and_duties(lab: Lab) -> tuple[list[str], list[str]]:
@@ -25,6 +31,8 @@ def tokens_and_duties(lab: Lab) -> tuple[list[str], list[str]]:
 
 def main() -> None:
     orders = ORDERS[sys.argv[1]]
+    if sys.argv[2:] == ["ids"]:
+        orders = [(path, {**body, "id": str(index)}) for index, (path, body) in enumerate(orders)]
     with Lab("--secure", "--nodes", "3", "--zones", "3", "--memory-mib", "256") as lab:
         for order in orders:
             lab.ok(*order)

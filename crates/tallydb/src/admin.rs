@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
-use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo, Via};
+use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo, TransferId, Via};
 use tally_server::{
     advice,
     proto::{DrainRequest, cluster_client::ClusterClient},
@@ -14,10 +14,11 @@ use tally_types::{Duty, NodeStatus, Span};
 use tokio::time::timeout;
 
 use crate::{
-    exit::{No, in_one_history},
+    exit::{No, in_one_history, of_write},
     output::{Output, bytes, millis, table},
     remote::{Verb, answer, channel},
     torn,
+    transfers::id_or_random,
 };
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -217,9 +218,40 @@ enum NodeCommand {
     /// Have a node hand its leases away, and take none until it restarts. SIGTERM does this too
     Drain { node: u16 },
     /// Have a node give up all its replicas, to leave for good. `node list` shows the progress
-    Decommission { node: u16 },
+    Decommission(Assignment),
     /// Let a decommissioned node hold replicas again
-    Recommission { node: u16 },
+    Recommission(Assignment),
+}
+
+#[derive(Debug, clap::Args)]
+struct Assignment {
+    node: u16,
+    #[command(flatten)]
+    id: IdOfOrder,
+}
+
+impl Assignment {
+    async fn give(self, client: &Client, duty: Duty) -> anyhow::Result<()> {
+        self.id.send(async |id| Ok(client.assign(NodeId(self.node), duty, id).await?)).await
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct IdOfOrder {
+    /// Sending the same id again changes nothing [default: a random one]
+    #[arg(long, value_parser = TransferId::new)]
+    id: Option<TransferId>,
+}
+
+impl IdOfOrder {
+    /// Gives an order under this id. If its outcome is unknown, the error says how to retry.
+    pub async fn send<T>(
+        self,
+        order: impl AsyncFnOnce(Option<String>) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let id = id_or_random(self.id);
+        order(Some(id.as_str().into())).await.map_err(|error| of_write("order", &id, error))
+    }
 }
 
 impl Verb for Nodes {
@@ -232,8 +264,8 @@ impl Verb for Nodes {
         match self.command.unwrap_or(NodeCommand::List) {
             NodeCommand::List => {}
             NodeCommand::Drain { node } => drain(client, NodeId(node)).await?,
-            NodeCommand::Decommission { node } => client.decommission(NodeId(node)).await?,
-            NodeCommand::Recommission { node } => client.recommission(NodeId(node)).await?,
+            NodeCommand::Decommission(order) => order.give(client, Duty::Decommission).await?,
+            NodeCommand::Recommission(order) => order.give(client, Duty::Serve).await?,
         }
         let (text, json) = match client.nodes().await {
             Err(error) if is_order => return done_but_unlisted("nodes", &error, output),

@@ -40,14 +40,15 @@ pub async fn in_one_history<T>(
 
 /// Names the write that has failed. Its id may have been made up, and the same command would then make
 /// up another, so a retry is told which to give.
-pub fn of_write(kind: &str, id: &TransferId, error: Error) -> anyhow::Error {
-    let context = match error {
-        Error::OutcomeUnknown | Error::Unintelligible => {
+pub fn of_write(kind: &str, id: &TransferId, error: impl Into<anyhow::Error>) -> anyhow::Error {
+    let error = error.into();
+    let context = match error.downcast_ref() {
+        Some(Error::OutcomeUnknown | Error::Unintelligible) => {
             format!("{kind} {id} may have taken effect, so run this again only with `--id {id}`")
         }
         _ => format!("{kind} {id}"),
     };
-    anyhow::Error::from(error).context(context)
+    error.context(context)
 }
 
 /// The outcomes of several writes, or else the error whose exit code is true of them all.

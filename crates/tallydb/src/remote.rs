@@ -84,7 +84,7 @@ pub fn answer<T>(result: Result<Response<T>, Status>) -> anyhow::Result<T> {
     result.map(Response::into_inner).map_err(|status| match status.code() {
         Code::NotFound => No(status.message().into()).into(),
         Code::InvalidArgument => Invalid::new("request", status.message()).into(),
-        Code::AlreadyExists => Error::IdConflict(Difference::Other).into(),
+        Code::AlreadyExists => Error::IdConflict(Difference::Token).into(),
         Code::Unauthenticated => Error::Denied(Denial::Unauthenticated).into(),
         Code::PermissionDenied => Error::Denied(Denial::Forbidden).into(),
         _ if status

@@ -9,6 +9,7 @@ use tally_server::proto::{
 };
 
 use crate::{
+    admin::IdOfOrder,
     output::{Output, table},
     remote::{Verb, answer, channel},
 };
@@ -30,9 +31,15 @@ enum Command {
         /// What it may do
         #[arg(long, value_enum)]
         role: Role,
+        #[command(flatten)]
+        id: IdOfOrder,
     },
     /// End a token, on every node within about a second
-    Revoke { name: String },
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        id: IdOfOrder,
+    },
     /// Print a new token and its hash, for the nodes' --root-token-hash. It needs no cluster
     Root,
 }
@@ -55,13 +62,16 @@ impl Verb for Tokens {
                 rows.add_rows(list.tokens.iter().map(|TokenHolder { name, role }| [name, role]));
                 output.print(rows, json!(list))
             }
-            Command::Create { name, role } => {
-                let request = NewToken { name, role: role.to_string() };
-                let created = answer(service.create_token(request).await)?;
+            Command::Create { name, role, id } => {
+                let request = |id| NewToken { name, role: role.to_string(), id };
+                let created =
+                    id.send(async |id| answer(service.create_token(request(id)).await)).await?;
                 output.print(&created.token, json!(created))
             }
-            Command::Revoke { name } => {
-                let holder = answer(service.revoke_token(RevokeTokenRequest { name }).await)?;
+            Command::Revoke { name, id } => {
+                let request = |id| RevokeTokenRequest { name, id };
+                let holder =
+                    id.send(async |id| answer(service.revoke_token(request(id)).await)).await?;
                 output.print(format!("Revoked {}.", holder.name), json!(holder))
             }
             Command::Root => unreachable!("it ran alone"),

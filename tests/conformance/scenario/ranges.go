@@ -47,8 +47,12 @@ func watched(inner fault) fault {
 
 // admin repeats an order, made up afresh each time, until it is carried out.
 func (r *run) admin(verb string, order func() body) {
+	id := fmt.Sprint(time.Now().UnixNano())
 	lab.Await(verb, func() error {
 		sent := order()
+		if verb == "decommission" || verb == "recommission" {
+			sent["id"] = id
+		}
 		reply := r.anyAddress().Post("/v1/admin/"+verb, sent)
 		r.note("%s %v: %v", verb, sent, reply)
 		return reply.Into(new(any))

@@ -129,8 +129,8 @@ impl<C: Copy> DirectoryLeader<C> {
     pub fn handle(&mut self, now: Uptime, caller: C, request: DirectoryRequest) {
         match request {
             // Orders wait for the tick, so that those which arrive together are seen together.
-            DirectoryRequest::Order(order) => {
-                if let Err(caller) = self.orders.give(now, caller, order) {
+            DirectoryRequest::Order(order, id) => {
+                if let Err(caller) = self.orders.give(now, caller, order, id) {
                     self.replies.push((caller, Err(Rejection::Overloaded(Overload::RangeChanges))));
                 }
             }
@@ -229,9 +229,9 @@ impl<C: Copy> DirectoryLeader<C> {
     /// Takes a fact that a predecessor stored. Reports that came in meanwhile are newer.
     fn restore_fact(&mut self, now: Uptime, fact: Fact) {
         match fact {
-            Fact::Duty(node, duty) => self.node_table.assign(node, duty),
-            Fact::Left(node) => {
-                self.node_table.assign(node, Duty::Decommission);
+            Fact::Duty(node, duty, orders) => self.node_table.assign(node, duty, orders),
+            Fact::Left(node, orders) => {
+                self.node_table.assign(node, Duty::Decommission, orders);
                 self.node_table.set_has_left(node, true);
             }
             // Uptimes mean nothing on another node, so the period starts over.

@@ -2,10 +2,16 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tally_types::{Duty, Health, Member, Membership, NodeId, RangeStatus, Uptime, wire};
+use tally_types::{
+    Duty, Health, Member, Membership, NodeId, Novelty, OrderConflict, OrderHistory, OrderId,
+    RangeStatus, Uptime, wire,
+};
 
 /// Nodes report every second. A report older than this no longer says how things are.
 pub const REPORT_TTL: Duration = Duration::from_secs(3);
+
+/// The orders that have assigned one node a duty.
+pub type DutyHistory = OrderHistory<Duty, ()>;
 
 /// What is known of one node.
 #[derive(Debug, Default)]
@@ -13,6 +19,7 @@ pub struct Node {
     /// `None` for a founder that descriptors name, but that has never reported.
     pub member: Option<Member>,
     pub duty: Duty,
+    pub orders: DutyHistory,
     /// It is decommissioned: it was told to leave, and no range has it.
     pub has_left: bool,
     /// When the node last reported to this directory leader, and its health then.
@@ -69,8 +76,26 @@ impl NodeTable {
         }
     }
 
-    pub fn assign(&mut self, id: NodeId, duty: Duty) {
-        self.get_or_insert(id).duty = duty;
+    /// Takes an operator's order to change a node's duty, unless it is a repeat.
+    pub fn take_order(
+        &mut self,
+        id: NodeId,
+        duty: Duty,
+        order: Option<&OrderId>,
+    ) -> Result<(), OrderConflict> {
+        let node = self.get_or_insert(id);
+        let (mut orders, effect) = (node.orders.clone(), (node.duty != duty).then_some(()));
+        let novelty = order.map_or(Ok(Novelty::New), |order| orders.record(order, duty, effect))?;
+        if novelty == Novelty::New {
+            self.assign(id, duty, orders);
+        }
+        Ok(())
+    }
+
+    /// Sets a node's duty, and the orders that led to it.
+    pub fn assign(&mut self, id: NodeId, duty: Duty, orders: DutyHistory) {
+        let node = self.get_or_insert(id);
+        (node.duty, node.orders) = (duty, orders);
         if duty == Duty::Serve {
             self.set_has_left(id, false);
         }

@@ -1,13 +1,14 @@
 //! Operators' orders, from when they are given until the range table shows them carried out.
 //!
 //! An *order* is an operator's request to split, merge or move a range, to transfer a lease, or to
-//! change a node's duty. Orders are idempotent, since each names an end state.
+//! change a node's duty. Each names an end state. A change of duty also has an id, so that a
+//! retry cannot undo the opposite order.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DIRECTORY_PREFIX, Duty, Failure, MERGE_LIMIT, NodeId, Order, Position, RangeId, Rejection,
-    Response, Route, Span, Uptime,
+    DIRECTORY_PREFIX, Duty, Failure, MERGE_LIMIT, NodeId, Order, OrderId, Position, RangeId,
+    Rejection, Response, Route, Span, Uptime,
 };
 
 use crate::{
@@ -22,7 +23,7 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_CALLERS: usize = 16_384;
 
-/// The open orders. Equal orders are one order with several callers.
+/// The open orders. Equal orders with equal ids are one order with several callers.
 #[derive(Debug)]
 pub struct Orders<C> {
     open: Vec<Open<C>>,
@@ -32,6 +33,7 @@ pub struct Orders<C> {
 #[derive(Debug)]
 struct Open<C> {
     order: Order,
+    id: Option<OrderId>,
     callers: Vec<C>,
     /// When the order was first given.
     given: Uptime,
@@ -64,19 +66,26 @@ impl<C> Orders<C> {
     }
 
     /// Takes an order, or hands its caller back if there are too many.
-    pub fn give(&mut self, now: Uptime, caller: C, order: Order) -> Result<(), C> {
+    pub fn give(
+        &mut self,
+        now: Uptime,
+        caller: C,
+        order: Order,
+        id: Option<OrderId>,
+    ) -> Result<(), C> {
         if self.callers >= MAX_CALLERS {
             return Err(caller);
         }
         self.callers += 1;
         let deadline = now + ORDER_TIMEOUT;
-        if let Some(open) = self.open.iter_mut().find(|open| open.order == order) {
+        if let Some(open) = self.open.iter_mut().find(|open| open.order == order && open.id == id) {
             open.callers.push(caller);
             open.deadline = deadline;
         } else {
             let stage = Stage::Waiting { until: now };
             self.open.push(Open {
                 order,
+                id,
                 callers: vec![caller],
                 given: now,
                 deadline,
@@ -119,7 +128,11 @@ impl<C> Orders<C> {
     }
 
     /// Returns the duties to record now. Those of one node are recorded one after another.
-    pub fn due_duties(&mut self, now: Uptime, node_table: &NodeTable) -> Vec<(NodeId, Duty)> {
+    pub fn due_duties(
+        &mut self,
+        now: Uptime,
+        node_table: &NodeTable,
+    ) -> Vec<(NodeId, Duty, Option<OrderId>)> {
         let mut firsts = BTreeMap::new();
         for open in &mut self.open {
             if let Order::Assign(node, duty) = open.order {
@@ -127,7 +140,7 @@ impl<C> Orders<C> {
             }
         }
         firsts.retain(|node, (_, open)| open.is_due(now) && node_table.get(*node).is_some());
-        firsts.into_iter().map(|(node, (duty, _))| (node, duty)).collect()
+        firsts.into_iter().map(|(node, (duty, open))| (node, duty, open.id.clone())).collect()
     }
 
     /// The nodes whose new duty is being recorded.

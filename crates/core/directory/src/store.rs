@@ -13,6 +13,8 @@ use tally_types::{
     TOKENS_KEY, Timestamp, Value, format9, versioned,
 };
 
+use crate::node_table::DutyHistory;
+
 /// The kind of a row that format 9 wrote, and that nothing reads.
 const FORMAT_9_JOINS: u8 = b'e';
 const PAGE_ROWS: u32 = 1024;
@@ -48,19 +50,19 @@ impl Slot {
 /// What a row says.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Fact {
-    Duty(NodeId, Duty),
+    Duty(NodeId, Duty, DutyHistory),
     /// An operator placed this range a short while ago.
     ManualPlacement(RangeId),
     Member(Member),
     Route(Descriptor),
     /// The node was told to leave, and no range has it. This takes the place of its duty.
-    Left(NodeId),
+    Left(NodeId, DutyHistory),
 }
 
 impl Fact {
     fn slot(&self) -> Slot {
         match self {
-            Self::Duty(node, _) | Self::Left(node) => Slot::Duty(*node),
+            Self::Duty(node, ..) | Self::Left(node, _) => Slot::Duty(*node),
             Self::ManualPlacement(range) => Slot::ManualPlacement(*range),
             Self::Member(member) => Slot::Member(member.id),
             Self::Route(descriptor) => Slot::Route(descriptor.id),
@@ -77,7 +79,7 @@ struct Stored {
 impl From<format9::Stored> for Stored {
     fn from(old: format9::Stored) -> Self {
         let fact = match old.fact {
-            format9::Fact::Duty(node, duty) => Fact::Duty(node, duty),
+            format9::Fact::Duty(node, duty) => Fact::Duty(node, duty, DutyHistory::default()),
             format9::Fact::ManualPlacement(range) => Fact::ManualPlacement(range),
             format9::Fact::Member(member) => Fact::Member(member),
             format9::Fact::Route(descriptor) => Fact::Route(descriptor.into()),

@@ -85,7 +85,7 @@ impl Operation {
                 _ => None,
             },
             Request::Directory(request) => match &**request {
-                DirectoryRequest::Order(order) => Some(Self::Order(order.clone())),
+                DirectoryRequest::Order(order, _) => Some(Self::Order(order.clone())),
                 _ => None,
             },
             Request::Range(request) => Self::of_range(request),

@@ -2,12 +2,12 @@
 
 use tally_types::{
     Action, COLLECTED_PREFIX, Contents, DataRequest, DirectoryRequest, Gap, NodeId, Op, Order,
-    Position, RangeRequest, Request, Restore, ScanKind, Span, Timestamp, Transaction,
+    OrderId, Position, RangeRequest, Request, Restore, ScanKind, Span, Timestamp, Transaction,
 };
 
 use crate::{
     Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount,
-    Transfer, actions, batch, keys,
+    Transfer, TransferId, actions, batch, keys,
     memo::{self, Special},
     parse_row_value,
 };
@@ -216,15 +216,23 @@ fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {
             admit_limit(*limit, MAX_PAGE).and_then(|()| admit_position(from))
         }
         DirectoryRequest::Ranges | DirectoryRequest::Nodes => Ok(()),
-        DirectoryRequest::Order(Order::Split(position)) => {
+        DirectoryRequest::Order(Order::Split(position), None) => {
             let start = keys::owner(&position.key).map(|(account, _)| keys::start_of(account));
             require(start.as_ref() == Some(position), "position", "is not the start of an account")
         }
-        DirectoryRequest::Order(Order::Move { from, to, .. }) => {
+        DirectoryRequest::Order(Order::Move { from, to, .. }, None) => {
             node("from", from).and_then(|()| node("to", to))
         }
-        DirectoryRequest::Order(Order::Lease { to, .. }) => node("to", to),
-        DirectoryRequest::Order(Order::Assign(id, _)) => node("node", id),
-        DirectoryRequest::Order(Order::Merge(_)) => Ok(()),
+        DirectoryRequest::Order(Order::Lease { to, .. }, None) => node("to", to),
+        DirectoryRequest::Order(Order::Assign(subject, _), Some(id)) => {
+            if let OrderId::Given(id) = id {
+                TransferId::new(id)?;
+            }
+            node("node", subject)
+        }
+        DirectoryRequest::Order(Order::Merge(_), None) => Ok(()),
+        DirectoryRequest::Order(..) => {
+            Err(Invalid::new("id", "goes with a change of duty, and with no other order"))
+        }
     }
 }

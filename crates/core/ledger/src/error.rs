@@ -47,6 +47,11 @@ pub enum Difference {
     Capture,
     #[error("by a transfer that was not in this very batch; look the ids up to see which")]
     Batch,
+    #[error(
+        "or else the name is; a token is shown only once, so to get another, revoke the name and \
+         ask again with a new id"
+    )]
+    Token,
     #[error("with other contents")]
     Other,
 }

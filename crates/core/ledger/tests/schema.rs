@@ -146,7 +146,7 @@ fn the_only_lone_write_is_an_opening_and_the_rest_is_for_nodes() {
         ProtocolRequest::Resolve { key: key.clone(), attempt, decision: Decision::Abort }.into(),
         DataRequest::History { key, when: When::Now, limit: u32::MAX }.into(),
         DataRequest::Read { key: Key::new(&[0, 1]), when: When::Now }.into(),
-        Request::Directory(DirectoryRequest::Order(Order::Split(Position::first())).into()),
+        Request::Directory(DirectoryRequest::Order(Order::Split(Position::first()), None).into()),
     ] {
         assert!(admit(&request).is_err(), "{request:?}");
     }

@@ -5,8 +5,8 @@ use std::{fmt, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Descriptor, LaneRequest, LaneResponse, LogPoint, Position, RangeId, RangeStatus,
-    Route, Span, Timestamp, TimestampLane,
+    Activity, Descriptor, LaneRequest, LaneResponse, LogPoint, OrderId, Position, RangeId,
+    RangeStatus, Route, Span, Timestamp, TimestampLane,
 };
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
@@ -203,8 +203,9 @@ pub enum DirectoryRequest {
     Ranges,
     /// Answered with `Nodes`.
     Nodes,
-    /// An operator's order. Answered with `Routes`, once done.
-    Order(Order),
+    /// An operator's order. Answered with `Routes`, once done. [`Order::Assign`] has an id, and no
+    /// other order does: the others only say where data lies, as placement does all the time.
+    Order(Order, Option<OrderId>),
 }
 
 /// What an operator can ask for. Placement then leaves the range alone for a minute.

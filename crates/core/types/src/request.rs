@@ -264,7 +264,7 @@ impl Request {
             Self::Data(it) => it.is_write(),
             Self::Salvage(it) => it.is_write(),
             Self::Range(it) => matches!(it, RangeRequest::Restore(_) | RangeRequest::Resume(..)),
-            Self::Directory(it) => matches!(**it, DirectoryRequest::Order(_)),
+            Self::Directory(it) => matches!(**it, DirectoryRequest::Order(..)),
             Self::Protocol(it) => matches!(it, ProtocolRequest::Prepare { .. }),
             Self::Reshape { .. } => true,
             Self::Ping | Self::Name | Self::Report(_) | Self::VerifyFile(_) => false,

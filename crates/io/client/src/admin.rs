@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use tally_ledger::{AccountId, Error, keys};
+use tally_ledger::{AccountId, Error, TransferId, keys};
 use tally_types::{
-    Denial, DirectoryRequest, Duty, NodeId, NodeStatus, Order, Position, RangeId, RangeRequest,
-    RangeStatus, Request, Response, Scan, ScanKind, Scanned, Span, Timestamp,
+    Denial, DirectoryRequest, Duty, NodeId, NodeStatus, Order, OrderId, Position, RangeId,
+    RangeRequest, RangeStatus, Request, Response, Scan, ScanKind, Scanned, Span, Timestamp,
 };
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
@@ -171,14 +171,36 @@ impl<C: Cluster> Client<C> {
         self.order(Order::Lease { range, to }).await
     }
 
-    /// Has a node give up all its replicas. Returns at once; [`Self::nodes`] shows the progress.
+    /// Has a node give up all its replicas: [`Self::assign`], with no id.
     pub async fn decommission(&self, node: NodeId) -> Result<(), Error> {
-        self.order(Order::Assign(node, Duty::Decommission)).await
+        self.assign(node, Duty::Decommission, None).await
     }
 
-    /// Lets a node hold replicas again.
+    /// Lets a node hold replicas again: [`Self::assign`], with no id.
     pub async fn recommission(&self, node: NodeId) -> Result<(), Error> {
-        self.order(Order::Assign(node, Duty::Serve)).await
+        self.assign(node, Duty::Serve, None).await
+    }
+
+    /// Returns once a node's new duty is recorded; [`Self::nodes`] shows the progress.
+    ///
+    /// A repeat of an `id` succeeds, and changes nothing. An order with none is [`Error::Invalid`] if
+    /// it [may be a retry](tally_types::OrderConflict::MayBeRetry).
+    pub async fn assign(&self, node: NodeId, duty: Duty, id: Option<String>) -> Result<(), Error> {
+        let id = self.order_id(id).await?;
+        self.send_order(Order::Assign(node, duty), Some(id)).await
+    }
+
+    /// Checks the id that a caller gave an order, or else reads the directory's clock to stand for one.
+    pub async fn order_id(&self, given: Option<String>) -> Result<OrderId, Error> {
+        if let Some(id) = given {
+            TransferId::new(&id)?;
+            return Ok(OrderId::Given(id));
+        }
+        let clock = RangeRequest::Clock(Position::first()).into();
+        match self.cluster.call(clock, Via::RouteWithRetries).await? {
+            Response::Clock(now) => Ok(OrderId::SentAt(now.middle())),
+            _ => Err(Error::Unintelligible),
+        }
     }
 
     /// Has every voter of every range hash all that it holds, up to the present.
@@ -257,7 +279,11 @@ impl<C: Cluster> Client<C> {
     }
 
     pub(crate) async fn order(&self, order: Order) -> Result<(), Error> {
-        let request = Request::Directory(DirectoryRequest::Order(order).into());
+        self.send_order(order, None).await
+    }
+
+    async fn send_order(&self, order: Order, id: Option<OrderId>) -> Result<(), Error> {
+        let request = Request::Directory(DirectoryRequest::Order(order, id).into());
         self.cluster.call(request, Via::RouteWithRetries).await?;
         Ok(())
     }

@@ -85,5 +85,5 @@ pub use tally_ledger::{
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};
-pub use tally_types::{Denial, History, NodeId, RangeId, Timestamp, When};
+pub use tally_types::{Denial, Duty, History, NodeId, RangeId, Timestamp, When};
 pub use transaction::{Runtime, Transaction, Unfinished};

@@ -16,6 +16,7 @@ mod caller;
 pub mod layers;
 pub mod origins;
 pub mod rules;
+pub mod token_orders;
 mod token_table;
 
 use std::{future::pending, sync::Arc, time::Duration};

@@ -264,8 +264,10 @@ async fn an_order_cannot_hide_behind_an_old_entry_by_the_id_of_its_call() {
     let secure = Secure::start(1);
     let admin = secure.token(Role::Admin);
     let connection = Connection::open(&secure, &admin).await;
-    let order =
-        Request::Directory(DirectoryRequest::Order(Order::Assign(NodeId(1), Duty::Serve)).into());
+    let id = Some(tally_types::OrderId::Given("a".into()));
+    let order = Request::Directory(
+        DirectoryRequest::Order(Order::Assign(NodeId(1), Duty::Serve), id).into(),
+    );
     let orders = || {
         let page = secure.ask(1, &admin, "GET /v1/actions", json!({})).ok();
         lines(&page).iter().filter(|line| line.contains("recommission")).count()

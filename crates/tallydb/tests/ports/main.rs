@@ -18,6 +18,7 @@ mod leg_order;
 mod metadata;
 mod moments;
 mod neighbours;
+mod orders;
 mod outages;
 mod overloads;
 mod payments;

@@ -100,8 +100,9 @@ impl Manifest {
                 // The first node may be decommissioned. None is ready before a recovery is verified.
                 let gateway = self.nodes.iter().find(|it| it.is_ready()).unwrap_or(&self.nodes[0]);
                 // An earlier try may have taken the name, and its answer been lost.
-                let _ = gateway.post("/v1/admin/tokens/revoke", json!({"name": role}));
-                let request = json!({"name": role, "role": role});
+                let id = || format!("{:032x}", rand::random::<u128>());
+                let _ = gateway.post("/v1/admin/tokens/revoke", json!({"name": role, "id": id()}));
+                let request = json!({"name": role, "role": role, "id": id()});
                 Ok(gateway.post("/v1/admin/tokens", request)?.read_json()?)
             })?;
             tokens.insert(role, created.token.parse()?);

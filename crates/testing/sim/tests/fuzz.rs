@@ -178,7 +178,7 @@ fn directory_request() -> impl Strategy<Value = DirectoryRequest> {
         node().prop_map(|node| Order::Assign(node, Duty::Decommission)),
     ];
     let lookup = position().prop_map(|from| DirectoryRequest::Lookup { from, limit: 2 });
-    prop_oneof![order.prop_map(DirectoryRequest::Order), lookup]
+    prop_oneof![order.prop_map(|order| DirectoryRequest::Order(order, None)), lookup]
 }
 
 /// Requests with awkward values, some of them then damaged.

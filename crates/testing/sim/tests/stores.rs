@@ -5,7 +5,7 @@ use tally_client::{AccountId, Cluster, NewAccount, Via};
 use tally_ledger::keys;
 use tally_range::Replica;
 use tally_sim::{Disk, DiskLatency, Layout, Scene, World, ms};
-use tally_types::{NodeId, RangeId, Request, Reshape};
+use tally_types::{Duty, NodeId, RangeId, Request, Reshape};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -127,9 +127,11 @@ fn two_ids_are_enough_to_replace_a_machine_again_and_again() {
     scene.start(N4);
     scene.settle();
     // Nodes 1 and 4 are in the same zone.
-    for (old, new) in [(N1, N4), (N4, N1)].repeat(3) {
-        scene.ask(async move |client| client.raw.recommission(new).await);
-        scene.ask(async move |client| client.raw.decommission(old).await);
+    for (round, (old, new)) in [(N1, N4), (N4, N1)].repeat(3).into_iter().enumerate() {
+        for (node, duty) in [(new, Duty::Serve), (old, Duty::Decommission)] {
+            let id = Some(round.to_string());
+            scene.ask(async move |client| client.raw.assign(node, duty, id).await);
+        }
         let has_left = |world: &mut World| world.status(old).unwrap().replicas == 0;
         assert!(scene.run_until(ms(100), ms(120_000), has_left));
         // The next machine takes the id that has just become free.

@@ -44,10 +44,15 @@ impl<C: Copy> DirectoryLeader<C> {
                 self.orders.finished(now, &Order::Assign(node, duty), None);
             }
         }
-        for (node, duty) in self.orders.due_duties(now, &self.node_table) {
-            self.node_table.assign(node, duty);
+        for (node, duty, id) in self.orders.due_duties(now, &self.node_table) {
+            let order = Order::Assign(node, duty);
+            if let Err(conflict) = self.node_table.take_order(node, duty, id.as_ref()) {
+                self.orders.finished(now, &order, Some(conflict.into()));
+                continue;
+            }
+            // A repeat waits for the row too, since the first copy's write may have yet to land.
             self.store.force_put(self.fact_of_duty(node));
-            self.orders.started(&Order::Assign(node, duty));
+            self.orders.started(&order);
         }
     }
 

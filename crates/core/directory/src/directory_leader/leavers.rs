@@ -11,7 +11,7 @@ use tally_types::{Duty, NodeId, Uptime};
 
 use super::DirectoryLeader;
 use crate::{
-    node_table::REPORT_TTL,
+    node_table::{DutyHistory, REPORT_TTL},
     range_table::RangeEntry,
     store::{Fact, Slot},
 };
@@ -43,8 +43,9 @@ impl<C: Copy> DirectoryLeader<C> {
     /// What the row of a node's duty should say.
     pub(super) fn fact_of_duty(&self, id: NodeId) -> Fact {
         match self.node_table.get(id) {
-            Some(node) if node.has_left => Fact::Left(id),
-            node => Fact::Duty(id, node.map(|node| node.duty).unwrap_or_default()),
+            Some(node) if node.has_left => Fact::Left(id, node.orders.clone()),
+            Some(node) => Fact::Duty(id, node.duty, node.orders.clone()),
+            None => Fact::Duty(id, Duty::default(), DutyHistory::default()),
         }
     }
 

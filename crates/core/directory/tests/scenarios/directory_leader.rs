@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tally_directory::{DirectoryLeader, Policy};
 use tally_types::{
-    DataRequest, DirectoryRequest, Duty, Health, Interval, NodeId, NodeStatus, Order, Position,
-    RangeId, RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, RollCall,
-    Route, Timestamp, Uptime,
+    DataRequest, DirectoryRequest, Duty, Health, Interval, NodeId, NodeStatus, Order, OrderId,
+    Position, RangeId, RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response,
+    RollCall, Route, Timestamp, Uptime,
 };
 
 use crate::toy::{Toy, Writes, at, seconds};
@@ -193,7 +193,10 @@ fn an_emptied_node_is_told_its_ranges_only_once_the_routes_are_stored() {
     assert!(expected(&mut toy).unwrap().contains(&DATA));
 
     toy.writes = Writes::Delay;
-    toy.send(DirectoryRequest::Order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }));
+    toy.send(DirectoryRequest::Order(
+        Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) },
+        None,
+    ));
     toy.run(seconds(5));
     assert!(toy.range(DATA).descriptor().voters.contains(&NodeId(6)));
     assert_eq!(expected(&mut toy), None);
@@ -207,7 +210,7 @@ fn an_emptied_node_is_told_its_ranges_only_once_the_routes_are_stored() {
 fn many_splits_at_once_take_a_few_rounds_and_are_listed_once_answered() {
     let mut toy = manual(5);
     let start = toy.now;
-    let split = |key: u64| DirectoryRequest::Order(Order::Split(at(key % 127 + 1)));
+    let split = |key: u64| DirectoryRequest::Order(Order::Split(at(key % 127 + 1)), None);
     let callers: Vec<_> = (0..254).map(|key| toy.send(split(key))).collect();
     for caller in callers {
         toy.wait(caller).unwrap();
@@ -284,7 +287,7 @@ fn an_order_that_cannot_be_done_is_not_said_to_be() {
     let order = Order::Lease { range: DATA, to: NodeId(3) };
     assert_eq!(toy.order(order.clone()), Err(Rejection::Interrupted(Vec::new())));
 
-    let caller = toy.send(DirectoryRequest::Order(order));
+    let caller = toy.send(DirectoryRequest::Order(order, None));
     toy.run(seconds(1));
     assert_eq!(toy.replace_directory_leader(), [caller]);
 }
@@ -293,7 +296,7 @@ fn an_order_that_cannot_be_done_is_not_said_to_be() {
 fn a_new_directory_leader_knows_of_silent_nodes_and_their_ranges() {
     let mut toy = manual(6);
     // More rows than one page, and more ids than one block.
-    let split = |key| DirectoryRequest::Order(Order::Split(at(key)));
+    let split = |key| DirectoryRequest::Order(Order::Split(at(key)), None);
     (1..1500).for_each(|key| _ = toy.send(split(key)));
     toy.run(seconds(1));
     toy.writes = Writes::Repeat;
@@ -327,6 +330,32 @@ fn a_duty_is_not_confirmed_until_it_is_stored_and_no_late_write_undoes_it() {
     toy.delayed.iter().for_each(|write| _ = toy.rows.execute(write));
     toy.replace_directory_leader();
     assert_eq!(nodes(&mut toy)[5].duty, Duty::Serve);
+}
+
+#[test]
+fn a_duty_that_is_sent_again_after_its_opposite_changes_nothing_under_any_directory_leader() {
+    let mut toy = manual(6);
+    let assign = |toy: &mut Toy, duty, id| {
+        toy.ask(DirectoryRequest::Order(Order::Assign(NodeId(6), duty), Some(id)))
+    };
+    let (given, at) = (|id: &str| OrderId::Given(id.into()), |at| OrderId::SentAt(Timestamp(at)));
+    for (leave, stay) in [(given("leave"), given("stay")), (at(1), at(2))] {
+        assign(&mut toy, Duty::Decommission, leave.clone()).unwrap();
+        // The node holds nothing, so its row is rewritten to say that it has left.
+        toy.run(seconds(2));
+        toy.replace_directory_leader();
+        assign(&mut toy, Duty::Serve, stay).unwrap();
+        for _ in 0..2 {
+            assign(&mut toy, Duty::Decommission, leave.clone()).unwrap();
+            assert_eq!(nodes(&mut toy)[5].duty, Duty::Serve);
+            toy.replace_directory_leader();
+        }
+    }
+    for id in [at(3), given("stay")] {
+        let refused = assign(&mut toy, Duty::Decommission, id);
+        assert!(matches!(refused, Err(Rejection::Invalid(why)) if why.starts_with("id: ")));
+        assert_eq!(nodes(&mut toy)[5].duty, Duty::Serve);
+    }
 }
 
 #[test]
@@ -375,8 +404,11 @@ fn a_leaving_node_is_not_called_empty_while_a_range_may_have_moved_to_it_unheard
 #[test]
 fn a_leaving_node_is_not_called_empty_while_a_replica_is_on_its_way_to_it() {
     let mut toy = manual(6);
-    toy.send(DirectoryRequest::Order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }));
-    toy.send(DirectoryRequest::Order(Order::Assign(NodeId(6), Duty::Decommission)));
+    toy.send(DirectoryRequest::Order(
+        Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) },
+        None,
+    ));
+    toy.send(DirectoryRequest::Order(Order::Assign(NodeId(6), Duty::Decommission), None));
     toy.step();
     let node = nodes(&mut toy).remove(5);
     toy.run(seconds(1));
@@ -413,7 +445,7 @@ fn a_block_of_ids_that_another_directory_leader_may_have_reserved_is_not_used() 
     // it.
     let mut toy = Toy::new(Policy { automatic: false, ..Policy::default() }, 5, 5);
     toy.writes = Writes::Repeat;
-    let caller = toy.send(DirectoryRequest::Order(Order::Split(at(10))));
+    let caller = toy.send(DirectoryRequest::Order(Order::Split(at(10)), None));
     toy.run(seconds(3));
     assert_eq!(toy.asked, []);
     toy.writes = Writes::Work;

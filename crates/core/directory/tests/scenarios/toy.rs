@@ -163,7 +163,7 @@ impl Toy {
     }
 
     pub fn order(&mut self, order: Order) -> Result<Response, Rejection> {
-        self.ask(DirectoryRequest::Order(order))
+        self.ask(DirectoryRequest::Order(order, None))
     }
 
     pub fn step(&mut self) {

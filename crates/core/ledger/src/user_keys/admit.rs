@@ -51,7 +51,9 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
             Ok(())
         }
         Request::Directory(asked) => match &**asked {
-            DirectoryRequest::Order(Order::Split(position)) if is_among_users(position) => Ok(()),
+            DirectoryRequest::Order(Order::Split(position), None) if is_among_users(position) => {
+                Ok(())
+            }
             DirectoryRequest::Lookup { from, limit } if is_users_key(from) => {
                 require((1..=MAX_PAGE).contains(limit), "limit", "is out of bounds")
             }

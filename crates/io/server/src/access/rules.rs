@@ -155,7 +155,7 @@ pub fn of_request(request: &Request) -> Permission {
             DirectoryRequest::Lookup { .. }
             | DirectoryRequest::Ranges
             | DirectoryRequest::Nodes => Observe,
-            DirectoryRequest::Order(_) => Administer,
+            DirectoryRequest::Order(..) => Administer,
         },
         Request::Ping | Request::Name => Observe,
         // These are for nodes, and an admin is told so.

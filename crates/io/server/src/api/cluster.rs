@@ -91,15 +91,17 @@ impl Api {
     }
 
     pub async fn decommission(&self, caller: &Caller, request: DutyRequest) -> Result<Done> {
-        let result =
-            caller.acting_through(self.client()).decommission(node_id("node", request.node)?).await;
-        logged((Duty::Decommission, request), result.map_err(|error| error.blaming("node")))
+        self.assign(caller, request, Duty::Decommission).await
     }
 
     pub async fn recommission(&self, caller: &Caller, request: DutyRequest) -> Result<Done> {
-        let result =
-            caller.acting_through(self.client()).recommission(node_id("node", request.node)?).await;
-        logged((Duty::Serve, request), result.map_err(|error| error.blaming("node")))
+        self.assign(caller, request, Duty::Serve).await
+    }
+
+    async fn assign(&self, caller: &Caller, request: DutyRequest, duty: Duty) -> Result<Done> {
+        let (client, node) = (caller.acting_through(self.client()), node_id("node", request.node)?);
+        let result = client.assign(node, duty, request.id.clone()).await;
+        logged((duty, request), result)
     }
 
     pub async fn drain(&self, caller: &Caller, request: DrainRequest) -> Result<Done> {

@@ -1,11 +1,12 @@
 //! The `Tokens` service.
 
+use tally_client::{Difference, Error};
 use tally_ledger::actions::Operation;
 use tally_security::Token;
 
 use super::{Api, Result};
 use crate::{
-    access::{Caller, Holder, TokenTable},
+    access::{Caller, Holder, TokenTable, token_orders},
     proto::*,
 };
 
@@ -13,7 +14,7 @@ impl Api {
     pub async fn create_token(
         &self,
         caller: &Caller,
-        NewToken { name, role }: NewToken,
+        NewToken { name, role, id }: NewToken,
     ) -> Result<CreatedToken> {
         if !self.authorizer.is_secure() {
             // It would be made for anybody, in the clear, and be valid once the cluster is secure.
@@ -21,12 +22,16 @@ impl Api {
         }
         let holder =
             Holder::new(&name, role.parse().map_err(|why| Problem::invalid("role", why))?)?;
+        let client = self.client();
+        let id = client.order_id(id).await?;
         let operation = Operation::CreateToken { name: name.clone(), role: role.clone() };
-        caller.announce(operation, &self.client()).await?;
+        caller.announce(operation, &client).await?;
         let token = Token::generate();
-        let result = TokenTable::add(&self.client(), &holder, token.hash()).await;
+        let result = token_orders::create(&self.client(), &id, &holder, token.hash()).await;
         tracing::info!(name, role, ?result, "creating a token");
-        result?;
+        if !result? {
+            return Err(Error::IdConflict(Difference::Token).into());
+        }
         Ok(CreatedToken { name, role, token: token.reveal().into() })
     }
 
@@ -39,16 +44,18 @@ impl Api {
     pub async fn revoke_token(
         &self,
         caller: &Caller,
-        request: RevokeTokenRequest,
+        RevokeTokenRequest { name, id }: RevokeTokenRequest,
     ) -> Result<TokenHolder> {
         let unknown = || Problem::not_found("no token has that name");
-        // A name that no token has may be any text, even a token that was pasted by mistake.
-        if !TokenTable::read(&self.client()).await?.holders().any(|it| *it.name == request.name) {
+        // Any other text may be a token that was pasted by mistake, so it is neither logged nor stored.
+        if !Holder::is_valid_name(&name) {
             return Err(unknown());
         }
-        let operation = Operation::RevokeToken { name: request.name.clone() };
-        caller.announce(operation, &self.client()).await?;
-        let result = TokenTable::remove(&self.client(), &request.name).await;
+        let id = self.client().order_id(id).await?;
+        let client = self.client();
+        let announce = caller.announce(Operation::RevokeToken { name: name.clone() }, &client);
+        let result = token_orders::revoke(&client, &id, &name, announce).await;
+        let result = result.map(|role| role.map(|role| Holder { name: name.into(), role }));
         tracing::info!(?result, "revoking a token");
         let holder = result?.ok_or_else(unknown)?;
         // It is revoked whether or not this node can learn of it early.
