@@ -11,7 +11,7 @@ with Lab("--secure", "--nodes", "1", "--zones", "1", "--memory-mib", str(MEMORY_
         link = Connection(lab, role="auditor")
         links.append(link)
         for _ in range(SESSIONS):
-            link.open("Routing/Session")
+            link.open_session()
         # Once a later call has ended, the node has heard of them all.
         last = link.open("/grpc.health.v1.Health/Check")
         link.send(last, b"", end=True)

@@ -25,7 +25,7 @@ def write(link, id, names):
 
 
 def in_session(link, requests, forward=b"\x00"):
-    link.send(link.open("Routing/Session"), batch([call(n << 8 | 1, request, forward) for n, request in enumerate(requests)]))
+    link.send(link.open_session(), batch([call(n << 8 | 1, request, forward) for n, request in enumerate(requests)]))
 
 
 def twelve(link, method, message):

@@ -31,7 +31,7 @@ with Lab("--secure", "--nodes", "1", "--zones", "1", "--memory-mib", "512") as l
     lab.open([1]), lab.ok("/v1/accounts/1/metadata", {"id": "large", "metadata": "m" * 16000})
     before, link, ids = rss_mib(pid), Connection(lab, role="auditor"), [var(n << 8 | 1) for n in range(120000)]
     request = read(b"\x02" + (1).to_bytes(8, "big"), int(lab.ok("/v1/clock")["latest"]) + 1_400_000_000) + b"\x00"
-    link.send(link.open("Routing/Session"), batch([id + request for id in ids]))
+    link.send(link.open_session(), batch([id + request for id in ids]))
     link.pump(6)
     print(f"{what}: {before} -> {rss_mib(pid, 'VmHWM')} MiB at the peak")
     found += [what] * (rss_mib(pid, "VmHWM") - before > 768)

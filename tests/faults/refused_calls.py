@@ -14,7 +14,7 @@ CALLS = batch([call(n << 8 | 1, read(b"\x10absent")) for n in range(5000)])
 
 def flood(lab):
     links = [Connection(lab) for _ in range(4)]
-    sessions = [(link, link.open("Routing/Session")) for link in links for _ in range(4)]
+    sessions = [(link, link.open_session()) for link in links for _ in range(4)]
     deadline = time.monotonic() + SECONDS
     while time.monotonic() < deadline:
         for link, stream in sessions:

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""A cluster has grown from one seed to five nodes. The other four restart while that seed is down."""
+"""A cluster has grown to five nodes, whose files name one seed. The other four restart while that seed is down."""
 from rig import Rig, broken, holds, undecided, until
 
-with Rig(1, fs=None) as rig:
+with Rig(3, fs=None) as rig:
     rig.found()
-    others = [rig.add(id) for id in range(2, 6)]
-    [node.start() for node in others]
+    del rig.settings["seeds"][1:]
+    [rig.add(id).start() for id in (4, 5)]
+    others = rig.all[1:]
     is_spread = lambda: all(len(it["replicas"]) == 5 for it in rig.ok("/v1/ranges")["ranges"])
     if not (until(is_spread, 90) and rig.ready(60)):
         undecided("the ranges did not spread")

@@ -17,6 +17,7 @@ for what, method, data in [
     ("streams of reflection", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", UNFINISHED),
 ]:
     with Lab("--secure", "--nodes", "1", "--zones", "1", "--memory-mib", "256") as lab:
+        require_sessions(lab)
         memory = lambda: rss_mib(lab.node(1)["pid"], "RssAnon")
         before, links = memory(), []
         for n in range(STREAMS):

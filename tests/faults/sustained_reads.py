@@ -23,7 +23,7 @@ def commit(link, names):
 
 def flood(lab, node, received):
     links = [Connection(lab, node=node) for _ in range(4)]
-    sessions = [(link, link.open("Routing/Session")) for link in links for _ in range(4)]
+    sessions = [(link, link.open_session()) for link in links for _ in range(4)]
     deadline = time.monotonic() + SECONDS
     while time.monotonic() < deadline:
         for n, (link, stream) in enumerate(sessions):

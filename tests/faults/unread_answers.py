@@ -47,7 +47,7 @@ def sessions(lab):
     lab.open([1]), lab.ok("/v1/accounts/1/metadata", {"id": "large", "metadata": "m" * 16000})
     link = Connection(lab, role="auditor", reads=False)
     for _ in range(50):
-        link.send(link.open("Routing/Session"), batch([call(n << 8 | 1, read(b"\x02" + (1).to_bytes(8, "big"))) for n in range(2100)]))
+        link.send(link.open_session(), batch([call(n << 8 | 1, read(b"\x02" + (1).to_bytes(8, "big"))) for n in range(2100)]))
         link.pump(0.1)
     return "an auditor, 50 routing sessions on one connection", [link]
 

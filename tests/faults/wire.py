@@ -1,7 +1,10 @@
 """Just enough HTTP/2, gRPC, protobuf and postcard to speak to a node's gRPC port with the standard library."""
-import select, socket, ssl, struct, time
+import functools, re, select, socket, ssl, struct, subprocess, time
+
+from lab import BINARY, Lab, undecided
 
 MAX = 2**64 - 1
+FORMAT = re.findall(r"messages\D*(\d+)", subprocess.check_output([BINARY, "--version"], text=True))[0]
 
 
 def var(n):
@@ -46,15 +49,25 @@ def rss_mib(pid, which="VmRSS"):
         return 0
 
 
+@functools.cache
+def require_sessions(lab: Lab) -> None:
+    """A node that refuses these sessions, or cannot decode their calls, would pass every case for nothing."""
+    link = Connection(lab)
+    for request in read(account_key(1)), find(record_key(1, "absent")), history(account_key(1), 1):
+        if link.ask(request) is None:
+            undecided(f"a routing session did not answer {request!r}")
+    link.close()
+
+
 class Connection:
     """One HTTP/2 connection. With `reads=False` it gives the node no window, as a client that has stopped reading."""
 
     def __init__(self, lab, node=1, role="admin", reads=True, port="grpc"):
-        info = lab.info
+        self.lab, info = lab, lab.info
         host, number = lab.node(node)[port].rsplit(":", 1)
         self.socket = socket.create_connection((host, int(number)))
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.headers = [("te", "trailers"), ("content-type", "application/grpc"), ("tallydb-format", "10")]
+        self.headers = [("te", "trailers"), ("content-type", "application/grpc"), ("tallydb-format", FORMAT)]
         self.scheme = "http"
         if info.get("ca"):
             context = ssl.create_default_context(cafile=info["ca"])
@@ -84,6 +97,10 @@ class Connection:
         self.windows[stream], self.data[stream] = 0, bytearray()
         self.frame(1, 4 | end, stream, b"".join(b"\x00" + text(name) + text(value) for name, value in head))
         return stream
+
+    def open_session(self) -> int:
+        require_sessions(self.lab)
+        return self.open("Routing/Session")
 
     def send(self, stream, message, end=False, timeout=10, framed=True):
         """False if the node took no more of it in time."""
