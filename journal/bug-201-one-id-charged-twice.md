@@ -25,4 +25,13 @@ Each id had exactly one outcome, which every retry and a look-up under the custo
 In the same run 1,234 named captures of holds with two debits raced their expiries. The 973 that committed did so before the expiry, and 261 were declined.
 
 Books of 0.1.0 with clashing transfers, holds and batches, and a named capture, were upgraded, and restored from their backup. Each retry got its first outcome, and the committed ids were refused through another pool.
-Refunds through either debited account shared one allowance. The id of an old decline was free under its second account, as the changelog says. Nothing was sent while a long backfill ran.
+Refunds through either debited account shared one allowance. The id of an old decline was free under its second account, as the changelog says.
+
+## The window of the backfill
+
+The first fix let a transfer with one debit pass while the scan of old records ran, so it could still take an old id and charge again. No test held the scan still.
+`an_old_id_charges_nobody_again_while_the_scan_is_stuck` does: it hides the first file of the archive that the scan needs. Without the second fix, its first request commits.
+With it, a request waits for the pointers of its own accounts, which a node fills in from their histories.
+
+Two older tests caught mistakes in that fix. A request that ran out of time while it waited said `unavailable` when the clocks were to blame: it now looks up its own id first, which fails as the request would.
+And a node that had just restarted began a fill, and read the archive, before it had learnt that the scan was long done.

@@ -1,7 +1,7 @@
 # One id for each debited account
 
 **Decision.** A transfer, a hold or a named capture keeps one record, under its payer, and claims the same id under every other account that it debits. Each claim leaves a pointer.
-What format 9 stored gets its pointers from one background scan. **Status:** in use. **Prior art:** a unique secondary index that is written in its row's transaction, and an online index build.
+What format 9 stored gets its pointers from one background scan, and account by account for requests that cannot wait for it. **Status:** in use. **Prior art:** a unique secondary index that is written in its row's transaction, and an online index build.
 
 ## The problem
 
@@ -55,12 +55,22 @@ But the same id through another pool would still have charged twice.
 | Look for the old record when a new transfer arrives | It may lie under any lower account, and an account's history is not indexed by id |
 | Write pointers while a store is opened | They belong to other ranges, on other nodes |
 | Scan in the background, and let requests pass meanwhile | Wrong answers for as long as the scan takes |
-| **Scan in the background, and have what rests on a pointer wait** | Writes with several debits, and look-ups that find nothing, are `unavailable` until it ends |
+| Scan in the background, and have writes with several debits wait | Built first. Those writes were `unavailable` for the whole scan, and a transfer with one debit could still charge twice |
+| The same, and have every write wait | An upgrade stops all payments for as long as it takes to read all history |
+| Search the account's history for the id, on each request | Each transfer of a busy account reads all its history. Keeping the ids in memory instead has no bound |
+| **Scan in the background, and fill in an account's pointers when a request needs them** | The first debit of an account through each node waits for one read of that account's history |
 
 Nothing in the books says which format wrote them, so new books are scanned too, as soon as they have an account. The row that says so is written only then, because books that have been written cannot be restored into.
 
-A transfer with one debit does not wait, or an upgrade would stop all payments for the length of the scan. Until the scan gets there, it can therefore still take an id that an old transfer used with another payer.
-Old declines get no pointers. Before the upgrade, sending a declined id through another pool was allowed, and a pointer to the decline would hide the commit.
+A fill needs no record: each version of an account names its cause, and that key holds the payer and the id. It outlives the request that began it, so retries make progress.
+A pointer always names a lower account, and the scan goes in order of key, so every account behind the scan needs no fill. An account with a long history thus waits for the shorter of two reads:
+its own history, or all the records before it.
+
+Only nodes may write pointers, so the wait moved from the Rust client into the node: its gateway, and its check of routing clients' calls. That also spares each new client a read of the scan's progress.
+Once a node has seen the scan done, a request costs it two loads from memory. A node that starts learns that from a stale read, so that a range with no majority holds up no payment elsewhere.
+
+Old declines get no pointers. Before the upgrade, sending a declined id through another pool was allowed, and a pointer to the decline would hide the commit. A second scan could add them where no commit has the id.
+But a decline leaves nothing in an account's history, so no fill can find one, and the same request would commit or conflict by how far that scan had got. A decline has charged nobody, so we kept the rule that does not depend on time.
 
 ## Checking it
 

@@ -5,7 +5,7 @@ use std::{
     fmt, mem,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Credentials, Settings};
+use crate::{Backfill, Credentials, Settings};
 
 const TICK: Duration = Duration::from_millis(10);
 /// What [`Inbox::deliver`] lets wait for the pool's task, in bytes of rows and records.
@@ -136,8 +136,7 @@ struct Shared {
     max_in_flight: usize,
     on_overload: fn(),
     history: OnceLock<Arc<History>>,
-    /// Whether the backfill of pointers has been seen to be done.
-    has_all_pointers: AtomicBool,
+    backfill: OnceLock<Backfill>,
     runtime: Handle,
     credentials: Option<Credentials>,
 }
@@ -185,8 +184,8 @@ impl Lane {
         &self.shared.history
     }
 
-    pub fn has_all_pointers(&self) -> &AtomicBool {
-        &self.shared.has_all_pointers
+    pub fn backfill(&self) -> &OnceLock<Backfill> {
+        &self.shared.backfill
     }
 
     /// The runtime of the pool's task. Requests may come from threads that have none.
@@ -245,7 +244,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         max_in_flight,
         on_overload: settings.on_overload,
         history: OnceLock::new(),
-        has_all_pointers: false.into(),
+        backfill: OnceLock::new(),
         runtime: Handle::current(),
         credentials,
     });

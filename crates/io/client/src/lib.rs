@@ -44,6 +44,7 @@
 mod actions;
 mod admin;
 mod audit;
+mod backfill;
 mod channel;
 mod cluster;
 mod cross_check;
@@ -65,6 +66,7 @@ mod transaction;
 
 pub use actions::ActionPage;
 pub use admin::{Comparison, RangeInfo};
+pub use backfill::Backfill;
 pub use cluster::{Client, Cluster, Via};
 pub use driver::{Inbox, Transport};
 pub use history::Expected;

@@ -1,23 +1,19 @@
 //! The client of real programs: a handle on a router that a tokio task drives.
 
-mod backfill;
-
 use std::{
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tally_ledger::{
-    Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer, pointer,
-};
+use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
 use tally_routing::Counters;
 use tally_types::{Failure, History, NodeId, Request, Response, When};
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    Client, Cluster, Credentials, Expected, Inbox, Transport, Via,
+    Backfill, Client, Cluster, Credentials, Expected, Inbox, Transport, Via,
     driver::{self, Completion, Lane, Submission},
 };
 
@@ -78,14 +74,25 @@ impl Session {
     }
 
     fn submit(&self, request: Request, via: Via, completion: Completion) {
-        let is_backfilled = self.lane.has_all_pointers().load(Relaxed);
-        let accounts =
-            if is_backfilled { Vec::new() } else { pointer::backfill::needed_by(&request) };
-        if accounts.is_empty() {
-            self.submit_at_once(request, via, completion);
-        } else {
-            self.submit_after_backfill(request, via, accounts, completion);
+        match self.lane.backfill().get() {
+            Some(backfill) if backfill.holds_back(&request) => {
+                self.submit_after(backfill.clone(), request, via, completion);
+            }
+            _ => self.submit_at_once(request, via, completion),
         }
+    }
+
+    #[cold]
+    fn submit_after(&self, backfill: Backfill, request: Request, via: Via, completion: Completion) {
+        let limit = Instant::now() + self.timeout.unwrap_or(via.timeout());
+        let deadline = self.deadline.map_or(limit, |deadline| deadline.min(limit));
+        let session = Self { deadline: Some(deadline), ..self.clone() };
+        self.lane.runtime().spawn(async move {
+            match backfill.wait(&request, deadline).await {
+                Ok(()) => session.submit_at_once(request, via, completion),
+                Err(failure) => completion.complete(Err(failure), None),
+            }
+        });
     }
 
     fn submit_at_once(&self, request: Request, via: Via, completion: Completion) {
@@ -204,6 +211,21 @@ impl Client {
     pub fn expecting(mut self, expected: Option<Expected>) -> Self {
         self.cluster.expected = expected;
         self
+    }
+
+    /// Has the whole pool's requests wait for the pointers that they rest on. This is for a node's gateway:
+    /// other clients' requests wait at the node that they are sent to.
+    ///
+    /// # Panics
+    ///
+    /// If the pool has a backfill already.
+    pub fn wait_for(&self, backfill: Backfill) {
+        assert!(self.cluster.lane.backfill().set(backfill).is_ok());
+    }
+
+    /// The backfill that its requests [wait for](Self::wait_for).
+    pub fn backfill(&self) -> Option<&Backfill> {
+        self.cluster.lane.backfill().get()
     }
 
     /// What it connected with.

@@ -19,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_client::{Client, Error};
+use tally_client::{Backfill, Client, Error};
 use tally_types::Overload;
 use tokio_util::sync::CancellationToken;
 
@@ -75,7 +75,7 @@ impl Api {
     ) -> Self {
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
-        tokio::spawn(backfill_pointers(gateway.clone()));
+        gateway.wait_for(start_backfill(for_feeds));
         let feeds = changes::Feeds::new(for_feeds.with_timeout(timeout), config.feed_bytes());
         let batches = batch::windows(config.weight_under_way());
         let streams = stream::windows(config.weight_under_way());
@@ -127,9 +127,11 @@ impl Api {
     }
 }
 
-async fn backfill_pointers(gateway: Client) {
+fn start_backfill(client: &Client) -> Backfill {
     let warn = |error: &Error| {
-        tracing::warn!(%error, "ids are not yet indexed by account, so transfers with several debits wait");
+        tracing::warn!(%error, "the scan that indexes old ids by account has failed, and goes on");
     };
-    gateway.backfill_pointers(warn).await;
+    let backfill = Backfill::new(client.clone());
+    tokio::spawn(backfill.clone().run(warn));
+    backfill
 }

@@ -5,8 +5,9 @@
 //! under that account keeps it. One row says how far the scan has got. That row belongs to the books, so a
 //! backup has it, and a backup of format 9 gets its pointers after the restore.
 //!
-//! Until the scan is done, a missing pointer proves nothing. So two kinds of request [wait](needed_by):
-//! a write that claims pointers, and a look-up that finds nothing. A transfer with one debit never does.
+//! Until the scan has passed an account, a missing pointer there proves nothing. So a request that
+//! [rests on](needed_by) such an account waits while a node fills in that one account's pointers. The account's
+//! own history has all that it takes, since each debit names its record, and the record's key names the payer.
 //! New books are scanned too, as soon as they have an account, which takes no time.
 //!
 //! A decline gets no pointers. It has moved no money, and must not hide a commit with the same id.
@@ -15,13 +16,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, Committed, CommittedBody, DataRequest, Expect, Op, Position, Request, Response,
-    Transaction, Value, When, wire,
+    Action, Committed, CommittedBody, DataRequest, Expect, Key, Op, Position, Request, Response,
+    Transaction, Value, Version, When, wire,
 };
 
 use super::target;
 use crate::{
-    AccountId, Error,
+    AccountId, Error, TransferId,
     feed::{Event, Kind},
     keys,
     memo::Special,
@@ -43,14 +44,22 @@ pub enum Progress {
 
 impl Progress {
     /// The request that reads it.
-    pub fn request() -> Request {
-        DataRequest::Read { key: keys::backfill(), when: When::Now }.into()
+    pub fn request(when: When) -> Request {
+        DataRequest::Read { key: keys::backfill(), when }.into()
     }
 
     /// Reads the answer to [`Self::request`]: `None` if the backfill has not begun.
     pub fn from_response(response: Response) -> Result<Option<Self>, Error> {
         let Response::Row { head, .. } = response else { return Err(Error::Unintelligible) };
         head.row.map(|row| wire::decode(&row.value).or(Err(Error::Unintelligible))).transpose()
+    }
+
+    /// Whether `account` has all its pointers. Each names a payer with a lower number.
+    pub fn covers(&self, account: AccountId) -> bool {
+        match self {
+            Self::Running { next, .. } => keys::start_of(account) <= *next,
+            Self::Done => true,
+        }
     }
 
     /// What follows `old`, once the scan is at `next`.
@@ -70,7 +79,7 @@ impl Progress {
 }
 
 /// The requests that give a commit its pointers. Each is idempotent, and any record answers it.
-pub fn requests(committed: &Committed) -> Result<Vec<Request>, Error> {
+pub fn requests_of_commit(committed: &Committed) -> Result<Vec<Request>, Error> {
     let (Some((payer, id)), CommittedBody::Memo(memo)) =
         (keys::parse_transfer(&committed.key), &committed.body)
     else {
@@ -86,16 +95,24 @@ pub fn requests(committed: &Committed) -> Result<Vec<Request>, Error> {
         Kind::Void(_) | Kind::Opening(_) | Kind::Amendment(_) => &[],
     };
     let others = legs.iter().filter(|leg| leg.amount < 0 && leg.account != payer);
-    let requests = others.map(|leg| {
-        // A transaction needs an operation. This one always holds, and writes nothing.
-        let check =
-            Op { key: keys::account(leg.account), expect: Expect::Anything, action: Action::Check };
-        let memo = Special::Pointer { payer: payer.0, is_backfilled: true }.encode();
-        let id = keys::transfer(leg.account, &id);
-        DataRequest::Commit(Arc::new(Transaction { id, memo, ops: vec![check], scanned: None }))
-            .into()
-    });
-    Ok(requests.collect())
+    Ok(others.map(|leg| request(leg.account, payer, &id)).collect())
+}
+
+/// The requests that give `account` its pointers to the writes in one version of its row. A write that
+/// adds nothing has reserved money for a hold, or has given that back.
+pub fn requests_of_version(account: AccountId, version: &Version) -> impl Iterator<Item = Request> {
+    let debits = version.writes().filter(|(delta, _)| *delta <= 0);
+    let records = debits.filter_map(|(_, cause)| keys::parse_transfer(cause?));
+    let elsewhere = records.filter(move |(payer, _)| *payer != account);
+    elsewhere.map(move |(payer, id)| request(account, payer, &id))
+}
+
+fn request(account: AccountId, payer: AccountId, id: &TransferId) -> Request {
+    // A transaction needs an operation. This one always holds, and writes nothing.
+    let check = Op { key: keys::account(account), expect: Expect::Anything, action: Action::Check };
+    let memo = Special::Pointer { payer: payer.0, is_backfilled: true }.encode();
+    let id = keys::transfer(account, id);
+    DataRequest::Commit(Arc::new(Transaction { id, memo, ops: vec![check], scanned: None })).into()
 }
 
 /// Whether a record with this memo is a pointer that the backfill made, later than the record it points to.
@@ -103,30 +120,28 @@ pub fn is_backfilled(memo: &[u8]) -> bool {
     matches!(Special::decode(memo), Some(Special::Pointer { is_backfilled: true, .. }))
 }
 
-/// The accounts whose pointers `request` may rest on. Most requests have none.
-#[inline]
+/// The accounts whose pointers `request` rests on: those under which it takes an id, or looks one up.
 pub fn needed_by(request: &Request) -> Vec<AccountId> {
-    match request {
-        Request::Data(DataRequest::Commit(transaction)) if transaction.has_claims() => {
-            debited_jointly(transaction)
-        }
-        Request::Data(DataRequest::Find(key)) => {
-            keys::parse_transfer(key).into_iter().map(|(account, _)| account).collect()
-        }
-        _ => Vec::new(),
-    }
-}
-
-/// The accounts under which a transaction claims pointers, and those that the pointers name.
-fn debited_jointly(transaction: &Transaction) -> Vec<AccountId> {
-    let pointers = transaction.ops.iter().filter_map(|op| match &op.action {
-        Action::ClaimId(memo) => Some([target(memo)?, keys::parse_transfer(&op.key)?.0]),
-        _ => None,
-    });
-    let mut accounts: Vec<_> = pointers.flatten().collect();
+    let Some((id, ops)) = id_and_ops(request) else { return Vec::new() };
+    let claimed = ops.iter().filter(|op| op.action.is_claim()).map(|op| &op.key);
+    let ids = claimed.chain([id]).filter_map(|id| keys::parse_transfer(id));
+    let mut accounts: Vec<_> = ids.map(|(account, _)| account).collect();
     accounts.sort_unstable();
     accounts.dedup();
     accounts
+}
+
+/// The look-up of the record that would answer `request`.
+pub fn find_record(request: &Request) -> Option<Request> {
+    id_and_ops(request).map(|(id, _)| DataRequest::Find(id.clone()).into())
+}
+
+fn id_and_ops(request: &Request) -> Option<(&Key, &[Op])> {
+    match request {
+        Request::Data(DataRequest::Commit(it)) => Some((&it.id, &it.ops)),
+        Request::Data(DataRequest::Find(id)) => Some((id, &[])),
+        _ => None,
+    }
 }
 
 #[cfg(test)]

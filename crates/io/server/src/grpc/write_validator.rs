@@ -2,23 +2,28 @@
 //!
 //! A routing client builds its own transactions, and some of them quote a stored hold, account or
 //! transfer. The client is not trusted, so the server looks up what was quoted (the write's [`Premise`])
-//! and compares. Calls that go into the action log take the same detour.
+//! and compares. Calls that go into the action log, or that wait for the [`Backfill`], take the same detour.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tally_client::{Client, Cluster, Error};
+use tally_client::{Backfill, Client, Cluster, Error};
 use tally_ledger::{Premise, actions::Operation};
 use tally_types::{
     Call, Contents, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection, Reply, Request,
     Restore, Timestamp, limits::MAX_READ_AHEAD,
 };
-use tokio::sync::{Mutex, Semaphore};
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::Instant,
+};
 
 use crate::{access::Caller, sessions::Calls};
 
 /// Look-ups under way, for all sessions together.
 const MAX_LOOKUPS: usize = 16_384;
+/// A call that has waited this long for the backfill gives up its room, and its router sends it again.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct WriteValidator {
@@ -33,13 +38,14 @@ impl WriteValidator {
         Self { gateway, room: Arc::new(Semaphore::new(MAX_LOOKUPS)), shut_for: Arc::default() }
     }
 
-    /// Takes the calls that have a [`Premise`] or must be logged out of `admitted`. Each goes on to
+    /// Takes the calls that have a [`Premise`], must be logged or lack pointers out of `admitted`. Each goes on to
     /// the node by itself once that is seen to, so that no other call waits for it. It never waits
     /// for its client, so its permits soon come back.
     pub fn divert(&self, admitted: &mut Vec<Call>, caller: &Caller, calls: &Calls) {
         admitted.retain(|call| {
             let premises = Premise::of(&call.request);
-            if premises.is_empty() && Operation::of(&call.request).is_none() {
+            let is_ready = self.awaited_backfill(&call.request).is_none();
+            if is_ready && premises.is_empty() && Operation::of(&call.request).is_none() {
                 return true;
             }
             let (validator, mut call) = (self.clone(), call.clone());
@@ -58,12 +64,22 @@ impl WriteValidator {
         });
     }
 
+    fn awaited_backfill(&self, request: &Request) -> Option<&Backfill> {
+        self.gateway.backfill().filter(|backfill| backfill.holds_back(request))
+    }
+
     async fn check(
         &self,
         premises: &[Premise],
         call: &mut Call,
         caller: &Caller,
     ) -> Result<(), Rejection> {
+        if let Some(backfill) = self.awaited_backfill(&call.request) {
+            backfill
+                .wait(&call.request, Instant::now() + BACKFILL_TIMEOUT)
+                .await
+                .map_err(rejection)?;
+        }
         try_join_all(premises.iter().map(|premise| self.confirm(premise))).await?;
         let is_repeat = call.id.is_repeat();
         caller.account_for(&mut call.request, is_repeat, &self.gateway).await.map_err(rejection)?;
