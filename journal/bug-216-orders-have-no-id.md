@@ -16,9 +16,10 @@ These requests named a token or a node, and not themselves. A retry was the same
 
 ## Fix
 
-Each of the four may have an `id`. Each token's name and each node has a history of its last 256 orders and their outcomes (`types/src/order_history.rs`), which is written
+Each of the four may have an `id`. Each token's name and each node has a history of its latest orders and their outcomes (`types/src/order_history.rs`), which is written
 atomically with its state. A node's history is in the row of its duty. A name's has a row of its own, which one transaction swaps together with the table of tokens
 (`server/src/access/token_orders.rs`). Orders that changed nothing are kept too, or a late copy of a revocation that found no token would end the next one.
+Each kind has its own limit of 256. With one limit for both, a full history forgot such an order at the very next one.
 
 An order with no id is known by the directory's clock as it was sent, so the copies that a router makes are one order. It is refused if it would change something, and an equal
 order with no id changed something in the last ten minutes. The commands draw an id, as they do for a change to an account. The Rust client's `decommission` and `recommission` do not,

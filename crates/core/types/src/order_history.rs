@@ -13,7 +13,7 @@ use crate::{Failure, Timestamp};
 
 /// For this long after an order with no id, an equal one may be its retry.
 pub const RETRY_WINDOW: Duration = Duration::from_secs(600);
-/// How many orders one subject's history holds.
+/// One subject's history holds this many orders that changed something, and as many that did not.
 pub const MAX_PAST_ORDERS: usize = 256;
 
 /// What tells an order from the other orders on its subject.
@@ -89,10 +89,11 @@ impl<O: PartialEq, E: Copy> OrderHistory<O, E> {
         if effect.is_some() && self.0.iter().any(|past| past.may_be_retried_by(id, &order)) {
             return Err(OrderConflict::MayBeRetry);
         }
-        if self.0.len() >= MAX_PAST_ORDERS {
-            // A script that keeps asking for the present state must not push out the orders that led to it.
-            let oldest_idle = self.0.iter().position(|past| past.effect.is_none());
-            self.0.remove(oldest_idle.unwrap_or(0));
+        // A script that keeps asking for the present state must not push out the orders that led to it.
+        let mut alike =
+            (0..self.0.len()).filter(|&i| self.0[i].effect.is_some() == effect.is_some());
+        if let Some(oldest) = alike.nth_back(MAX_PAST_ORDERS - 1) {
+            self.0.remove(oldest);
         }
         self.0.push(PastOrder { id: id.clone(), order, effect });
         Ok(Novelty::New)
@@ -147,13 +148,15 @@ mod tests {
     }
 
     #[test]
-    fn orders_that_changed_nothing_are_forgotten_first() {
-        let mut history = OrderHistory::default();
-        history.record(&given("on"), ON, Some(())).unwrap();
-        for id in 0..2 * MAX_PAST_ORDERS {
-            history.record(&given(id), ON, None).unwrap();
+    fn orders_with_an_effect_and_orders_with_none_do_not_push_each_other_out() {
+        for (rare, frequent) in [(Some(()), None), (None, Some(()))] {
+            let mut history = OrderHistory::default();
+            history.record(&given("rare"), ON, rare).unwrap();
+            for id in 0..2 * MAX_PAST_ORDERS {
+                history.record(&given(id), ON, frequent).unwrap();
+            }
+            assert_eq!(history.record(&given("rare"), ON, Some(())), Ok(Repeat(rare)));
+            assert_eq!(history.0.len(), MAX_PAST_ORDERS + 1);
         }
-        assert_eq!(history.0.len(), MAX_PAST_ORDERS);
-        assert_eq!(history.record(&given("on"), ON, Some(())), Ok(Repeat(Some(()))));
     }
 }
