@@ -30,6 +30,9 @@ Verdicts come from reading, except under [what was run](#what-was-run).
 - `one_more_voter_never_spoils_a_quorum` set up meetings that no longer affected its four cases. It now tries every set of five votes.
 - `block_across_recovery.py` took any error. It now wants the one that a gateway gives when the new cluster refuses it. `ports/backup/gaps.rs` has a block that is told of a changed history.
 - A second recovery from newer disks no longer checked that the first cluster's files stay.
+- The simulator's recorder took `history_changed` for a refusal like any other. It now fails the run.
+- None of the 16 usual seeds in `recoveries.rs` ended torn. A sweep now goes on until one has ended whole, one open and one torn. A list of seeds would have gone stale with the next change.
+- Two tests of a backup's name used empty backups, so "nothing was restored" showed nothing. Each now also renames a backup that has money in it, and restores that in the end.
 
 ## What is still weaker
 
@@ -40,11 +43,9 @@ Verdicts come from reading, except under [what was run](#what-was-run).
 | `a_disk_from_a_real_recovery_stops_the_volumes_from_before_it` | Withdrawn. If every volume and file goes back to before a recovery, a later disk does not stop them. That is a majority rolled back |
 | `a_leader_from_a_copy_replaces_no_real_voter`, `a_merge_in_a_copy_overwrites_no_real_replica` | Withdrawn likewise: four voters are on a copy that has the real name. The sweep of leftovers does not replace them, since its rehearsal always has a name of its own |
 | `a_doubted_voter_is_blank_beside_any_that_it_has_not_met` | It covers only rebooted voters now. One with a boot token needs no meeting |
-| The sweeps in `recoveries.rs` | None of the 16 usual seeds ends torn or with no replica, so those branches run only with more seeds. The sweep also takes the plan's word for the cut. `torn.rs` and `survivors.rs` cover all three by script |
+| The sweeps in `recoveries.rs` | No usual seed ends with no replica, and the sweep takes the plan's word for the cut. `torn.rs` and `survivors.rs` cover both by script |
 | The model of disks | It has no snapshots, and no flaw for meetings. Two losses of three voters are checked for two terms, and for three only with `--ignored` |
 | The black-box check of a page's limit | After a recovery, any page may run on for 1 ms, and not only one that ends in the gap |
-| `a_backup_is_refused_under_its_own_name…`, *spoiled-backups* | The backup is empty, so "nothing was restored" shows nothing. The refusal is still checked |
-| The Rust recorder | It takes `HistoryChanged` for a refusal like any other, so a random run would not notice one that has no cause |
 | The upgrade test's case `rolling` | It is not among the usual cases, since no two releases can run side by side yet |
 
 No test was found that asserts nothing.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -109,7 +110,8 @@ func (r *run) wantRefused(target *lab.Lab, from, why string) bool {
 	return audit.Accounts == 0
 }
 
-// wantOldNameRefused has an empty cluster restore a backup of itself, since no other cluster can have its name.
+// wantOldNameRefused has an empty cluster restore a backup of itself, and then the run's backups under its name.
+// Those are renamed, since no other cluster can have that name.
 func (r *run) wantOldNameRefused() {
 	namesake := &lab.Lab{Binary: r.lab.Binary, Dir: filepath.Join(r.lab.Dir, "restored-1")}
 	lab.Must(os.Mkdir(namesake.Dir, 0o755))
@@ -118,4 +120,27 @@ func (r *run) wantOldNameRefused() {
 	own := filepath.Join(namesake.Dir, "backups")
 	lab.Must(namesake.Tool(toolTimeout, new(any), "backup", "--to", own))
 	r.wantRefused(namesake, own, "the cluster has the old name")
+
+	renameBackups(r.backups(), r.lab.Name(), namesake.Name())
+	r.wantRefused(namesake, r.backups(), "the backups have the cluster's name")
+	// They are restored in the end, which shows that renaming does not spoil them.
+	renameBackups(r.backups(), namesake.Name(), r.lab.Name())
+}
+
+// renameBackups makes each backup in dir say that it is of another cluster, with a checksum to match.
+func renameBackups(dir, from, to string) {
+	for path, text := range contentsOf(dir) {
+		if filepath.Base(path) != "manifest.json" {
+			continue
+		}
+		var envelope struct {
+			Format int
+			Backup json.RawMessage
+		}
+		lab.Must(json.Unmarshal(text, &envelope))
+		renamed := strings.ReplaceAll(string(envelope.Backup), from, to)
+		sum := sha256.Sum256([]byte(fmt.Sprintf("%d%s", envelope.Format, renamed)))
+		text = []byte(fmt.Sprintf(`{"format":%d,"sha256":"%x","backup":%s}`, envelope.Format, sum, renamed))
+		lab.Must(os.WriteFile(path, text, 0o644))
+	}
 }

@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use ring::digest::{SHA256, digest};
 use serde_json::{Value, json};
 use tally_backup::{Progress, Repository, Target};
 use tally_client::{
@@ -409,11 +410,32 @@ fn a_damaged_backup_or_a_used_cluster_is_refused_before_anything_changes() {
     assert_eq!(target.balance(2), "1000");
 }
 
+/// Makes the backups in `archive` say that they are of the cluster `new`, with checksums to match.
+fn rename_backups(archive: &Path, old: &Cluster, new: &Cluster) {
+    let name = |cluster: &Cluster| cluster.connect().ask(async |it| it.cluster_name().await);
+    for path in files(archive).into_iter().filter(|path| path.ends_with("manifest.json")) {
+        let text = fs::read_to_string(&path).unwrap().replace(&name(old), &name(new));
+        let mut envelope: Value = serde_json::from_str(&text).unwrap();
+        let summed = format!("{}{}", envelope["format"], envelope["backup"]);
+        envelope["sha256"] = hex::encode(digest(&SHA256, summed.as_bytes())).into();
+        fs::write(path, envelope.to_string()).unwrap();
+    }
+}
+
+/// Only an empty cluster restores, and no two have one name. So the backup is another's, renamed.
 #[test]
 fn a_backup_is_refused_under_its_own_name_which_no_cluster_that_is_founded_again_has() {
     let (cluster, archive) = (Cluster::empty(1, Options::default()), tempfile::tempdir().unwrap());
-    cluster.back_up(&[], archive.path());
+    let own = tempfile::tempdir().unwrap();
+    cluster.back_up(&[], own.path());
+    cluster.refuses_restore(own.path(), "under a new name");
+
+    let source = Cluster::start(1);
+    source.back_up(&[], archive.path());
+    rename_backups(archive.path(), &source, &cluster);
     cluster.refuses_restore(archive.path(), "under a new name");
+    assert_eq!(cluster.post("/v1/audits", json!({})).ok()["accounts"], 0);
+
     cluster.lab.down().unwrap();
     fs::remove_dir_all(cluster.dir.path().join("data")).unwrap();
     let manifest = cluster.dir.path().join("lab.json");
@@ -424,6 +446,8 @@ fn a_backup_is_refused_under_its_own_name_which_no_cluster_that_is_founded_again
 
     assert_ne!(cluster.lab.manifest().unwrap().cluster, settings["cluster"]);
     assert_eq!(cluster.post("/v1/audits", json!({})).ok()["accounts"], 0);
+    cluster.command(&["restore", "--from"], archive.path()).unwrap();
+    assert_eq!(cluster.balance(2), "1000");
 }
 
 /// Asks for the work to stop after some events: the start of a layer, or the end of a part.

@@ -15,7 +15,7 @@ mod readers;
 mod survivors;
 mod torn;
 
-use std::{cell::RefCell, collections::BTreeMap, env, panic, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, env, ops::Range, panic, rc::Rc, time::Duration};
 
 use tally_client::{
     AccountId, Client, Leg, NewAccount, Status, Transfer, TransferId, Verification, When,
@@ -28,6 +28,14 @@ use tally_storage::Change;
 use tally_types::{Key, NodeId, RangeId, Timestamp};
 
 const ACCOUNTS: [u64; 4] = [100, 200, 300, 400];
+
+const USUAL_SEEDS: Range<u64> = 0..16;
+
+/// About one recovery in sixteen ends torn, so a sweep that needs more seeds than this has lost its tears.
+const MAX_EXTRA_SEEDS: u64 = 240;
+
+/// The endings of [`recover`] that a sweep must meet.
+const ENDINGS: [&str; 3] = ["whole", "open", "torn"];
 
 /// Every transfer that was sent, and its timestamp if it was acknowledged.
 type Sent = Rc<RefCell<Vec<(Transfer, Option<Timestamp>)>>>;
@@ -320,29 +328,41 @@ fn recover(mut run: Run) -> &'static str {
     }
 }
 
-/// Runs `0..16`, or the seeds that the variable `name` gives.
-fn sweep(name: &str, run: fn(u64, Trace) -> &'static str) {
+/// Runs the seeds that the variable `name` gives. By default it runs the [`USUAL_SEEDS`], and then goes on
+/// until it has met each of the `endings`, since any change to the protocol gives a seed another run.
+fn sweep(name: &str, endings: &[&str], run: fn(u64, Trace) -> &'static str) {
+    let number = |text: &str| text.parse::<u64>().expect("a seed, or a range of them");
     // More seeds gain rarer failures. Off to keep the tests short. Set the variable after a change to
     // recovery. See journal/recovery.md.
-    let seeds = env::var(name).unwrap_or("0..16".into());
-    let number = |text: &str| text.parse::<u64>().expect("a seed, or a range of them");
-    let Some((first, end)) = seeds.split_once("..") else {
-        return println!("{}", run(number(&seeds), Trace::Story));
+    let (seeds, mut unmet) = match env::var(name) {
+        Err(_) => (USUAL_SEEDS, endings.to_vec()),
+        Ok(seeds) => match seeds.split_once("..") {
+            Some((first, end)) => (number(first)..number(end), Vec::new()),
+            None => return println!("{}", run(number(&seeds), Trace::Story)),
+        },
     };
-    let failed = (number(first)..number(end)).filter(|&seed| {
-        let end = panic::catch_unwind(|| run(seed, Trace::Off));
-        println!("seed {seed}: {}", end.as_deref().unwrap_or("FAILED"));
-        end.is_err()
-    });
-    assert_eq!(Vec::from_iter(failed), [0; 0], "these seeds failed");
+    let (mut seed, mut failed) = (seeds.start, Vec::new());
+    while seed < seeds.end || !unmet.is_empty() && failed.is_empty() {
+        assert!(seed < seeds.end + MAX_EXTRA_SEEDS, "no seed ends in these ways: {unmet:?}");
+        let ending = panic::catch_unwind(|| run(seed, Trace::Off));
+        println!("seed {seed}: {}", ending.as_deref().unwrap_or("FAILED"));
+        match ending {
+            Ok(ending) => unmet.retain(|other| *other != ending),
+            Err(_) => failed.push(seed),
+        }
+        seed += 1;
+    }
+    assert_eq!(failed, [0; 0], "these seeds failed");
 }
 
 #[test]
 fn a_recovery_keeps_all_that_it_says_and_opens_only_if_nothing_is_torn() {
-    sweep("RECOVERIES", |seed, trace| recover(Run::new(seed, trace, None)));
+    sweep("RECOVERIES", &ENDINGS, |seed, trace| recover(Run::new(seed, trace, None)));
 }
 
 #[test]
 fn a_recovery_inherits_files_that_have_each_of_its_transfers_once() {
-    sweep("ARCHIVED_RECOVERIES", |seed, trace| recover(Run::new(seed, trace, Some(ms(300)))));
+    sweep("ARCHIVED_RECOVERIES", &ENDINGS, |seed, trace| {
+        recover(Run::new(seed, trace, Some(ms(300))))
+    });
 }

@@ -147,5 +147,5 @@ fn an_empty_disk_takes_no_range_from_a_rehearsal() {
 
 #[test]
 fn no_disk_of_a_rehearsal_harms_the_real_cluster() {
-    sweep("LEFTOVERS", meet_leftovers);
+    sweep("LEFTOVERS", &[], meet_leftovers);
 }
