@@ -6,6 +6,7 @@
 //! are. A node whose disk hangs, or whose clock is unusable or in [`quarantine`], is *unable*, and does not serve.
 
 pub(crate) mod engine_watch;
+pub(crate) mod peer_timer;
 pub(crate) mod quarantine;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -54,6 +55,7 @@ pub(crate) struct HealthMonitor {
     furthest_in_service: Timestamp,
     hung: bool,
     pub engine: engine_watch::EngineWatch,
+    pub peer_timer: peer_timer::PeerTimer,
     worse_since: Option<Uptime>,
     unfit_until: Uptime,
     slow_until: Uptime,
@@ -75,6 +77,7 @@ impl HealthMonitor {
             quarantine: Quarantine::new(epsilon_limit),
             hung,
             engine: Default::default(),
+            peer_timer: Default::default(),
             worse_since,
             unfit_until,
             slow_until,

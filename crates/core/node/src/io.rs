@@ -4,7 +4,9 @@ use std::time::Duration;
 
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
-use tally_types::{Call, Membership, NodeId, OverloadCounts, Position, Reply, Uptime};
+use tally_types::{
+    Call, Membership, NodeId, OverloadCounts, PeerTiming, Position, Reply, Suitability, Uptime,
+};
 
 use crate::{Frame, Timings};
 
@@ -162,6 +164,10 @@ pub struct Status {
     pub damaged: usize,
     /// The nodes that are up, but that it reaches or hears only through other nodes.
     pub broken_links: Vec<NodeId>,
+    /// How the nodes that share its ranges answer its heartbeats.
+    pub peers: Vec<PeerTiming>,
+    /// How good a place for leases the directory last judged it to be.
+    pub suitability: Suitability,
     /// How far ahead it asks for its leases to reach.
     pub lease_duration: Duration,
     /// How many ranges it leads.

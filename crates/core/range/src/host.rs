@@ -6,8 +6,8 @@ use rand::{RngExt, rngs::SmallRng};
 use tally_storage::{Log, LogWrite, Write};
 use tally_txn::{Caller, Effect, Referral, TimestampAllocator};
 use tally_types::{
-    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Timestamp,
-    TimestampLane, Uptime, limits::Sizes,
+    Descriptor, Interval, NodeId, RangeId, Rejection, Request, Response, Span, Suitability,
+    Timestamp, TimestampLane, Uptime, limits::Sizes,
 };
 
 use crate::{Child, Fetch, Meetings, RaftMessage, StoreId, Writes, timing};
@@ -29,6 +29,10 @@ pub struct Host {
     pub clock: Option<Interval>,
     /// Whether the node should lead.
     pub fitness: Fitness,
+    /// How good a place for leases the directory last judged the node to be.
+    pub suitability: Suitability,
+    /// The round trip, without queues, to the farthest node that shares a range and answers.
+    pub farthest_peer: Duration,
     /// The duration of the leases that the node asks for at present.
     pub lease_duration: Duration,
     /// When the node was last found to be far behind, on any range or in its engine.
@@ -74,6 +78,8 @@ impl Host {
             uptime: Uptime::ZERO,
             clock: None,
             fitness: Fitness::Unable,
+            suitability: Suitability::default(),
+            farthest_peer: Duration::ZERO,
             lease_duration: timing::MIN_LEASE_DURATION,
             behind: Uptime::ZERO,
             stores: Stores {

@@ -91,6 +91,63 @@ pub struct Health {
     pub is_denied_lane: bool,
     /// How many lanes the directory last told it were free.
     pub free_lanes: Option<u16>,
+    /// How the nodes that share its ranges answer its heartbeats.
+    pub peers: Vec<PeerTiming>,
+    /// What the directory last told it of itself.
+    pub suitability: Suitability,
+}
+
+/// How one peer answers a node's heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerTiming {
+    /// The peer.
+    pub peer: NodeId,
+    /// Its quickest answer of the last second or so, which leaves out queues and pauses. `None` unless
+    /// it has been answering for that long.
+    pub round_trip: Option<Duration>,
+    /// How much longer that is than its quickest answer ever.
+    pub added_delay: Duration,
+    /// How long it has lately kept the node waiting besides, apart from the one longest wait.
+    pub stalls: Duration,
+}
+
+impl PeerTiming {
+    /// The round trip within which enough of `peers` answer to make a majority with the node itself.
+    pub fn quorum_time(peers: &[Self]) -> Option<Duration> {
+        let mut round_trips = Vec::from_iter(peers.iter().filter_map(|it| it.round_trip));
+        round_trips.sort_unstable();
+        round_trips.get(peers.len().checked_sub(1)? / 2).copied()
+    }
+}
+
+/// How good a place for leases the directory judges a node to be, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Suitability {
+    /// As good as any.
+    #[default]
+    Preferred,
+    /// It is sound, but leases are kept in other zones.
+    Standby,
+    /// It was slow not long ago.
+    Probation,
+    /// It takes much longer than its peers to reach a quorum.
+    Far,
+    /// Its peers wait for it much more than for each other.
+    Slow,
+}
+
+impl Suitability {
+    /// The word that operators see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Preferred => "preferred",
+            Self::Standby => "standby",
+            Self::Probation => "probation",
+            Self::Far => "far",
+            Self::Slow => "slow",
+        }
+    }
 }
 
 /// What each node tells the directory every second, and at once when a range of its changes.
@@ -154,6 +211,8 @@ pub struct ReportResponse {
     pub stamped: Timestamp,
     /// The answer to [`Report::lane`].
     pub lane: LaneResponse,
+    /// How good a place for leases the node is.
+    pub suitability: Suitability,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that

@@ -56,6 +56,8 @@ impl Node {
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
                 is_denied_lane: self.is_denied_lane(),
                 free_lanes: self.lanes.free(),
+                peers: self.monitor.peer_timer.timings(),
+                suitability: self.host.suitability,
             },
             leases,
             edition,
@@ -90,6 +92,10 @@ impl Node {
         self.reporter.members_digest = response.members_digest;
         self.rounds.hear_roll_call(response.roll_call);
         self.hear_of_lanes(response.lane);
+        if self.host.suitability != response.suitability {
+            self.host.suitability = response.suitability;
+            self.reporter.report_soon();
+        }
         let lacks_list = self.recovery.lacking.is_unlisted() && response.expected.is_none();
         if lacks_list || (self.lacks_lane() && self.identity.is_vouched()) {
             self.reporter.ask_again_soon();

@@ -129,6 +129,8 @@ impl Node {
         self.host.lease_duration = self.renewals.review(now);
         let cell = self.renew_leases();
         self.links.begin_round(&cell);
+        self.monitor.peer_timer.begin_round(&cell, now);
+        self.host.farthest_peer = self.monitor.peer_timer.farthest();
         self.monitor.range_peers = (self.replicas.len() > 0).then(|| cell.clone());
         self.outbox.pacer.set_cell(cell);
     }
@@ -242,6 +244,7 @@ impl Node {
         self.recovery.hear(from, self.host.uptime);
         self.monitor.hear(from, renewal, sample, self.host.uptime);
         self.renewals.answered(from, renewal, self.host.uptime);
+        self.monitor.peer_timer.answered(from, renewal.sent, self.host.uptime);
         let responses = self.heartbeat_codec.leading(from).receive(responses);
         if !self.monitor.may_count_on(from) {
             return;

@@ -48,6 +48,8 @@ impl Node {
             stuck_merges: self.stuck_merges().count(),
             damaged: self.damaged_ranges().count(),
             broken_links: self.broken_links(),
+            peers: self.monitor.peer_timer.timings(),
+            suitability: self.host.suitability,
             lease_duration: self.host.lease_duration,
             leases: led().count(),
             moving: led().filter(|range| moves(range)).count(),
