@@ -50,6 +50,9 @@ type Load struct {
 	stopped atomic.Bool
 	running sync.WaitGroup
 
+	payoutsMu sync.Mutex
+	payouts   []api.Transfer // some of those that Payouts has sent
+
 	lyingUntil sync.Map // from a node's id to the moment at which its clock last stopped lying
 	diverted   sync.Map // from a node's id to that of the one which its clients use instead
 }

@@ -240,7 +240,12 @@ func blackoutOnFastClocks(r *run) {
 
 // suspendedLeader freezes a leader together with its clocks, for 3 s past its longest lease. It wakes cut off from any news,
 // to requests that were sent after its successor's commits. Its own clients are kept away, as a lying clock excuses their stale reads.
-func suspendedLeader(r *run) {
+// The cut is healed so many milliseconds later. If that is soon, its peers answer it while it still takes itself for the leader.
+func suspendedLeader(leastMs, mostMs int) fault {
+	return func(r *run) { r.suspendLeader(leastMs, mostMs) }
+}
+
+func (r *run) suspendLeader(leastMs, mostMs int) {
 	const leader = 5
 	clocks, idle := r.lab.StoppingClocks(leader), r.openIdle()
 	defer r.load.Divert(leader, 1)()
@@ -266,7 +271,7 @@ func suspendedLeader(r *run) {
 		r.sleep(100, 100)
 		clocks.Lose(time.Since(asleep), all)
 		r.signal(syscall.SIGCONT, leader)
-		r.sleep(1500, 1500)
+		r.sleep(leastMs, mostMs)
 		r.command("heal")
 	}
 }
