@@ -84,6 +84,21 @@ enum Command {
     },
     /// End the partition, and mend every broken link
     Heal,
+    /// Set the round trip between two groups of zones, as if they were regions
+    ///
+    /// It stays until it is set again, or `up` is given `--zone-rtt`. Only messages between nodes are
+    /// delayed, so a client is as far from the others as the node whose HTTP or gRPC it uses.
+    Distance {
+        /// Such as `1,2`
+        #[arg(value_name = "ZONES")]
+        from: Zones,
+        /// Such as `3,4`
+        #[arg(value_name = "ZONES")]
+        to: Zones,
+        /// Such as 12ms
+        #[arg(value_parser = parse_duration)]
+        round_trip: Duration,
+    },
     /// Spoil clocks. Returns once the nodes use the new interval
     ///
     /// Each call replaces the chosen nodes' skew, drift and stall, and keeps their uncertainty
@@ -146,6 +161,18 @@ impl FromStr for Side {
     }
 }
 
+#[derive(Clone, Debug)]
+struct Zones(Vec<u16>);
+
+impl FromStr for Zones {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let zones = text.split(',').map(|zone| zone.trim().parse());
+        zones.collect::<Result<_, _>>().map(Self).context("expected zones, such as 1,2")
+    }
+}
+
 fn parse_skew(text: &str) -> anyhow::Result<i64> {
     let size = parse_duration(text.strip_prefix(['-', '+']).unwrap_or(text))?;
     let size = i64::try_from(size.as_nanos())?;
@@ -188,6 +215,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             lab.break_links(links_between(&from.0, &to.0, one_way))
         }
         Command::Heal => lab.heal(),
+        Command::Distance { from, to, round_trip } => lab.distance(&from.0, &to.0, round_trip),
         Command::Clock(Clock { zone, node, uncertainty, skew, drift, stall }) => {
             let node = node.map(|id| Target::Node(NodeId(id)));
             let target = zone.map(Target::Zone).or(node).unwrap_or(Target::All);
@@ -245,7 +273,10 @@ fn faults(manifest: &Manifest, node: &Node) -> Vec<String> {
         (!disk.delay.is_zero()).then(|| format!("syncs take {}", millis(disk.delay))),
         disk.full.then(|| "disk full".into()),
     ];
-    faults.into_iter().flatten().collect()
+    let distances = manifest.distances.iter().filter_map(|distance| {
+        Some(format!("{} from zone {}", millis(distance.round_trip), distance.opposite(node.zone)?))
+    });
+    faults.into_iter().flatten().chain(distances).collect()
 }
 
 #[cfg(test)]

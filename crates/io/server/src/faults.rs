@@ -27,15 +27,33 @@ pub struct NetworkFaults {
     /// How long messages to a node in another zone take, one way.
     #[serde(with = "humantime_serde")]
     pub zone_delay: Duration,
+    /// The zones to which messages take some other time.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub zone_delays: Vec<ZoneDelay>,
     /// Messages to these nodes vanish.
     pub drop_to: Vec<NodeId>,
     /// Messages from these nodes vanish.
     pub drop_from: Vec<NodeId>,
 }
 
+/// How long messages to the nodes of one zone take, one way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ZoneDelay {
+    /// The zone.
+    pub zone: u16,
+    /// The time.
+    #[serde(with = "humantime_serde")]
+    pub delay: Duration,
+}
+
 impl NetworkFaults {
     /// Where to `PUT` them.
     pub const PATH: &str = "/lab/faults/network";
+
+    pub(crate) fn delay_to(&self, zone: u16) -> Duration {
+        self.zone_delays.iter().find(|it| it.zone == zone).map_or(self.zone_delay, |it| it.delay)
+    }
 }
 
 /// What happens to writes.

@@ -91,7 +91,7 @@ mod unsent;
 pub use cluster_args::{ClusterArgs, ClusterDescription};
 pub use config::{Config, ConfigArgs, Seed};
 pub use data_dir::readdress;
-pub use faults::{DiskFaults, Faults, NetworkFaults};
+pub use faults::{DiskFaults, Faults, NetworkFaults, ZoneDelay};
 pub use lab::{Act, Acts, RunningAct};
 pub use logging::LogFormat;
 pub use process::outlive_hangups;

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use tally_server::{DiskFaults, NetworkFaults};
 use tally_types::{NodeId, Set};
 
-use crate::{Lab, Manifest, Partition, Process, State, in_parallel, retry};
+use crate::{Distance, Lab, Manifest, Partition, Process, State, in_parallel, retry};
 
 /// How long a node gets to transfer its leases and end.
 const GRACE_PERIOD: Duration = Duration::from_secs(20);
@@ -92,6 +92,21 @@ impl Lab {
     pub fn heal(&self) -> anyhow::Result<()> {
         let (_lock, mut manifest) = self.lock()?;
         (manifest.partition, manifest.broken_links) = Default::default();
+        manifest.enforce()
+    }
+
+    /// Sets the round trip between each zone of one group and each zone of another.
+    pub fn distance(&self, from: &[u16], to: &[u16], round_trip: Duration) -> anyhow::Result<()> {
+        let (_lock, mut manifest) = self.lock()?;
+        for zone in from.iter().chain(to) {
+            ensure!(manifest.nodes.iter().any(|node| node.zone == *zone), "no node is in zone {zone}");
+        }
+        for (a, b) in from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b))) {
+            ensure!(a != b, "zone {a} is in both groups");
+            let zones = [a.min(b), a.max(b)];
+            manifest.distances.retain(|distance| distance.zones != zones);
+            manifest.distances.push(Distance { zones, round_trip });
+        }
         manifest.enforce()
     }
 

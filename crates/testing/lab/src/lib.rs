@@ -44,7 +44,7 @@ pub use clocks::{ClockChange, Target};
 pub use cluster::disagreements;
 pub use faults::links_between;
 pub use http::{http_client, https_client};
-pub use manifest::{Manifest, Node, Partition, TimeServer};
+pub use manifest::{Distance, Manifest, Node, Partition, TimeServer};
 pub use options::Options;
 pub use process::{Process, State};
 pub use security::Security;

@@ -14,7 +14,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tally_clock::{Fault, Reference};
 use tally_security::{CA_FILE, Credentials, Subject};
-use tally_server::{ClusterDescription, Config, DiskFaults, Faults, NetworkFaults, Seed};
+use tally_server::{ClusterDescription, Config, DiskFaults, Faults, NetworkFaults, Seed, ZoneDelay};
 use tally_types::NodeId;
 
 use crate::{Process, Security, ports::Block};
@@ -42,6 +42,9 @@ pub struct Manifest {
     /// The round trip between zones.
     #[serde(with = "humantime_serde")]
     pub zone_rtt: Duration,
+    /// The pairs of zones that have some other round trip.
+    #[serde(default)]
+    pub distances: Vec<Distance>,
     /// The ε of a node that has no clock fault.
     #[serde(with = "humantime_serde")]
     pub uncertainty: Duration,
@@ -75,6 +78,23 @@ pub struct Manifest {
     pub(crate) ports: Block,
     /// Set before any node starts. From then on an empty data dir is a lost disk.
     pub(crate) founded: bool,
+}
+
+/// The round trip between two zones.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Distance {
+    /// The lower is first.
+    pub zones: [u16; 2],
+    /// Each way takes half of it.
+    #[serde(with = "humantime_serde")]
+    pub round_trip: Duration,
+}
+
+impl Distance {
+    /// The zone at the other end, if `zone` is at one.
+    pub fn opposite(&self, zone: u16) -> Option<u16> {
+        self.zones.into_iter().find(|other| *other != zone).filter(|_| self.zones.contains(&zone))
+    }
 }
 
 /// A node of a lab.
@@ -270,8 +290,12 @@ impl Manifest {
         let ids = || self.nodes.iter().map(|other| other.id);
         let drops =
             |from, to| self.partition.drops(from, to) || self.broken_links.contains(&(from, to));
+        let one_way = |distance: &Distance| {
+            Some(ZoneDelay { zone: distance.opposite(node.zone)?, delay: distance.round_trip / 2 })
+        };
         let network = NetworkFaults {
             zone_delay: self.zone_rtt / 2,
+            zone_delays: self.distances.iter().filter_map(one_way).collect(),
             drop_to: ids().filter(|&to| drops(node.id, to)).collect(),
             drop_from: ids().filter(|&from| drops(from, node.id)).collect(),
         };

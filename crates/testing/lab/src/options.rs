@@ -92,6 +92,7 @@ impl Manifest {
             cluster: String::new(),
             zones,
             zone_rtt: Duration::from_millis(2),
+            distances: Vec::new(),
             uncertainty: Duration::from_millis(4),
             retention: Config::default().retention,
             archive: None,
@@ -117,7 +118,9 @@ impl Manifest {
         ensure!(nodes >= existing, "this lab has {existing} nodes, and cannot shrink");
         let same_zones = options.zones.is_none_or(|zones| zones.min(existing) == self.zones);
         ensure!(same_zones, "this lab has {} zones, and that cannot change", self.zones);
-        self.zone_rtt = options.zone_rtt.unwrap_or(self.zone_rtt);
+        if let Some(zone_rtt) = options.zone_rtt {
+            (self.zone_rtt, self.distances) = (zone_rtt, Vec::new());
+        }
         self.uncertainty = options.uncertainty.unwrap_or(self.uncertainty);
         self.memory_mib = options.memory_mib.unwrap_or(self.memory_mib);
         if !options.flags.is_empty() {

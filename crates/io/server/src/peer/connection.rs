@@ -76,7 +76,7 @@ impl Path {
     /// How long a message takes to get there; `None` if it never does.
     fn delay(&self) -> Option<Duration> {
         let faults = self.faults.read();
-        let delay = if self.crosses_zones { faults.zone_delay } else { Duration::ZERO };
+        let delay = if self.crosses_zones { faults.delay_to(self.remote.zone) } else { Duration::ZERO };
         (!faults.drop_to.contains(&self.remote.id)).then_some(delay)
     }
 }
