@@ -1,8 +1,10 @@
 //! One gRPC connection to one node, with the client's credentials.
 
-use std::time::Duration;
+use std::{io, os::fd::AsRawFd, time::Duration};
 
+use hyper_util::rt::TokioIo;
 use tally_types::{FORMATS, NodeId};
+use tokio::net::TcpStream;
 use tonic::{
     Request, Status,
     metadata::{AsciiMetadataValue, BinaryMetadataValue, MetadataMap},
@@ -76,21 +78,55 @@ pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result
     let address = address.split_once("://").map_or(address, |(_, rest)| rest);
     let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
         .connect_timeout(CONNECT_TIMEOUT)
-        .tcp_nodelay(true)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         // The router notices silence much sooner. This only replaces a connection that is dead.
         .http2_keep_alive_interval(Duration::from_secs(2))
         .keep_alive_timeout(Duration::from_secs(8));
     let mut bearer = None;
+    let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
     if let Some(Credentials { ca, token }) = credentials {
-        let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&**ca));
-        let tls = tls.domain_name(host).timeout(CONNECT_TIMEOUT);
+        let tls = tls.domain_name(&host).timeout(CONNECT_TIMEOUT);
         endpoint = endpoint.tls_config(tls)?;
         // No real token is unfit for a header, so the node may as well refuse this one.
         let value = token.bearer().parse().unwrap_or(AsciiMetadataValue::from_static("Bearer ?"));
         bearer.insert(value).set_sensitive(true);
     }
-    Ok(InterceptedService::new(endpoint.connect().await?, Bearer(bearer)))
+    let default_port = if credentials.is_some() { 443 } else { 80 };
+    let port = endpoint.uri().port_u16().unwrap_or(default_port);
+    let connector = tower::service_fn(move |_| connect(host.clone(), port));
+    Ok(InterceptedService::new(endpoint.connect_with_connector(connector).await?, Bearer(bearer)))
+}
+
+async fn connect(host: String, port: u16) -> io::Result<TokioIo<TcpStream>> {
+    let socket = TcpStream::connect((host, port)).await?;
+    tune_for_latency(&socket, QUICK_RESEND)?;
+    Ok(TokioIo::new(socket))
+}
+
+/// TCP's least retransmission timeout between TallyDB's own programs. Linux's is 200 ms, which every
+/// request on a connection waits out when its last packet is lost. See journal/slow-nodes.md.
+pub const QUICK_RESEND: Duration = Duration::from_millis(5);
+
+/// Has `socket` send at once, and resend a packet once its acknowledgement is `resend_after` late.
+/// Linux adds the round trip that it measures, so this suits any distance.
+pub fn tune_for_latency(socket: &TcpStream, resend_after: Duration) -> io::Result<()> {
+    if cfg!(target_os = "linux") {
+        set_least_resend_time(socket, resend_after);
+    }
+    socket.set_nodelay(true)
+}
+
+fn set_least_resend_time(socket: &TcpStream, resend_after: Duration) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let micros = resend_after.as_micros() as libc::c_int;
+    let (value, size) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    // A kernel before 6.15 refuses this, as does one that ticks at 100 Hz. The socket then keeps the
+    // system's setting.
+    // SAFETY: the descriptor is open, and `value` points to `size` bytes that outlive the call.
+    #[allow(unsafe_code, reason = "no safe library has this option")]
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size);
+    }
 }

@@ -28,7 +28,10 @@ use tokio::{
 use tonic::{Code, Status, Streaming, metadata::MetadataMap};
 
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
-pub use crate::channel::{Bearer, Channel, channel, check_format, state_format, state_node};
+pub use crate::channel::{
+    Bearer, Channel, QUICK_RESEND, channel, check_format, state_format, state_node,
+    tune_for_latency,
+};
 use crate::{
     Client, Credentials, Inbox, Settings, Transport,
     channel::{CONNECT_TIMEOUT, Trouble, stated_cluster, stated_node},

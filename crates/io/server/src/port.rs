@@ -28,6 +28,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use socket2::SockRef;
+use tally_client::grpc::{QUICK_RESEND, tune_for_latency};
 use tally_security::Identity;
 use tally_types::Overload;
 use tokio::{
@@ -69,6 +70,9 @@ impl Site for Router {
     }
 }
 
+/// An HTTP client's kernel may wait 40 ms to acknowledge an answer, which must not look like a loss.
+const HTTP_RESEND: Duration = Duration::from_millis(50);
+
 /// What the ports for clients have in common.
 #[derive(Clone)]
 pub struct Gate {
@@ -87,6 +91,7 @@ struct ConnectionSettings {
     tls: Option<TlsAcceptor>,
     hosts: Option<OwnHosts>,
     timeout: Duration,
+    resend_after: Duration,
     protocol: Builder<TokioExecutor>,
 }
 
@@ -115,11 +120,12 @@ impl Port {
             .keep_alive_interval(timeout);
         let tls = identity.map(|identity| identity.for_clients(&[alpn]).into());
         let hosts = OwnHosts::of(config);
+        let resend_after = if alpn == "h2" { QUICK_RESEND } else { HTTP_RESEND };
         let permits = Arc::new(Semaphore::new(config.max_connections as usize));
         Self {
             listener,
             permits,
-            settings: Arc::new(ConnectionSettings { tls, hosts, timeout, protocol }),
+            settings: Arc::new(ConnectionSettings { tls, hosts, timeout, resend_after, protocol }),
         }
     }
 
@@ -165,7 +171,7 @@ impl ConnectionSettings {
         connection: Arc<Connection>,
         watcher: Watcher,
     ) -> io::Result<()> {
-        socket.set_nodelay(true)?;
+        tune_for_latency(&socket, self.resend_after)?;
         // This is what drops a client whose machine takes nothing more, not even a response's head.
         SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT_FACTOR * self.timeout))?;
         let has_asked = Arc::new(AtomicBool::new(false));

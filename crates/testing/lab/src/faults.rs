@@ -99,7 +99,10 @@ impl Lab {
     pub fn distance(&self, from: &[u16], to: &[u16], round_trip: Duration) -> anyhow::Result<()> {
         let (_lock, mut manifest) = self.lock()?;
         for zone in from.iter().chain(to) {
-            ensure!(manifest.nodes.iter().any(|node| node.zone == *zone), "no node is in zone {zone}");
+            ensure!(
+                manifest.nodes.iter().any(|node| node.zone == *zone),
+                "no node is in zone {zone}"
+            );
         }
         for (a, b) in from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b))) {
             ensure!(a != b, "zone {a} is in both groups");

@@ -14,7 +14,9 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tally_clock::{Fault, Reference};
 use tally_security::{CA_FILE, Credentials, Subject};
-use tally_server::{ClusterDescription, Config, DiskFaults, Faults, NetworkFaults, Seed, ZoneDelay};
+use tally_server::{
+    ClusterDescription, Config, DiskFaults, Faults, NetworkFaults, Seed, ZoneDelay,
+};
 use tally_types::NodeId;
 
 use crate::{Process, Security, ports::Block};

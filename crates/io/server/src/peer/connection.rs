@@ -10,6 +10,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
 use socket2::{SockRef, Socket, TcpKeepalive};
+use tally_client::grpc::{QUICK_RESEND, tune_for_latency};
 use tally_clock::Timer;
 use tally_node::ClusterId;
 use tally_types::Member;
@@ -35,7 +36,7 @@ const DELAY_GRAIN: Duration = Duration::from_micros(100);
 
 /// Sets the options that every peer socket has.
 pub fn tune(socket: &TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
+    tune_for_latency(socket, QUICK_RESEND)?;
     let socket = SockRef::from(socket);
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(5 * UNACKED_TIMEOUT).with_interval(UNACKED_TIMEOUT),
@@ -76,7 +77,8 @@ impl Path {
     /// How long a message takes to get there; `None` if it never does.
     fn delay(&self) -> Option<Duration> {
         let faults = self.faults.read();
-        let delay = if self.crosses_zones { faults.delay_to(self.remote.zone) } else { Duration::ZERO };
+        let delay =
+            if self.crosses_zones { faults.delay_to(self.remote.zone) } else { Duration::ZERO };
         (!faults.drop_to.contains(&self.remote.id)).then_some(delay)
     }
 }
