@@ -14,7 +14,9 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tally_routing::{Counters, RELAY_ABOVE, Relays, Router};
-use tally_types::{Call, Failure, History, Map, NodeId, Reply, Request, Response, Uptime};
+use tally_types::{
+    Call, Failure, History, Map, NodeId, Reply, Request, Response, Uptime, prefetch,
+};
 use tokio::{
     runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
@@ -24,6 +26,8 @@ use tokio::{
 use crate::{Backfill, Credentials, Settings};
 
 const TICK: Duration = Duration::from_millis(10);
+/// A request has left the processor's cache by the time of its reply, so this many are fetched together.
+const PREFETCH_GROUP: usize = 16;
 /// What [`Inbox::deliver`] lets wait for the pool's task, in bytes of rows and records.
 const MAX_DELIVERED_BYTES: usize = 4 << 20;
 
@@ -87,6 +91,12 @@ impl Drop for Untaken {
 }
 
 impl Completion {
+    fn prefetch(&self) {
+        if let Self::Call(callback) = self {
+            prefetch(&**callback);
+        }
+    }
+
     pub fn complete(self, result: Result<Response, Failure>, untaken: Option<Untaken>) {
         match self {
             Self::Wake(sender) => drop(sender.send((result, untaken))),
@@ -364,11 +374,7 @@ impl<T: Transport> Driver<T> {
                 self.permits.extend(permit);
                 self.down.remove(&from);
                 *self.heard(from) |= replies.iter().any(Reply::is_sign_of_life);
-                for reply in replies {
-                    if let Some(slot) = self.touch(reply.id.tag()) {
-                        slot.router.receive(now, from, reply);
-                    }
-                }
+                self.receive(now, from, replies);
             }
             Event::Disconnected(node) => {
                 *self.heard(node) = false;
@@ -407,6 +413,21 @@ impl<T: Transport> Driver<T> {
         match only {
             Some(node) => slot.router.submit_to(now, node, request, deadline, unfinished),
             None => slot.router.submit(now, request, deadline, unfinished),
+        }
+    }
+
+    fn receive(&mut self, now: Uptime, from: NodeId, replies: Vec<Reply>) {
+        let mut replies = replies.into_iter();
+        while let Some(first) = replies.as_slice().first() {
+            let tag = first.id.tag();
+            let Some(Slot { router, .. }) = self.touch(tag) else {
+                replies.next();
+                continue;
+            };
+            let ids = replies.as_slice().iter().take(PREFETCH_GROUP).map(|reply| reply.id);
+            let group = ids.take_while(|id| id.tag() == tag);
+            let count = group.inspect(|id| router.prefetch(*id)).count();
+            replies.by_ref().take(count).for_each(|reply| router.receive(now, from, reply));
         }
     }
 
@@ -468,7 +489,13 @@ impl<T: Transport> Driver<T> {
             let weight: usize = self.finished.iter().map(|(request, _)| request.weight).sum();
             self.shared.queue.lock().in_flight -= weight;
             let mut finished = mem::take(&mut self.finished);
-            finished.drain(..).for_each(|(request, result)| self.complete(request, result));
+            let mut rest = finished.drain(..);
+            while let Some(group) = rest.as_slice().chunks(PREFETCH_GROUP).next() {
+                group.iter().for_each(|(request, _)| request.completion.prefetch());
+                let group = rest.by_ref().take(PREFETCH_GROUP);
+                group.for_each(|(request, result)| self.complete(request, result));
+            }
+            drop(rest);
             self.finished = finished;
         }
     }

@@ -14,7 +14,9 @@ use crate::{
 
 const READS_PER_TRANSFER: f64 = 14.0 / 3.0;
 /// Leaves each thread about half idle. More threads would only make smaller batches.
-const REQUESTS_PER_THREAD: f64 = 150_000.0;
+const REQUESTS_PER_THREAD: f64 = 230_000.0;
+/// The same, when a thread has a stream. There must be streams enough to share among the gateways.
+const STREAMED_REQUESTS_PER_THREAD: f64 = 150_000.0;
 /// The same, when each request is a call of its own.
 const UNARY_REQUESTS_PER_THREAD: f64 = 15_000.0;
 
@@ -201,7 +203,8 @@ impl Args {
     fn threads(&self, requests_per_second: f64, choices: Choices) -> usize {
         let machines = usize::from(self.machines);
         let per_thread = match self.via {
-            Via::Rust | Via::Stream => REQUESTS_PER_THREAD,
+            Via::Rust => REQUESTS_PER_THREAD,
+            Via::Stream => STREAMED_REQUESTS_PER_THREAD,
             Via::Http | Via::Grpc => UNARY_REQUESTS_PER_THREAD,
         };
         let enough = (requests_per_second / machines as f64 / per_thread).ceil() as usize;
