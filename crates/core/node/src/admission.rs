@@ -15,6 +15,7 @@
 //!   nodes are behind.
 //! - A [`lane`] absorbs a burst or a stall, and refuses what has waited too long.
 //! - The [`bulkheads`] keep one crowded or stuck account from filling the node.
+//! - A [`window`] sizes each limit on work under way by how quickly that work finishes.
 //! - A [`quota`] limits the rate of large writes.
 //! - Once the node has taken them, clients' [`scans`] take turns at the storage engine.
 //!
@@ -26,3 +27,4 @@ pub(crate) mod limits;
 pub(crate) mod queue;
 pub(crate) mod quota;
 pub(crate) mod scans;
+mod window;

@@ -26,6 +26,8 @@ const MIN_REFINE_FRACTION: f64 = 1.0 / 5.0;
 const MAX_MERGE_FRACTION: f64 = 1.0 / 8.0;
 /// A range with this part of the cluster's load is split without waiting to see if that lasts.
 const URGENT_FRACTION: f64 = 0.1;
+/// A node can relieve an unfit one if it has less than this fraction of that node's load.
+const MAX_RELIEF_FRACTION: f64 = 0.5;
 /// The directory hears of the two halves of a split within this time of each other.
 const SPLIT_NEWS_DELAY: Duration = Duration::from_secs(1);
 const MAX_SPLITS: usize = 64;
@@ -69,16 +71,24 @@ pub fn split(cluster: &mut Projection, cells: &Cells) {
             cluster.nodes[leader].is_isolating = true;
         }
     }
-    // A split stops its range for several syncs, which gains nothing if no node can take a half.
-    let can_spread = cluster.nodes.iter().any(|node| node.state == NodeState::Fit);
     let splits = cluster.ranges.iter().enumerate().filter_map(|(index, range)| {
-        let by_load = split_by_load(cluster, index, limits).filter(|_| can_spread);
+        let by_load = split_by_load(cluster, index, limits).filter(|_| can_spread(cluster, range));
         let at = by_load.or_else(|| split_by_size(range, limits))?;
         (range.allows(Freedom::JustMoved) && !range.is_directory()).then_some((index, at))
     });
     for (index, at) in splits.take(MAX_SPLITS).collect::<Vec<_>>() {
         cluster.propose(index, ChangeKind::Split { at, pinned: false });
     }
+}
+
+/// Whether some node could take a half of the range. A split stops the range for several rounds of
+/// its log, and restarts its commits. On an overloaded leaseholder that costs much and adds to the
+/// overload, so it must buy a node that has far less to do.
+fn can_spread(cluster: &Projection, range: &Range) -> bool {
+    let Some(leader) = range.leader.map(|leader| &cluster.nodes[leader]) else { return false };
+    let mut fit = cluster.nodes.iter().filter(|node| node.state == NodeState::Fit);
+    leader.state == NodeState::Fit
+        || fit.any(|node| node.load / node.cores < leader.load / leader.cores * MAX_RELIEF_FRACTION)
 }
 
 /// Splits the least busy of `ranges` that is worth splitting, so that load can be moved in smaller

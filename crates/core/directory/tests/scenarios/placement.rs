@@ -402,6 +402,25 @@ fn nothing_is_done_about_load_while_every_node_is_unfit_or_has_a_broken_link() {
     assert!(toy.asked.len() > before);
 }
 
+/// Bug 195. The nodes that are still fit have as much to do as the one that is not.
+#[test]
+fn an_overloaded_nodes_ranges_split_only_if_another_node_has_far_less_to_do() {
+    for (heat, is_expected) in [(6000.0, false), (60_000.0, true)] {
+        let mut toy = Toy::new(Policy::default(), 5, 5);
+        fill(&mut toy, 25, |_| (1..=5).map(NodeId).collect());
+        toy.traffic.heats = vec![Heat(0..KEYS, 100_000.0)];
+        toy.run(seconds(15));
+        let hot = toy.ranges.find(&at(MERCHANT));
+        let (node, span) = (hot.leader(), hot.descriptor().span.clone());
+        // Such a node is unfit, and yet keeps its leases, as an overloaded one does.
+        toy.node(node.0).broken_links = vec![NodeId(node.0 % 5 + 1)];
+        toy.run(seconds(2));
+        toy.traffic.heats.push(Heat(number(&span.start)..number(&span.end), heat));
+        toy.run(seconds(10));
+        assert_eq!(toy.ranges.find(&at(MERCHANT)).descriptor().span != span, is_expected);
+    }
+}
+
 #[test]
 fn a_hot_range_splits_and_its_halves_move() {
     let mut toy = busy(15, 5);

@@ -3,7 +3,8 @@
 //! A commit takes a *permit*, which counts against each of its first few rows until the commit is
 //! answered. If one of those rows is at its limit, the commit waits in a lane of that row's own. So
 //! a flood on one account, or an account that is stuck, takes a bounded share of the node, and the
-//! commits of other accounts pass it.
+//! commits of other accounts pass it. The limit is a [`Window`], so an account that is only busy, and
+//! whose commits are answered promptly, does not meet it.
 //!
 //! Rows are hashed into a fixed number of compartments, as flows are in stochastic fair queuing
 //! (McKenney, 1990). One account in some thousands shares a crowded account's fate.
@@ -16,7 +17,8 @@ use tally_types::{DataRequest, Forward, Map, Overload, Request, Uptime, testhook
 
 use super::{
     lane::{Applicant, Lane, Refusals},
-    limits::{BULKHEAD_TIMEOUT, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD, ROOM_FOR_DOUBTS},
+    limits::{BULKHEAD_TIMEOUT, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD, MAX_WINDOW_GROWTH},
+    window::Window,
 };
 
 const COMPARTMENTS: u64 = 1 << 13;
@@ -34,9 +36,14 @@ struct Permit {
 
 #[derive(Debug)]
 pub(super) struct Bulkheads {
-    limit: u32,
+    /// The least and the most that a compartment's limit can be.
+    min_limit: usize,
+    max_limit: usize,
     /// The weight of the permits in each compartment.
     used: Box<[u32]>,
+    windows: Box<[Window]>,
+    /// The window of all compartments together.
+    total: Window,
     permits: Map<Caller, Permit>,
     /// When to look for permits that have timed out.
     next_sweep: Uptime,
@@ -48,9 +55,13 @@ pub(super) struct Bulkheads {
 }
 
 impl Bulkheads {
-    pub fn new(limit: usize, max_waiting: usize) -> Self {
+    pub fn new(min_limit: usize, max_waiting: usize) -> Self {
         Self {
-            limit: u32::try_from(limit).unwrap_or(u32::MAX),
+            min_limit,
+            // A node with little memory takes fewer commits, and one account must not have them all.
+            max_limit: (min_limit * MAX_WINDOW_GROWTH).min(max_waiting / 8).max(min_limit),
+            windows: vec![Window::default(); COMPARTMENTS as usize].into(),
+            total: Window::default(),
             used: vec![0; COMPARTMENTS as usize].into(),
             permits: Map::default(),
             next_sweep: Uptime::ZERO,
@@ -115,9 +126,27 @@ impl Bulkheads {
     }
 
     /// Takes back the permit of a call that has been answered, if it has one.
-    pub fn leave(&mut self, caller: Caller) {
-        if let Some(permit) = self.permits.remove(&caller) {
-            permit.give_back(&mut self.used);
+    pub fn leave(&mut self, caller: Caller, has_outcome: bool) {
+        let Some(permit) = self.permits.remove(&caller) else { return };
+        if has_outcome {
+            self.total.note_finished(permit.weight);
+            for compartment in &permit.compartments {
+                self.windows[usize::from(*compartment)].note_finished(permit.weight);
+            }
+        }
+        permit.give_back(&mut self.used);
+    }
+
+    /// The window of all the node's commits.
+    pub fn total_window(&self) -> usize {
+        self.total.size()
+    }
+
+    /// See [`Window::roll`].
+    pub fn roll_windows(&mut self, periods: f32) {
+        if self.total.size() > 0 {
+            self.total.roll(periods);
+            self.windows.iter_mut().for_each(|window| window.roll(periods));
         }
     }
 
@@ -140,6 +169,7 @@ impl Bulkheads {
                 // It may have to wait again, for another of its rows.
                 released.extend(self.try_permit(now, applicant, Self::is_full, refusals));
             }
+            lane.shed(now, refusals);
             if !lane.is_empty() || lane.is_standing(now) {
                 self.waiting += lane.weight();
                 self.lanes.insert(compartment, lane);
@@ -154,14 +184,15 @@ impl Bulkheads {
     }
 
     fn is_full(&self, compartment: Compartment) -> bool {
-        self.used[usize::from(compartment)] >= self.limit
+        let index = usize::from(compartment);
+        let used = self.used[index] as usize;
+        used >= self.min_limit && used >= self.windows[index].size().min(self.max_limit)
     }
 
+    /// Copies of commits that are in doubt do not wait for the window to grow. After a failover they
+    /// all come at once, with little time left, and a refusal would tell their clients nothing.
     fn is_full_for_doubts(&self, compartment: Compartment) -> bool {
-        // A node with little memory takes fewer commits, and one account must not have them all.
-        let share = u32::try_from(self.max_waiting / 8).unwrap_or(u32::MAX);
-        let room = self.limit.saturating_mul(ROOM_FOR_DOUBTS).min(share).max(self.limit);
-        self.used[usize::from(compartment)] >= room
+        self.used[usize::from(compartment)] as usize >= self.max_limit
     }
 
     /// Whether a new arrival must wait: it may not pass those that wait already.

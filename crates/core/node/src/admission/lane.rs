@@ -2,8 +2,8 @@
 //!
 //! It follows the idea of CoDel (Nichols and Jacobson, "Controlling Queue Delay", 2012). A queue
 //! that drains in time is absorbing a burst or a stall, and may grow long. A *standing* queue only
-//! adds delay, and is kept short. Here a queue is standing from when a call times out in it, until
-//! the refusals stop.
+//! adds delay, and is kept short. Here a queue is standing from when a call times out in it, or
+//! finds it both full and slow, until the refusals stop.
 //!
 //! Repeated calls go first. An earlier copy of such a call may have taken effect, so a refusal
 //! would not tell its client the outcome.
@@ -13,7 +13,12 @@ use std::collections::VecDeque;
 use tally_txn::{Caller, Origin};
 use tally_types::{Call, Overload, Uptime};
 
-use super::limits::{MAX_QUEUED_WHILE_STANDING, QUEUE_TIMEOUT, STANDING_QUEUE_MEMORY};
+use super::limits::{
+    OVERLOADED_AFTER, QUEUE_TIMEOUT, STANDING_QUEUE_MEMORY, STANDING_QUEUE_TIMEOUT,
+};
+
+/// An empty queue keeps room for this many calls.
+const KEPT_ROOM: usize = 4096;
 
 /// A client's call that the node has not yet taken.
 #[derive(Debug)]
@@ -86,20 +91,25 @@ impl Lane {
         now < self.standing_until
     }
 
+    /// Whether its calls wait for longer than a short burst would explain.
+    pub fn is_slow(&self, now: Uptime) -> bool {
+        let limit = if self.is_standing(now) { STANDING_QUEUE_TIMEOUT } else { OVERLOADED_AFTER };
+        self.fresh.front().is_some_and(|oldest| now - oldest.arrived >= limit)
+    }
+
     /// Queues a call, or refuses it if there is no room.
     pub fn push(&mut self, now: Uptime, applicant: Applicant, refusals: &mut Refusals) {
-        let is_repeat = applicant.is_repeat();
-        if self.is_standing(now) && !is_repeat && self.weight >= MAX_QUEUED_WHILE_STANDING {
-            self.standing_until = now + STANDING_QUEUE_MEMORY;
-            return refusals.push((applicant.caller(), self.reason));
-        }
         if self.weight >= self.max_weight
             || self.repeated.len() + self.fresh.len() >= self.max_calls
         {
+            // A lane that fills in less than its timeout would otherwise never count as standing.
+            if self.is_slow(now) {
+                self.standing_until = now + STANDING_QUEUE_MEMORY;
+            }
             return refusals.push((applicant.caller(), self.reason));
         }
         self.weight += applicant.weight;
-        let calls = if is_repeat { &mut self.repeated } else { &mut self.fresh };
+        let calls = if applicant.is_repeat() { &mut self.repeated } else { &mut self.fresh };
         calls.push_back(applicant);
     }
 
@@ -107,6 +117,19 @@ impl Lane {
         let applicant = self.repeated.pop_front().or_else(|| self.fresh.pop_front())?;
         self.weight -= applicant.weight;
         Some(applicant)
+    }
+
+    /// Keeps a standing queue short. Call it after the turn has taken its calls, so that a node whose
+    /// turns are longer than the timeout still gets some.
+    pub fn shed(&mut self, now: Uptime, refusals: &mut Refusals) {
+        while self.is_standing(now)
+            && let Some(late) =
+                self.fresh.pop_front_if(|it| now - it.arrived >= STANDING_QUEUE_TIMEOUT)
+        {
+            self.weight -= late.weight;
+            self.standing_until = now + STANDING_QUEUE_MEMORY;
+            refusals.push((late.caller(), self.reason));
+        }
     }
 
     /// Refuses the calls that have waited too long.
@@ -118,7 +141,7 @@ impl Lane {
                 refusals.push((late.caller(), self.reason));
             }
             if calls.is_empty() {
-                calls.shrink_to(MAX_QUEUED_WHILE_STANDING);
+                calls.shrink_to(KEPT_ROOM);
             }
         }
     }

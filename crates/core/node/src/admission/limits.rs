@@ -7,30 +7,43 @@ use tally_routing::RESEND_AFTER;
 
 // Waiting.
 
-/// A turn stops taking calls at this weight, which is a millisecond or two of work.
+/// A turn stops taking calls at this weight, which is a millisecond or two of work, unless its
+/// window has grown.
 pub const MAX_WEIGHT_PER_TURN: usize = 1024;
+/// That window grows until a turn takes this long.
+pub const TARGET_TURN_TIME: Duration = Duration::from_millis(8);
 /// A call that has waited this long is refused.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The weight that may wait in one lane, and behind all bulkheads together. A node with little
 /// memory lowers this, [`MAX_OPEN_COMMITS`] and [`MAX_ENGINE_READS`], through `Limits`.
 pub const MAX_QUEUED: usize = 1 << 17;
-/// The weight that may wait in a lane that has a standing queue.
-pub const MAX_QUEUED_WHILE_STANDING: usize = 4 * MAX_WEIGHT_PER_TURN;
+/// In a standing queue, a call is refused once it has waited this long and missed a turn.
+pub const STANDING_QUEUE_TIMEOUT: Duration = Duration::from_millis(20);
 /// A queue no longer counts as standing once it has refused nothing for this long.
 pub const STANDING_QUEUE_MEMORY: Duration = Duration::from_millis(200);
+/// A node is overloaded once a call has waited this long for its own thread or engine.
+pub const OVERLOADED_AFTER: Duration = Duration::from_millis(200);
+/// It counts as overloaded for this long afterwards, which outlasts one report of its load.
+pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
+
+// Windows.
+
+/// The windows on commits and prepares grow until a commit takes this long, and
+/// [`ROUND_TRIPS_PER_COMMIT`] to the farthest peer. Commit wait does not count.
+pub const TARGET_COMMIT_TIME: Duration = Duration::from_millis(60);
+pub const ROUND_TRIPS_PER_COMMIT: u32 = 3;
+/// No window grows to more than this many times its first size.
+pub const MAX_WINDOW_GROWTH: usize = 8;
 
 // Commits under way. The simulator shrinks the first three, through `Limits`.
 
 /// The weight of the commits that a node coordinates at once. It bounds memory and not delay, since
 /// it must leave room while some participant is dead.
 pub const MAX_OPEN_COMMITS: usize = 1 << 16;
-/// Prepares that a node has queued at other nodes. This is what bounds delay.
+/// Prepares that a node has queued at other nodes, unless their window has grown.
 pub const MAX_QUEUED_PREPARES: usize = 4096;
-/// The weight of the unanswered commits that name one account.
+/// The weight of the unanswered commits that name one account, unless its window has grown.
 pub const MAX_COMMITS_PER_ACCOUNT: usize = 2048;
-/// Copies of commits that are in doubt may fill an account to this many times that. After a failover
-/// they all come at once, with little time left, and a refusal would tell their clients nothing.
-pub const ROOM_FOR_DOUBTS: u32 = 8;
 /// A commit whose accounts have at most this much under way does not queue behind busier ones.
 pub const MAX_SPARSE: u32 = 4;
 /// One commit counts for at most this much against an account, so several payrolls fit.
@@ -74,8 +87,7 @@ const _: () = {
     assert!(2 * QUEUE_TIMEOUT.as_millis() <= RESEND_AFTER.as_millis());
     // One account cannot use up what all accounts share.
     assert!(2 * MAX_COMMITS_PER_ACCOUNT <= MAX_QUEUED_PREPARES);
-    assert!(4 * ROOM_FOR_DOUBTS as usize * MAX_COMMITS_PER_ACCOUNT <= MAX_OPEN_COMMITS);
-    assert!(MAX_COMMITS_PER_ACCOUNT < MAX_QUEUED_WHILE_STANDING);
+    assert!(4 * MAX_WINDOW_GROWTH * MAX_COMMITS_PER_ACCOUNT <= MAX_OPEN_COMMITS);
     assert!(MAX_QUEUED_PREPARES < MAX_OPEN_COMMITS);
     assert!(BACKLOG_STOPS_LEASES < BACKLOG_STOPS_CALLS);
     assert!(BACKLOG_STOPS_CALLS < BACKLOG_STOPS_COMMITS);

@@ -4,7 +4,7 @@
 //! all of them. Calls start new work, so a turn takes only some. Each [`Class`] of call has a lane,
 //! and lanes that have a backlog get equal shares of the turn, so no class can starve another.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use tally_txn::Caller;
 use tally_types::{DataRequest, Overload, Request, Uptime};
@@ -13,7 +13,11 @@ pub(crate) use super::lane::Applicant;
 use super::{
     bulkheads::Bulkheads,
     lane::{Lane, Refusals},
-    limits::{MAX_QUEUED, MAX_WEIGHT_PER_TURN},
+    limits::{
+        MAX_QUEUED, MAX_WEIGHT_PER_TURN, MAX_WINDOW_GROWTH, OVERLOAD_MEMORY,
+        ROUND_TRIPS_PER_COMMIT, TARGET_COMMIT_TIME, TARGET_TURN_TIME,
+    },
+    window::{Period, Window},
 };
 use crate::Limits;
 
@@ -74,11 +78,18 @@ pub(crate) struct AdmissionQueue {
     first: usize,
     backpressure: Backpressure,
     refusals: Refusals,
+    /// The weight that a turn may take.
+    turn_window: Window,
+    turn_period: Period,
+    commit_period: Period,
+    min_queued_prepares: usize,
+    overloaded_until: Uptime,
 }
 
 impl AdmissionQueue {
     pub fn new(limits: &Limits) -> Self {
-        let Limits { commits_per_account, queued_writes, queued_reads, .. } = *limits;
+        let Limits { commits_per_account, queued_writes, queued_reads, queued_prepares, .. } =
+            *limits;
         Self {
             bulkheads: Bulkheads::new(commits_per_account, queued_writes),
             lanes: CLASSES.map(|class| match class {
@@ -91,6 +102,11 @@ impl AdmissionQueue {
             first: 0,
             backpressure: Backpressure::default(),
             refusals: Vec::new(),
+            turn_window: Window::default(),
+            turn_period: Period::new(TARGET_TURN_TIME),
+            commit_period: Period::new(TARGET_COMMIT_TIME),
+            min_queued_prepares: queued_prepares,
+            overloaded_until: Uptime::ZERO,
         }
     }
 
@@ -100,7 +116,7 @@ impl AdmissionQueue {
         let applicant = self.bulkheads.enter(now, applicant, &mut self.refusals)?;
         let class = Class::of(&applicant);
         // Arrivals leave half the turn to any other lanes' backlog.
-        let share = if self.is_ready() { MAX_WEIGHT_PER_TURN / 2 } else { MAX_WEIGHT_PER_TURN };
+        let share = if self.is_ready() { self.turn_limit() / 2 } else { self.turn_limit() };
         let lane = &mut self.lanes[class as usize];
         if lane.is_empty()
             && !self.backpressure.holds_back(class)
@@ -120,14 +136,32 @@ impl AdmissionQueue {
         self.bulkheads.enter(now, applicant, &mut self.refusals)
     }
 
-    /// Notes that a call has been answered, or refused.
-    pub fn answered(&mut self, caller: Caller) {
-        self.bulkheads.leave(caller);
+    /// Notes that a call has been answered, with an outcome or else with a rejection.
+    pub fn answered(&mut self, caller: Caller, has_outcome: bool) {
+        self.bulkheads.leave(caller, has_outcome);
+    }
+
+    /// Sets the least round trip to the farthest peer, which is delay that no queue has caused.
+    pub fn set_distance(&mut self, round_trip: Duration) {
+        self.commit_period.length = TARGET_COMMIT_TIME + round_trip * ROUND_TRIPS_PER_COMMIT;
+    }
+
+    /// How many prepares the node may have queued at other nodes. It is twice what one account's
+    /// commits can be, so that they cannot use it up.
+    pub fn prepare_limit(&self) -> usize {
+        let least = self.min_queued_prepares;
+        (2 * self.bulkheads.total_window()).clamp(least, least * MAX_WINDOW_GROWTH)
     }
 
     /// Moves the waiting calls on, and refuses those that have waited too long. Call it once a
     /// turn, before [`Self::pop`].
     pub fn advance(&mut self, now: Uptime) {
+        if let Some(periods) = self.turn_period.end(now) {
+            self.turn_window.roll(periods);
+        }
+        if let Some(periods) = self.commit_period.end(now) {
+            self.bulkheads.roll_windows(periods);
+        }
         for applicant in self.bulkheads.release(now, &mut self.refusals) {
             self.lanes[Class::Write as usize].push(now, applicant, &mut self.refusals);
         }
@@ -145,20 +179,33 @@ impl AdmissionQueue {
         Some(applicant)
     }
 
-    /// The calls that have been refused. Each must be answered.
-    pub fn take_refusals(&mut self) -> Refusals {
+    /// The calls that have been refused. Each must be answered. Call it after [`Self::pop`].
+    pub fn take_refusals(&mut self, now: Uptime) -> Refusals {
+        let others = Backpressure { engine: false, ..self.backpressure };
+        for (class, lane) in CLASSES.into_iter().zip(&mut self.lanes) {
+            if lane.is_slow(now) && !others.holds_back(class) {
+                self.overloaded_until = now + OVERLOAD_MEMORY;
+            }
+            lane.shed(now, &mut self.refusals);
+        }
         mem::take(&mut self.refusals)
     }
 
     /// Ends a turn, and says what the next must hold back.
     pub fn end_turn(&mut self, backpressure: Backpressure) {
+        self.turn_window.note_finished(self.taken.iter().sum::<usize>() as u32);
         self.first = (self.first + 1) % CLASSES.len();
         (self.taken, self.backpressure) = ([0; CLASSES.len()], backpressure);
     }
 
     /// Whether this turn may take more calls.
     pub fn has_time(&self) -> bool {
-        self.taken.iter().sum::<usize>() < MAX_WEIGHT_PER_TURN
+        self.taken.iter().sum::<usize>() < self.turn_limit()
+    }
+
+    /// Whether calls have lately had a long wait for this node's own thread or engine.
+    pub fn is_overloaded(&self, now: Uptime) -> bool {
+        now < self.overloaded_until
     }
 
     /// Whether some call waits only for the node's thread.
@@ -179,6 +226,11 @@ impl AdmissionQueue {
     /// Whether commits wait at some account's bulkhead.
     pub fn is_crowded(&self) -> bool {
         self.bulkheads.waiting() > 0
+    }
+
+    fn turn_limit(&self) -> usize {
+        let least = MAX_WEIGHT_PER_TURN;
+        self.turn_window.settled_size().clamp(least, least * MAX_WINDOW_GROWTH)
     }
 
     fn can_serve(&self, class: Class) -> bool {

@@ -99,7 +99,7 @@ impl Node {
         if !admitted.is_empty() || queue.waiting() > 0 {
             self.timers.note_activity(now);
         }
-        for (caller, reason) in queue.take_refusals() {
+        for (caller, reason) in queue.take_refusals(now) {
             self.reject(caller, Rejection::Overloaded(reason));
         }
         let prefetch = |_: &Self, group: &[Applicant]| {
@@ -150,8 +150,14 @@ impl Node {
         if self.admission.queue.is_crowded() {
             self.cadence.note_crowding();
         }
-        let participants = self.router.under_way(now) > self.config.limits.queued_prepares;
+        self.admission.queue.set_distance(self.host.farthest_peer);
+        let participants = self.router.under_way(now) > self.admission.queue.prepare_limit();
         self.admission.queue.end_turn(Backpressure { engine: busy, participants });
+    }
+
+    /// Whether calls have lately had a long wait for this node's own thread or engine.
+    pub fn is_overloaded(&self) -> bool {
+        self.admission.queue.is_overloaded(self.host.uptime)
     }
 
     /// Whether the engine's backlog is a reason to take less. It is not on a node that leads no

@@ -340,7 +340,7 @@ impl Node {
         }
         // Most replies are rows and votes, which no commit is answered with.
         if !matches!(result, Ok(Response::Row { .. } | Response::Vote(_))) {
-            self.admission.queue.answered(caller);
+            self.admission.queue.answered(caller, result.is_ok());
         }
         let (mut reply, clock) = (Reply { id: caller.id, result }, self.monitor.believed());
         let bytes = sheddable_bytes(&reply);

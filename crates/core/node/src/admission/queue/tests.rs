@@ -1,4 +1,4 @@
-use std::{iter, ops::Range, time::Duration};
+use std::{collections::VecDeque, iter, ops::Range, time::Duration};
 
 use tally_txn::Origin;
 use tally_types::{Action, Call, CallId, Expect, Key, Op, Transaction, Value, When};
@@ -57,14 +57,16 @@ impl Rig {
     }
 
     fn answer(&mut self, numbers: Range<u64>) {
-        numbers.for_each(|it| self.queue.answered(applicant(it, 1, read(it), self.now).caller()));
+        numbers.for_each(|it| {
+            self.queue.answered(applicant(it, 1, read(it), self.now).caller(), true)
+        });
     }
 
     /// Ends the turn, and returns the calls that it took.
     fn turn(&mut self, then_wait: Duration, backpressure: Backpressure) -> Vec<u64> {
         self.queue.advance(self.now);
         self.taken.extend(iter::from_fn(|| self.queue.pop()).map(|it| it.call.id.0 >> 8));
-        self.refused.extend(self.queue.take_refusals().iter().map(|(it, _)| it.id.0 >> 8));
+        self.refused.extend(self.queue.take_refusals(self.now).iter().map(|(it, _)| it.id.0 >> 8));
         self.queue.end_turn(backpressure);
         self.now = self.now + then_wait;
         mem::take(&mut self.taken)
@@ -124,7 +126,7 @@ fn a_queue_is_kept_short_only_while_it_stands() {
         (rig.queue.waiting(), rig.refused.len())
     };
     assert_eq!(overload(30), (30 * MAX_WEIGHT_PER_TURN, 0), "so far it could be a burst");
-    assert!(overload(60).0 <= MAX_QUEUED_WHILE_STANDING);
+    assert!(overload(60).0 <= 2 * MAX_WEIGHT_PER_TURN);
 
     rig.turns(10, STANDING_QUEUE_MEMORY / 5);
     rig.offer(0..30 * TURN, read);
@@ -214,4 +216,67 @@ fn a_stuck_account_gets_a_trickle_and_the_rest_is_refused() {
     assert!(rig.turns(200, QUEUE_TIMEOUT / 100).into_iter().eq(0..2 * ACCOUNT));
     assert!(rig.refused.into_iter().eq(2 * ACCOUNT..5 * ACCOUNT));
     assert_eq!(rig.queue.waiting(), 0);
+}
+
+/// Offers one payer's commits at 200,000 a second for half a second, and answers each after `millis`.
+/// Returns the most that were under way.
+fn serve_a_hot_payer(rig: &mut Rig, millis: usize, has_outcome: bool) -> usize {
+    let (mut under_way, mut most) = (VecDeque::from(vec![Vec::new(); millis]), 0);
+    for first in (0..100_000).step_by(200) {
+        for number in under_way.pop_front().unwrap() {
+            rig.queue.answered(applicant(number, 1, read(0), rig.now).caller(), has_outcome);
+        }
+        rig.offer(first..first + 200, |number| payment(1, 10 + number));
+        under_way.push_back(rig.turn(Duration::from_millis(1), CLEAR));
+        most = most.max(under_way.iter().map(Vec::len).sum());
+    }
+    most
+}
+
+#[test]
+fn an_account_whose_commits_are_prompt_is_not_held_back() {
+    let mut rig = Rig::new(CLEAR);
+    let most = serve_a_hot_payer(&mut rig, 25, true);
+    assert_eq!((rig.queue.waiting(), rig.refused.len()), (0, 0));
+    assert!(rig.queue.prepare_limit() >= 2 * most);
+
+    rig.turns(2, Duration::from_secs(1));
+    assert_eq!(rig.queue.prepare_limit(), MAX_QUEUED_PREPARES);
+}
+
+#[test]
+fn neither_slow_commits_nor_prompt_rejections_widen_an_accounts_window() {
+    for (millis, has_outcome) in [(100, true), (25, false)] {
+        let most = serve_a_hot_payer(&mut Rig::new(CLEAR), millis, has_outcome);
+        assert!(most <= MAX_COMMITS_PER_ACCOUNT, "{most}");
+    }
+}
+
+#[test]
+fn distance_is_not_taken_for_a_queue() {
+    let mut rig = Rig::new(CLEAR);
+    rig.queue.set_distance(Duration::from_millis(60));
+    assert!(serve_a_hot_payer(&mut rig, 100, true) >= 2 * MAX_COMMITS_PER_ACCOUNT);
+}
+
+#[test]
+fn a_turn_takes_more_calls_only_while_turns_are_short() {
+    let most_taken = |gap| {
+        let mut rig = Rig::new(CLEAR);
+        rig.offer(0..60 * TURN, read);
+        (0..20).map(|_| rig.turn(gap, CLEAR).len()).max().unwrap()
+    };
+    assert_eq!(most_taken(TARGET_TURN_TIME / 4), MAX_WINDOW_GROWTH * MAX_WEIGHT_PER_TURN);
+    assert_eq!(most_taken(TARGET_TURN_TIME), MAX_WEIGHT_PER_TURN);
+}
+
+#[test]
+fn a_node_is_overloaded_only_if_calls_wait_for_the_node_itself() {
+    for (backpressure, expected) in [(ENGINE, true), (PARTICIPANTS, false)] {
+        let mut rig = Rig::new(backpressure);
+        rig.offer(0..1, |_| payment(1, 2));
+        (0..2).for_each(|_| _ = rig.turn(OVERLOADED_AFTER, backpressure));
+        assert_eq!(rig.queue.is_overloaded(rig.now), expected);
+        assert!(!rig.queue.is_overloaded(rig.now + OVERLOAD_MEMORY));
+    }
 }
