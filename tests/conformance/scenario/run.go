@@ -66,6 +66,8 @@ var All = []Scenario{
 	{"hot-payer", 5, []fault{payouts.during(atLeaderOf(load.Mint, killOne)), payouts.during(skewed(pauseLeader)), payouts.during(mergeBack),
 		payouts.during(atLeaderOf(load.Mint, emptyOne)), payouts.during(blackout)}},
 	{"unfit", 5, []fault{stutter(1), skewed(stutter(2)), flap(frozen), skewed(flap(severed)), flap(killed), slowLink}},
+	{"regions", 5, []fault{loseRegion(killed), skewed(loseRegion(severed)), loseRegion(frozen), acrossRegions(oldDisk(noCopy)),
+		acrossRegions(storm), acrossRegions(blackout)}},
 	{"merge", 5, []fault{mergeBack, skewed(mergeBack), mergeWithout(killed), mergeWithout(frozen), mergeWithout(severed),
 		mergeBehind, mergeThenOldDisk, mergeWhileKilling}},
 	{"join", 5, []fault{join}},

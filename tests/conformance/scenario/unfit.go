@@ -52,3 +52,27 @@ func slowLink(r *run) {
 	<-over
 	r.command("heal")
 }
+
+// regions lists the nodes of two regions that are near each other, and of one that is far from both.
+var regions = [][]int{{1, 2}, {3, 4}, {5}}
+
+func acrossRegions(inner fault) fault {
+	return func(r *run) {
+		r.command("distance", side(regions[0]...), side(regions[1]...), "12ms")
+		r.command("distance", side(without(r.everyNode(), regions[2]...)...), side(regions[2]...), "60ms")
+		r.sleep(2000, 4000)
+		inner(r)
+	}
+}
+
+// loseRegion takes a near region away, so that every quorum needs the far one.
+func loseRegion(lose loss) fault {
+	return acrossRegions(func(r *run) {
+		lost := regions[r.Intn(2)]
+		undo := lose(r, lost, without(r.everyNode(), lost...))
+		r.load.AwaitProgress(regions[2][0])
+		r.sleep(3000, 6000)
+		undo()
+		r.burst(lost...)
+	})
+}
