@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{ArchiveFault, Position, Scanned, Span, Timestamp, wire};
+use tally_types::{ArchiveFault, Key, Position, Scanned, Span, Timestamp, wire};
 
 /// The versions and records of one span that happened in one interval of time. Rows that
 /// [are collected](tally_types::is_collected) never count.
@@ -133,12 +133,17 @@ pub trait Archive: Send + Sync {
     /// The position at which each page of a published file begins.
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>>;
 
-    /// One page of a published file.
-    fn page(&self, file: &ArchiveFile, page: u32) -> ArchiveResult<Bytes>;
+    /// One page of a published file. If `only` one key is wanted, the others may be left out.
+    fn page(&self, file: &ArchiveFile, page: u32, only: Option<&Key>) -> ArchiveResult<Bytes>;
 
     /// Says that the first of these pages is wanted now, and the rest probably next. An archive
     /// with a cache can then fetch them all at once.
     fn read_ahead(&self, _file: &ArchiveFile, _pages: Range<u32>) -> ArchiveResult<()> {
+        Ok(())
+    }
+
+    /// The same for one row's history, from a position on, in each of several files.
+    fn read_row_ahead(&self, _files: &[&ArchiveFile], _from: &Position) -> ArchiveResult<()> {
         Ok(())
     }
 }

@@ -1,7 +1,11 @@
 //! The files' schema, and one row group in memory.
 
-use std::sync::Arc;
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
+use bytes::Bytes;
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     column::reader::ColumnReaderImpl,
@@ -9,15 +13,15 @@ use parquet::{
     file::{
         metadata::{ColumnChunkMetaData, RowGroupMetaData},
         properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder},
-        reader::ChunkReader,
         serialized_reader::SerializedPageReader,
         writer::SerializedRowGroupWriter,
     },
+    schema::{parser::parse_message_type, types::SchemaDescriptor},
 };
 
-use crate::{Error, Result};
+use crate::{Error, Result, decompress::Decompressing};
 
-/// The values of one column, any of which may be null.
+/// The values of one column, any of which may be null. One that was not read has only nulls.
 pub struct Column<T: DataType> {
     /// Those that are not null.
     values: Vec<T::T>,
@@ -43,7 +47,7 @@ impl<T: DataType> Column<T> {
     }
 
     fn value(&self, row: usize) -> Option<&T::T> {
-        (self.levels[row] == 1).then(|| &self.values[self.places[row] as usize])
+        (self.levels.get(row) == Some(&1)).then(|| &self.values[self.places[row] as usize])
     }
 
     fn write(&mut self, rows: usize, group: &mut SerializedRowGroupWriter<Vec<u8>>) -> Result<()> {
@@ -53,14 +57,17 @@ impl<T: DataType> Column<T> {
         Ok(writer.close()?)
     }
 
-    fn read(
-        chunk: &ColumnChunkMetaData,
-        rows: usize,
-        bytes: &Arc<impl ChunkReader + 'static>,
-    ) -> Result<Self> {
-        let pages = SerializedPageReader::new(Arc::clone(bytes), chunk, rows, None)?;
-        let mut reader = ColumnReaderImpl::<T>::new(chunk.column_descr_ptr(), Box::new(pages));
-        let mut column = Self::default();
+    /// Decodes some rows of the column `name`, from the bytes of its row group.
+    pub fn read(name: Name, layout: &Layout, bytes: &Bytes, rows: Range<usize>) -> Result<Self> {
+        let (descriptor, place) = (SCHEMA.column(name as usize), &layout.chunks[name as usize]);
+        let chunk = ColumnChunkMetaData::builder(descriptor.clone())
+            .set_data_page_offset(place.start.into())
+            .set_total_compressed_size((place.end - place.start).into())
+            .build()?;
+        let pages = SerializedPageReader::new(Arc::new(bytes.clone()), &chunk, layout.rows, None)?;
+        let mut reader = ColumnReaderImpl::<T>::new(descriptor, Box::new(Decompressing(pages)));
+        reader.skip_records(rows.start)?;
+        let (mut column, rows) = (Self::default(), rows.len());
         reader.read_records(rows, Some(&mut column.levels), None, &mut column.values)?;
         if column.levels.len() != rows {
             return Err(Error::Damaged("a column is too short"));
@@ -107,7 +114,14 @@ macro_rules! columns {
             $(pub $name: Column<$type>,)*
         }
 
-        pub const SCHEMA: &str = concat!(
+        /// The columns, in the schema's order.
+        #[derive(Clone, Copy, PartialEq, Eq)]
+        #[allow(non_camel_case_types, reason = "they are the columns' own names")]
+        pub enum Name {
+            $($name,)*
+        }
+
+        const MESSAGE_TYPE: &str = concat!(
             "message history {",
             $("OPTIONAL ", $physical, " ", stringify!($name), " ", $logical, ";",)*
             "}"
@@ -121,17 +135,18 @@ macro_rules! columns {
                 Ok(())
             }
 
-            /// Columns are found by name, so a later version can add more.
+            /// Decodes some rows of the wanted columns, from the bytes of a row group.
             pub fn read(
-                group: &RowGroupMetaData,
-                bytes: &Arc<impl ChunkReader + 'static>,
+                layout: &Layout,
+                bytes: &Bytes,
+                rows: Range<usize>,
+                is_wanted: impl Fn(Name) -> bool,
             ) -> Result<Self> {
-                let rows = group.num_rows() as usize;
-                let chunk = |name| {
-                    let found = group.columns().iter().find(|it| it.column_descr().name() == name);
-                    found.ok_or(Error::Damaged("a column is missing"))
-                };
-                Ok(Self { rows, $($name: Column::read(chunk(stringify!($name))?, rows, bytes)?,)* })
+                let mut columns = Self { rows: rows.len(), ..Self::default() };
+                $(if is_wanted(Name::$name) {
+                    columns.$name = Column::read(Name::$name, layout, bytes, rows.clone())?;
+                })*
+                Ok(columns)
             }
         }
     };
@@ -165,6 +180,30 @@ columns! {
     refusal:      ByteArrayType, "BINARY", "",                     RLE_DICTIONARY;
     delay:        Int64Type,     "INT64",  "",                     PLAIN;
     incarnation:  Int64Type,     "INT64",  "",                     RLE_DICTIONARY;
+}
+
+pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
+    SchemaDescriptor::new(Arc::new(parse_message_type(MESSAGE_TYPE).expect("it is well formed")))
+});
+
+/// Where a row group's columns lie within it. Parquet's own description takes fifty times the memory.
+pub struct Layout {
+    pub rows: usize,
+    chunks: [Range<u32>; ENCODINGS.len()],
+}
+
+impl Layout {
+    /// Takes a row group that begins at byte `start`. Columns are found by name, so a later version can add more.
+    pub fn of(group: &RowGroupMetaData, start: u64) -> Option<Self> {
+        let place = |(name, _): &(&str, _)| {
+            let chunk = group.columns().iter().find(|it| it.column_descr().name() == *name)?;
+            let offset = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+            let from = u32::try_from(offset.checked_sub_unsigned(start)?).ok()?;
+            Some(from..from.checked_add(chunk.compressed_size().try_into().ok()?)?)
+        };
+        let chunks = ENCODINGS.iter().map(place).collect::<Option<Vec<_>>>()?;
+        Some(Self { rows: group.num_rows().try_into().ok()?, chunks: chunks.try_into().ok()? })
+    }
 }
 
 /// How the columns are stored. Only those that a reader can skip row groups by have statistics.

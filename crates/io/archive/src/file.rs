@@ -1,18 +1,13 @@
 //! One Parquet file, with a checksum for each of its row groups.
 
-use std::{io::Cursor, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
-use parquet::{
-    errors::ParquetError,
-    file::{
-        FOOTER_SIZE,
-        metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader},
-        reader::{ChunkReader, Length},
-        writer::SerializedFileWriter,
-    },
-    schema::parser::parse_message_type,
+use parquet::file::{
+    FOOTER_SIZE,
+    metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader},
+    writer::SerializedFileWriter,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_storage::{ArchiveFile, Change, Changes, Digest, Slice};
@@ -20,9 +15,9 @@ use tally_types::{Position, Span, wire};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{
-    Bucket, Error, Result,
-    columns::{Columns, SCHEMA, properties},
-    rows::position,
+    Bucket, Error, Result, SENSELESS,
+    columns::{Columns, Layout, SCHEMA, properties},
+    rows::{RowGroup, position},
 };
 
 /// The key, in the footer's metadata, of a list of [`Group`]s. Another format needs another key.
@@ -30,7 +25,7 @@ const GROUPS: &str = "tallydb.groups.1";
 /// The key of the file's [`Slice`], with a checksum of its own, for a reader that has no digest.
 const SLICE: &str = "tallydb.slice.1";
 const HISTORY: &str = "history";
-const SENSELESS: Error = Error::Damaged("it makes no sense");
+const UNKNOWN_FORMAT: Error = Error::Damaged("its format is unknown");
 
 /// What the footer says of a row group, beyond what Parquet does.
 #[derive(Serialize, Deserialize)]
@@ -52,7 +47,7 @@ pub struct Encoder<'a> {
 
 impl<'a> Encoder<'a> {
     pub fn new(file: &'a ArchiveFile) -> Result<Self> {
-        let schema = Arc::new(parse_message_type(SCHEMA)?);
+        let schema = SCHEMA.root_schema_ptr();
         let writer = SerializedFileWriter::new(Vec::new(), schema, Arc::new(properties()))?;
         Ok(Self { file, writer, groups: Vec::new(), pieces: Vec::new(), checksum: Box::default() })
     }
@@ -113,9 +108,10 @@ fn check(bytes: &[u8], checksum: u64) -> Result<()> {
 
 /// The end of a file, which says where everything is.
 pub struct Footer {
-    metadata: ParquetMetaData,
-    /// Where each row group lies in the file, and its checksum.
-    groups: Vec<(Range<u64>, u64)>,
+    /// What the file says that it holds, and the checksum of that.
+    slice: Option<(u64, Slice)>,
+    /// Where each row group lies in the file, its checksum, and where its columns lie.
+    groups: Box<[(Range<u64>, u64, Layout)]>,
     /// The position at which each begins.
     pub starts: Arc<[Position]>,
 }
@@ -141,22 +137,28 @@ impl Footer {
 
     /// What the file says that it holds.
     pub fn slice(&self) -> Result<Slice> {
-        let (checksum, slice) = value::<(u64, Slice)>(&self.metadata, SLICE)?;
+        let (checksum, slice) = self.slice.clone().ok_or(UNKNOWN_FORMAT)?;
         check(&wire::encode(&slice), checksum).map(|()| slice)
     }
 
     /// As [`Self::decode`], with no check.
     pub fn parse(bytes: &[u8]) -> Result<Self> {
         let metadata = ParquetMetaDataReader::decode_metadata(&bytes[..bytes.len() - FOOTER_SIZE])?;
-        let groups = value::<Vec<Group>>(&metadata, GROUPS)?.into_iter();
-        let (starts, groups): (Vec<_>, _) =
-            groups.map(|group| (group.first, (group.bytes, group.checksum))).unzip();
-        Ok(Self { metadata, groups, starts: starts.into() })
+        let listed = value::<Vec<Group>>(&metadata, GROUPS).ok_or(UNKNOWN_FORMAT)?;
+        let describe = |(number, group): (usize, &Group)| {
+            let layout = Layout::of(metadata.row_groups().get(number)?, group.bytes.start)?;
+            Some((group.bytes.clone(), group.checksum, layout))
+        };
+        let groups =
+            listed.iter().enumerate().map(describe).collect::<Option<_>>().ok_or(SENSELESS)?;
+        let starts = listed.into_iter().map(|group| group.first).collect();
+        Ok(Self { slice: value(&metadata, SLICE), groups, starts })
     }
 
     /// About how much memory it takes.
     pub fn memory(&self) -> usize {
-        self.metadata.memory_size()
+        let keys: usize = self.starts.iter().map(|start| start.key.len()).sum();
+        size_of::<Self>() + size_of_val(&*self.groups) + size_of_val(&*self.starts) + keys
     }
 
     /// Where a row group lies in the file.
@@ -164,24 +166,36 @@ impl Footer {
         self.groups[group].0.clone()
     }
 
-    /// Turns those bytes back into the engine's page.
-    pub fn decode_group(&self, group: usize, bytes: Bytes) -> Result<Bytes> {
-        Ok(Changes::encode(self.columns(group, bytes)?.changes().ok_or(SENSELESS)?))
+    /// Where some row groups lie together.
+    pub fn bytes_of_groups(&self, groups: &Range<usize>) -> Range<u64> {
+        self.group_bytes(groups.start).start..self.group_bytes(groups.end - 1).end
     }
 
-    fn columns(&self, group: usize, bytes: Bytes) -> Result<Columns> {
-        let (Range { start, .. }, checksum) = self.groups[group];
-        check(&bytes, checksum)?;
-        let metadata = self.metadata.row_groups().get(group).ok_or(SENSELESS)?;
-        Columns::read(metadata, &Arc::new(Fragment { start, bytes }))
+    /// Checks the bytes of a row group.
+    pub fn group(&self, group: usize, bytes: Bytes) -> Result<RowGroup<'_>> {
+        let (_, checksum, layout) = &self.groups[group];
+        check(&bytes, *checksum).map(|()| RowGroup { layout, bytes })
+    }
+
+    /// Turns [the bytes of some row groups](Self::bytes_of_groups) back into the engine's pages.
+    pub fn pages(
+        &self,
+        groups: Range<usize>,
+        bytes: &Bytes,
+    ) -> impl Iterator<Item = Result<Bytes>> {
+        let offset = self.group_bytes(groups.start).start;
+        groups.map(move |group| {
+            let Range { start, end } = self.group_bytes(group);
+            self.group(group, bytes.slice((start - offset) as usize..(end - offset) as usize))?
+                .page()
+        })
     }
 }
 
-fn value<T: DeserializeOwned>(metadata: &ParquetMetaData, key: &str) -> Result<T> {
+fn value<T: DeserializeOwned>(metadata: &ParquetMetaData, key: &str) -> Option<T> {
     let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
-    let pair = pairs.find(|pair| pair.key == key);
-    let value = pair.and_then(|it| wire::decode(&hex::decode(it.value.as_ref()?).ok()?).ok());
-    value.ok_or(Error::Damaged("its format is unknown"))
+    let pair = pairs.find(|pair| pair.key == key)?;
+    wire::decode(&hex::decode(pair.value.as_ref()?).ok()?).ok()
 }
 
 /// What a listed file says that it holds.
@@ -197,11 +211,10 @@ pub async fn read_slice(
 /// Gives `take` the changes of each row group, and whether they are history. Returns the footer.
 fn read_groups(file: &Bytes, mut take: impl FnMut(Vec<Change>, bool)) -> Result<Footer> {
     let footer = Footer::parse(&file[Footer::find(file.len() as u64, file)?.start as usize..])?;
-    for (group, (range, _)) in footer.groups.iter().enumerate() {
+    for (group, (range, ..)) in footer.groups.iter().enumerate() {
         let bytes = file.get(range.start as usize..range.end as usize).ok_or(SENSELESS)?;
-        let columns = footer.columns(group, file.slice_ref(bytes))?;
-        let is_history = columns.rows > 0 && columns.part.get(0) == Some(HISTORY.as_bytes());
-        take(columns.changes().ok_or(SENSELESS)?, is_history);
+        let group = footer.group(group, file.slice_ref(bytes))?;
+        take(group.changes()?, group.is_in(HISTORY)?);
     }
     Ok(footer)
 }
@@ -234,39 +247,6 @@ pub fn clip(file: &Bytes, spans: &[Span]) -> Result<Option<PutPayload>> {
     let mut encoder = Encoder::new(&part)?;
     pages.into_iter().try_for_each(|page| encoder.add(page))?;
     Ok(Some(encoder.finish()?.0))
-}
-
-/// The part of a file that has been fetched.
-struct Fragment {
-    start: u64,
-    bytes: Bytes,
-}
-
-impl Fragment {
-    fn rest(&self, start: u64, at_least: usize) -> parquet::errors::Result<Bytes> {
-        let skipped = start.checked_sub(self.start).map(|skipped| skipped as usize);
-        let skipped = skipped.filter(|skipped| skipped + at_least <= self.bytes.len());
-        let outside = || ParquetError::EOF("a column lies outside its row group".into());
-        Ok(self.bytes.slice(skipped.ok_or_else(outside)?..))
-    }
-}
-
-impl Length for Fragment {
-    fn len(&self) -> u64 {
-        self.start + self.bytes.len() as u64
-    }
-}
-
-impl ChunkReader for Fragment {
-    type T = Cursor<Bytes>;
-
-    fn get_read(&self, start: u64) -> parquet::errors::Result<Self::T> {
-        self.rest(start, 0).map(Cursor::new)
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
-        Ok(self.rest(start, length)?.slice(..length))
-    }
 }
 
 #[cfg(test)]

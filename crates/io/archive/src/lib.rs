@@ -15,15 +15,17 @@
 //! A range's log has the checksum of each file's footer, and the footer has the checksum of each
 //! row group. So a read fetches only what it needs, and still checks every byte before decoding it.
 //!
-//! From the bottom: `columns` is the schema, `rows` fills it, `file` adds the checksums, and
-//! `store` keeps the files in a [`Bucket`], under their `names`. A published file never moves.
+//! From the bottom: `columns` is the schema, `rows` fills it, `file` adds the checksums, `cache` keeps
+//! what has been read, and `store` keeps the files in a [`Bucket`], under their `names`. A published file never moves.
 //!
 //! Left out: deciding what to archive, which is `tally-range`'s; encryption; deleting any history.
 //!
 //! [Parquet]: https://parquet.apache.org/docs/file-format/
 
 mod bucket;
+mod cache;
 mod columns;
+mod decompress;
 mod file;
 mod inheritance;
 mod names;
@@ -77,3 +79,5 @@ impl Error {
 }
 
 type Result<T> = std::result::Result<T, Error>;
+
+const SENSELESS: Error = Error::Damaged("it makes no sense");

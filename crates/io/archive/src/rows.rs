@@ -4,13 +4,102 @@
 //! record. A payer's own leg and its record are nearly always on one page, and then share a row,
 //! which saves an id and a timestamp.
 
+use bytes::Bytes;
+use parquet::data_type::Int64Type;
 use tally_ledger::{AccountId, Status, Transfer, keys, parse_row_value};
-use tally_storage::Change;
+use tally_storage::{Change, Changes};
 use tally_types::{
     Attempt, Head, Key, Outcome, Position, Record, Row, Timestamp, Value, Version, wire,
 };
 
-use crate::columns::Columns;
+use crate::{
+    Result, SENSELESS,
+    columns::{Column, Columns, Layout, Name},
+};
+
+/// One account's versions, or the records under it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Selection {
+    pub account: u64,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Kind {
+    Version,
+    Record,
+}
+
+impl Selection {
+    /// The one that has all of a key's entries, unless the key belongs to no account.
+    pub fn of(key: &Key) -> Option<Self> {
+        let row = keys::parse_account(key).map(|account| (account, Kind::Version));
+        let (account, kind) = row.or_else(|| Some((keys::split_record(key)?.0, Kind::Record)))?;
+        Some(Self { account: account.0, kind })
+    }
+}
+
+impl Kind {
+    /// Whether [`Columns::changes`] needs a column for changes of this kind.
+    fn needs(self, column: Name) -> bool {
+        use Name::*;
+        match column {
+            timestamp | payer | id | step | key => true,
+            account | amount | balance | cause | tie | value | minimum | reservations => {
+                self == Self::Version
+            }
+            status | memo | refusal | delay | incarnation => self == Self::Record,
+            part | currency | kind | reason | metadata | reference | effective_at
+            | reverses_payer | reverses_id => false,
+        }
+    }
+}
+
+/// A row group whose bytes have passed their checksum.
+pub struct RowGroup<'a> {
+    pub layout: &'a Layout,
+    pub bytes: Bytes,
+}
+
+impl RowGroup<'_> {
+    /// All that it holds, in order of position.
+    pub fn changes(&self) -> Result<Vec<Change>> {
+        let is_wanted = |column| Kind::Version.needs(column) || Kind::Record.needs(column);
+        let columns = Columns::read(self.layout, &self.bytes, 0..self.layout.rows, is_wanted)?;
+        columns.changes().ok_or(SENSELESS)
+    }
+
+    /// The engine's page that it was made of.
+    pub fn page(&self) -> Result<Bytes> {
+        self.changes().map(Changes::encode)
+    }
+
+    /// Whether it lies in this part of its file.
+    pub fn is_in(&self, part: &str) -> Result<bool> {
+        let parts = Columns::read(self.layout, &self.bytes, 0..1, |it| it == Name::part)?.part;
+        Ok(parts.get(0) == Some(part.as_bytes()))
+    }
+
+    /// Each row's account.
+    pub fn accounts(&self) -> Result<Vec<Option<u64>>> {
+        let rows = 0..self.layout.rows;
+        let column =
+            Column::<Int64Type>::read(Name::account, self.layout, &self.bytes, rows.clone())?;
+        Ok(rows.map(|row| column.get(row).map(|account| account as u64)).collect())
+    }
+
+    /// A page with what is selected, and perhaps a little more. It takes [`Self::accounts`].
+    pub fn select(&self, accounts: &[Option<u64>], selection: Selection) -> Result<Bytes> {
+        let is_selected = |account: &_| *account == Some(selection.account);
+        let ends =
+            accounts.iter().position(is_selected).zip(accounts.iter().rposition(is_selected));
+        let Some((first, last)) = ends else { return Ok(Bytes::new()) };
+        let is_wanted = |column| selection.kind.needs(column);
+        let columns = Columns::read(self.layout, &self.bytes, first..last + 1, is_wanted)?;
+        // The encoder's buffer has room to spare, which a cache would not count.
+        Ok(Bytes::copy_from_slice(&Changes::encode(columns.changes().ok_or(SENSELESS)?)))
+    }
+}
 
 impl Columns {
     /// `changes` are in order of position. `part` says which part of its file they are in.

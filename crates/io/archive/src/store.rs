@@ -1,4 +1,4 @@
-//! The files' way from staged to published, and a cache of what has been read.
+//! The files' way from staged to published.
 
 use std::{
     ops::Range,
@@ -7,20 +7,22 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use parking_lot::{Mutex, MutexGuard};
-use quick_cache::{Weighter, sync::Cache};
+use quick_cache::sync::Cache;
 use tally_storage::{Archive, ArchiveFile, ArchiveResult, Digest, FileWriter, ListedFile, Slice};
-use tally_types::{ArchiveFault, Position, Timestamp};
+use tally_types::{ArchiveFault, Key, Position, Timestamp};
 use tokio::{runtime::Handle, time::timeout};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     Bucket, Error, Result,
+    cache::{ReadCache, Source},
     file::{Encoder, Footer, read_slice},
     inheritance,
     names::{self, HISTORY, folder, parse_name},
+    rows::Selection,
 };
 
 /// A caller is waiting, and should hear what is wrong before its own deadline.
@@ -48,8 +50,7 @@ pub struct ParquetArchive {
     ancestors: OnceLock<Vec<Path>>,
     places: Cache<u64, Path>,
     runtime: Handle,
-    footers: Cache<u64, Arc<Footer>, BySize>,
-    pages: Cache<(u64, u32), Bytes, BySize>,
+    cache: ReadCache,
     slices: Cache<u64, Slice>,
     /// Only one large file is in memory at a time.
     large_file: Mutex<()>,
@@ -57,29 +58,9 @@ pub struct ParquetArchive {
     warned: Mutex<Option<Instant>>,
 }
 
-#[derive(Clone)]
-struct BySize;
-
-impl Weighter<u64, Arc<Footer>> for BySize {
-    fn weight(&self, _: &u64, footer: &Arc<Footer>) -> u64 {
-        footer.memory() as u64
-    }
-}
-
-impl Weighter<(u64, u32), Bytes> for BySize {
-    fn weight(&self, _: &(u64, u32), page: &Bytes) -> u64 {
-        page.len() as u64
-    }
-}
-
 impl ParquetArchive {
     /// One cluster's archive. The store's futures run on `runtime`, which needs a worker thread.
     pub fn new(bucket: Bucket, cluster: &str, cache_bytes: usize, runtime: Handle) -> Self {
-        // The expected number of items decides how many shards a cache has, and no item may be
-        // larger than a shard.
-        let half = cache_bytes as u64 / 2;
-        let (footers, pages) =
-            (Cache::with_weighter(32, half, BySize), Cache::with_weighter(256, half, BySize));
         let (slices, (large_file, warned)) = (Cache::new(MAX_CACHED_SLICES), Default::default());
         Self {
             bucket,
@@ -87,8 +68,7 @@ impl ParquetArchive {
             ancestors: OnceLock::new(),
             places: Cache::new(MAX_CACHED_PLACES),
             runtime,
-            footers,
-            pages,
+            cache: ReadCache::new(cache_bytes),
             slices,
             large_file,
             warned,
@@ -184,28 +164,15 @@ impl ParquetArchive {
         }
     }
 
-    fn get_range(&self, file: &ArchiveFile, range: Range<u64>) -> Result<Bytes> {
-        let name = self.places.get(&file.id).unwrap_or_else(|| self.published(file));
-        self.wait(READ_TIMEOUT, async {
-            match self.fetch(&name, &file.digest, range.clone()).await {
-                Err(Error::Store(object_store::Error::NotFound { .. })) => {
-                    let place = self.find(file).await?;
-                    self.places.insert(file.id, place.clone());
-                    self.fetch(&place, &file.digest, range).await
-                }
-                result => result,
-            }
-        })
-    }
-
-    fn footer(&self, file: &ArchiveFile) -> Result<Arc<Footer>> {
-        if let Some(footer) = self.footers.get(&file.id) {
-            return Ok(footer);
-        }
-        let bytes = self.get_range(file, Footer::bytes(&file.digest))?;
-        let footer = Arc::new(Footer::decode(&bytes, &file.digest)?);
-        self.footers.insert(file.id, Arc::clone(&footer));
-        Ok(footer)
+    /// Waits for a read of a published file.
+    fn read<T>(
+        &self,
+        file: &ArchiveFile,
+        read: impl Future<Output = Result<T>>,
+    ) -> ArchiveResult<T> {
+        self.runtime
+            .block_on(read)
+            .or_else(|error| self.judged(&self.published(file), || Err(error)))
     }
 
     /// Both halves of a split may do this at once, on different nodes. Only a copy of the staged
@@ -251,6 +218,23 @@ impl ParquetArchive {
             }
             error.fault()
         })
+    }
+}
+
+impl Source for ParquetArchive {
+    async fn get_range(&self, file: &ArchiveFile, range: Range<u64>) -> Result<Bytes> {
+        let name = self.places.get(&file.id).unwrap_or_else(|| self.published(file));
+        let get = async {
+            match self.fetch(&name, &file.digest, range.clone()).await {
+                Err(Error::Store(object_store::Error::NotFound { .. })) => {
+                    let place = self.find(file).await?;
+                    self.places.insert(file.id, place.clone());
+                    self.fetch(&place, &file.digest, range).await
+                }
+                result => result,
+            }
+        };
+        timeout(READ_TIMEOUT, get).await.unwrap_or(Err(Error::Timeout))
     }
 }
 
@@ -320,14 +304,10 @@ impl Archive for ParquetArchive {
         self.judged(&name, || {
             let fetch = |range| self.wait(WRITE_TIMEOUT, self.fetch(&name, digest, range));
             let footer = Footer::decode(&fetch(Footer::bytes(digest))?, digest)?;
-            for groups in Vec::from_iter(0..footer.starts.len()).chunks(LARGE_PAGES) {
-                let start = footer.group_bytes(groups[0]).start;
-                let bytes = fetch(start..footer.group_bytes(groups[groups.len() - 1]).end)?;
-                for &group in groups {
-                    let Range { start: from, end: to } = footer.group_bytes(group);
-                    let part = bytes.slice((from - start) as usize..(to - start) as usize);
-                    take(footer.decode_group(group, part)?);
-                }
+            for first in (0..footer.starts.len()).step_by(LARGE_PAGES) {
+                let groups = first..footer.starts.len().min(first + LARGE_PAGES);
+                let bytes = fetch(footer.bytes_of_groups(&groups))?;
+                footer.pages(groups, &bytes).try_for_each(|page| page.map(&mut *take))?;
             }
             Ok(())
         })
@@ -359,42 +339,32 @@ impl Archive for ParquetArchive {
     }
 
     fn page_starts(&self, file: &ArchiveFile) -> ArchiveResult<Arc<[Position]>> {
-        self.judged(&self.published(file), || Ok(Arc::clone(&self.footer(file)?.starts)))
+        Ok(Arc::clone(&self.read(file, self.cache.footer(self, file))?.starts))
+    }
+
+    fn page(&self, file: &ArchiveFile, page: u32, only: Option<&Key>) -> ArchiveResult<Bytes> {
+        self.read(file, self.cache.page(self, (file, page), only.and_then(Selection::of)))
     }
 
     fn read_ahead(&self, file: &ArchiveFile, pages: Range<u32>) -> ArchiveResult<()> {
-        if pages.len() < 2 || self.pages.contains_key(&(file.id, pages.start)) {
-            return Ok(());
-        }
-        self.judged(&self.published(file), || {
-            let footer = self.footer(file)?;
-            let bytes_of = |number: u32| footer.group_bytes(number as usize);
-            let start = bytes_of(pages.start).start;
-            let bytes = self.get_range(file, start..bytes_of(pages.end - 1).end)?;
-            for number in pages {
-                let Range { start: from, end: to } = bytes_of(number);
-                // A page that is cut short or damaged fails when it is wanted, if it ever is.
-                let group = bytes.get((from - start) as usize..(to - start) as usize);
-                let page =
-                    group.map(|it| footer.decode_group(number as usize, bytes.slice_ref(it)));
-                if let Some(Ok(page)) = page {
-                    self.pages.insert((file.id, number), page);
-                }
-            }
-            Ok(())
-        })
+        self.read(file, self.cache.read_ahead(self, file, pages))
     }
 
-    fn page(&self, file: &ArchiveFile, number: u32) -> ArchiveResult<Bytes> {
-        if let Some(page) = self.pages.get(&(file.id, number)) {
-            return Ok(page);
+    fn read_row_ahead(&self, files: &[&ArchiveFile], from: &Position) -> ArchiveResult<()> {
+        let Some(selection) = Selection::of(&from.key) else { return Ok(()) };
+        let read = async |file: &ArchiveFile| {
+            let starts =
+                &self.cache.footer(self, file).await?.starts[..file.history_pages as usize];
+            match starts.partition_point(|start| start <= from).checked_sub(1) {
+                Some(page) => self.cache.page(self, (file, page as u32), Some(selection)).await,
+                None => Ok(Bytes::new()),
+            }
+        };
+        let results = self.runtime.block_on(join_all(files.iter().map(|file| read(file))));
+        // Any other file fails when it is wanted, if it ever is.
+        match results.into_iter().next() {
+            Some(Err(error)) => self.judged(&self.published(files[0]), || Err(error)),
+            _ => Ok(()),
         }
-        self.judged(&self.published(file), || {
-            let (footer, group) = (self.footer(file)?, number as usize);
-            let page =
-                footer.decode_group(group, self.get_range(file, footer.group_bytes(group))?)?;
-            self.pages.insert((file.id, number), page.clone());
-            Ok(page)
-        })
     }
 }

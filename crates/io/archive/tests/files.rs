@@ -136,7 +136,28 @@ proptest! {
         let starts = archive.page_starts(&file).unwrap();
         prop_assert!(starts.iter().eq(sorted.iter().flat_map(|page| page.keys().next())));
         for (number, page) in (0..).zip(pages) {
-            prop_assert_eq!(archive.page(&file, number), Ok(page));
+            prop_assert_eq!(archive.page(&file, number, None), Ok(page));
+        }
+    }
+
+    #[test]
+    fn a_read_of_one_key_has_all_its_entries(changes in vec(change(), 1..60), keys in vec(key(), 1..12)) {
+        // The ledger keeps versions under an account's key, and a record under a record's.
+        let is_possible = |(_, change): &(Position, Change)| match change {
+            Change::Record(key, _) => keys::parse_account(key).is_none(),
+            Change::Version(key, _) | Change::Forget { key, .. } => keys::split_record(key).is_none(),
+        };
+        let sorted = BTreeMap::from_iter(changes.into_iter().filter(is_possible));
+        prop_assume!(!sorted.is_empty());
+        let fixture = Fixture::new();
+        let file = fixture.stage(&[Changes::encode(sorted.values().cloned())]);
+        let archive = fixture.archive();
+        prop_assert_eq!(archive.publish(&file), Ok(true));
+        for key in keys {
+            let mut found = Change::decode_all(archive.page(&file, 0, Some(&key)).unwrap()).unwrap();
+            found.retain(|it| matches!(it, Change::Record(k, _) | Change::Version(k, _) if *k == key));
+            let expected = sorted.iter().filter(|(position, _)| position.key == key);
+            prop_assert!(found.iter().eq(expected.map(|(_, change)| change)));
         }
     }
 }
@@ -157,7 +178,7 @@ fn no_damage_gives_a_wrong_page() {
     let fixture = Fixture::new();
     let (file, path) = (fixture.stage(&[a_page()]), fixture.published());
     assert_eq!(fixture.archive().publish(&file), Ok(true));
-    let read = || fixture.archive().page(&file, 0);
+    let read = || fixture.archive().page(&file, 0, None);
     // The first four bytes only say that it is Parquet.
     for byte in (4..file.digest.bytes as usize).step_by(3) {
         flip(&path, byte);
@@ -245,7 +266,7 @@ fn a_file_among_the_strays_is_not_listed_and_can_still_be_read_and_repaired() {
     assert_eq!(written(&archive, &file, &[a_page()]).replace(), Ok(()));
     assert!(!fixture.published().exists());
     assert_eq!([archive.check_exists(&file), archive.verify(&file)], [Ok(()); 2]);
-    assert_eq!(archive.page(&file, 0), Ok(a_page()));
+    assert_eq!(archive.page(&file, 0, None), Ok(a_page()));
 }
 
 #[test]
@@ -255,8 +276,25 @@ fn pages_that_were_read_ahead_need_no_trip_to_the_store() {
     assert_eq!(archive.publish(&file), Ok(true));
     assert_eq!(archive.read_ahead(&file, 1..3), Ok(()));
     fs::remove_file(fixture.published()).unwrap();
-    assert_eq!([1, 2].map(|page| archive.page(&file, page)), [Ok(a_page()), Ok(a_page())]);
-    assert_eq!(archive.page(&file, 0), Err(ArchiveFault::Damaged));
+    assert_eq!([1, 2].map(|page| archive.page(&file, page, None)), [Ok(a_page()), Ok(a_page())]);
+    assert_eq!(archive.page(&file, 0, None), Err(ArchiveFault::Damaged));
+}
+
+#[test]
+fn a_row_that_was_read_ahead_or_is_not_on_the_page_needs_no_trip_to_the_store() {
+    let row = |id| keys::account(AccountId(id));
+    let head = Head { written: Timestamp(1), row: Some(Row::new(Value::new(b"USD\0"), 5, 0)) };
+    let version = |id| Change::Version(row(id), Version::new(head.clone(), 5, None));
+    let fixture = Fixture::new();
+    let (file, archive) =
+        (fixture.stage(&[Changes::encode([1, 3, 5].map(version))]), fixture.archive());
+    assert_eq!(archive.publish(&file), Ok(true));
+    assert_eq!(archive.read_row_ahead(&[&file], &Position::of(row(3))), Ok(()));
+    fs::remove_file(fixture.published()).unwrap();
+    let read = |id| archive.page(&file, 0, Some(&row(id)));
+    assert_eq!(read(3), Ok(Changes::encode([version(3)])));
+    assert_eq!(read(4), Ok(Bytes::new()));
+    assert_eq!(read(5), Err(ArchiveFault::Damaged));
 }
 
 /// Otherwise other programs, and backups, would take one cluster's history for the other's.
@@ -355,7 +393,7 @@ fn a_recovered_cluster_lists_just_the_history_that_its_survivors_had_archived() 
     let heir = fixture.archive_of("c");
     for file in [&files[0], &files[1], &later[1]] {
         assert_eq!([heir.check_exists(file), heir.verify(file)], [Ok(()); 2]);
-        assert_eq!(Change::decode_all(heir.page(file, 0).unwrap()).unwrap().len(), 2);
+        assert_eq!(Change::decode_all(heir.page(file, 0, None).unwrap()).unwrap().len(), 2);
     }
     assert_eq!(fixture.records_of("a").len(), 6);
 }
@@ -366,7 +404,7 @@ fn a_recovered_cluster_uploads_no_file_of_an_ancestors_again() {
     let file = publish_as(&fixture, "a", 1, 10);
     fixture.inherit("b", &[("a", [10, 10])]).unwrap();
     let heir = fixture.archive_of("b");
-    let page = [heir.page(&file, 0).unwrap()];
+    let page = [heir.page(&file, 0, None).unwrap()];
     let path = fixture.dir.path().join("a/history/date=1970-01-01/10-0000000000000001.parquet");
     fs::write(&path, "").unwrap();
     assert_eq!(written(&heir, &file, &page).replace(), Err(ArchiveFault::Damaged));

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tally_types::{ArchiveFault, Position, Timestamp};
+use tally_types::{ArchiveFault, Key, Position, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -247,9 +247,11 @@ impl Archive for MemoryArchive {
         state.answer(state.whole(file).and_then(|pages| pages.iter().map(start).collect()))
     }
 
-    fn page(&self, file: &ArchiveFile, page: u32) -> ArchiveResult<Bytes> {
+    fn page(&self, file: &ArchiveFile, page: u32, only: Option<&Key>) -> ArchiveResult<Bytes> {
         let mut state = self.0.lock();
         state.pages_read += 1;
-        state.answer(state.whole(file).map(|pages| pages[page as usize].clone()))
+        let page = state.answer(state.whole(file).map(|pages| pages[page as usize].clone()))?;
+        let Some(only) = only else { return Ok(page) };
+        Ok(Changes::encode(decode(&page).into_iter().filter(|it| Entry::of(it).0 == only)))
     }
 }

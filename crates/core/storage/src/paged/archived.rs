@@ -24,6 +24,8 @@ use crate::{Answer, Archive, ArchiveFile, Error, Result};
 
 /// How many pages a scan fetches at once, from all its files together.
 const READ_AHEAD_PAGES: usize = 16;
+/// How many files a read of one row fetches from at once, at most.
+const READ_AHEAD_FILES: usize = 16;
 /// Fetching a page takes as long as going over many more entries than this on the disk.
 const ENTRIES_PER_PAGE: usize = 512;
 /// Opening a file takes about as long as reading this many more of its pages.
@@ -34,8 +36,15 @@ pub struct ArchivedBlocks {
     archive: Arc<dyn Archive>,
     file: Arc<ArchiveFile>,
     pages: std::ops::Range<u32>,
-    /// How many pages are fetched at once.
-    ahead: u32,
+    reading: Reading,
+}
+
+/// What a run's reader wants of it.
+enum Reading {
+    /// The entries of one key.
+    Key(Key),
+    /// Whole pages, of which this many are fetched at once.
+    Pages(u32),
 }
 
 impl ArchivedBlocks {
@@ -43,15 +52,29 @@ impl ArchivedBlocks {
 
     pub fn read(&self, block: u32) -> Result<Bytes> {
         if block != Self::INDEX {
-            self.archive.read_ahead(&self.file, block..self.pages.end.min(block + self.ahead))?;
-            return Ok(self.archive.page(&self.file, block)?);
+            let only = match &self.reading {
+                Reading::Key(key) => Some(key),
+                Reading::Pages(ahead) => {
+                    self.archive
+                        .read_ahead(&self.file, block..self.pages.end.min(block + ahead))?;
+                    None
+                }
+            };
+            return Ok(self.archive.page(&self.file, block, only)?);
         }
         let starts = self.archive.page_starts(&self.file)?;
         let page = |block: u32| {
             let first = starts[block as usize].clone();
             Page { first, block, bytes: 0, oldest_version: Timestamp::ZERO }
         };
-        Ok(wire::encode(&self.pages.clone().map(page).collect::<Vec<_>>()).into())
+        let mut pages = self.pages.clone();
+        if let Reading::Key(key) = &self.reading {
+            let own = &starts[pages.start as usize..pages.end as usize];
+            let first = own.partition_point(|start| start.key < *key).saturating_sub(1);
+            let end = own.partition_point(|start| start.key <= *key).max(1).min(own.len());
+            pages = pages.start + first as u32..pages.start + end as u32;
+        }
+        Ok(wire::encode(&pages.map(page).collect::<Vec<_>>()).into())
     }
 }
 
@@ -61,29 +84,20 @@ impl View {
         self.archive.as_ref().ok_or(Error::NeedsArchive)
     }
 
-    /// A file's history or its checkpoint. Nothing is read yet.
-    fn run_of(&self, file: &Arc<ArchiveFile>, kind: Kind) -> Result<Arc<Run>> {
-        self.run_reading_ahead(file, kind, 1)
-    }
-
     /// A file's history, for a reader that wants many of its pages.
     pub fn whole_history_of(&self, file: &Arc<ArchiveFile>) -> Result<Arc<Run>> {
-        self.run_reading_ahead(file, Kind::History, READ_AHEAD_PAGES as u32)
+        self.run_of(file, Kind::History, Reading::Pages(READ_AHEAD_PAGES as u32))
     }
 
-    fn run_reading_ahead(
-        &self,
-        file: &Arc<ArchiveFile>,
-        kind: Kind,
-        ahead: u32,
-    ) -> Result<Arc<Run>> {
+    /// A file's history or its checkpoint. Nothing is read yet.
+    fn run_of(&self, file: &Arc<ArchiveFile>, kind: Kind, reading: Reading) -> Result<Arc<Run>> {
         let ArchiveFile { slice, history_pages, checkpoint_pages, .. } = &**file;
         let (pages, oldest) = match kind {
             Kind::Checkpoint => (*history_pages..history_pages + checkpoint_pages, Timestamp::ZERO),
             _ => (0..*history_pages, slice.after.next()),
         };
         let (archive, file) = (Arc::clone(self.archive()?), Arc::clone(file));
-        let table = Table::archived(ArchivedBlocks { archive, file, pages, ahead });
+        let table = Table::archived(ArchivedBlocks { archive, file, pages, reading });
         Ok(Run::archived(table, kind, slice.span.start.clone(), oldest..=slice.through))
     }
 
@@ -96,7 +110,8 @@ impl View {
                     slice.after < moment && moment <= slice.through && slice.span.contains_key(key)
                 });
                 for file in files {
-                    if let Some(record) = record_in(&*self.run_of(file, Kind::History)?, key)? {
+                    let run = self.run_of(file, Kind::History, Reading::Key(key.clone()))?;
+                    if let Some(record) = record_in(&run, key)? {
                         reached("record found in the archive");
                         return Ok(Some(record));
                     }
@@ -168,20 +183,30 @@ impl View {
             let (start, through) = (&file.slice.span.start, file.slice.through);
             Reverse(if start.key == row.start.key { start.at.min(through) } else { through })
         });
-        for file in files {
+        files.retain(|file| file.slice.through > above);
+        let run_of = |file, kind| self.run_of(file, kind, Reading::Key(row.start.key.clone()));
+        // Each file that does not finish the read doubles how many are fetched at once.
+        let (mut fetched, mut at_once) = (0, 1);
+        for (place, file) in files.iter().enumerate() {
             let slice = &file.slice;
-            if slice.after >= part.start.at || slice.through <= above {
+            if slice.after >= part.start.at {
                 continue;
             }
             let has_row = whole_rows(&slice.span).is_some_and(|it| it.contains(&row.start));
             if has_row && file.checkpoint_pages > 0 && slice.through <= part.start.at {
-                let (checkpoint, mut head) = ([self.run_of(&file, Kind::Checkpoint)?], Vec::new());
+                let (checkpoint, mut head) = ([run_of(file, Kind::Checkpoint)?], Vec::new());
                 versions_in(&checkpoint, &row, 0, Timestamp::ZERO, 1, &mut head)?;
                 part.start.at = head.pop().map_or(Timestamp::ZERO, |head| head.head.written);
             }
             if slice.after < part.start.at {
                 reached("versions read from the archive");
-                let history = [self.run_of(&file, Kind::History)?];
+                if place >= fetched {
+                    fetched = files.len().min(place + at_once);
+                    at_once = READ_AHEAD_FILES.min(2 * at_once);
+                    let ahead = Vec::from_iter(files[place..fetched].iter().map(Arc::as_ref));
+                    self.archive()?.read_row_ahead(&ahead, &part.start)?;
+                }
+                let history = [run_of(file, Kind::History)?];
                 versions_in(&history, &part, 0, above, limit, &mut found)?;
                 let oldest = found.last().map_or(Timestamp::MAX, |it| it.head.written.previous());
                 part.start.at = part.start.at.min(oldest);
@@ -312,7 +337,7 @@ impl View {
     ) -> Result<()> {
         let ahead = (READ_AHEAD_PAGES / chosen.len().max(1)) as u32;
         for (file, kind) in chosen {
-            runs.push(self.run_reading_ahead(file, *kind, ahead)?);
+            runs.push(self.run_of(file, *kind, Reading::Pages(ahead))?);
         }
         Ok(())
     }
