@@ -52,6 +52,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [the-tail.md](the-tail.md): overload, collapse, and admission control
 - [admission.md](admission.md): one admission control, with a bulkhead for each account
 - [stalls.md](stalls.md): what stopped long runs for seconds
+- [one-round-of-syncs.md](one-round-of-syncs.md): telling a torn write from damage, with no second round
 - [one-thread.md](one-thread.md): getting more from the node's thread
 - [tenure-threads.md](tenure-threads.md): sharing a node's work among threads, rather than running two nodes in each zone
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation

@@ -46,6 +46,8 @@ So is one that cannot be opened even after a salvage. It is kept whole.
 Neither the mirror nor the marker was synced. After a power cut, damage to the log's last synced batch therefore left the very bytes that a torn write leaves, and the batch
 was dropped. With that damage on the three holders of a payment, the cluster served the balance from before it. So it did if the marker was damaged together with both copies of the log's end.
 
+The fix below has since become the rare path: most writes take [one round](one-round-of-syncs.md).
+
 A write now has two rounds of syncs before it is acknowledged (`crates/io/storage-disk/src/sync_marker.rs`). The first is of the log and its mirror, in parallel. The second is of the
 marker, which now has two files, also in parallel. The mirror repairs, and the marker proves:
 
@@ -95,6 +97,7 @@ a log's creation leaves it empty. If the next start is also the upgrade, it take
 ## Tried and failed
 
 One round of syncs cannot do, however many files it has. A power cut amid the round can leave any part of it unwritten, so whatever damage leaves, a torn write can leave too.
+(That was [wrong](one-round-of-syncs.md): a torn write leaves only old sectors.)
 A synced marker alone would have been proof, but one bad bit in the last batch on each of three nodes would then have stopped the cluster.
 
 A search for the next sound batch would also find one that a user had put in a value, in a torn entry or in what a reused file held before. So each appended batch has the log's random secret.

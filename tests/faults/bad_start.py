@@ -36,7 +36,12 @@ def spoil(node):
     path = max(glob.glob(f"{lab.dir}/data/node{node}/{sys.argv[1]}"))
     os.link(path, f"{lab.dir}/inode-{node}")  # So that no other file gets the inode.
     with open(path, "rb") as file:
-        place = len(file.read().rstrip(b"\0")) - 1
+        contents = file.read()
+    place = len(contents.rstrip(b"\0")) - 1
+    if path.endswith(".raftlog"):  # An end mark and filler follow the last batch.
+        place = 68
+        while contents[place + 1] == 0:
+            place += int.from_bytes(contents[place + 1:place + 8], "big")
     return {**os.environ, "LD_PRELOAD": f"{lab.dir}/bad.so", "BAD_INODE": str(os.stat(path).st_ino), "BAD_PLACE": str(place)}
 
 

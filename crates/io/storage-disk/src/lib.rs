@@ -10,8 +10,8 @@
 //! Each needs a folder to itself, and refuses a folder that is marked with another format.
 //!
 //! Everything that is read is checked against a checksum, and damage is reported as
-//! [`Corrupt`](tally_storage::Error::Corrupt). `sync_marker` tells a torn write, which is harmless,
-//! from the loss of synced data. What passes its checksum and does not decode is an
+//! [`Corrupt`](tally_storage::Error::Corrupt). `log/tail.rs` and `sync_marker` tell a torn write,
+//! which is harmless, from the loss of synced data. What passes its checksum and does not decode is an
 //! [`UnknownFormat`](tally_storage::Error::UnknownFormat). Opening a folder writes to it, so
 //! [`DiskLog::peek`] and [`DiskEngine::peek`] let its owner find that out first.
 //!

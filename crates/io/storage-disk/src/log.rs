@@ -2,7 +2,7 @@
 //!
 //! Each call to `write` is one raft-engine batch: the entries, the [`LogMetadata`] of each range
 //! that changed, and a [`BatchTrailer`] that covers all ranges. raft-engine recovers whatever it
-//! can read. The trailer and the [`SyncMarker`] then show whether that was everything. Before
+//! can read. The trailer and the [`tail`] then show whether that was everything. Before
 //! that, each file is repaired from its [`mirror`]. A log that still cannot be opened is left as it
 //! is, for [`salvage`] to copy.
 //!
@@ -15,8 +15,12 @@ mod files;
 mod metadata;
 mod mirror;
 mod salvage;
+mod space;
+mod tail;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+pub mod torn_sectors;
 
 use std::{
     fs::File,
@@ -36,7 +40,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{Entry, Error, Log, LogWrite, Result, StoredLog};
 use tally_types::{Map, RangeId, wire};
 
-use self::{file::Disk, files::Files, metadata::LogMetadata};
+use self::{file::Disk, files::Files, metadata::LogMetadata, tail::Tail};
 use crate::{format, io_error, sync_marker::SyncMarker};
 
 const FORMAT: &str = "tallydb log 1";
@@ -65,8 +69,8 @@ impl Default for LogOptions {
 }
 
 /// A [`Log`] on disk. It syncs every call that appends entries, so changes that are to share a sync
-/// (group commit) must come in one call. That takes two rounds: the file and its mirror, and then
-/// the sync marker.
+/// (group commit) must come in one call. That nearly always takes one round, of the file and
+/// its mirror.
 ///
 /// A thread must not read from two logs: raft-engine remembers the last block that each thread read
 /// by its file number and offset alone.
@@ -88,7 +92,6 @@ struct Writer {
     /// Each range's metadata, and its hash.
     ranges: Map<u64, (LogMetadata, u64)>,
     trailer: BatchTrailer,
-    sync_marker: SyncMarker,
     batch: LogBatch,
     purge: Option<JoinHandle<Result<()>>>,
     purge_every: u64,
@@ -120,7 +123,9 @@ impl MessageExt for Entries {
 impl DiskLog {
     /// Opens the log in `dir`, or starts one if that is missing or empty.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
-        Self::open_with(dir, LogOptions::default())
+        // Replicas log the same bytes. A size of their own keeps them from all changing files at once.
+        let file_bytes = LogOptions::default().file_bytes - (rand::random_range(0..128) << 16);
+        Self::open_with(dir, LogOptions { file_bytes })
     }
 
     /// As [`open`](Self::open), with other settings.
@@ -130,26 +135,31 @@ impl DiskLog {
 
     fn open_on(disk: Disk, dir: &Path, options: LogOptions) -> Result<Self> {
         format::check_or_mark(dir, FORMAT)?;
-        let (sync_marker, synced) = SyncMarker::open(dir)?;
-        let synced = synced.map_or_else(|| salvage::check_empty(dir).map(|()| 0), Ok)?;
+        let (marker, marked) = SyncMarker::open(dir)?;
+        let synced = match marked {
+            Some(marked) => salvage::find_last_synced(dir, &marked)?,
+            None => salvage::check_empty(dir).map(|()| Some(0))?,
+        };
+        let synced = synced.ok_or_else(|| Error::Corrupt("the log has lost its end".into()))?;
         salvage::check_ends(dir, synced)?;
-        let store = Store::open(disk, dir, options)?;
+        let tail = Tail::new(dir, options.file_bytes, marker, synced);
+        let store = Store::open(disk, tail, dir, options)?;
         let trailer = store.engine.get(TRAILER_GROUP, KEY).map(|trailer| wire::decode(&trailer));
         let first = BatchTrailer { secret: rand::random(), ..BatchTrailer::default() };
         let mut writer = Writer {
             ranges: Map::default(),
             trailer: trailer.transpose()?.unwrap_or(first),
-            sync_marker,
             batch: LogBatch::default(),
             purge: None,
             purge_every: FILES_PER_PURGE * options.file_bytes,
             written_since_purge: 0,
         };
         writer.load(&store.engine, synced)?;
+        // A log with a batch and no marker is a damaged one, so the marker comes first.
+        store.files.tail.lock().close().map_err(io_error)?;
+        tail::reset_space(dir).map_err(io_error)?;
         files::delete_forgotten(dir).map_err(io_error)?;
         files::reset_mirrors(dir).map_err(io_error)?;
-        // A log with a batch and no marker is a damaged one, so the marker comes first.
-        writer.sync_marker.record(synced)?;
         // The files may be new, or the last process may have failed to sync their names.
         File::open(dir).and_then(|dir| dir.sync_all()).map_err(io_error)?;
         let log = Self { store: Arc::new(store), writer: Mutex::new(writer) };
@@ -189,7 +199,7 @@ impl DiskLog {
 }
 
 impl Store {
-    fn open(disk: Disk, dir: &Path, options: LogOptions) -> Result<Self> {
+    fn open(disk: Disk, tail: Tail, dir: &Path, options: LogOptions) -> Result<Self> {
         let name = dir.to_str().ok_or_else(|| Error::Io(format!("{dir:?} is not UTF-8")))?;
         let config = Config {
             dir: name.into(),
@@ -198,7 +208,7 @@ impl Store {
             purge_threshold: ReadableSize(8 * options.file_bytes),
             ..Config::default()
         };
-        let files = Arc::new(Files::new(dir, options.file_bytes, disk).map_err(io_error)?);
+        let files = Arc::new(Files::new(dir, options.file_bytes, disk, tail).map_err(io_error)?);
         let open = || Engine::open_with_file_system(config, Arc::clone(&files));
         // raft-engine meets some damage, such as a gap in a range's entries, with a panic.
         RECOVERING.fetch_add(1, SeqCst);
@@ -317,7 +327,7 @@ impl Log for DiskLog {
             self.store.files.keep_a_spare();
         }
         if sync {
-            writer.sync_marker.record(writer.trailer.number)?;
+            self.store.files.tail.lock().commit(writer.trailer.number).map_err(io_error)?;
         }
         if purge_due {
             let store = Arc::clone(&self.store);

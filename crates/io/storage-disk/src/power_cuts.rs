@@ -44,7 +44,7 @@ pub fn note_sync(file: &File) {
     }
 }
 
-fn temporary() -> TempDir {
+pub fn temporary() -> TempDir {
     TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap()
 }
 

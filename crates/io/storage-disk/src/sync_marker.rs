@@ -10,7 +10,9 @@
 //!
 //! The marker is never ahead of what was synced, nor behind what was acknowledged. So a store that
 //! recovers to a lower count has been damaged, and whatever lies beyond the count may be dropped.
-//! One round of syncs could not show that: a power cut amid it can leave any part of it unwritten.
+//!
+//! That takes two rounds of syncs, which the log cannot afford for each write. So its marker can have
+//! a *sequel*, which says where to look for what has been acknowledged since the count.
 
 use std::{
     fs::{self, File},
@@ -30,16 +32,33 @@ use crate::{
 /// Each is enough by itself.
 const FILES: [&str; 2] = ["SYNCED", "SYNCED.copy"];
 
+/// A file has its count twice and then its sequel twice, each with a checksum, so that one bad bit
+/// costs nothing. All of that lies in one sector.
+const COUNT_BYTES: usize = 16;
+/// Set in a stored count if the sequel goes with it.
+const HAS_SEQUEL: u64 = 1 << 63;
+
+/// What a marker says.
+#[derive(Clone, Debug, Default)]
+pub struct Marked {
+    /// So many syncs have completed.
+    pub count: u64,
+    /// If more may have been acknowledged, what the store needs to find them. Its length is fixed.
+    pub sequel: Option<Vec<u8>>,
+}
+
 /// The marker's files, in a store's folder.
 pub struct SyncMarker([Arc<File>; 2]);
 
 impl SyncMarker {
-    /// Also returns the last count that reached the disk, unless both files are damaged or missing.
-    pub fn open(dir: &Path) -> Result<(Self, Option<u64>)> {
+    /// Also returns the last that reached the disk, unless both files are damaged or missing.
+    pub fn open(dir: &Path) -> Result<(Self, Option<Marked>)> {
         let paths = FILES.map(|name| dir.join(name));
-        let counts = paths.each_ref().map(|path| read_count(path).or_else(|_| read_count(path)));
-        let synced = counts.iter().flatten().flatten().copied().max();
-        let open = |path: &Path, count: io::Result<Option<u64>>| {
+        let counts = paths.each_ref().map(|path| read(path).or_else(|_| read(path)));
+        // A count may lose its sequel, and never gains one.
+        let found = counts.iter().flatten().flatten();
+        let synced = found.max_by_key(|it| (it.count, it.sequel.is_none())).cloned();
+        let open = |path: &Path, count: io::Result<Option<Marked>>| {
             match count {
                 Ok(Some(_)) => {}
                 // The next start may be able to read it.
@@ -55,22 +74,49 @@ impl SyncMarker {
         Ok((Self([first, second].map(Arc::new)), synced))
     }
 
-    /// Makes the count of a sync that has completed durable. Each file has it twice, so that one
-    /// bad bit does not cost the count.
-    pub fn record(&self, synced: u64) -> Result<()> {
-        let bytes = chunk::with_checksum(synced.to_le_bytes().into()).repeat(2);
-        self.0.iter().try_for_each(|file| file.write_all_at(&bytes, 0)).map_err(io_error)?;
+    /// Makes the count of a sync that has completed durable, with no sequel.
+    pub fn record(&self, count: u64) -> io::Result<()> {
+        self.write(&Marked { count, sequel: None })
+    }
+
+    /// Makes `marked` durable.
+    pub fn write(&self, marked: &Marked) -> io::Result<()> {
+        self.0.iter().try_for_each(|file| file.write_all_at(&marked.encode(), 0))?;
         let (first, second) = sync_during(&self.0[0], || sync(&self.0[1]));
-        first.and(second).map_err(io_error)
+        first.and(second)
+    }
+
+    /// Raises the count in one file, for the kernel to write when it likes. The sequel must be the
+    /// one that is durable.
+    pub fn write_unsynced(&self, marked: &Marked) -> io::Result<()> {
+        self.0[0].write_all_at(&marked.encode(), 0)
     }
 }
 
-fn read_count(path: &Path) -> io::Result<Option<u64>> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        bytes => bytes?,
-    };
-    let (first, second) = bytes.split_at(bytes.len() / 2);
-    let count = |copy| chunk::verify_checksum(copy)?.try_into().ok().map(u64::from_le_bytes);
-    Ok(count(first).or_else(|| count(second)))
+impl Marked {
+    fn encode(&self) -> Vec<u8> {
+        let count = self.count | if self.sequel.is_some() { HAS_SEQUEL } else { 0 };
+        let parts = [count.to_le_bytes().into()].into_iter().chain(self.sequel.clone());
+        parts.flat_map(|part| chunk::with_checksum(part).repeat(2)).collect()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (counts, sequels) = bytes.split_at_checked(2 * COUNT_BYTES)?;
+        let count = u64::from_le_bytes(either_copy(counts)?.try_into().ok()?);
+        let sequel =
+            if count & HAS_SEQUEL == 0 { None } else { Some(either_copy(sequels)?.into()) };
+        Some(Self { count: count & !HAS_SEQUEL, sequel })
+    }
+}
+
+fn either_copy(both: &[u8]) -> Option<&[u8]> {
+    let (first, second) = both.split_at(both.len() / 2);
+    chunk::verify_checksum(first).or_else(|| chunk::verify_checksum(second))
+}
+
+fn read(path: &Path) -> io::Result<Option<Marked>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => Ok(Marked::decode(&bytes?)),
+    }
 }

@@ -10,10 +10,15 @@ use std::{
     thread,
 };
 
+#[cfg(test)]
+use crate::log::torn_sectors::watch_sync;
+
 /// Syncs a file's data. Tests of power cuts watch these calls, to know what is on the disk.
 pub fn sync(file: &File) -> Result<()> {
     #[cfg(test)]
     crate::power_cuts::note_sync(file);
+    #[cfg(test)]
+    watch_sync(file)?;
     file.sync_data()
 }
 
@@ -21,6 +26,10 @@ pub fn sync(file: &File) -> Result<()> {
 pub fn sync_during<T>(file: &Arc<File>, work: impl FnOnce() -> T) -> (Result<()>, T) {
     thread_local! {
         static HELPER: Option<Helper> = Helper::start();
+    }
+    #[cfg(test)]
+    if let Err(error) = watch_sync(file) {
+        return (Err(error), work());
     }
     HELPER.with(|helper| {
         let Some(Helper(jobs)) = helper else { return (sync(file), work()) };

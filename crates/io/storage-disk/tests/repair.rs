@@ -113,7 +113,7 @@ fn damage_to_the_header_of_a_file_or_of_a_batch_is_repaired() {
         let dir = TempDir::new().unwrap();
         let log = DiskLog::open(&dir).unwrap();
         let file = dir.path().join(format!("mirror/{:016}.raftlog.copy", 1));
-        let start = file.metadata().unwrap().len() as usize;
+        let start = end_of_batches(&file);
         append(&log, 1, Entry { data: vec![7; bytes].into(), ..entry(1, 1, 0) });
         append(&log, 1, entry(2, 1, 200));
         drop(log);
@@ -132,9 +132,9 @@ fn a_batch_that_a_start_has_dropped_never_comes_back_from_the_mirror() {
     let mirror = dir.path().join(format!("mirror/{:016}.raftlog.copy", 1));
     let log = DiskLog::open(&dir).unwrap();
     append(&log, 1, entry(1, 1, 200));
-    let kept = fs::read(&mirror).unwrap();
+    let (kept, end) = (fs::read(&mirror).unwrap(), end_of_batches(&mirror));
     log.write(&[], false).unwrap();
-    let torn = kept.len()..mirror.metadata().unwrap().len() as usize;
+    let torn = end..end_of_batches(&mirror);
     let vote = HardState { term: 9, ..HardState::default() };
     log.write(&[(RangeId(1), LogWrite::HardState(vote))], false).unwrap();
     drop(log);

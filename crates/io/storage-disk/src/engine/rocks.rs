@@ -61,7 +61,7 @@ impl RocksStore {
         let open = |options: &Options| DB::open_cf_descriptors(options, dir, families());
         let (marker, marked) = SyncMarker::open(dir)?;
         // The log knows the engine's last flush too.
-        let marked = marked.unwrap_or(0);
+        let marked = marked.map_or(0, |marked| marked.count);
         // One failed read does not show that a file is lost.
         let checked = open(&options).or_else(|_| open(&options));
         let (db, lacks_files) = match checked.map_err(engine_error) {
@@ -179,7 +179,7 @@ impl BlockStore for RocksStore {
         *count += 1;
         self.db.put_opt(count.to_be_bytes(), manifest, &unlogged()).map_err(engine_error)?;
         self.flush(self.manifests())?;
-        marker.record(*count)?;
+        marker.record(*count).map_err(io_error)?;
         self.delete_files(self.manifests(), [0; 8], superseded)?;
         self.spares.lock().sync();
         Ok(())

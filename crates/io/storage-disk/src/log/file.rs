@@ -13,10 +13,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use parking_lot::Mutex;
 use raft_engine::env::{Handle, Permission, WriteExt};
 use rustix::fs::{FallocateFlags, fallocate};
 
-use super::mirror::Mirror;
+use super::{mirror::Mirror, tail::Tail};
 use crate::syncs;
 
 /// Larger writes get larger cache pages, which every later sync would have to go over.
@@ -59,12 +60,20 @@ pub struct LogFile {
     disk: Arc<Disk>,
     /// Only a file that batches may be added to has one open.
     pub mirror: Option<Mirror>,
+    /// Only a file that new batches may be appended to has this.
+    pub tail: Option<Arc<Mutex<Tail>>>,
 }
 
 impl LogFile {
     pub fn open(path: &Path, permission: Permission, disk: &Arc<Disk>) -> Result<Self> {
         let file = File::options().read(true).write(permission == Permission::ReadWrite).open(path);
-        Ok(Self { file: file?, path: path.into(), disk: Arc::clone(disk), mirror: None })
+        Ok(Self {
+            file: file?,
+            path: path.into(),
+            disk: Arc::clone(disk),
+            mirror: None,
+            tail: None,
+        })
     }
 
     fn call<T>(&self, call: Call, make: impl FnOnce(&File) -> Result<T>) -> Result<T> {
@@ -81,6 +90,35 @@ impl LogFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
         let written = offset..offset + bytes.len() as u64;
         self.call(Call::Write(written), |file| file.write_all_at(bytes, offset))
+    }
+
+    /// Writes a batch or a header to the file and its mirror.
+    fn append(&self, bytes: &[u8], offset: usize) -> Result<()> {
+        let mut is_mirrored = true;
+        let mut write = |bytes: &[u8], offset: usize| {
+            self.write_at(bytes, offset as u64)?;
+            is_mirrored &= self.mirror.iter().all(|it| it.write_at(bytes, offset as u64).is_ok());
+            Ok(())
+        };
+        let written = match &self.tail {
+            Some(tail) => tail.lock().append(bytes, offset, write),
+            None => write(bytes, offset),
+        };
+        self.note_mirrored(is_mirrored);
+        written
+    }
+
+    fn note_mirrored(&self, is_mirrored: bool) {
+        if let Some(tail) = self.tail.as_ref().filter(|_| !is_mirrored) {
+            tail.lock().note_mirror_failure();
+        }
+    }
+
+    fn cut(&self, length: usize) -> Result<()> {
+        if let Some(tail) = &self.tail {
+            tail.lock().give_up_space()?;
+        }
+        self.file.set_len(length as u64)
     }
 
     /// Makes sure that the disk has what a read of the file gives.
@@ -102,7 +140,7 @@ impl LogFile {
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> Result<()> {
         self.disk.check()?;
-        self.file.set_len(offset as u64)
+        self.cut(offset)
     }
 
     fn file_size(&self) -> Result<usize> {
@@ -111,10 +149,10 @@ impl Handle for LogFile {
 
     fn sync(&self) -> Result<()> {
         let sync = || self.call(Call::Sync, syncs::sync);
-        match &self.mirror {
-            Some(mirror) => mirror.sync_during(sync),
-            None => sync(),
-        }
+        let Some(mirror) = &self.mirror else { return sync() };
+        let (mirrored, synced) = mirror.sync_during(sync);
+        self.note_mirrored(mirrored.is_ok());
+        synced
     }
 }
 
@@ -149,10 +187,7 @@ impl Read for Place {
 
 impl Write for Place {
     fn write(&mut self, bytes: &[u8]) -> Result<usize> {
-        self.file.write_at(bytes, self.offset)?;
-        if let Some(mirror) = &self.file.mirror {
-            mirror.write_at(bytes, self.offset);
-        }
+        self.file.append(bytes, self.offset as usize)?;
         self.offset += bytes.len() as u64;
         // Recovery checks the entries of the last batch only, and a purge would write many before
         // it synced. A torn copy could then take the place of sound entries.
@@ -177,7 +212,7 @@ impl Seek for Place {
 
 impl WriteExt for Place {
     fn truncate(&mut self, offset: usize) -> Result<()> {
-        self.file.file.set_len(offset as u64)?;
+        self.file.cut(offset)?;
         self.offset = offset as u64;
         Ok(())
     }

@@ -2,12 +2,13 @@
 //!
 //! Appending to a new file allocates disk blocks and cache pages, which made a sync three times as
 //! slow, and at times took most of a second. raft-engine reuses old files, but only once it has
-//! enough of them. Until then another thread fills each new file with zeros first.
+//! enough of them. Until then another thread fills each new file and its mirror first.
 
 use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{Error, Result, Write},
+    mem,
     path::{Path, PathBuf},
     sync::Arc,
     thread::{self, JoinHandle},
@@ -19,28 +20,33 @@ use raft_engine::env::{FileSystem, Permission};
 use super::{
     file::{Disk, LogFile, Place, WRITE_BYTES},
     mirror::{self, Mirror},
+    space::{self, Marks, SECTOR, SectorHash},
+    tail::Tail,
 };
 
 const SPARE: &str = "SPARE";
-const ZEROS: [u8; WRITE_BYTES] = [0; _];
 /// So that the log's own syncs never wait for much of the spare.
 const WRITES_PER_SYNC: u64 = 32;
 
 pub struct Files {
     pub disk: Arc<Disk>,
+    pub tail: Arc<Mutex<Tail>>,
+    /// The hashes of the sectors of the file that is about to be opened for reuse.
+    reused: Mutex<Vec<SectorHash>>,
     /// The files that were there at the start, and that recovery has yet to open.
     unopened: Mutex<BTreeSet<PathBuf>>,
     spare: PathBuf,
     file_bytes: u64,
-    filling: Mutex<Option<JoinHandle<Result<()>>>>,
+    filling: Mutex<Option<JoinHandle<Result<Vec<SectorHash>>>>>,
 }
 
 impl Files {
-    pub fn new(dir: &Path, file_bytes: u64, disk: Disk) -> Result<Self> {
+    pub fn new(dir: &Path, file_bytes: u64, disk: Disk, tail: Tail) -> Result<Self> {
         let found = [numbered(dir, ".raftlog")?, numbered(dir, ".rewrite")?].concat();
         let unopened = Mutex::new(found.into_iter().map(|(_, path)| path).collect());
         let (disk, spare) = (Arc::new(disk), dir.join(SPARE));
-        Ok(Self { disk, unopened, spare, file_bytes, filling: Mutex::default() })
+        let (tail, (reused, filling)) = (Arc::new(Mutex::new(tail)), Default::default());
+        Ok(Self { disk, tail, reused, unopened, spare, file_bytes, filling })
     }
 
     /// Recovery passes over a file whose `stat` fails, as if the log ended before it.
@@ -54,14 +60,26 @@ impl Files {
         let mut filling = self.filling.lock();
         if filling.is_none() {
             let (path, bytes) = (self.spare.clone(), self.file_bytes);
-            let work = move || fill(&path, bytes).inspect_err(|_| drop(fs::remove_file(&path)));
+            let work = move || fill(&path, bytes).inspect_err(|_| delete_spare(&path));
             *filling = thread::Builder::new().name("log-spare".into()).spawn(work).ok();
         }
     }
 
-    fn take_spare(&self) -> bool {
-        let finished = self.filling.lock().take_if(|filling| filling.is_finished());
-        finished.is_some_and(|filling| matches!(filling.join(), Ok(Ok(()))))
+    /// The hashes of the spare's sectors, if it is ready.
+    fn take_spare(&self) -> Option<Vec<SectorHash>> {
+        self.filling.lock().take_if(|filling| filling.is_finished())?.join().ok()?.ok()
+    }
+
+    /// Takes the hashes of an old file's sectors, if they are known.
+    fn forget(&self, path: &Path) -> Vec<SectorHash> {
+        number(path, ".raftlog").map_or(Vec::new(), |number| self.tail.lock().forget_file(number))
+    }
+
+    fn reuse_as(&self, from: &Path, to: &Path, hashes: Vec<SectorHash>) -> Result<()> {
+        mirror::rename(from, to)?;
+        fs::rename(from, to)?;
+        *self.reused.lock() = hashes;
+        Ok(())
     }
 }
 
@@ -95,24 +113,35 @@ pub fn delete_forgotten(dir: &Path) -> Result<()> {
     forgotten.try_for_each(|(_, path)| fs::remove_file(path))
 }
 
-fn fill(path: &Path, bytes: u64) -> Result<()> {
+/// Makes a spare and its mirror, and returns the hashes of its sectors.
+fn fill(spare: &Path, bytes: u64) -> Result<Vec<SectorHash>> {
+    // Not zeros, which damage could leave too.
+    let mut filler = Vec::new();
+    Marks::random(0).put_filler(0, WRITE_BYTES, &mut filler);
     // After a crash the name may still be a link to a file of the log, which must not be emptied.
-    drop(fs::remove_file(path));
-    let mut file = File::create_new(path)?;
-    for count in 1..=bytes.div_ceil(ZEROS.len() as u64) {
-        file.write_all(&ZEROS)?;
-        if count % WRITES_PER_SYNC == 0 {
-            file.sync_data()?;
+    delete_spare(spare);
+    for path in [spare, &mirror::path_of(spare)] {
+        let mut file = File::create_new(path)?;
+        for count in 1..=bytes.div_ceil(WRITE_BYTES as u64) {
+            file.write_all(&filler)?;
+            if count % WRITES_PER_SYNC == 0 {
+                file.sync_data()?;
+            }
         }
+        file.sync_all()?;
     }
-    file.sync_all()
+    Ok(vec![space::hash(&filler[..SECTOR]); bytes as usize / SECTOR])
+}
+
+fn delete_spare(spare: &Path) {
+    drop((fs::remove_file(spare), mirror::delete(spare)));
 }
 
 impl Drop for Files {
     fn drop(&mut self) {
-        // Left running, it could write zeros into a file that a successor has put to use.
+        // Left running, it could write into a file that a successor has put to use.
         drop(self.filling.get_mut().take().map(JoinHandle::join));
-        drop(fs::remove_file(&self.spare));
+        delete_spare(&self.spare);
     }
 }
 
@@ -124,8 +153,8 @@ impl FileSystem for Files {
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<Self::Handle> {
         self.check_all_opened()?;
         let is_appended = path.as_ref().extension().is_some_and(|kind| kind == "raftlog");
-        if is_appended && self.take_spare() {
-            fs::rename(&self.spare, &path)?;
+        if is_appended && let Some(hashes) = self.take_spare() {
+            self.reuse_as(&self.spare, path.as_ref(), hashes)?;
         }
         File::options().write(true).create(true).truncate(false).open(&path)?;
         self.open(path, Permission::ReadWrite)
@@ -133,7 +162,8 @@ impl FileSystem for Files {
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<Self::Handle> {
         let path = path.as_ref();
-        let number = number(path, ".raftlog").or_else(|| number(path, ".rewrite"));
+        let (appended, old) = (number(path, ".raftlog"), mem::take(&mut *self.reused.lock()));
+        let number = appended.or_else(|| number(path, ".rewrite"));
         let is_recovered = self.unopened.lock().remove(path);
         if let Some(number) = number.filter(|_| is_recovered) {
             mirror::repair(path, number)?;
@@ -147,18 +177,22 @@ impl FileSystem for Files {
             }
             file.mirror = Some(Mirror::open(path)?);
             mirror::sync_name(path);
+            if let Some(number) = appended {
+                self.tail.lock().begin_file(number, old);
+                file.tail = Some(Arc::clone(&self.tail));
+            }
         }
         Ok(file)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
+        self.forget(path.as_ref());
         mirror::delete(path.as_ref())?;
         fs::remove_file(path)
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> Result<()> {
-        mirror::delete(from.as_ref())?;
-        fs::rename(from, to)
+        self.reuse_as(from.as_ref(), to.as_ref(), self.forget(from.as_ref()))
     }
 
     fn new_reader(&self, handle: Arc<Self::Handle>) -> Result<Self::Reader> {

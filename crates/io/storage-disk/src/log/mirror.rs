@@ -13,22 +13,17 @@
 use std::{
     fs::{self, File},
     io::{ErrorKind, Result, Write},
-    num::NonZero,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use rustix::fs::{Advice, fadvise};
-
 use super::batch::{BATCH_HEADER, Batch, file_header};
 use crate::syncs;
 
 /// The folder of the mirrors, inside the log's.
 const FOLDER: &str = "mirror";
-/// The kernel is told to write this much at a time, and to drop it from its cache.
-const WRITE_BACK_BYTES: u64 = 256 << 10;
 const SECTOR: usize = 4 << 10;
 
 /// The mirror of a file that is being written.
@@ -42,21 +37,18 @@ impl Mirror {
     }
 
     /// A write that fails leaves a hole, as a power cut may. The log goes on without that copy.
-    pub fn write_at(&self, bytes: &[u8], offset: u64) {
-        drop(self.0.write_all_at(bytes, offset));
-        let whole = (offset + bytes.len() as u64) / WRITE_BACK_BYTES * WRITE_BACK_BYTES;
-        if whole > offset {
-            _ = fadvise(&self.0, 0, NonZero::new(whole), Advice::DontNeed);
-        }
+    pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        self.0.write_all_at(bytes, offset)
     }
 
-    /// Syncs while `work` runs. If that fails, the sync marker still shows a loss of the other copy.
-    pub fn sync_during<T>(&self, work: impl FnOnce() -> T) -> T {
-        syncs::sync_during(&self.0, work).1
+    /// Syncs while `work` runs.
+    pub fn sync_during<T>(&self, work: impl FnOnce() -> T) -> (Result<()>, T) {
+        syncs::sync_during(&self.0, work)
     }
 }
 
-fn path_of(file: &Path) -> PathBuf {
+/// Where a file's mirror is.
+pub fn path_of(file: &Path) -> PathBuf {
     let name = file.file_name().unwrap_or_default();
     file.with_file_name(FOLDER).join(name).with_added_extension("copy")
 }
@@ -93,6 +85,14 @@ pub fn delete(file: &Path) -> Result<()> {
     match fs::remove_file(path_of(file)) {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => Ok(()),
+    }
+}
+
+/// Has a file's mirror follow it to a new name, so that its blocks are reused too.
+pub fn rename(from: &Path, to: &Path) -> Result<()> {
+    match fs::rename(path_of(from), path_of(to)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => delete(to),
+        renamed => renamed,
     }
 }
 

@@ -27,8 +27,13 @@ use super::{
     files,
     metadata::LogMetadata,
     mirror,
+    space::Marks,
+    tail,
 };
-use crate::{io_error, sync_marker::SyncMarker};
+use crate::{
+    io_error,
+    sync_marker::{Marked, SyncMarker},
+};
 
 /// The files that purges have copied old batches to, and those that new batches are appended to.
 const REWRITTEN: &str = ".rewrite";
@@ -116,8 +121,36 @@ pub fn check_empty(dir: &Path) -> Result<()> {
     }
 }
 
+/// The number of the last batch that may have been acknowledged, unless damage has hidden that.
+pub fn find_last_synced(dir: &Path, marked: &Marked) -> Result<Option<u64>> {
+    let Some(sequel) = &marked.sequel else { return Ok(Some(marked.count)) };
+    let unknown = || Error::UnknownFormat("the log's sync marker".into());
+    let space = tail::load_space(dir, Marks::decode(sequel).ok_or_else(unknown)?);
+    let appended = queue(dir, APPENDED)?;
+    let Some(file @ (number, path)) = appended.iter().find(|it| it.0 == space.marks.file) else {
+        return Ok(None);
+    };
+    if path.try_exists().map_err(io_error)? {
+        mirror::repair(path, *number).map_err(io_error)?;
+    }
+    let copies = Copies::read(file)?;
+    let batches = copies.batches(find_secret(&appended)?);
+    let is_unwritten = |at: usize| {
+        let mut both = copies.own.iter().chain([&copies.mirror]);
+        both.any(|bytes| bytes.get(at..).is_some_and(|rest| space.is_unwritten(rest, at)))
+    };
+    // Batches that were never synced can lie beyond a torn one, so the first such place counts.
+    Ok(batches.iter().enumerate().find_map(|(place, batch)| {
+        let next = batches.get(place + 1).filter(|next| next.start == batch.end && next.is_sound);
+        if next.is_some() || !is_unwritten(batch.end) {
+            return None;
+        }
+        trailer_of(batch).map(|trailer| trailer.number).filter(|last| *last >= marked.count)
+    }))
+}
+
 /// Recovery cuts each queue's newest file off at the first bad batch, as if that were torn. This
-/// fails instead if the batch was synced, or if that file has gone. `synced` is the marker's count.
+/// fails instead if the batch was synced, or if that file has gone. `synced` is the last that was.
 pub fn check_ends(dir: &Path, synced: u64) -> Result<()> {
     if let Some((number, path)) = files::numbered(dir, REWRITTEN).map_err(io_error)?.iter().max() {
         let bytes = repair_and_read(path, *number)?;
@@ -199,7 +232,8 @@ pub fn copy(dir: &Path, new: &DiskLog, record: RangeId) -> Result<bool> {
     let secret = find_secret(&appended)?;
     let mut outline = Outline::read(&rewritten, None)?;
     outline.update(Outline::read(&appended, secret)?);
-    let is_whole = SyncMarker::open(dir)?.1.is_some_and(|synced| outline.is_whole(synced));
+    let synced = SyncMarker::open(dir)?.1.map_or(Ok(None), |it| find_last_synced(dir, &it))?;
+    let is_whole = synced.is_some_and(|synced| outline.is_whole(synced));
 
     let logs = outline.ranges.into_iter().map(|(group, it)| (RangeId(group), it.describe()));
     let mut copy = NewLog::new(logs.collect());

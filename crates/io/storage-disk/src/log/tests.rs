@@ -73,7 +73,9 @@ fn a_read_that_fails_at_a_start_fails_the_start_and_loses_nothing() {
 #[test]
 fn a_file_that_recovery_has_overlooked_fails_the_start() {
     let dir = with_an_old_marker();
-    let files = Files::new(dir.path(), OPTIONS.file_bytes, Disk::default()).unwrap();
+    let tail =
+        Tail::new(dir.path(), OPTIONS.file_bytes, SyncMarker::open(dir.path()).unwrap().0, 0);
+    let files = Files::new(dir.path(), OPTIONS.file_bytes, Disk::default(), tail).unwrap();
     let older = files.open(dir.path().join(format!("{:016}.raftlog", 1)), Permission::ReadWrite);
     assert!(files.new_reader(Arc::new(older.unwrap())).is_err());
 }

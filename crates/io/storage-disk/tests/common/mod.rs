@@ -182,3 +182,12 @@ pub fn eventually(mut done: impl FnMut() -> bool) {
         std::thread::sleep(Duration::from_millis(10));
     }
 }
+
+/// Where the batches of a log file end. An end mark and filler may follow them.
+pub fn end_of_batches(file: &Path) -> usize {
+    let (bytes, mut end) = (std::fs::read(file).unwrap(), 69);
+    while let Some(header @ [0, ..]) = bytes[end..].first_chunk::<8>() {
+        end += (u64::from_be_bytes(*header) >> 8) as usize;
+    }
+    end
+}
