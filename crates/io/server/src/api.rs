@@ -31,6 +31,7 @@ use self::{
 use crate::{
     Config,
     access::{Authorizer, Caller},
+    config::Budgets,
     health::Health,
     history::{self, KnownHistory},
     metrics::Metrics,
@@ -67,7 +68,7 @@ impl Api {
     pub fn new(
         gateway: &Client,
         for_feeds: &Client,
-        config: &Config,
+        (config, budgets): (&Config, &Budgets),
         authorizer: Authorizer,
         health: Health,
         metrics: Metrics,
@@ -79,7 +80,7 @@ impl Api {
         let feeds = changes::Feeds::new(for_feeds.with_timeout(timeout), config.feed_bytes());
         let batches = batch::windows(config.weight_under_way());
         let streams = stream::windows(config.weight_under_way());
-        let reads = ReadBudget::new(config.gathered_bytes(), config.stage_bytes());
+        let reads = ReadBudget::new(budgets.gathered.clone(), config.stage_bytes());
         Self {
             authorizer,
             health,

@@ -15,13 +15,11 @@ use axum::{
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tally_types::Overload;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::timeout,
-};
+use tokio::time::timeout;
 
 use crate::{
     access::{Grant, explain},
+    budget::{Budget, Permit},
     proto::Problem,
 };
 
@@ -29,26 +27,21 @@ use crate::{
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// Bodies up to this size are always taken, so that large ones cannot crowd them out.
 pub const SMALL_BODY: usize = 16 << 10;
-/// Permits for the bytes of larger bodies that the process holds at once.
-static LARGE_BODIES: OnceLock<Budget> = OnceLock::new();
+/// The budget for the bytes of larger bodies that the process holds at once.
+static LARGE_BODIES: OnceLock<Arc<Budget>> = OnceLock::new();
 /// About what one item of a body's lists takes once it is decoded.
 const ITEM_BYTES: usize = 48;
 /// This much of a body that no handler read is read all the same, within this time.
 const LEFTOVER_BYTES: usize = 64 << 10;
 const LEFTOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
-struct Budget {
-    bytes: usize,
-    permits: Semaphore,
-}
-
 /// Says how much the large bodies may take together. Call it before any port is served.
-pub fn set_budget(bytes: usize) {
-    assert!(bytes >= 2 * MAX_MESSAGE_BYTES);
-    LARGE_BODIES.get_or_init(|| Budget { bytes, permits: Semaphore::new(bytes) });
+pub fn set_budget(budget: Arc<Budget>) {
+    assert!(budget.limit() >= 2 * MAX_MESSAGE_BYTES);
+    LARGE_BODIES.get_or_init(|| budget);
 }
 
-fn budget() -> &'static Budget {
+fn budget() -> &'static Arc<Budget> {
     LARGE_BODIES.get().expect("it is set at the start")
 }
 
@@ -76,7 +69,7 @@ pub async fn read_leftovers(request: Request, next: Next) -> Response {
 #[derive(Default)]
 pub struct WholeBody {
     pub bytes: Vec<u8>,
-    share: Option<SemaphorePermit<'static>>,
+    share: Option<Permit>,
 }
 
 impl WholeBody {
@@ -121,16 +114,11 @@ impl WholeBody {
 
     /// Counts what decoding this many items will take, as far as one body may.
     pub fn make_room_for(&mut self, items: usize) -> Result<(), Problem> {
-        self.take((items * ITEM_BYTES).min(budget().bytes / 4 * 3 - MAX_MESSAGE_BYTES))
+        self.take((items * ITEM_BYTES).min(budget().limit() / 4 * 3 - MAX_MESSAGE_BYTES))
     }
 
     fn take(&mut self, bytes: usize) -> Result<(), Problem> {
-        let share = budget().permits.try_acquire_many(bytes as u32);
-        let share = share.map_err(|_| Problem::overloaded(Overload::RequestBodies))?;
-        match &mut self.share {
-            Some(held) => held.merge(share),
-            None => self.share = Some(share),
-        }
-        Ok(())
+        let has_room = self.share.get_or_insert_with(|| budget().charge(0)).try_grow(bytes);
+        if has_room { Ok(()) } else { Err(Problem::overloaded(Overload::RequestBodies)) }
     }
 }

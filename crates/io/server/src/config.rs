@@ -1,16 +1,18 @@
 //! A node's settings, from flags, the environment and a TOML file, in that order of precedence.
 
+mod memory;
+
 use std::{fmt, fs, net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::ValueSource};
 use serde::{Deserialize, Serialize};
-use tally_client::grpc::WINDOW_BYTES;
 use tally_directory::Policy;
 use tally_security::{Identity, Subject, TokenHash};
 use tally_types::{Member, NodeId};
 
-use crate::{Faults, LogFormat, inbox::MAX_WAITING_CALLS};
+pub use self::memory::Budgets;
+use crate::{Faults, LogFormat};
 
 /// A node's settings. In a TOML file they have the flags' names, with `_` for `-`.
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -299,98 +301,6 @@ impl Config {
         }
     }
 
-    /// Whether the node has so little memory that it must give up speed to stay within it.
-    pub fn is_small(&self) -> bool {
-        self.memory_mib < 1024
-    }
-
-    /// The share of the memory for the engine and for [`Self::node`]'s cache of rows. The rest is left
-    /// for the log, queues and requests under way. The budgets for reads have floors, so a small
-    /// node's caches take only what those leave.
-    fn cache_bytes(&self) -> usize {
-        /// About what an idle node takes, with its code.
-        const IDLE_BYTES: usize = 64 << 20;
-        const MIN_BYTES: usize = 40 << 20;
-        let memory = self.memory_mib << 20;
-        if self.is_small() {
-            memory.saturating_sub(IDLE_BYTES + self.read_bytes()).max(MIN_BYTES)
-        } else {
-            memory / 8 * 5
-        }
-    }
-
-    /// All the budgets that the answer to a read passes through.
-    fn read_bytes(&self) -> usize {
-        self.transit_bytes() + 3 * self.stage_bytes() + self.gathered_bytes() + self.unsent_bytes()
-    }
-
-    /// The engine's part of the caches.
-    pub(crate) fn engine_bytes(&self) -> usize {
-        self.cache_bytes() / 5 * 3
-    }
-
-    /// The share for what has been read from the archive, out of the rest.
-    pub(crate) fn archive_cache_bytes(&self) -> usize {
-        (self.memory_mib << 20) / 16
-    }
-
-    /// The share for answers that wait for clients, out of that rest too.
-    pub(crate) fn unsent_bytes(&self) -> usize {
-        ((self.memory_mib << 20) / 8).max(32 << 20)
-    }
-
-    /// The most that the connections and open requests of clients with tokens may take.
-    pub(crate) fn connection_bytes(&self) -> usize {
-        ((self.memory_mib << 20) / 4).max(32 << 20)
-    }
-
-    /// The most that large bodies and messages may take, until they are answered.
-    pub(crate) fn body_bytes(&self) -> usize {
-        ((self.memory_mib << 20) / 8).clamp(32 << 20, 128 << 20)
-    }
-
-    /// The most that answers may take on their way from the engine to their sessions.
-    pub(crate) fn transit_bytes(&self) -> usize {
-        ((self.memory_mib << 20) / 32).max(8 << 20)
-    }
-
-    /// The most that answers may take at each later stage: in commit wait, in all gateways' sessions,
-    /// and in the gateway. It has room for the largest read of keys.
-    pub(crate) fn stage_bytes(&self) -> usize {
-        ((self.memory_mib << 20) / 16).max(17 << 20)
-    }
-
-    /// The most that reads may gather before they can answer.
-    pub(crate) fn gathered_bytes(&self) -> usize {
-        ((self.memory_mib << 20) / 16).max(32 << 20)
-    }
-
-    /// The weight of the requests that may be under way at one stage, such as the gateway. This bounds
-    /// only memory, and is as large as memory allows so that requests for a dead range leave room
-    /// for the rest. The nodes' admission control bounds the delay.
-    pub(crate) fn weight_under_way(&self) -> usize {
-        /// A plain transfer takes about a quarter of this, in all its stages together.
-        const BYTES_PER_WEIGHT: usize = 16 << 10;
-        ((self.memory_mib << 20) / BYTES_PER_WEIGHT).clamp(1 << 14, 1 << 17)
-    }
-
-    /// The weight of the calls that may wait for the node's next turn. Further calls wait in their
-    /// sessions.
-    pub(crate) fn inbox_weight(&self) -> usize {
-        ((self.memory_mib << 20) / (32 << 10)).min(MAX_WAITING_CALLS)
-    }
-
-    /// What HTTP/2 may buffer for one connection, of requests that the node is not reading.
-    pub(crate) fn window_bytes(&self) -> u32 {
-        ((self.memory_mib << 20) / 512).clamp(512 << 10, WINDOW_BYTES as usize) as u32
-    }
-
-    /// The share for what the feed's consumers read ahead while they scan, and again for what they
-    /// keep between pages.
-    pub(crate) fn feed_bytes(&self) -> usize {
-        ((self.memory_mib << 20) / 16).clamp(16 << 20, 128 << 20)
-    }
-
     /// What the state machine needs to know.
     pub(crate) fn node(&self) -> tally_node::Config {
         const BYTES_PER_CACHED_ROW: usize = 256;
@@ -570,27 +480,6 @@ mod tests {
             [config.inbox_weight(), limits.queued_reads, limits.engine_reads].map(|it| it >> 10)
         });
         assert_eq!(counts, [[2, 8, 4], [8, 32, 16], [32, 128, 64], [64, 128, 64]]);
-    }
-
-    fn assert_reads_fit_beside_caches(memory_mib: usize) {
-        let config = Config { memory_mib, ..Config::default() };
-        let caches = config.engine_bytes() + config.node().limits.cached_rows * 256;
-        // Not `read_bytes`, which sizes the caches: a budget that it left out would pass unseen.
-        let on_their_way = config.transit_bytes() + 3 * config.stage_bytes();
-        let reads = on_their_way + config.gathered_bytes() + config.unsent_bytes();
-        let fits = caches + reads <= memory_mib << 20;
-        assert!(fits, "the budgets for reads can outgrow the node");
-    }
-
-    #[test]
-    fn a_small_nodes_budgets_for_reads_fit_beside_its_caches() {
-        (256..1024).for_each(assert_reads_fit_beside_caches);
-    }
-
-    #[test]
-    #[should_panic(expected = "the budgets for reads can outgrow the node")]
-    fn known_issue_54_the_smallest_nodes_budgets_for_reads_fit_beside_their_caches() {
-        assert_reads_fit_beside_caches(128);
     }
 
     #[test]

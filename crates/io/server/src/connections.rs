@@ -25,6 +25,7 @@ use tokio::{
 };
 
 use crate::{
+    budget::Budget,
     slots::{Owner, Slot, Slots},
     unsent::{AnswerBudget, Reader},
 };
@@ -78,13 +79,14 @@ pub struct OpenRequest {
 }
 
 impl Connections {
-    /// `bytes` is for the connections that have shown a token. Strangers get half as much again.
-    pub fn new(bytes: usize, answers: Arc<AnswerBudget>) -> Arc<Self> {
+    /// `budget` is for the connections that have shown a token. Strangers get half as much again.
+    pub fn new(budget: Arc<Budget>, answers: Arc<AnswerBudget>) -> Arc<Self> {
+        let max_strangers = budget.limit() / 2 / CONNECTION_BYTES;
         Arc::new(Self {
             answers,
-            budget: Slots::new(bytes),
+            budget: Slots::of(budget),
             strangers_budget: Slots::new(STRANGERS_REQUEST_BYTES),
-            room_for_strangers: Arc::new(Semaphore::new(bytes / 2 / CONNECTION_BYTES)),
+            room_for_strangers: Arc::new(Semaphore::new(max_strangers)),
             strangers: Mutex::default(),
             next_number: 0.into(),
         })
@@ -195,7 +197,8 @@ mod tests {
     const CONNECTIONS: usize = 64;
 
     fn connections() -> Arc<Connections> {
-        Connections::new(CONNECTIONS * CONNECTION_BYTES, AnswerBudget::new(1 << 20, Duration::MAX))
+        let answers = AnswerBudget::new(Budget::new(1 << 20), Duration::MAX);
+        Connections::new(Budget::new(CONNECTIONS * CONNECTION_BYTES), answers)
     }
 
     async fn known(all: &Arc<Connections>, token: &str) -> Option<Arc<Connection>> {

@@ -81,6 +81,7 @@ pub struct Driver {
     /// One message a turn, however many clients it answers. New calls wait while the channel is
     /// behind, and the engine waits while it has too many bytes.
     pub replies: mpsc::UnboundedSender<TurnsReplies>,
+    pub transit: Arc<Transit>,
 }
 
 /// A node's settings, with what its copy guard and its boot token say of its store.
@@ -251,7 +252,7 @@ impl Driver {
         tracing::info!("recovered");
         let (cores, records) = (self.config.member().cores.into(), store.engine().record_filter());
         node.set_executor(Arc::new(TenureThreads::start(cores, records)));
-        let transit = Transit::new(self.config.transit_bytes());
+        let transit = self.transit.clone();
         let (inbox, boot_token) = (self.inbox.clone(), self.boot_token.take());
         let workers = Workers::start(store, boot_token, inbox, transit.clone(), &self.config);
         let mut _paced;

@@ -56,6 +56,7 @@ pub mod advice;
 mod api;
 mod body;
 mod boot_token;
+mod budget;
 mod cluster_args;
 mod config;
 mod connections;

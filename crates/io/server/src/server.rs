@@ -38,6 +38,7 @@ use crate::{
     process, replaced,
     sessions::Sessions,
     store::{DiskHealth, Store},
+    transit::Transit,
     unsent::AnswerBudget,
 };
 
@@ -149,7 +150,8 @@ impl Server {
         boot_token: Option<TokenFile>,
     ) -> anyhow::Result<()> {
         let inbox = Arc::new(Inbox::with_room_for(config.inbox_weight()));
-        let sessions = Sessions::new(inbox.clone(), config.stage_bytes());
+        let budgets = config.budgets();
+        let sessions = Sessions::new(inbox.clone(), budgets.gateways.limit());
         let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
         let peers = Peers::new(
             &config,
@@ -169,10 +171,10 @@ impl Server {
         let authorizer = Authorizer::new(&config);
         tokio::spawn(authorizer.clone().follow(unlimited.clone()));
         let stall_timeout = IDLE_TIMEOUT_FACTOR * config.client_timeout;
-        let budget = AnswerBudget::new(config.unsent_bytes(), stall_timeout);
+        let budget = AnswerBudget::new(budgets.unsent.clone(), stall_timeout);
         tokio::spawn(budget.clone().enforce());
-        let connections = Connections::new(config.connection_bytes(), budget);
-        body::set_budget(config.body_bytes());
+        let connections = Connections::new(budgets.connections.clone(), budget);
+        body::set_budget(budgets.bodies.clone());
         let gate = Gate { authorizer: authorizer.clone(), connections };
         let health = Health::new(
             &config,
@@ -187,7 +189,7 @@ impl Server {
         let api = Arc::new(Api::new(
             &gateway,
             &unlimited,
-            &config,
+            (&config, &budgets),
             authorizer,
             health,
             metrics,
@@ -230,6 +232,7 @@ impl Server {
             peers: peers.clone(),
             gateway,
             replies,
+            transit: Transit::new(budgets.transit),
         }
         .start();
 

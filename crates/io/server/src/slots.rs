@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 
+use crate::budget::{Budget, Permit};
+
 /// A token gets another slot while it has fewer than this many for each that is free.
 const HELD_PER_FREE: usize = 3;
 
@@ -15,31 +17,29 @@ const HELD_PER_FREE: usize = 3;
 pub type Owner = Option<Arc<str>>;
 
 pub struct Slots {
-    capacity: usize,
-    taken: Mutex<Taken>,
-}
-
-#[derive(Default)]
-struct Taken {
-    total: usize,
-    by_token: BTreeMap<Arc<str>, usize>,
+    budget: Arc<Budget>,
+    by_token: Mutex<BTreeMap<Arc<str>, usize>>,
 }
 
 /// Some slots, which are given back when this is dropped.
 pub struct Slot {
     slots: Arc<Slots>,
     owner: Owner,
-    count: usize,
+    permit: Permit,
 }
 
 impl Slots {
     pub fn new(capacity: usize) -> Arc<Self> {
-        Arc::new(Self { capacity, taken: Mutex::default() })
+        Self::of(Budget::new(capacity))
+    }
+
+    pub fn of(budget: Arc<Budget>) -> Arc<Self> {
+        Arc::new(Self { budget, by_token: Mutex::default() })
     }
 
     /// How many are taken.
     pub fn taken(&self) -> usize {
-        self.taken.lock().total
+        self.budget.held()
     }
 
     pub fn take(self: &Arc<Self>, owner: Owner) -> Option<Slot> {
@@ -47,30 +47,27 @@ impl Slots {
     }
 
     pub fn take_many(self: &Arc<Self>, owner: Owner, count: usize) -> Option<Slot> {
-        let mut taken = self.taken.lock();
-        let held = owner.as_ref().and_then(|name| taken.by_token.get(name)).map_or(0, |held| *held);
-        let free = self.capacity - taken.total;
+        let mut by_token = self.by_token.lock();
+        let held = owner.as_ref().and_then(|name| by_token.get(name)).map_or(0, |held| *held);
+        let free = self.budget.room();
         if count > free || held >= free * HELD_PER_FREE {
             return None;
         }
-        taken.total += count;
         if let Some(name) = &owner {
-            taken.by_token.insert(name.clone(), held + count);
+            by_token.insert(name.clone(), held + count);
         }
-        Some(Slot { slots: self.clone(), owner, count })
+        Some(Slot { slots: self.clone(), owner, permit: self.budget.charge(count) })
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let mut taken = self.slots.taken.lock();
-        taken.total -= self.count;
-        if let Some(name) = &self.owner
-            && let Some(held) = taken.by_token.get_mut(name)
-        {
-            *held -= self.count;
+        let Some(name) = &self.owner else { return };
+        let mut by_token = self.slots.by_token.lock();
+        if let Some(held) = by_token.get_mut(name) {
+            *held -= self.permit.amount();
             if *held == 0 {
-                taken.by_token.remove(name);
+                by_token.remove(name);
             }
         }
     }

@@ -13,46 +13,48 @@ use std::sync::Arc;
 use parking_lot::{Condvar, Mutex};
 use tally_storage::Urgency;
 
-/// The budget for answers in transit.
+use crate::budget::{Budget, Permit};
+
+/// The budget for answers in transit, and the threads that wait for it.
 pub struct Transit {
-    limit: usize,
-    held: Mutex<usize>,
+    budget: Arc<Budget>,
+    waiting: Mutex<()>,
     relieved: Condvar,
 }
 
 /// Bytes that count against the budget until this is dropped.
 pub struct InTransit {
     transit: Arc<Transit>,
-    bytes: usize,
+    permit: Option<Permit>,
 }
 
 impl Transit {
-    pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, held: Mutex::new(0), relieved: Condvar::new() })
+    pub fn new(budget: Arc<Budget>) -> Arc<Self> {
+        Arc::new(Self { budget, waiting: Mutex::new(()), relieved: Condvar::new() })
     }
 
     /// Counts bytes, whether or not there is room.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> InTransit {
-        *self.held.lock() += bytes;
-        InTransit { transit: self.clone(), bytes }
+        InTransit { transit: self.clone(), permit: (bytes > 0).then(|| self.budget.charge(bytes)) }
     }
 
     /// Blocks until a query of this urgency may run. The caller must hold no charge.
     pub fn wait_for_room(&self, urgency: Urgency) {
-        let limit = match urgency {
-            Urgency::LookUp => self.limit,
-            Urgency::Past | Urgency::Scan => self.limit / 2,
+        let is_full = |budget: &Budget| match urgency {
+            Urgency::LookUp => budget.room() == 0,
+            Urgency::Past | Urgency::Scan => budget.room() <= budget.held(),
             // The cluster's own queries are few, and sums are small.
-            Urgency::Bulk | Urgency::Audit => return,
+            Urgency::Bulk | Urgency::Audit => false,
         };
-        self.relieved.wait_while(&mut self.held.lock(), |held| *held >= limit);
+        self.relieved.wait_while(&mut self.waiting.lock(), |()| is_full(&self.budget));
     }
 }
 
 impl Drop for InTransit {
     fn drop(&mut self) {
-        if self.bytes > 0 {
-            *self.transit.held.lock() -= self.bytes;
+        if let Some(permit) = self.permit.take() {
+            let _waiting = self.transit.waiting.lock();
+            drop(permit);
             self.transit.relieved.notify_all();
         }
     }

@@ -34,7 +34,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::connections::OpenRequest;
+use crate::{
+    budget::{Budget, Permit},
+    connections::OpenRequest,
+};
 
 /// A connection may hold this many bytes for each that is free.
 const HELD_PER_FREE: usize = 2;
@@ -53,14 +56,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 /// The budget that the ports for clients share.
 pub struct AnswerBudget {
     /// For strangers, and for the connections that have shown a token.
-    pools: [Pool; 2],
+    pools: [Arc<Budget>; 2],
     stall_timeout: Duration,
     readers: Mutex<Vec<Weak<Reader>>>,
-}
-
-struct Pool {
-    limit: usize,
-    held: AtomicUsize,
 }
 
 /// One connection's account.
@@ -87,13 +85,12 @@ struct Progress {
 /// Bytes that count against a [`Reader`] until this is dropped.
 pub struct Charge {
     reader: Arc<Reader>,
-    pool: usize,
-    bytes: usize,
+    permit: Permit,
 }
 
 impl AnswerBudget {
-    pub fn new(bytes: usize, stall_timeout: Duration) -> Arc<Self> {
-        let pools = [STRANGERS_BYTES, bytes].map(|limit| Pool { limit, held: 0.into() });
+    pub fn new(budget: Arc<Budget>, stall_timeout: Duration) -> Arc<Self> {
+        let pools = [Budget::new(STRANGERS_BYTES), budget];
         Arc::new(Self { pools, stall_timeout, readers: Mutex::default() })
     }
 
@@ -132,7 +129,7 @@ impl AnswerBudget {
         let mut totals = [0; 2];
         holders.iter().for_each(|(held, reader)| totals[reader.pool()] += held);
         for (held, reader) in holders {
-            let (total, limit) = (&mut totals[reader.pool()], self.pools[reader.pool()].limit);
+            let (total, limit) = (&mut totals[reader.pool()], self.pools[reader.pool()].limit());
             let (waited, stalled) = reader.delays();
             let is_in_the_way =
                 *total > 2 * limit || (*total > limit / 4 * 3 && waited >= EVICTION_TIMEOUT);
@@ -165,18 +162,16 @@ impl Reader {
     }
 
     fn is_within_share(&self) -> bool {
-        let Pool { limit, held } = &self.budget.pools[self.pool()];
-        self.held.load(Relaxed) < HELD_PER_FREE * limit.saturating_sub(held.load(Relaxed))
+        self.held.load(Relaxed) < HELD_PER_FREE * self.budget.pools[self.pool()].room()
     }
 
     /// Counts an answer, whether or not there is room. None counts for more than half the budget,
     /// so that the largest can still be served, by itself, on the smallest node.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
-        let pool = self.pool();
-        let bytes = bytes.min(self.budget.pools[pool].limit / 2);
-        self.budget.pools[pool].held.fetch_add(bytes, Relaxed);
-        self.held.fetch_add(bytes, Relaxed);
-        Charge { reader: self.clone(), pool, bytes }
+        let pool = &self.budget.pools[self.pool()];
+        let permit = pool.charge(bytes.min(pool.limit() / 2));
+        self.held.fetch_add(permit.amount(), Relaxed);
+        Charge { reader: self.clone(), permit }
     }
 
     /// Counts a message that waits for the client, and notes since when.
@@ -214,8 +209,7 @@ impl Reader {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.reader.budget.pools[self.pool].held.fetch_sub(self.bytes, Relaxed);
-        self.reader.held.fetch_sub(self.bytes, Relaxed);
+        self.reader.held.fetch_sub(self.permit.amount(), Relaxed);
     }
 }
 
@@ -376,7 +370,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn bytes_count_until_the_transport_lets_go_of_them() {
-        let reader = known(&AnswerBudget::new(60 * MIB, STALL_TIMEOUT));
+        let reader = known(&AnswerBudget::new(Budget::new(60 * MIB), STALL_TIMEOUT));
         let mut body = answer(&reader, PIECE_BYTES + 1).unwrap();
         assert_eq!(body.size_hint().exact(), Some(PIECE_BYTES as u64 + 1));
         let pieces = [take_piece(&mut body).await, take_piece(&mut body).await].map(Option::unwrap);
@@ -390,14 +384,14 @@ mod tests {
     /// A gRPC error is a head alone, which must end its stream. Go's gRPC takes no other ending.
     #[tokio::test(start_paused = true)]
     async fn an_empty_body_is_known_to_have_ended_before_it_is_polled() {
-        let reader = known(&AnswerBudget::new(60 * MIB, STALL_TIMEOUT));
+        let reader = known(&AnswerBudget::new(Budget::new(60 * MIB), STALL_TIMEOUT));
         assert!(CountedBody::new(Body::empty(), reader.clone()).is_end_stream());
         assert!(CountedBody::unless_shed(Body::empty(), reader).unwrap().is_end_stream());
     }
 
     #[tokio::test(start_paused = true)]
     async fn slow_readers_get_a_share_and_are_evicted_when_others_need_the_room() {
-        let budget = AnswerBudget::new(60 * MIB, STALL_TIMEOUT);
+        let budget = AnswerBudget::new(Budget::new(60 * MIB), STALL_TIMEOUT);
         let [first, second, honest] = [(); 3].map(|()| known(&budget));
         let mut hoards = vec![hoard(&first)];
         advance(EVICTION_TIMEOUT).await;
@@ -415,16 +409,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn strangers_take_nothing_from_those_who_have_a_token() {
-        let budget = AnswerBudget::new(60 * MIB, STALL_TIMEOUT);
+        let budget = AnswerBudget::new(Budget::new(60 * MIB), STALL_TIMEOUT);
         let strangers = [(); 100].map(|()| budget.reader());
         let _hoards = strangers.each_ref().map(hoard);
-        assert_eq!(budget.pools[0].held.load(Relaxed), STRANGERS_BYTES);
+        assert_eq!(budget.pools[0].held(), STRANGERS_BYTES);
         assert_eq!(hoard(&known(&budget)).len(), 40);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_reader_stays_and_one_that_has_stopped_does_not() {
-        let budget = AnswerBudget::new(60 * MIB, STALL_TIMEOUT);
+        let budget = AnswerBudget::new(Budget::new(60 * MIB), STALL_TIMEOUT);
         let reader = known(&budget);
         let mut body = answer(&reader, MIB).unwrap();
         for _ in 0..10 {

@@ -9,14 +9,12 @@
 //! only an estimate, so it delays a request, and refuses none whose turn comes in time.
 
 use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use tally_client::{Client, Cluster, Expected, History, Session, Via};
 use tally_types::{DataRequest, Failure, Overload, Request, Response, wire};
 use tokio::{
@@ -24,7 +22,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::overloads;
+use crate::{
+    budget::{Budget, Permit},
+    overloads,
+};
 
 /// A request may always gather this much, so that large reads cannot crowd out small ones.
 const FREE_BYTES: usize = 32 << 10;
@@ -33,8 +34,7 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// What all reads may gather together.
 pub struct ReadBudget {
-    limit: usize,
-    held: AtomicUsize,
+    gathered: Arc<Budget>,
     /// A permit for each byte that the reads under way may expect.
     expected: Arc<Semaphore>,
 }
@@ -54,14 +54,15 @@ pub struct Metered<C = Session> {
 /// What one request has gathered. It counts against the budget until this is dropped.
 struct Meter {
     budget: Arc<ReadBudget>,
-    gathered: AtomicUsize,
+    /// The bytes, and the permit for those of them that count.
+    gathered: Mutex<(usize, Option<Permit>)>,
 }
 
 impl ReadBudget {
     /// `expected_bytes` must have room for the largest read of keys.
-    pub fn new(limit: usize, expected_bytes: usize) -> Arc<Self> {
+    pub fn new(gathered: Arc<Budget>, expected_bytes: usize) -> Arc<Self> {
         let expected = Arc::new(Semaphore::new(expected_bytes));
-        Arc::new(Self { limit, held: 0.into(), expected })
+        Arc::new(Self { gathered, expected })
     }
 
     /// `keys` is how many users' keys the request asks for by name.
@@ -72,7 +73,7 @@ impl ReadBudget {
     ) -> Client<Metered<C>> {
         Client::over(Metered {
             gateway,
-            meter: Meter { budget: self.clone(), gathered: 0.into() },
+            meter: Meter { budget: self.clone(), gathered: Mutex::default() },
             first_value: OnceLock::new(),
             more_keys: keys.saturating_sub(1),
             turn: OnceCell::new(),
@@ -81,22 +82,21 @@ impl ReadBudget {
 
     /// No request counts for more than half the budget, so that the largest can be served by itself.
     fn charge_for(&self, gathered: usize) -> usize {
-        gathered.saturating_sub(FREE_BYTES).min(self.limit / 2)
+        gathered.saturating_sub(FREE_BYTES).min(self.gathered.limit() / 2)
     }
 }
 
 impl Meter {
     /// Counts more bytes, and says whether there was room for them.
     fn add(&self, bytes: usize) -> bool {
-        let (budget, before) = (&self.budget, self.gathered.fetch_add(bytes, Relaxed));
-        let more = budget.charge_for(before + bytes) - budget.charge_for(before);
-        more == 0 || budget.held.fetch_add(more, Relaxed) + more <= budget.limit
-    }
-}
-
-impl Drop for Meter {
-    fn drop(&mut self) {
-        self.budget.held.fetch_sub(self.budget.charge_for(*self.gathered.get_mut()), Relaxed);
+        let (gathered, permit) = &mut *self.gathered.lock();
+        *gathered += bytes;
+        let charge = self.budget.charge_for(*gathered);
+        if charge == 0 {
+            return true;
+        }
+        let permit = permit.get_or_insert_with(|| self.budget.gathered.charge(0));
+        permit.try_grow(charge - permit.amount())
     }
 }
 
@@ -203,7 +203,7 @@ mod tests {
     /// Has a small node read the large key and 255 others, 24 times at once.
     async fn read_at_once(latency: Duration) -> Vec<Result<(), Error>> {
         let config = Config { memory_mib: 256, ..Config::default() };
-        let budget = ReadBudget::new(config.gathered_bytes(), config.stage_bytes());
+        let budget = ReadBudget::new(config.budgets().gathered, config.stage_bytes());
         let mut keys = vec![b"small".to_vec(); 256];
         keys[0] = b"large".to_vec();
         join_all((0..24).map(async |_| {
@@ -229,15 +229,15 @@ mod tests {
 
     #[test]
     fn large_reads_are_held_to_the_budget_and_small_ones_pass() {
-        let budget = ReadBudget::new(32 * MIB, 0);
+        let budget = ReadBudget::new(Budget::new(32 * MIB), 0);
         let [first, second, third, small] =
-            [(); 4].map(|()| Meter { budget: budget.clone(), gathered: 0.into() });
+            [(); 4].map(|()| Meter { budget: budget.clone(), gathered: Mutex::default() });
         assert!(first.add(100 * MIB) && second.add(15 * MIB));
         assert!(third.add(MIB) && !third.add(MIB));
         assert!(small.add(FREE_BYTES));
         drop(third);
         assert!(second.add(MIB));
         drop((first, second, small));
-        assert_eq!(budget.held.load(Relaxed), 0);
+        assert_eq!(budget.gathered.held(), 0);
     }
 }

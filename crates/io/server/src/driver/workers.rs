@@ -307,8 +307,8 @@ mod tests {
     /// only ends such a turn, and no result depends on its length.
     #[test]
     fn the_answers_on_their_way_from_the_engine_fit_the_budget_and_look_ups_pass_them() {
-        let budget = Config { memory_mib: 256, ..Config::default() }.transit_bytes();
-        let (transit, inbox) = (Transit::new(budget), Arc::new(Inbox::new()));
+        let budget = Config { memory_mib: 256, ..Config::default() }.budgets().transit;
+        let (transit, inbox) = (Transit::new(budget.clone()), Arc::new(Inbox::new()));
         let read = Query::HeadAt { key: Key::new(b"large"), at: Timestamp::MAX };
         thread::spawn({
             let (transit, inbox) = (transit.clone(), inbox.clone());
@@ -325,7 +325,10 @@ mod tests {
                     held += answers.iter().map(|(_, answer)| answer.bytes_read()).sum::<usize>();
                 }
                 turn.push(batch);
-                assert!(held <= budget / 2 + MAX_GATHERED_BYTES, "{held} bytes are on their way");
+                assert!(
+                    held <= budget.limit() / 2 + MAX_GATHERED_BYTES,
+                    "{held} bytes are on their way"
+                );
             }
             let look_up = vec![(0, Query::Head(Key::new(b"account")))];
             answer_all(look_up, largest, &transit, &Inbox::new());

@@ -163,12 +163,13 @@ mod tests {
     use futures::stream;
 
     use super::*;
+    use crate::budget::Budget;
     use crate::unsent::AnswerBudget;
 
     fn in_chunks(bytes: &[u8], size: usize) -> SessionBody {
         let chunks = Vec::from_iter(bytes.chunks(size).map(|it| Ok::<_, Infallible>(it.to_vec())));
         let chunks = Body::from_stream(stream::iter(chunks)).into_data_stream();
-        let reader = AnswerBudget::new(1 << 20, Duration::MAX).reader();
+        let reader = AnswerBudget::new(Budget::new(1 << 20), Duration::MAX).reader();
         SessionBody { chunks, rest: Bytes::new(), reader }
     }
 

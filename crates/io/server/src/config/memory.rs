@@ -1,0 +1,159 @@
+//! How a node divides `memory_mib`.
+//!
+//! ```text
+//! memory ─┬─ caches: the engine's, the rows', the archive's
+//!         ├─ answers in commit wait, and in the gateway, which count their own bytes
+//!         └─ clients ─┬─ connections and open requests
+//!                     ├─ large bodies
+//!                     └─ answers: in transit, in gateways' sessions, gathered, unsent
+//! ```
+
+use std::sync::Arc;
+
+use tally_client::grpc::WINDOW_BYTES;
+
+use super::Config;
+use crate::{budget::Budget, inbox::MAX_WAITING_CALLS};
+
+const MIB: usize = 1 << 20;
+/// About what an idle node takes, with its code.
+const IDLE_BYTES: usize = 64 * MIB;
+const MIN_CACHE_BYTES: usize = 40 * MIB;
+/// This has room for the largest request, or the largest read, by itself.
+const MIN_CLIENT_BYTES: usize = 54 * MIB;
+
+/// The budgets, in bytes, for what clients can make a node keep. They have one parent.
+pub struct Budgets {
+    /// The connections and open requests of clients with tokens.
+    pub connections: Arc<Budget>,
+    /// Large bodies and messages, until they are answered.
+    pub bodies: Arc<Budget>,
+    /// Answers on their way from the engine to their sessions.
+    pub transit: Arc<Budget>,
+    /// Answers in all gateways' sessions.
+    pub gateways: Arc<Budget>,
+    /// What reads gather before they can answer.
+    pub gathered: Arc<Budget>,
+    /// Answers that wait for clients.
+    pub unsent: Arc<Budget>,
+}
+
+impl Config {
+    /// Whether the node has so little memory that it must give up speed to stay within it.
+    pub fn is_small(&self) -> bool {
+        self.memory_mib < 1024
+    }
+
+    fn memory(&self) -> usize {
+        self.memory_mib * MIB
+    }
+
+    /// Makes the budgets. A node has one set.
+    pub(crate) fn budgets(&self) -> Budgets {
+        let (all, memory) = (Budget::new(self.client_bytes()), self.memory());
+        Budgets {
+            connections: all.child((memory / 4).max(32 * MIB)),
+            bodies: all.child((memory / 8).clamp(32 * MIB, 128 * MIB)),
+            transit: all.child((memory / 32).max(8 * MIB)),
+            gateways: all.child(self.stage_bytes()),
+            gathered: all.child((memory / 16).max(32 * MIB)),
+            unsent: all.child((memory / 8).max(32 * MIB)),
+        }
+    }
+
+    /// What those may hold together.
+    fn client_bytes(&self) -> usize {
+        (self.memory() / 16 * 5).max(self.memory() / 4 + 22 * MIB).max(MIN_CLIENT_BYTES)
+    }
+
+    /// The most that answers may take in commit wait, in all gateways' sessions, and in the gateway. It
+    /// has room for the largest read of keys.
+    pub(crate) fn stage_bytes(&self) -> usize {
+        (self.memory() / 16).max(17 * MIB)
+    }
+
+    /// The share for the engine and the cache of rows. A small node's is only what the rest leaves.
+    pub(super) fn cache_bytes(&self) -> usize {
+        if !self.is_small() {
+            return self.memory() / 8 * 5;
+        }
+        let rest = IDLE_BYTES + self.client_bytes() + 2 * self.stage_bytes();
+        self.memory().saturating_sub(rest).max(MIN_CACHE_BYTES)
+    }
+
+    /// The engine's part of that.
+    pub(crate) fn engine_bytes(&self) -> usize {
+        self.cache_bytes() / 5 * 3
+    }
+
+    /// The share for what has been read from the archive.
+    pub(crate) fn archive_cache_bytes(&self) -> usize {
+        self.memory() / 16
+    }
+
+    /// The weight of the requests that may be under way at one stage, such as the gateway. This bounds
+    /// only memory, and is as large as memory allows so that requests for a dead range leave room
+    /// for the rest. The nodes' admission control bounds the delay.
+    pub(crate) fn weight_under_way(&self) -> usize {
+        /// A plain transfer takes about a quarter of this, in all its stages together.
+        const BYTES_PER_WEIGHT: usize = 16 << 10;
+        (self.memory() / BYTES_PER_WEIGHT).clamp(1 << 14, 1 << 17)
+    }
+
+    /// The weight of the calls that may wait for the node's next turn. Further calls wait in their
+    /// sessions.
+    pub(crate) fn inbox_weight(&self) -> usize {
+        (self.memory() / (32 << 10)).min(MAX_WAITING_CALLS)
+    }
+
+    /// What HTTP/2 may buffer for one connection, of requests that the node is not reading.
+    pub(crate) fn window_bytes(&self) -> u32 {
+        (self.memory() / 512).clamp(512 << 10, WINDOW_BYTES as usize) as u32
+    }
+
+    /// The share for what the feed's consumers read ahead while they scan, and again for what they
+    /// keep between pages.
+    pub(crate) fn feed_bytes(&self) -> usize {
+        (self.memory() / 16).clamp(16 << 20, 128 << 20)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn all(config: &Config) -> [Arc<Budget>; 6] {
+        let Budgets { connections, bodies, transit, gateways, gathered, unsent } = config.budgets();
+        [connections, bodies, transit, gateways, gathered, unsent]
+    }
+
+    /// The bytes in the caches and in every budget, once all are full.
+    fn most_held(memory_mib: usize) -> usize {
+        let config = Config { memory_mib, ..Config::default() };
+        let limits = config.node().limits;
+        let permits = all(&config).map(|budget| budget.charge(budget.room()));
+        let for_clients: usize = permits.iter().map(|permit| permit.amount()).sum();
+        let caches = config.engine_bytes() + limits.cached_rows * 256;
+        caches + for_clients + limits.commit_wait_bytes + config.stage_bytes()
+    }
+
+    #[test]
+    fn a_small_nodes_budgets_fit_beside_its_caches() {
+        (128..1024).for_each(|mib| assert!(most_held(mib) <= mib * MIB, "{mib} MiB"));
+    }
+
+    #[test]
+    fn a_large_nodes_budgets_leave_most_of_its_spare_fifth() {
+        for mib in [1024, 4096, 65_536] {
+            assert!(most_held(mib) <= mib * MIB / 100 * 107, "{mib} MiB");
+        }
+    }
+
+    #[test]
+    fn each_budget_by_itself_can_reach_its_limit() {
+        for memory_mib in [64, 128, 200, 256, 512, 1024, 4096] {
+            let budgets = all(&Config { memory_mib, ..Config::default() });
+            assert!(budgets.iter().all(|it| it.room() == it.limit()), "{memory_mib} MiB");
+        }
+    }
+}
