@@ -285,6 +285,9 @@ impl Node {
         }
         self.admit_queued_calls();
         self.release_calls();
+        for range in self.host.checks.take_answered() {
+            self.replicas.touch(range);
+        }
         self.work();
         if self.propose() {
             self.work();
@@ -296,6 +299,9 @@ impl Node {
 
         self.log_blocks();
         self.send_raft_messages();
+        for (peer, ask) in self.host.checks.begin_round(self.host.id, now.uptime) {
+            self.outbox.to(peer).checks.push(ask);
+        }
         self.review_load();
         let Outgoing { mut frames, replies, bytes_read } =
             self.outbox.take(now.uptime, self.cadence.horizon());
@@ -428,6 +434,11 @@ impl Node {
                 .heartbeat_responses
                 .into_iter()
                 .for_each(|coalesced| self.receive_heartbeat_response(sender, coalesced));
+            for check in frame.checks {
+                if let Some(answer) = self.host.checks.receive(sender, check, self.host.clock) {
+                    self.outbox.to(from).checks.push(answer);
+                }
+            }
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
         self.take_in_groups(&mut frame.calls, Self::prefetch_calls, |node, call| {
@@ -453,6 +464,7 @@ impl Node {
             self.reporter.change_nonce();
         }
         if self.outbox.note_incarnation(frame) {
+            self.host.checks.forget(from);
             self.with_each(|replica, _| replica.forget_member(from));
         }
     }
@@ -480,7 +492,9 @@ impl Node {
         }
         if self.timers.take_heartbeat(now) {
             self.heartbeat();
-        } else if self.renewals.is_urgent(self.monitor.reading()) {
+        } else if self.host.checks.take_stale_promises()
+            || self.renewals.is_urgent(self.monitor.reading())
+        {
             self.renew_leases();
         }
         if is_tick && self.is_idle() {

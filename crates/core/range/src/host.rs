@@ -10,7 +10,7 @@ use tally_types::{
     Timestamp, TimestampLane, Uptime, limits::Sizes,
 };
 
-use crate::{Child, Fetch, Meetings, RaftMessage, StoreId, Writes, timing};
+use crate::{Child, Fetch, LeaderChecks, Meetings, RaftMessage, StoreId, Writes, timing};
 
 /// The node, as a replica sees it: the time, the progress of its stores, the state that its ranges
 /// share, and the outbox in which replicas leave work for the node.
@@ -55,6 +55,8 @@ pub struct Host {
     pub ended_joints: BTreeMap<RangeId, u64>,
     /// Who has met whom, for the quorums that count on doubted replicas.
     pub meetings: Meetings,
+    /// The leader checks, for which strong reads wait.
+    pub checks: LeaderChecks,
 
     /// What replicas want done.
     pub out: Actions,
@@ -102,6 +104,7 @@ impl Host {
             rng,
             ended_joints: BTreeMap::new(),
             meetings: Meetings::default(),
+            checks: LeaderChecks::default(),
             out: Actions::default(),
         }
     }

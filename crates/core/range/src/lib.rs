@@ -49,7 +49,7 @@
 //! restart it can assume the furthest promise possible. That holds even if its disk is an old copy.
 //!
 //! Two things keep reads right when a clock is not. A strong read waits for a quorum to confirm the
-//! leader (`leader/read_index.rs`), and no read is served above a ceiling in the log
+//! leader (`leader_checks.rs`), and no read is served above a ceiling in the log
 //! (`leader/ceiling.rs`).
 //!
 //! A tenure starts with `Open` in the log. If it ends gracefully, it logs `Close` with the highest
@@ -116,6 +116,7 @@ mod group;
 mod host;
 mod lane_table;
 mod leader;
+mod leader_checks;
 mod meetings;
 mod message;
 mod promises;
@@ -140,6 +141,7 @@ pub use host::{
 };
 pub use lane_table::{LaneChange, LaneTable};
 pub use leader::{Batch, MergeFailure};
+pub use leader_checks::{LeaderCheck, LeaderChecks};
 pub use meetings::{Meetings, Process};
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
 pub use quorum::Disk;

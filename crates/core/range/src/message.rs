@@ -113,6 +113,8 @@ pub struct FollowerStatus {
     pub(crate) is_damaged: bool,
     /// A bound on the reads that rest on promises which the follower has forgotten, if it knows one.
     pub(crate) forgotten: Option<Timestamp>,
+    /// Its node's count of defections from the leader's node. See `leader_checks.rs`.
+    pub(crate) defections: u64,
 }
 
 impl FollowerStatus {
@@ -151,18 +153,6 @@ enum Kind {
     // These two are the vote check, which Raft never sees. `index` holds the number of the check.
     CheckVote,
     VoteStands,
-    // Nor does it see the leader check. `index` holds the round, and `commit` a timestamp.
-    CheckLeader,
-    LeaderStands,
-}
-
-/// A message of the leader check, for which strong reads wait. See `leader/read_index.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LeaderCheck {
-    /// The leader of this term asks whether the receiver knows of a newer term.
-    Ask { term: u64, round: u64 },
-    /// The voter knows of none. By its clock, the timestamp `passed` is in the past.
-    Stands { term: u64, round: u64, passed: Timestamp },
 }
 
 /// A message of the vote check, by which a candidate makes sure that its votes still stand. See
@@ -231,27 +221,6 @@ impl RaftMessage {
             VoteCheck::Ask { term, number } => (Kind::CheckVote, term, number),
             VoteCheck::Stands { term, number } => (Kind::VoteStands, term, number),
         };
-        Self::of_check(range, kind, (term, index), vote_trust)
-    }
-
-    pub(crate) fn of_leader_check(range: RangeId, check: LeaderCheck, trust: VoteTrust) -> Self {
-        match check {
-            LeaderCheck::Ask { term, round } => {
-                Self::of_check(range, Kind::CheckLeader, (term, round), trust)
-            }
-            LeaderCheck::Stands { term, round, passed } => Self {
-                commit: passed.0,
-                ..Self::of_check(range, Kind::LeaderStands, (term, round), trust)
-            },
-        }
-    }
-
-    fn of_check(
-        range: RangeId,
-        kind: Kind,
-        (term, index): (u64, u64),
-        vote_trust: VoteTrust,
-    ) -> Self {
         let (log_term, commit, commit_term, reject, entries) = Default::default();
         Self {
             range,
@@ -277,16 +246,7 @@ impl RaftMessage {
         }
     }
 
-    pub(crate) fn leader_check(&self) -> Option<LeaderCheck> {
-        let (term, round, passed) = (self.term, self.index, Timestamp(self.commit));
-        match self.kind {
-            Kind::CheckLeader => Some(LeaderCheck::Ask { term, round }),
-            Kind::LeaderStands => Some(LeaderCheck::Stands { term, round, passed }),
-            _ => None,
-        }
-    }
-
-    /// Converts to Raft's type. The message must not be a [`VoteCheck`] or a [`LeaderCheck`].
+    /// Converts to Raft's type. The message must not be a [`VoteCheck`].
     pub(crate) fn unpack(self, from: NodeId, to: NodeId) -> Message {
         let Self { term, log_term, index, commit, commit_term, .. } = self;
         let entries = self.entries.into_iter().zip(1..).map(|(entry, offset)| Entry {

@@ -18,7 +18,7 @@ use tally_types::{
 };
 
 pub(crate) use self::divergence::Comparison;
-use self::serve::Queued;
+use self::{serve::Queued, strong_reads::Allegiance};
 use crate::{
     Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, StoreId, TenureId,
     deferred::Deferred,
@@ -45,6 +45,7 @@ pub struct Replica {
     group: Group,
     leader: Option<Box<Leader>>,
     promises: Promises,
+    allegiance: Option<Allegiance>,
     safe: SafeTime,
     saves: Saves,
     deferred: Deferred,
@@ -100,6 +101,7 @@ impl Replica {
             group,
             leader: None,
             promises,
+            allegiance: None,
             safe,
             saves,
             deferred,
@@ -124,6 +126,7 @@ impl Replica {
     /// Shuts the replica down. Sends every caller elsewhere, and returns the log as it will be once
     /// all pending writes are done.
     pub fn close(mut self, host: &mut Host) -> StoredLog {
+        self.defect(host);
         self.resign(host);
         self.deferred.abandon(&mut host.out);
         self.retry_queue(true, host);
@@ -274,9 +277,6 @@ impl Replica {
             }
             message.vote_trust = message.vote_trust.at_most(disk);
         }
-        if let Some(check) = message.leader_check() {
-            return self.take_leader_check((from.node, message.vote_trust), check, host);
-        }
         self.group.receive(from.node, message, &self.state.descriptor, host);
         self.follow_role(host);
     }
@@ -354,6 +354,7 @@ impl Replica {
                 self.events.push(end);
                 return false;
             }
+            self.review_allegiance(host);
         }
         let opening = self.leads() && self.tenure().is_none();
         let written = opening.then(|| self.written(host));
@@ -404,6 +405,7 @@ impl Replica {
             self.mark_damaged(host);
             self.group.withdraw(host);
         }
+        self.review_allegiance(host);
         self.is_cut_off &= self.group.leader().is_none();
         let term = self.group.is_leader().then(|| self.group.term());
         if self.leader.as_ref().map(|leader| leader.term) == term {

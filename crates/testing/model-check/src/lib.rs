@@ -3,11 +3,13 @@
 //! The simulator runs the real code through a sample of schedules. A model is a summary of the
 //! code, and the [`stateright`] checker runs it through *every* schedule, at a size where that is
 //! possible. This is what TLC does for TLA+, but the models are Rust, and
-//! `cargo test -p tally-model-check` checks them. There are five:
+//! `cargo test -p tally-model-check` checks them. There are six:
 //!
 //! - [`lease`] has replicas, terms, lease promises and uncertain clocks. It shows that a *tenure*,
 //!   one unbroken spell of holding a range's lease, has stopped acting before the next begins. It
 //!   also shows that the next tenure starts above every timestamp served before.
+//! - [`leader_checks`] has a suspended leader, and answers that name no range or term. It shows that
+//!   the leader serves no strong read which arrived after its successor was elected.
 //! - [`commit`] is two-phase commit with parallel commits. It has a transfer between two rows, a
 //!   client that retries, tenures that end at any moment, a split, and a network that repeats
 //!   anything at any time. With honest clocks it takes the first model's result as given. With any
@@ -32,5 +34,6 @@
 pub mod commit;
 pub mod disks;
 pub mod lanes;
+pub mod leader_checks;
 pub mod lease;
 pub mod licence;

@@ -9,6 +9,7 @@ use tally_model_check::{
     commit::{self, Clocks, Commit},
     disks::{self, Disks},
     lanes::{self, Lanes},
+    leader_checks::{self, LeaderChecks},
     lease::{self, Leases},
     licence::{self, Licence},
 };
@@ -71,6 +72,7 @@ impl Checkable for Leases {}
 impl Checkable for Commit {}
 impl Checkable for Disks {}
 impl Checkable for Lanes {}
+impl Checkable for LeaderChecks {}
 impl Checkable for Licence {}
 
 /// The checker finds that `flaw` breaks `property`. So do the steps in `story`, which without the
@@ -491,5 +493,18 @@ fn each_rule_of_the_licence_is_needed() {
         [(ServesAtOnce, ONE_HISTORY), (AdoptsAtOnce, NEVER_STUCK), (SomeVoters, ONE_HISTORY)]
     {
         Licence { voters: 3, flaw: Some(flaw) }.breaks(property);
+    }
+}
+
+#[test]
+fn one_leader_check_for_all_ranges_confirms_no_deposed_leader() {
+    LeaderChecks { flaw: None }.holds();
+}
+
+#[test]
+fn each_rule_of_the_leader_check_is_needed() {
+    use leader_checks::{Flaw::*, NO_STALE_READ};
+    for flaw in [EarlierRound, UncountedVote, UncountedClose, KeepsPromise] {
+        LeaderChecks { flaw: Some(flaw) }.breaks(NO_STALE_READ);
     }
 }

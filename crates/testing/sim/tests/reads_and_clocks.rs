@@ -261,3 +261,67 @@ fn a_suspended_leader_does_not_tell_the_time() {
     let position = Position::of(keys::account(AccountId(ALICE)));
     assert_a_deposed_leader_does_not_answer(RangeRequest::Clock(position).into());
 }
+
+/// The leader wakes among peers that answer its checks, and whose clocks have lost as much as its own.
+/// So only their counts of defections, or their restarts, show that it is deposed.
+fn assert_a_deposed_leader_is_not_confirmed(restarted: &[NodeId]) {
+    let mut scene = idle_books();
+    // A read leaves a ceiling in the log, so that the next one needs no entry.
+    scene.balance(ALICE);
+    scene.suspend(LEADER);
+    scene.network.cut(&[LEADER], &OTHERS);
+    let (runtime, suspended) = (scene.client.runtime().clone(), scene.time());
+    scene.run_for(ms(2100));
+    scene.client = scene.client(Some(NodeId(3)));
+    scene.pay(BOB, ALICE, 5).result.unwrap();
+    for &node in restarted {
+        scene.kill(node);
+        scene.start(node);
+        scene.run_for(ms(3000));
+    }
+
+    let lost = (scene.time() - suspended + ms(100)).as_nanos() as i64;
+    OTHERS.into_iter().for_each(|node| scene.falsify_clock(node, -lost));
+    let request = Account::request(AccountId(ALICE), When::Now);
+    let call = async move { runtime.call(request, Via::Node(LEADER)).await };
+    let reading = scene.client.runtime().spawn(call);
+    scene.run_for(ms(2));
+    scene.network.heal();
+    scene.resume(LEADER);
+    let answer = scene.finish(reading);
+    assert!(answer.is_err(), "a deposed leader answered: {answer:?}");
+}
+
+#[test]
+fn voters_that_have_moved_on_confirm_no_suspended_leader() {
+    assert_a_deposed_leader_is_not_confirmed(&[]);
+}
+
+#[test]
+fn voters_that_count_from_zero_again_confirm_no_suspended_leader() {
+    assert_a_deposed_leader_is_not_confirmed(&OTHERS);
+}
+
+/// Every voter defects from Alice's leaseholder, though not in her range.
+#[test]
+fn reads_wait_for_no_periodic_heartbeat_when_another_lease_leaves_their_node() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 2)]);
+    scene.run_for(ms(5000));
+    let client = scene.client.clone();
+    let reading = scene.client.runtime().spawn(async move {
+        let (mut slowest, end) = (ms(0), client.runtime().time() + ms(2000));
+        while client.runtime().time() < end {
+            let sent = client.runtime().time();
+            client.read(&[AccountId(ALICE)], When::Now).await.unwrap();
+            slowest = slowest.max(client.runtime().time() - sent);
+        }
+        slowest
+    });
+    for node in [NodeId(3), LEADER, NodeId(4), LEADER, NodeId(5)] {
+        scene.run_for(ms(230));
+        scene.hand_lease(BOB, node);
+    }
+    let slowest = scene.finish(reading);
+    assert!(slowest < ms(15), "a read took {slowest:?}");
+    scene.verify();
+}

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_range::{Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
+use tally_range::{Heartbeat, HeartbeatResponse, LeaderCheck, RaftMessage, Renewal};
 use tally_storage::LogPoint;
 use tally_types::{
     Call, Descriptor, Interval, NodeId, Overload, OverloadCounts, Reply, Request, Route, Timestamp,
@@ -34,6 +34,7 @@ pub struct Frame {
     /// See [`Frame::busy`].
     pub(crate) is_busy: bool,
     pub(crate) raft: Vec<RaftMessage>,
+    pub(crate) checks: Vec<LeaderCheck>,
     pub(crate) heartbeats: Vec<CoalescedHeartbeat>,
     pub(crate) heartbeat_responses: Vec<CoalescedHeartbeatResponse>,
     pub(crate) snapshots: Vec<(u64, SnapshotStep)>,
@@ -60,6 +61,7 @@ impl Frame {
             detour: None,
             is_busy: false,
             raft,
+            checks: Vec::new(),
             heartbeats,
             heartbeat_responses,
             snapshots,
@@ -125,7 +127,7 @@ impl Frame {
             calls.len(),
             replies.len(),
         ];
-        items == [0; 6] && fragment.is_none() && self.greeting.is_empty()
+        items == [0; 6] && fragment.is_none() && self.checks.is_empty() && self.greeting.is_empty()
     }
 
     /// About how many bytes of rows and records its replies have, on the side that sends it.

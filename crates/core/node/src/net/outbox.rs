@@ -139,10 +139,11 @@ impl Outbox {
             .is_some_and(|last| last != frame.incarnation);
         if let Some(unsent) = self.frames.get_mut(&frame.from) {
             unsent.to_incarnation = Some(frame.incarnation);
-            // A late frame can change the incarnation back. No heartbeat may reach an
-            // incarnation that it was not meant for.
+            // A late frame can change the incarnation back. No heartbeat or leader check may reach
+            // an incarnation that it was not meant for.
             if changed {
                 unsent.heartbeats.clear();
+                unsent.checks.clear();
             }
         }
         changed
@@ -195,7 +196,7 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use tally_range::{HeartbeatResponse, Renewal};
+    use tally_range::{HeartbeatResponse, LeaderCheck, Renewal};
     use tally_types::{Attempt, CallId, Outcome, Record, Rejection, Response, Timestamp, Value};
 
     use super::*;
@@ -239,8 +240,11 @@ mod tests {
             broken_links: Vec::new(),
             successors: Vec::new(),
         });
+        let answer = LeaderCheck::Answer { round: 9, defections: 0, passed: Timestamp::ZERO };
+        outbox.to(peer).checks.push(answer);
 
         assert!(outbox.note_incarnation(&late));
+        assert!(outbox.to(peer).checks.is_empty());
         assert!(outbox.to(peer).heartbeats.is_empty());
         assert!(outbox_of(peer, 11).is_for_earlier_incarnation(outbox.to(peer)));
     }

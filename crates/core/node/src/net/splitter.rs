@@ -63,6 +63,7 @@ impl Splitter {
             credentials: _,
             bytes_read: _,
             raft,
+            checks,
             heartbeats,
             heartbeat_responses,
             snapshots,
@@ -74,6 +75,7 @@ impl Splitter {
         assert!(fragment.is_none(), "a fragment is not split again");
         parts.add(heartbeats, |frame| &mut frame.heartbeats);
         parts.add(heartbeat_responses, |frame| &mut frame.heartbeat_responses);
+        parts.add(checks, |frame| &mut frame.checks);
         parts.add(raft, |frame| &mut frame.raft);
         parts.add(snapshots, |frame| &mut frame.snapshots);
         parts.add(calls, |frame| &mut frame.calls);

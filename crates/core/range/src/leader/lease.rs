@@ -8,7 +8,7 @@ use tally_types::{NodeId, Timestamp, Uptime};
 use crate::{
     Renewal,
     message::FollowerStatus,
-    quorum::{self, Electorate},
+    quorum::{self, Electorate, VoteTrust},
     timing::{self, ELECTION_MARGIN, GRACE_PERIOD, HEARTBEAT_INTERVAL, MAX_LEASE_DURATION},
 };
 
@@ -117,6 +117,13 @@ impl Lease {
             self.noted_round = self.noted_round.max(noted.unwrap_or(0));
         }
         self.end = self.end.max(until);
+    }
+
+    /// What a member's promise is worth now that its node has counted this many `defections`. `None` if
+    /// the member may have left the term since it promised.
+    pub fn trust_after(&self, node: NodeId, defections: u64) -> Option<VoteTrust> {
+        let follower = &self.promises.get(&node)?.follower;
+        (defections <= follower.defections).then_some(follower.vote_trust)
     }
 
     /// Stops counting on a node that restarted or lost its replica. Its past promises still stand.

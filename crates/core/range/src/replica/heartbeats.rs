@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_types::{NodeId, Timestamp, Uptime};
 
-use super::{Comparison, Replica};
+use super::{Allegiance, Comparison, Replica};
 use crate::{
     Disk, Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
     leader::{Leader, MAX_CAUGHT_UP_LAG, SnapshotReceiver},
@@ -136,7 +136,7 @@ impl Replica {
         if !self.leads() {
             return;
         }
-        let own = self.promise(renewal.until, host);
+        let own = self.promise(host.id, renewal.until, host);
         let Self { leader: Some(leader), state, group, .. } = self else { return };
         let electorate = Electorate::new(&state.descriptor, host);
         leader.lease.record_promise(host.id, (renewal, true), own, electorate, host.uptime);
@@ -189,7 +189,7 @@ impl Replica {
                 host.behind = host.uptime;
             }
             self.promises.hear_of(heartbeat.asked_earlier);
-            let mut follower = self.promise(renewal.until, host);
+            let mut follower = self.promise(from, renewal.until, host);
             // No range may count on a node before the directory has stored that the node exists.
             // If the node then lost its disk, it would pass for new, and be ready too soon.
             follower.confirmed &= heartbeat.to_voter || host.incarnation.was_ready;
@@ -200,17 +200,24 @@ impl Replica {
         HeartbeatResponse { range: heartbeat.range, term: heartbeat.term, reply }
     }
 
-    fn promise(&mut self, until: Timestamp, host: &mut Host) -> FollowerStatus {
+    fn promise(&mut self, leader: NodeId, until: Timestamp, host: &mut Host) -> FollowerStatus {
         host.promised = host.promised.max(until);
         self.review_trust(host);
         let trust = self.group.trust;
         if trust.is_confirmed() {
             self.promises.caught_up(self.state.ceiling);
         }
+        self.review_allegiance(host);
+        let vote_trust = trust.lease_trust(self.group.disk);
+        if self.allegiance.is_some_and(|it| it.leader != leader) {
+            self.defect(host);
+        }
+        self.allegiance = Some(Allegiance { leader, term: self.group.term(), trust: vote_trust });
         FollowerStatus {
+            defections: host.checks.defections_from(leader),
             forgotten: self.promises.forgotten,
             promised_before: self.promises.give(self.group.term(), until),
-            vote_trust: trust.lease_trust(self.group.disk),
+            vote_trust,
             confirmed: trust.is_confirmed() && self.is_admitted_for_good(host),
             admission: self.state.stores.request(host).filter(|_| trust.is_vouched()),
             could_lead: host.wants_leases() && !self.stall.stepped_down_recently(host.uptime),
@@ -324,7 +331,6 @@ impl Replica {
         self.group.forget_vote(member);
         if let Some(leader) = &mut self.leader {
             leader.lease.forget(member);
-            leader.read_index.forget(member);
             leader.comparisons.remove(&member);
             self.group.forget_progress(member);
         }

@@ -1,17 +1,25 @@
 //! Strong reads: those of the present, which must see every commit that was acknowledged before
-//! they arrived. `leader/read_index.rs` says why they wait for a quorum.
+//! they arrived. `leader_checks.rs` says why they wait for a quorum.
 
 use tally_txn::{Caller, TenureInput};
 use tally_types::{NodeId, Overload, Rejection, Request, Response, testhooks::reached};
 
 use super::{Replica, serve::MAX_QUEUED};
 use crate::{
-    Host, RaftMessage,
+    Host,
     leader::HeldRead,
-    message::LeaderCheck,
-    quorum::{Electorate, VoteTrust},
+    quorum::{self, Electorate, VoteTrust},
     timing::MAX_LEASE_DURATION,
 };
+
+/// What the replica told a leader with its last promise. That leader relies on it until the node
+/// counts a defection.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Allegiance {
+    pub leader: NodeId,
+    pub term: u64,
+    pub trust: VoteTrust,
+}
 
 impl Replica {
     /// Takes a read of a row, or of the clock, at the present. The replica must hold the lease.
@@ -20,15 +28,16 @@ impl Replica {
         if leader.read_index.held() >= MAX_QUEUED {
             return self.reply(caller, Err(Rejection::Overloaded(Overload::RangeWaiters)), host);
         }
-        leader.read_index.hold(caller, request, host.uptime);
+        let (since, round) = (host.uptime, host.checks.next_round());
+        leader.read_index.hold(HeldRead { caller, request, since, round });
     }
 
-    /// Begins a round of leader checks if one is needed, and serves the reads that may now go on.
+    /// Serves the reads that may now go on, and asks for the leader checks that the others need.
     pub(super) fn advance_strong_reads(&mut self, host: &mut Host) {
         if self.leader.as_ref().is_none_or(|leader| leader.read_index.held() == 0) {
             return;
         }
-        self.check_leadership(host);
+        let confirmed = self.confirmed_round(host);
         let Some((tenure, guard)) = self.act(host) else {
             // They wait at the replica, like any other calls that find no leaseholder.
             let leader = self.leader.as_mut().expect("it has reads");
@@ -45,7 +54,8 @@ impl Replica {
         }
         // What earlier tenures acknowledged is at or below the floor.
         while floor <= clock.latest
-            && let Some(HeldRead { caller, request, .. }) = leader.read_index.pop_confirmed()
+            && let Some(HeldRead { caller, request, .. }) =
+                leader.read_index.pop_confirmed(confirmed)
         {
             match request {
                 Request::Data(read) => leader.enqueue(TenureInput::Data(caller, read), host),
@@ -57,50 +67,39 @@ impl Replica {
             host.out.reply(range, read.caller, Err(Rejection::Unavailable));
         }
         leader.read_index.trim();
-    }
-
-    fn check_leadership(&mut self, host: &mut Host) {
-        let Self { leader: Some(leader), state, group, .. } = self else { return };
-        let Some(round) = leader.read_index.begin_round(host.uptime) else { return };
-        let (descriptor, trust) = (&state.descriptor, group.trust.lease_trust(group.disk));
-        leader.read_index.answered(host.id, round, trust, Electorate::new(descriptor, host));
-        let check = LeaderCheck::Ask { term: leader.term, round };
-        let is_asked = |node: &NodeId| *node != host.id && !descriptor.learners.contains(node);
-        for voter in descriptor.members().filter(is_asked) {
-            let message = RaftMessage::of_leader_check(descriptor.id, check, trust);
-            host.out.messages.push((voter, message));
+        if let Some(round) = leader.read_index.last_awaited().filter(|round| *round > confirmed) {
+            host.checks.wait(&self.state.descriptor, round, host.uptime);
         }
     }
 
-    pub(super) fn take_leader_check(
-        &mut self,
-        (from, trust): (NodeId, VoteTrust),
-        check: LeaderCheck,
-        host: &mut Host,
-    ) {
-        let Self { leader, state, group, .. } = self;
-        match check {
-            LeaderCheck::Ask { term, round } if group.term() <= term => {
-                let passed = host.clock.map(|clock| clock.earliest).unwrap_or_default();
-                let check = LeaderCheck::Stands { term, round, passed };
-                let trust = group.trust.lease_trust(group.disk);
-                let message = RaftMessage::of_leader_check(state.descriptor.id, check, trust);
-                host.out.messages.push((from, message));
-            }
-            LeaderCheck::Ask { .. } => reached("leader check from an old term"),
-            // A machine that was suspended too briefly to be deposed still has a slow clock, and
-            // would read below what other nodes have stamped.
-            LeaderCheck::Stands { passed, .. }
-                if host.clock.is_some_and(|clock| clock.latest < passed) =>
-            {
-                reached("leader check contradicts the clock");
-            }
-            LeaderCheck::Stands { term, round, .. } => {
-                if let Some(leader) = leader.as_mut().filter(|leader| leader.term == term) {
-                    let electorate = Electorate::new(&state.descriptor, host);
-                    leader.read_index.answered(from, round, trust, electorate);
-                }
-            }
+    /// The last round of leader checks after whose start a quorum was still in this leader's term.
+    fn confirmed_round(&self, host: &Host) -> u64 {
+        let electorate = Electorate::new(&self.state.descriptor, host);
+        quorum::quorum_reached(electorate, |member| self.confirmation(member, host)).unwrap_or(0)
+    }
+
+    /// The last round in which `member` confirmed this leader, and what its word is worth.
+    fn confirmation(&self, member: NodeId, host: &Host) -> Option<(u64, VoteTrust)> {
+        if member == host.id {
+            return Some((u64::MAX, self.group.trust.lease_trust(self.group.disk)));
+        }
+        let answer = host.checks.answer_of(member)?;
+        let trust = self.leader.as_ref()?.lease.trust_after(member, answer.defections)?;
+        let objection = self.state.stores.objection_to(answer.sender);
+        Some((answer.round, objection.map_or(trust, |disk| trust.at_most(disk))))
+    }
+
+    /// Counts a defection if the term or the trust is not that of the replica's last promise.
+    pub(super) fn review_allegiance(&mut self, host: &mut Host) {
+        let (term, trust) = (self.group.term(), self.group.trust.lease_trust(self.group.disk));
+        if self.allegiance.is_some_and(|it| (it.term, it.trust) != (term, trust)) {
+            self.defect(host);
+        }
+    }
+
+    pub(super) fn defect(&mut self, host: &mut Host) {
+        if let Some(Allegiance { leader, .. }) = self.allegiance.take() {
+            host.checks.defect_from(leader);
         }
     }
 }
