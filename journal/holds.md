@@ -28,9 +28,8 @@ A row lists its *reservations*: amount, commit timestamp, and the timestamp at w
 expiry is not an event: nothing is written, and followers, old snapshots and SQL agree because they do the same
 sum. The next write drops what has lapsed.
 
-The price is that each version repeats the list, at about 20 bytes a hold. Hence the limit of 1,024 on an account,
-at which a version is about as large as a transfer's largest metadata. That suits wallets and cards. A payer with
-tens of thousands of open holds would need the second option.
+The price is that each version repeats the list, at about 20 bytes a hold, which at first limited an account to 1,024.
+[many-holds.md](many-holds.md) tells how an account now keeps more than 16.
 
 ## One ending
 

@@ -91,7 +91,7 @@ func (c *Client) FindHoldByReference(ctx context.Context, reference string) (Rec
 	return c.readHold(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_FindHold{FindHold: request}})
 }
 
-// Holds lists the holds that are in force against an account, newest first. There are at most 1,024.
+// Holds lists the holds that are in force against an account, newest first.
 func (c *Client) Holds(ctx context.Context, account uint64) ([]RecordedHold, error) {
 	holds := []RecordedHold{}
 	for cursor := (*uint64)(nil); ; {

@@ -4,7 +4,7 @@ import "fmt"
 
 const heldLegs = `"expires_in_ms":3600000,"legs":[{"account":"%d","amount":"-2000"},{"account":"%d","amount":"2000"}]`
 
-// holdLimits goes to the most holds of an account, and the most captures of a hold, and one beyond each.
+// holdLimits places more holds than an account of 0.1.0 could have, and goes one beyond the most captures of a hold.
 func holdLimits(s *session) {
 	s.open(7_000_000, 7_000_001)
 	hold := func(id any) exchange {
@@ -13,7 +13,7 @@ func holdLimits(s *session) {
 	for i := 0; i < 1024; i++ {
 		hold(i).gives(200, `{"status":"held"}`)
 	}
-	hold("over").declines("too_many_holds")
+	hold("more").gives(200, `{"status":"held"}`)
 	s.post("/v1/accounts/7000000/holds/1/void", `{}`).gives(200, `{"status":"voided"}`)
 	hold("instead").gives(200, `{"status":"held"}`)
 

@@ -2042,7 +2042,7 @@ type HoldReceipt struct {
 	// `held` or `declined`.
 	Status    string `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// If declined: as for a transfer, or `too_many_holds` if an account has 1,024 in force.
+	// If declined: as for a transfer, or `too_many_holds` if an account has 250,000 in force.
 	Reason *string `protobuf:"bytes,3,opt,name=reason,proto3,oneof" json:"reason,omitempty"`
 	// If held: the first timestamp at which it has expired, by the `expires_in_ms` that came first.
 	ExpiresAt *uint64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3,oneof" json:"expires_at,omitempty"`

@@ -234,7 +234,8 @@ impl Account {
         Ok(AsOf { timestamp: at, value })
     }
 
-    /// Reads an account's row as of `at`, which decides which of its holds have expired.
+    /// Reads an account's row as of `at`, which decides which of its holds have expired. It fails for a row that
+    /// [needs an index](tally_types::Head::needs_index), which the client's reads provide.
     pub fn from_row(id: AccountId, row: &Row, at: Timestamp) -> Result<Self, Error> {
         let (currency, state) = parse_row_value(&row.value)?;
         Ok(Self {
@@ -244,7 +245,10 @@ impl Account {
             credit_limit: row.minimum.checked_neg().unwrap_or(0),
             state,
             balance: row.total,
-            available: row.unreserved(at).try_into().or(Err(Error::Unintelligible))?,
+            available: row
+                .unreserved(at)
+                .and_then(|it| it.try_into().ok())
+                .ok_or(Error::Unintelligible)?,
         })
     }
 }

@@ -5,7 +5,7 @@
 //! quotes the amounts of its original. None of these ever changes, so a server can look them up ahead
 //! of the write, with nothing locked in between.
 
-use tally_types::{DataRequest, Request, Response, When};
+use tally_types::{DataRequest, Head, Request, Response, Timestamp, When};
 
 use crate::{
     Account, Amendment, HoldEnding, Invalid, Placed, Status, Transfer, TransferKey, batch, keys,
@@ -96,8 +96,12 @@ impl Premise {
                 held.is_some_and(|held| ending.ends(&held))
             }
             Write::Amendment(amendment) => {
-                let read = Account::from_response(amendment.account(), response).ok();
-                read.and_then(|read| read.value).is_some_and(|it| amendment.suits(&it))
+                let Response::Row { head: Head { row: Some(row), .. }, .. } = response else {
+                    return false;
+                };
+                // Only the account's terms matter, so it is read as if all its holds had expired.
+                let account = Account::from_row(amendment.account(), &row, Timestamp::MAX);
+                account.is_ok_and(|it| amendment.suits(&it))
             }
             Write::Reversal(reversal) => {
                 let found = Transfer::found(&original_of(reversal).id, response).ok().flatten();

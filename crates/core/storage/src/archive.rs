@@ -156,7 +156,8 @@ mod tests {
     fn specimens() {
         tally_specimens::stored::<ArchiveFile>("archive-file");
         tally_specimens::stored::<tally_types::Outcome>("outcome");
-        tally_specimens::stored::<tally_types::Reservations>("reservations");
+        tally_specimens::stored::<Option<Vec<(tally_types::Reservation, u64)>>>("reservations");
+        tally_specimens::newly_stored::<tally_types::Reservations>("reservations-or-summary");
         tally_specimens::stored::<tally_types::Item>("backup-item");
     }
 }

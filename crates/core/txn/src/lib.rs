@@ -139,7 +139,8 @@
 //!
 //! A *reservation* sets part of the counter aside until a timestamp; the ledger builds its holds on
 //! it. A reservation is judged as a debit is, and then counts against other debits until it is
-//! released or lapses. An *allowance* is a counter that only falls, to a bound that each use quotes.
+//! released or lapses. A row with many keeps them in an index (`rows/indexes.rs`).
+//! An *allowance* is a counter that only falls, to a bound that each use quotes.
 //!
 //! # Waiting, and wait-die
 //!

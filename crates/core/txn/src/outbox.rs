@@ -65,6 +65,8 @@ pub(crate) enum Asked {
         attempt: Attempt,
     },
     LastChange(Box<Recheck>),
+    /// A page of this row's history, for the index of its reservations.
+    Reservations(Key),
 }
 
 /// Names the vote on one operation of one attempt.

@@ -2,15 +2,12 @@
 //! ahead, and the version that it leaves.
 
 use tally_types::{
-    Action, Expect, Head, Key, MAX_RESERVATIONS, Op, Refusal, Reservation, Row, Timestamp, Value,
-    Version,
-    testhooks::{Bug, planted},
+    Action, Expect, Head, Key, MAX_RESERVATIONS, Note, Op, Refusal, Reservation, ReservationIndex,
+    Reserved, Row, Timestamp, Value, Version,
+    testhooks::{Bug, Limit, limit, planted},
 };
 
 use crate::escrow::Escrow;
-
-/// How many reservations, at about 30 bytes each, the versions of a row's intents may list in all.
-const MAX_LISTED: usize = 128 * MAX_RESERVATIONS;
 
 /// Whether an operation stamped above the row's floor may go ahead.
 #[derive(Debug, PartialEq, Eq)]
@@ -21,6 +18,8 @@ pub(crate) enum Judgement {
     Refuse(Refusal),
     /// It depends on how the row's intents end.
     Wait,
+    /// It depends on reservations that the row only summarizes, and their index is not at hand.
+    NeedsIndex,
 }
 
 impl Judgement {
@@ -33,12 +32,57 @@ impl Judgement {
     }
 }
 
+/// What a row's reservations mean for one operation.
+#[derive(Clone, Copy)]
+struct Held {
+    all: Reserved,
+    /// What is left of the reservation that the operation takes from, if that is in force.
+    left: Option<u64>,
+}
+
 /// Judges `op` at the timestamp `at`, given the row and the bounds on its intents.
 ///
 /// A refusal is true at `at`. An admission stays true at any later timestamp, since time only frees
 /// what is reserved. For that, the caller must raise the row's floor to the last moment before `at`
 /// at which a reservation lapsed.
-pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) -> Judgement {
+pub(crate) fn judge(
+    op: &Op,
+    at: Timestamp,
+    row: Option<&Row>,
+    index: Option<&ReservationIndex>,
+    escrow: &Escrow,
+) -> Judgement {
+    let mut held = Held { all: Reserved::NOTHING, left: None };
+    if let Some(Row { reserved, .. }) = row.filter(|row| !row.reserved.is_empty()) {
+        held.all = reserved.at(at, index);
+        if let Action::Release { reservation, .. } | Action::Take { reservation, .. } = &op.action
+            && at < reservation.until
+        {
+            if reserved.is_summarized() && index.is_none() {
+                return Judgement::NeedsIndex;
+            }
+            held.left = reserved.left_of(reservation, at, index);
+        }
+    }
+    match judge_given(op, at, row, held, escrow) {
+        // Upper bounds can show that an operation fits, but not that it does not.
+        Judgement::Refuse(why)
+            if !held.all.is_exact
+                && !matches!(why, Refusal::Mismatch { .. } | Refusal::TooLate) =>
+        {
+            Judgement::NeedsIndex
+        }
+        judgement => judgement,
+    }
+}
+
+fn judge_given(
+    op: &Op,
+    at: Timestamp,
+    row: Option<&Row>,
+    held: Held,
+    escrow: &Escrow,
+) -> Judgement {
     if escrow.exclusive {
         return Judgement::Wait;
     }
@@ -52,7 +96,7 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
     if op.action.deadline().is_some_and(|deadline| deadline <= at) {
         return Judgement::Refuse(Refusal::TooLate);
     }
-    match row.map_or(Judgement::Admit, |row| judge_rest(&op.action, at, row, escrow)) {
+    match row.map_or(Judgement::Admit, |_| judge_rest(&op.action, held, escrow)) {
         Judgement::Admit => {}
         not_the_rest => return not_the_rest,
     }
@@ -62,14 +106,14 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         }
         _ if !is_expected => Judgement::Refuse(Refusal::Absent),
         (Action::Add(delta) | Action::AddBefore { delta, .. }, Some(row)) => {
-            judge_addition((*delta).into(), at, row, escrow)
+            judge_addition((*delta).into(), held, row, escrow)
         }
-        (Action::AddEach(additions), Some(row)) => judge_each(additions, at, row, escrow),
-        (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, at, row, escrow),
+        (Action::AddEach(additions), Some(row)) => judge_each(additions, held, row, escrow),
+        (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, held, row, escrow),
         (
             Action::Release { reservation, taking, .. } | Action::Take { reservation, taking, .. },
-            Some(row),
-        ) => judge_taking(reservation, *taking, at, row, escrow),
+            Some(_),
+        ) => judge_taking(reservation, *taking, held, escrow),
         (Action::Spend { amount, allowance, .. }, row) => {
             judge_spending((*amount).into(), *allowance, row, escrow)
         }
@@ -82,7 +126,7 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
         }
         (action, _) if action.is_exclusive() && escrow.intents > 0 => Judgement::Wait,
         (Action::Relabel { if_empty: true, .. }, Some(row))
-            if row.total != 0 || row.unreserved(at) != 0 =>
+            if row.total != 0 || held.all.sum != 0 =>
         {
             Judgement::Refuse(Refusal::NotEmpty)
         }
@@ -92,13 +136,13 @@ pub(crate) fn judge(op: &Op, at: Timestamp, row: Option<&Row>, escrow: &Escrow) 
     }
 }
 
-fn judge_addition(delta: i128, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
-    if delta < 0 { judge_fall(delta, at, row, escrow) } else { judge_rise(delta, row, escrow) }
+fn judge_addition(delta: i128, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
+    if delta < 0 { judge_fall(delta, held, row, escrow) } else { judge_rise(delta, row, escrow) }
 }
 
 /// Whether the unreserved part of the counter stays at or above the minimum, if changed by `delta`.
-fn judge_fall(delta: i128, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
-    let (after, minimum) = (delta + row.unreserved(at), i128::from(row.minimum));
+fn judge_fall(delta: i128, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
+    let (after, minimum) = (delta + i128::from(row.total) - held.all.sum, i128::from(row.minimum));
     let (lowest, highest) = (after + escrow.worst, after + escrow.best);
     let lowest = if planted(Bug::DebitCountsPendingCredits) { highest } else { lowest };
     let why = if row.minimum == i64::MIN { Refusal::Overflow } else { Refusal::BelowMinimum };
@@ -114,12 +158,12 @@ fn judge_rise(delta: i128, row: &Row, escrow: &Escrow) -> Judgement {
     )
 }
 
-fn judge_each(additions: &[(i64, Key)], at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
+fn judge_each(additions: &[(i64, Key)], held: Held, row: &Row, escrow: &Escrow) -> Judgement {
     let mut sum = 0;
     judge_steps(additions.iter().map(|(delta, _)| {
         sum += i128::from(*delta);
         match (*delta, sum) {
-            (..0, _) => judge_fall(sum, at, row, escrow),
+            (..0, _) => judge_fall(sum, held, row, escrow),
             (_, 1..) => judge_rise(sum, row, escrow),
             _ => Judgement::Admit,
         }
@@ -143,54 +187,39 @@ fn judge_spending(amount: i128, allowance: u64, row: Option<&Row>, escrow: &Escr
     Judgement::of(left + escrow.worst >= 0, left + escrow.best >= 0, Refusal::BelowMinimum)
 }
 
-fn judge_reserving(amount: u64, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
-    let count = row.reserved.in_force(at).count();
+fn judge_reserving(amount: u64, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
+    let (count, max) = (held.all.count, limit(Limit::Reservations, MAX_RESERVATIONS));
     let most = count + escrow.reserving as usize;
     let fewest = count.saturating_sub(escrow.releasing.len());
     let full = Refusal::TooManyReservations;
-    match Judgement::of(most < MAX_RESERVATIONS, fewest < MAX_RESERVATIONS, full) {
-        Judgement::Admit => judge_addition(-i128::from(amount), at, row, escrow),
+    match Judgement::of(most < max, fewest < max, full) {
+        Judgement::Admit => judge_addition(-i128::from(amount), held, row, escrow),
         no_room => no_room,
     }
 }
 
 /// Checks the read behind an action that [takes a rest](Action::takes_rest). This comes before its other
 /// conditions, which may not apply to the true rest.
-fn judge_rest(action: &Action, at: Timestamp, row: &Row, escrow: &Escrow) -> Judgement {
+fn judge_rest(action: &Action, held: Held, escrow: &Escrow) -> Judgement {
     let (Action::Release { reservation, taking, is_rest: true }
     | Action::Take { reservation, taking, is_rest: true }) = action
     else {
         return Judgement::Admit;
     };
-    match judge_taking(reservation, 0, at, row, escrow) {
-        Judgement::Admit if row.reserved.left_of(reservation, at) != Some(*taking) => {
-            Judgement::Refuse(Refusal::Changed)
-        }
+    match judge_taking(reservation, 0, held, escrow) {
+        Judgement::Admit if held.left != Some(*taking) => Judgement::Refuse(Refusal::Changed),
         judgement => judgement,
     }
 }
 
-fn judge_taking(
-    reservation: &Reservation,
-    taking: u64,
-    at: Timestamp,
-    row: &Row,
-    escrow: &Escrow,
-) -> Judgement {
-    match row.reserved.left_of(reservation, at) {
+fn judge_taking(reservation: &Reservation, taking: u64, held: Held, escrow: &Escrow) -> Judgement {
+    match held.left {
         Some(_) if escrow.releasing.contains(&reservation.since) => Judgement::Wait,
         Some(left) if taking <= left => Judgement::Admit,
         Some(_) => Judgement::Refuse(Refusal::BelowMinimum),
         // A reservation that has only just committed may still be among the intents.
         None => Judgement::of(false, escrow.reserving > 0, Refusal::NotReserved),
     }
-}
-
-/// Whether the row may take no more intents for now. Each intent settles into a version that lists
-/// all of the row's reservations, and [`MAX_LISTED`] bounds those lists.
-pub(crate) fn is_crowded(at: Timestamp, row: Option<&Row>, escrow: &Escrow) -> bool {
-    let in_force = row.map_or(0, |row| row.reserved.in_force(at).count());
-    escrow.intents as usize * (in_force + escrow.reserving as usize) >= MAX_LISTED
 }
 
 /// Whether the action adds to the counter, or takes or reserves some of it.
@@ -217,14 +246,16 @@ pub(crate) fn perform(
     action: Action,
     at: Timestamp,
     cause: Option<Key>,
+    index: &mut Option<ReservationIndex>,
 ) -> Option<Version> {
-    let delta = action.delta();
+    let (delta, is_tied) = (action.delta(), head.written == at);
     match (action, &mut head.row) {
         (Action::Check, _) => return None,
         (Action::AddEach(additions), _) => {
             let each = additions.into_iter();
-            let each = each
-                .filter_map(|(delta, cause)| perform(head, Action::Add(delta), at, Some(cause)));
+            let each = each.filter_map(|(delta, cause)| {
+                perform(head, Action::Add(delta), at, Some(cause), index)
+            });
             return each.reduce(Version::tied_with);
         }
         (Action::Delete, row) => *row = None,
@@ -232,56 +263,64 @@ pub(crate) fn perform(
         (Action::Spend { .. } | Action::SpendEach { .. }, row @ None) => {
             *row = Some(Row::new(Value::default(), delta, 0))
         }
-        (action, row) => change(row.as_mut().expect("an intent keeps its row"), action, at),
+        (action, row) => {
+            change(row.as_mut().expect("an intent keeps its row"), action, (at, is_tied), index)
+        }
     }
     assert!(at >= head.written, "versions must settle in timestamp order");
     head.written = at;
     Some(Version::new(head.clone(), delta, cause))
 }
 
-fn change(row: &mut Row, action: Action, at: Timestamp) {
-    let assert_covered = |row: &Row| {
-        let covered = row.unreserved(at) >= row.minimum.into();
-        assert!(covered || planted(Bug::DebitCountsPendingCredits), "escrow broke a minimum");
-    };
+fn change(
+    row: &mut Row,
+    action: Action,
+    (at, is_tied): (Timestamp, bool),
+    index: &mut Option<ReservationIndex>,
+) {
     row.total = row.total.checked_add(action.delta()).expect("escrow keeps the counter in bounds");
-    if !row.reserved.is_empty() {
-        row.reserved.retain(|each| at < each.until);
-    }
+    let (mut note, mut is_debit) = (None, false);
     match action {
-        Action::Add(..0) | Action::AddBefore { delta: ..0, .. } => assert_covered(row),
+        Action::Add(delta) | Action::AddBefore { delta, .. } => is_debit = delta < 0,
         Action::Reserve { owner, amount, lasts } => {
-            row.reserved.add(Reservation { owner, since: at, until: at + lasts, amount });
-            assert_covered(row);
+            let reservation = Reservation { owner, since: at, until: at + lasts, amount };
+            (note, is_debit) = (Some(Note::Stands(reservation, 0)), true);
         }
         Action::Release { reservation, taking, .. } => {
-            row.reserved.take(&reservation, taking);
-            row.reserved.remove(&reservation);
+            note = Some(Note::Released(reservation, taking))
         }
-        Action::Take { reservation, taking, .. } => row.reserved.take(&reservation, taking),
+        Action::Take { reservation, taking, .. } => note = Some(Note::Taken(reservation, taking)),
         Action::Put { value, minimum } => (row.value, row.minimum) = (value, minimum),
         Action::Relabel { value, .. } => row.value = value,
         Action::AddEach(_) | Action::ClaimId(_) => unreachable!("neither is one change to a row"),
         Action::Limit(minimum) => row.minimum = minimum,
-        Action::Add(_)
-        | Action::AddBefore { .. }
-        | Action::Spend { .. }
-        | Action::SpendEach { .. }
-        | Action::Check
-        | Action::Delete => {}
+        Action::Spend { .. } | Action::SpendEach { .. } | Action::Check | Action::Delete => {}
     }
+    if note.is_some() || !row.reserved.is_empty() {
+        row.reserved.write(note, (at, is_tied), index);
+    }
+    let is_covered = !is_debit || row.unreserved(at).is_none_or(|it| it >= row.minimum.into());
+    assert!(is_covered || planted(Bug::DebitCountsPendingCredits), "escrow broke a minimum");
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
+    use tally_types::Reservations;
+
     use super::*;
 
     fn add(delta: i64, total: i64, worst: i128, best: i128) -> Judgement {
         let op = Op { key: Key::default(), expect: Expect::Anything, action: Action::Add(delta) };
         let row = Row::new(Value::default(), total, 0);
-        judge(&op, Timestamp(1), Some(&row), &Escrow { worst, best, intents: 1, ..Escrow::NONE })
+        judge(
+            &op,
+            Timestamp(1),
+            Some(&row),
+            None,
+            &Escrow { worst, best, intents: 1, ..Escrow::NONE },
+        )
     }
 
     #[test]
@@ -295,7 +334,8 @@ mod tests {
     #[test]
     fn a_row_with_no_minimum_overflows_downwards() {
         let row = Row::new(Value::default(), -1, i64::MIN);
-        let judgement = judge_addition(i64::MIN.into(), Timestamp(1), &row, &Escrow::NONE);
+        let held = Held { all: Reserved::NOTHING, left: None };
+        let judgement = judge_addition(i64::MIN.into(), held, &row, &Escrow::NONE);
         assert_eq!(judgement, Judgement::Refuse(Refusal::Overflow));
     }
 
@@ -314,10 +354,10 @@ mod tests {
     /// Judges `action` on a row of 100 that has `reserved`, and `pending` as its undecided intents.
     fn on(reserved: &[Reservation], pending: &[Action], action: Action, at: u64) -> Judgement {
         let (mut row, mut escrow) = (Row::new(Value::default(), 100, 0), Escrow::NONE);
-        reserved.iter().for_each(|each| row.reserved.add(*each));
+        row.reserved = Reservations::listing(reserved.iter().map(|each| (*each, 0)).collect());
         pending.iter().for_each(|action| escrow.add_intent(action));
         let op = Op { key: Key::default(), expect: Expect::Anything, action };
-        judge(&op, Timestamp(at), Some(&row), &escrow)
+        judge(&op, Timestamp(at), Some(&row), None, &escrow)
     }
 
     #[test]
@@ -347,12 +387,12 @@ mod tests {
         assert_eq!(on(&[RESERVED], &[take(20)], Action::Add(-81), 10), Judgement::Wait);
 
         let mut row = Row::new(Value::default(), 100, 0);
-        row.reserved.add(RESERVED);
-        change(&mut row, take(20), Timestamp(5));
-        assert_eq!((row.total, row.unreserved(Timestamp(9))), (80, 40));
+        row.reserved = Reservations::listing(vec![(RESERVED, 0)]);
+        change(&mut row, take(20), (Timestamp(5), false), &mut None);
+        assert_eq!((row.total, row.unreserved(Timestamp(9))), (80, Some(40)));
         let judged = |action| {
             let op = Op { key: Key::default(), expect: Expect::Anything, action };
-            judge(&op, Timestamp(9), Some(&row), &Escrow::NONE)
+            judge(&op, Timestamp(9), Some(&row), None, &Escrow::NONE)
         };
         assert_eq!(judged(take(40)), Judgement::Admit);
         assert_eq!(judged(take(41)), Judgement::Refuse(Refusal::BelowMinimum));
@@ -369,12 +409,12 @@ mod tests {
         let (mut head, mut escrow) = (Head::default(), Escrow::NONE);
         let judged = |amount, head: &Head, escrow: &Escrow| {
             let op = Op { key: Key::default(), expect: Expect::Anything, action: spend(amount) };
-            judge(&op, Timestamp(9), head.row.as_ref(), escrow)
+            judge(&op, Timestamp(9), head.row.as_ref(), None, escrow)
         };
         escrow.add_intent(&spend(60));
         assert_eq!(judged(40, &head, &escrow), Judgement::Admit);
         assert_eq!(judged(41, &head, &escrow), Judgement::Wait);
-        perform(&mut head, spend(60), Timestamp(5), None);
+        perform(&mut head, spend(60), Timestamp(5), None, &mut None);
         assert_eq!(judged(41, &head, &Escrow::NONE), Judgement::Refuse(Refusal::BelowMinimum));
     }
 
@@ -394,7 +434,7 @@ mod tests {
 
     #[test]
     fn reservations_are_bounded_however_the_intents_end() {
-        let full = [Reservation { amount: 0, ..RESERVED }; MAX_RESERVATIONS];
+        let full = vec![Reservation { amount: 0, ..RESERVED }; MAX_RESERVATIONS];
         assert_eq!(on(&full, &[], RESERVE, 9), Judgement::Refuse(Refusal::TooManyReservations));
         assert_eq!(on(&full, &[RELEASE], RESERVE, 9), Judgement::Wait);
         assert_eq!(on(&full[1..], &[RESERVE], RESERVE, 9), Judgement::Wait);

@@ -4,6 +4,7 @@
 mod cache;
 mod claims;
 mod contention;
+mod indexes;
 mod recent;
 mod scan;
 mod settle;
@@ -24,6 +25,7 @@ use tally_types::{
 use self::{
     cache::Cache,
     contention::ContendedRows,
+    indexes::Indexes,
     recent::Recent,
     wait_queue::WaitQueues,
     work::{Waiter, Work},
@@ -59,6 +61,7 @@ const MAX_ON_ONE_ROW: usize = 180_000;
 pub(crate) struct Rows {
     cache: Cache,
     recent: Recent,
+    indexes: Indexes,
     /// Empty timelines, for reuse. Most rows need a timeline for a single intent, and allocating
     /// one is costly.
     #[allow(clippy::vec_box, reason = "the boxes are what is kept")]
@@ -182,8 +185,19 @@ impl Rows {
         }
         match &row.head {
             Some(head) if !row.timeline.as_ref().is_some_and(|timeline| timeline.blocks(at)) => {
+                let mut index = None;
+                if head.needs_index(at) && head.written <= at {
+                    self.indexes.want(key, head, guard.uptime, out);
+                    index = self.indexes.get(key, head);
+                }
                 let head = self.recent.find(head, row.before, at);
-                out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon));
+                out.effects.push(reader.answer(
+                    key,
+                    at,
+                    (head, index),
+                    row.changed_in,
+                    self.horizon,
+                ));
             }
             _ if row.is_full() => {
                 out.reject(reader.caller, Rejection::Overloaded(Overload::CrowdedAccount))
@@ -235,7 +249,7 @@ impl Rows {
         for waiter in self.cache.into_waiters() {
             waiter.work.redirect(out);
         }
-        for write in self.queues.into_writes() {
+        for write in self.queues.into_writes().chain(self.indexes.into_writes()) {
             write.writer.redirect(out);
         }
         self.high

@@ -220,6 +220,7 @@ impl Tenure {
             (Asked::Decision { key, attempt } | Asked::Refusal { key, attempt }, _) => {
                 rows.unanswered(key, attempt);
             }
+            (Asked::Reservations(key), page) => rows.rebuild_index(guard, &key, page, out),
             (Asked::LastChange(recheck), result) => {
                 if let Some((vote_id, vote)) = recheck.hear(result, out) {
                     coordinator.vote(

@@ -1,4 +1,4 @@
-//! Each version of a row lists its reservations, so small intents can settle into many bytes. A
+//! The first write to a row of format 9 notes all its reservations, so a small intent can settle into many bytes. A
 //! redo is applied in one step, so a leaseholder defers the intents that would make it too large.
 
 use tally_storage::Answer;
@@ -11,10 +11,10 @@ const MAX_BYTES: usize = 32 << 20;
 
 fn full_row() -> Answer {
     let mut row = Row::new(Value::default(), 1 << 20, 0);
-    for number in 0..MAX_RESERVATIONS as u64 {
-        let since = Timestamp(NOW.0 - 1 - number);
-        row.reserved.add(Reservation { owner: 1, since, until: Timestamp::MAX, amount: 100 });
-    }
+    let placings = (0..1024).map(|number| Timestamp(NOW.0 - 1 - number));
+    let list = placings
+        .map(|since| (Reservation { owner: 1, since, until: Timestamp::MAX, amount: 100 }, 0));
+    row.reserved = Reservations::listing(list.collect());
     Answer::Head(Head { written: NOW.previous(), row: Some(row) })
 }
 
@@ -75,14 +75,14 @@ fn credit(rows: u64) -> (usize, usize) {
 }
 
 #[test]
-fn intents_do_not_pile_up_on_a_row_with_many_reservations() {
+fn many_intents_on_a_row_with_many_reservations_make_a_small_entry() {
     let (largest, together) = credit(1);
-    assert!(largest < MAX_BYTES / 4, "an entry of {largest} bytes, after {together} prepares");
+    assert!(largest < MAX_BYTES / 64, "an entry of {largest} bytes, after {together} prepares");
 }
 
 #[test]
 fn what_does_not_fit_in_one_entry_settles_in_the_next() {
-    let (largest, together) = credit(100);
+    let (largest, together) = credit(CREDITS);
     assert_eq!(together as u64, CREDITS);
     assert!(largest < MAX_BYTES, "an entry of {largest} bytes");
 }

@@ -2,15 +2,38 @@
 //!
 //! A reservation lapses without a write: it is simply not counted from its `until` on. So every
 //! reader that has a row as of some timestamp agrees on what was reserved then.
+//!
+//! While a row has few reservations, each of its versions lists them. Beyond [`MAX_LISTED`], its history
+//! becomes their log, with a rolling checkpoint. A version then has only a *summary*, which is their number
+//! and their sum, and a [`Note`] of what it changed. Now and then it also repeats those that were noted longest
+//! ago, so a row's last *n* versions or so tell of all its *n* reservations:
+//!
+//! ```text
+//!  version    1      2        3      4           5
+//!  sum        60     70       70     50          50
+//!  notes      a b c  d        -      b released  a c      from here on, version 1 is not needed
+//! ```
+//!
+//! The summary is enough to judge most writes, and is exact until the next lapse. Whoever needs more
+//! [rebuilds](Rebuild) a [`ReservationIndex`] from those versions. A leaseholder keeps that in memory.
 
-use std::sync::Arc;
+mod index;
+mod rebuild;
 
-use serde::{Deserialize, Serialize};
+use std::{borrow::Cow, sync::Arc};
 
-use crate::Timestamp;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// The most reservations in force on one row. Each of the row's versions lists them all.
-pub const MAX_RESERVATIONS: usize = 1024;
+pub use self::{index::ReservationIndex, rebuild::Rebuild};
+use crate::{
+    Timestamp,
+    testhooks::{Limit, limit, reached},
+};
+
+/// The most reservations in force on one row. Its index takes about 150 bytes for each.
+pub const MAX_RESERVATIONS: usize = 250_000;
+/// The most that a new version lists. Format 9 listed up to 1,024.
+pub const MAX_LISTED: usize = 16;
 
 /// An amount that no subtraction may use, unless it releases the reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,74 +49,292 @@ pub struct Reservation {
     pub amount: u64,
 }
 
-/// The reservations that were in force when a row last changed, oldest first, each with how much of
-/// it has been taken.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reservations(Option<Arc<Vec<(Reservation, u64)>>>);
+/// What a version says of one reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// It is in force, and this much has been taken from it in all.
+    Stands(Reservation, u64),
+    /// This much more has been taken from it.
+    Taken(Reservation, u64),
+    /// It has ended, and this much was taken as it did.
+    Released(Reservation, u64),
+}
+
+/// How much a row has reserved at some moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reserved {
+    /// How many reservations are in force.
+    pub count: usize,
+    /// What is left of them all.
+    pub sum: i128,
+    /// If not, those two are upper bounds, and it takes an index to say more.
+    pub is_exact: bool,
+}
+
+impl Reserved {
+    /// That of a row with no reservations.
+    pub const NOTHING: Self = Self { count: 0, sum: 0, is_exact: true };
+}
+
+/// The reservations that were in force when a row last changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reservations(Option<Arc<Form>>);
+
+/// Each reservation, oldest first, with how much of it has been taken.
+type List = [(Reservation, u64)];
+
+#[derive(Debug, PartialEq, Eq)]
+enum Form {
+    Listed(Box<List>),
+    Summarized(Summary),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Summary {
+    count: usize,
+    sum: i128,
+    /// From this timestamp on, `count` and `sum` may be too high.
+    exact_before: Timestamp,
+    /// By this timestamp all have lapsed.
+    last_lapse: Timestamp,
+    /// The oldest version whose notes are still needed.
+    from: Timestamp,
+    notes: Vec<Note>,
+}
 
 impl Reservations {
+    /// These reservations, oldest first, each with how much of it has been taken.
+    pub fn listing(list: Vec<(Reservation, u64)>) -> Self {
+        Self((!list.is_empty()).then(|| Arc::new(Form::Listed(list.into()))))
+    }
+
+    fn summarized(summary: Summary) -> Self {
+        Self(Some(Arc::new(Form::Summarized(summary))))
+    }
+
     /// Whether there are none, not even lapsed ones.
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
     }
 
-    fn all(&self) -> &[(Reservation, u64)] {
-        self.0.as_deref().map_or(&[], Vec::as_slice)
+    /// Whether it takes an index to name them.
+    #[inline]
+    pub fn is_summarized(&self) -> bool {
+        self.list().is_err()
+    }
+
+    #[inline]
+    fn list(&self) -> Result<&List, &Summary> {
+        match self.0.as_deref() {
+            None => Ok(&[]),
+            Some(Form::Listed(list)) => Ok(list),
+            Some(Form::Summarized(summary)) => Err(summary),
+        }
     }
 
     /// About how much room they take.
     pub(crate) fn bytes(&self) -> usize {
-        self.all().len() * size_of::<Reservation>()
+        self.list().map_or_else(|summary| 2 + summary.notes.len(), List::len)
+            * size_of::<Reservation>()
     }
 
-    /// The reservations that have not lapsed by `at`, each with what is left of it.
-    pub fn in_force(&self, at: Timestamp) -> impl Iterator<Item = (&Reservation, u64)> {
-        let in_force = self.all().iter().filter(move |(each, _)| at < each.until);
-        in_force.map(|(each, taken)| (each, each.amount.saturating_sub(*taken)))
-    }
-
-    /// What is left of `reservation`, if it is in force at `at`.
-    pub fn left_of(&self, reservation: &Reservation, at: Timestamp) -> Option<u64> {
-        self.in_force(at).find(|(each, _)| *each == reservation).map(|(_, left)| left)
-    }
-
-    /// The last moment up to `at` at which a reservation lapsed, or zero.
-    pub fn last_lapsed(&self, at: Timestamp) -> Timestamp {
-        let lapses = self.all().iter().map(|(each, _)| each.until);
-        lapses.filter(|until| *until <= at).max().unwrap_or_default()
-    }
-
-    /// Adds the newest.
-    pub fn add(&mut self, reservation: Reservation) {
-        Arc::make_mut(self.0.get_or_insert_default()).push((reservation, 0));
-    }
-
-    fn place_of(&self, reservation: &Reservation) -> usize {
-        self.all().iter().position(|(each, _)| each == reservation).expect("it is reserved")
-    }
-
-    /// Takes `amount` from the first that equals `reservation`. Panics if there is none, or if less
-    /// is left of it.
-    pub fn take(&mut self, reservation: &Reservation, amount: u64) {
-        let place = self.place_of(reservation);
-        let (_, taken) = &mut Arc::make_mut(self.0.get_or_insert_default())[place];
-        assert!(amount <= reservation.amount - *taken, "took what was not reserved");
-        *taken += amount;
-    }
-
-    /// Removes the first that equals `reservation`. Panics if there is none.
-    pub fn remove(&mut self, reservation: &Reservation) {
-        let place = self.place_of(reservation);
-        let kept = [&self.all()[..place], &self.all()[place + 1..]].concat();
-        self.0 = (!kept.is_empty()).then(|| Arc::new(kept));
-    }
-
-    /// Keeps only those that `keep` accepts.
-    pub fn retain(&mut self, keep: impl Fn(&Reservation) -> bool) {
-        if !self.all().iter().all(|(each, _)| keep(each)) {
-            let kept: Vec<_> = self.all().iter().copied().filter(|(each, _)| keep(each)).collect();
-            self.0 = (!kept.is_empty()).then(|| Arc::new(kept));
+    /// What is reserved at `at`. Here and below, the row must not have changed by then, and `index` must be
+    /// up to date with the row.
+    #[inline]
+    pub fn at(&self, at: Timestamp, index: Option<&ReservationIndex>) -> Reserved {
+        match (self.list(), index) {
+            (Ok(list), _) => in_force(list, at).fold(Reserved::NOTHING, |all, (_, left)| {
+                Reserved { count: all.count + 1, sum: all.sum + i128::from(left), ..all }
+            }),
+            (Err(summary), _) if at >= summary.last_lapse => Reserved::NOTHING,
+            (Err(summary), Some(index)) if at >= summary.exact_before => index.reserved(at),
+            (Err(&Summary { count, sum, exact_before, .. }), _) => {
+                Reserved { count, sum, is_exact: at < exact_before }
+            }
         }
     }
+
+    /// Makes a summary exact at `at`, for a reader who has no index. It must not be stored afterwards.
+    pub fn make_exact(&mut self, at: Timestamp, index: &ReservationIndex) {
+        if let Err(&Summary { last_lapse, from, .. }) = self.list() {
+            let (Reserved { count, sum, .. }, notes) = (index.reserved(at), Vec::new());
+            let exact_before = at.next();
+            *self = Self::summarized(Summary { count, sum, exact_before, last_lapse, from, notes });
+        }
+    }
+
+    /// Those that are in force at `at`, in no particular order. Panics if that needs a missing index.
+    pub fn in_force(&self, at: Timestamp, index: Option<&ReservationIndex>) -> Vec<Reservation> {
+        match self.list() {
+            Ok(list) => in_force(list, at).map(|(each, _)| *each).collect(),
+            Err(_) => index.expect("a summary names none").in_force(at).collect(),
+        }
+    }
+
+    /// What is left of `reservation`, if it is in force at `at`. Panics if that needs a missing index.
+    pub fn left_of(
+        &self,
+        reservation: &Reservation,
+        at: Timestamp,
+        index: Option<&ReservationIndex>,
+    ) -> Option<u64> {
+        match self.list() {
+            Ok(list) => in_force(list, at).find(|(each, _)| *each == reservation).map(|it| it.1),
+            Err(summary) if at >= reservation.until.min(summary.last_lapse) => None,
+            Err(_) => index.expect("a summary names none").left_of(reservation),
+        }
+    }
+
+    /// A moment up to `at` since which no reservation has lapsed, or zero if none has at all.
+    pub fn last_lapsed(&self, at: Timestamp) -> Timestamp {
+        match self.list() {
+            Ok(list) => {
+                let lapses = list.iter().map(|(each, _)| each.until);
+                lapses.filter(|until| *until <= at).max().unwrap_or_default()
+            }
+            Err(summary) if at < summary.exact_before => Timestamp::ZERO,
+            Err(summary) => at.min(summary.last_lapse),
+        }
+    }
+
+    /// Follows a write at `at`, which makes this `change` if any. It `is_tied` if it shares a version with the
+    /// write before. An `index` is kept up to date, made when the list ends, and dropped when the list returns.
+    pub fn write(
+        &mut self,
+        change: Option<Note>,
+        (at, is_tied): (Timestamp, bool),
+        index: &mut Option<ReservationIndex>,
+    ) {
+        let old = match self.list() {
+            _ if is_tied && change.is_none() => return,
+            Ok(list) if change.is_none() && stays_as_it_is(list, at) => return,
+            Ok(list) => return *self = Self::of_list(changed(list, change, at), at, index),
+            Err(old) if at >= old.last_lapse => {
+                return *self = Self::of_list(changed(&[], change, at), at, index);
+            }
+            Err(old) => old,
+        };
+        let mut notes = if is_tied { old.notes.clone() } else { Vec::new() };
+        notes.extend(change);
+        let Some(known) = index else {
+            reached("summary written without its index");
+            return *self = Self::summarized(Summary { notes, ..*old }.bounding(change, at));
+        };
+        known.drop_lapsed(at);
+        change.into_iter().for_each(|note| known.apply(note, at));
+        // Halfway, so that a row which hovers at the limit does not change its form with each write.
+        if known.len() <= max_listed() / 2 {
+            reached("reservations listed again");
+            return *self = Self::of_list(known.to_list(), at, index);
+        }
+        known.repeat_oldest(at, &mut notes);
+        let new = known.summary(notes);
+        // The engine stores nothing for a summary that stays the same, and shares its memory.
+        if new != *old {
+            *self = Self::summarized(new);
+        }
+    }
+
+    fn of_list(
+        list: Vec<(Reservation, u64)>,
+        at: Timestamp,
+        index: &mut Option<ReservationIndex>,
+    ) -> Self {
+        *index = None;
+        if list.len() <= max_listed() {
+            return Self::listing(list);
+        }
+        reached("reservations summarized");
+        let index = index.insert(ReservationIndex::default());
+        let notes = Vec::from_iter(list.into_iter().map(|(each, taken)| Note::Stands(each, taken)));
+        notes.iter().for_each(|note| index.apply(*note, at));
+        Self::summarized(index.summary(notes))
+    }
 }
+
+fn max_listed() -> usize {
+    limit(Limit::ListedReservations, MAX_LISTED)
+}
+
+/// Those that have not lapsed by `at`, each with what is left of it.
+fn in_force(list: &List, at: Timestamp) -> impl Iterator<Item = (&Reservation, u64)> {
+    let in_force = list.iter().filter(move |(each, _)| at < each.until);
+    in_force.map(|(each, taken)| (each, each.amount.saturating_sub(*taken)))
+}
+
+fn stays_as_it_is(list: &List, at: Timestamp) -> bool {
+    list.len() <= max_listed() && list.iter().all(|(each, _)| at < each.until)
+}
+
+fn changed(list: &List, change: Option<Note>, at: Timestamp) -> Vec<(Reservation, u64)> {
+    let mut list = Vec::from_iter(list.iter().copied().filter(|(each, _)| at < each.until));
+    match change {
+        None => {}
+        Some(Note::Stands(reservation, taken)) => list.push((reservation, taken)),
+        Some(note @ (Note::Taken(reservation, amount) | Note::Released(reservation, amount))) => {
+            let place = list.iter().position(|(each, _)| *each == reservation);
+            let place = place.expect("it is reserved");
+            assert!(amount <= reservation.amount - list[place].1, "took what was not reserved");
+            list[place].1 += amount;
+            if let Note::Released(..) = note {
+                list.remove(place);
+            }
+        }
+    }
+    list
+}
+
+impl Summary {
+    /// Follows a change with no index at hand. What a release gives back is then unknown.
+    fn bounding(mut self, change: Option<Note>, at: Timestamp) -> Self {
+        match change {
+            None => {}
+            Some(Note::Stands(Reservation { until, amount, .. }, taken)) => {
+                self.count += 1;
+                self.sum += i128::from(amount - taken);
+                self.exact_before = self.exact_before.min(until);
+                self.last_lapse = self.last_lapse.max(until);
+            }
+            Some(Note::Taken(_, amount)) => self.sum -= i128::from(amount),
+            Some(Note::Released(_, amount)) => {
+                self.count -= 1;
+                self.sum -= i128::from(amount);
+                self.exact_before = self.exact_before.min(at);
+            }
+        }
+        self
+    }
+}
+
+/// The first two variants are encoded as format 9's optional list was.
+#[derive(Serialize, Deserialize)]
+enum Encoded<'a> {
+    None,
+    Listed(Cow<'a, List>),
+    Summarized(Cow<'a, Summary>),
+}
+
+impl Serialize for Reservations {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match self.list() {
+            Ok([]) => Encoded::None,
+            Ok(list) => Encoded::Listed(Cow::Borrowed(list)),
+            Err(summary) => Encoded::Summarized(Cow::Borrowed(summary)),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Reservations {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match Encoded::deserialize(deserializer)? {
+            Encoded::None => Self::default(),
+            Encoded::Listed(list) => Self::listing(list.into_owned()),
+            Encoded::Summarized(summary) => Self::summarized(summary.into_owned()),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -33,11 +33,12 @@ impl Row {
         self.value.len() + self.reserved.bytes()
     }
 
-    /// The counter, less what is reserved at `at`. The row must not have changed by then.
+    /// The counter, less what is reserved at `at`. The row must not have changed by then. `None` if that
+    /// [needs an index](Head::needs_index).
     #[inline]
-    pub fn unreserved(&self, at: Timestamp) -> i128 {
-        let reserved = self.reserved.in_force(at).map(|(_, left)| i128::from(left));
-        i128::from(self.total) - reserved.sum::<i128>()
+    pub fn unreserved(&self, at: Timestamp) -> Option<i128> {
+        let reserved = self.reserved.at(at, None);
+        reserved.is_exact.then(|| i128::from(self.total) - reserved.sum)
     }
 }
 
@@ -101,7 +102,14 @@ pub struct Head {
 }
 
 impl Head {
-    /// The last moment up to `at` at which the row changed, whether by a write or because a
+    /// Whether only a [`ReservationIndex`](crate::ReservationIndex) can tell what the row has reserved at `at`.
+    #[inline]
+    pub fn needs_index(&self, at: Timestamp) -> bool {
+        let row = self.row.as_ref().filter(|row| row.reserved.is_summarized());
+        row.is_some_and(|row| row.unreserved(at).is_none())
+    }
+
+    /// A moment up to `at` since which the row has not changed, whether by a write or because a
     /// reservation lapsed. A read at `at` reveals that this moment has passed.
     #[inline]
     pub fn changed_by(&self, at: Timestamp) -> Timestamp {
@@ -167,12 +175,9 @@ mod tests {
             let mut row = Row::new(Value::new(b"v"), 7, minimum);
             assert_eq!(wire::encode(&row), wire::encode(&(&row.value, row.total, minimum)));
             assert_eq!(wire::decode::<Row>(&wire::encode(&row)).unwrap(), row);
-            row.reserved.add(Reservation {
-                owner: 1,
-                since: Timestamp(1),
-                until: Timestamp(2),
-                amount: 3,
-            });
+            let reservation =
+                Reservation { owner: 1, since: Timestamp(1), until: Timestamp(2), amount: 3 };
+            row.reserved = Reservations::listing(vec![(reservation, 0)]);
             assert_eq!(wire::decode::<Row>(&wire::encode(&row)).unwrap(), row);
         }
     }

@@ -93,6 +93,17 @@ impl Bug {
     ];
 }
 
+/// A limit that a test can change, so that a small load reaches it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    /// How many reservations a row can have.
+    Reservations,
+    /// How many of them a version lists.
+    ListedReservations,
+    /// How many of them a rolling checkpoint repeats at once.
+    RepeatedReservations,
+}
+
 #[cfg(feature = "testhooks")]
 mod hooks {
     use std::{
@@ -100,10 +111,11 @@ mod hooks {
         collections::BTreeMap,
     };
 
-    use super::Bug;
+    use super::{Bug, Limit};
 
     thread_local! {
         static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+        static LIMITS: Cell<&'static [(Limit, usize)]> = const { Cell::new(&[]) };
         static REACHED: RefCell<BTreeMap<&'static str, u64>> = RefCell::default();
     }
 
@@ -115,6 +127,16 @@ mod hooks {
     /// Whether the code should make this mistake.
     pub fn planted(bug: Bug) -> bool {
         PLANTED.get() == Some(bug)
+    }
+
+    /// Gives these limits other values on this thread, and all others their real ones.
+    pub fn set_limits(limits: &'static [(Limit, usize)]) {
+        LIMITS.set(limits);
+    }
+
+    /// The value of a limit, which is `real` unless a test has changed it.
+    pub fn limit(limit: Limit, real: usize) -> usize {
+        LIMITS.get().iter().find(|(each, _)| *each == limit).map_or(real, |(_, value)| *value)
     }
 
     /// Notes that a rare path was taken.
@@ -139,6 +161,12 @@ mod hooks {
     #[inline(always)]
     pub fn planted(_: super::Bug) -> bool {
         false
+    }
+
+    /// The value of a limit: its real one, in this build.
+    #[inline(always)]
+    pub fn limit(_: super::Limit, real: usize) -> usize {
+        real
     }
 
     /// Notes that a rare path was taken, in builds that count.

@@ -99,8 +99,7 @@ fn change() -> impl Strategy<Value = (Position, Change)> {
         if holds {
             let reservation =
                 Reservation { owner: 1, since: Timestamp(1), until: Timestamp(2), amount: 3 };
-            row.reserved.add(reservation);
-            row.reserved.take(&reservation, 1);
+            row.reserved = tally_types::Reservations::listing(vec![(reservation, 1)]);
         }
         row
     });

@@ -179,7 +179,14 @@ impl<C: Cluster> Client<C> {
             Response::Scanned { next: Some(next), .. } if *next <= span.start => {
                 Err(Error::Unintelligible)
             }
-            Response::Scanned { result, next } => {
+            Response::Scanned { mut result, next } => {
+                if let Scanned::Rows(rows) = &mut result {
+                    for (key, head) in rows {
+                        if head.needs_index(at) && !self.is_salvaging {
+                            Box::pin(self.make_exact(key, head, at)).await?;
+                        }
+                    }
+                }
                 let rest = next.map(|next| Span { start: *next, end: span.end });
                 Ok((result, rest.filter(|rest| rest.start < rest.end)))
             }

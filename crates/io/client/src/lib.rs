@@ -58,6 +58,7 @@ mod moments;
 mod open_holds;
 mod payments;
 mod recovery;
+mod reservations;
 mod restore;
 mod retry;
 mod session;

@@ -1,6 +1,6 @@
 //! Lists the holds that are in force against an account.
 //!
-//! There is no index of them. The account's row has a reservation for each, with the timestamp of its
+//! The account's row has a reservation for each, with the timestamp of its
 //! placing. The row's version at that timestamp names the hold as its cause, whichever account is the payer.
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -40,11 +40,16 @@ impl<C: Cluster> Client<C> {
         let Response::Row { at, head } = self.call(read).await? else {
             return Err(Error::Unintelligible);
         };
-        let Some(row) = head.row else { return Ok(AsOf { timestamp: at, value: None }) };
-        let placings = row.reserved.in_force(at).map(|(reservation, _)| reservation.since);
+        if head.row.is_none() {
+            return Ok(AsOf { timestamp: at, value: None });
+        }
+        let index = self.reservation_index(&keys::account(account), &head).await?;
+        let in_force =
+            head.row.into_iter().flat_map(move |row| row.reserved.in_force(at, index.as_ref()));
+        let placings = in_force.map(|reservation| reservation.since);
         let mut placings: Vec<_> =
             placings.filter(|since| cursor.is_none_or(|cursor| *since <= cursor)).collect();
-        placings.reverse();
+        placings.sort_unstable_by(|a, b| b.cmp(a));
         placings.dedup();
 
         let wanted = placings.len().min(limit as usize);

@@ -160,7 +160,7 @@ impl<C: Cluster> Client<C> {
         when: When,
     ) -> Result<AsOf<Option<Account>>, Error> {
         let response = self.call(Account::request(id, when)).await;
-        Account::from_response(id, response.map_err(|error| error.blaming("at"))?)
+        self.account_in(id, response.map_err(|error| error.blaming("at"))?).await
     }
 
     /// Reads accounts at one moment, in the order given: `None` for each that did not exist.
@@ -187,7 +187,7 @@ impl<C: Cluster> Client<C> {
         for ids in rest.chunks(WINDOW) {
             let requests = (0..ids.len()).map(|i| Account::request(ids[i], When::At(timestamp)));
             for (id, result) in ids.iter().zip(self.cluster.call_all(requests).await) {
-                value.push(Account::from_response(*id, result.map_err(blame)?)?.value);
+                value.push(self.account_in(*id, result.map_err(blame)?).await?.value);
             }
         }
         if let When::At(at) = when {
@@ -202,8 +202,9 @@ impl<C: Cluster> Client<C> {
         let mut oldest = Timestamp::MAX;
         for ids in ids.chunks(WINDOW) {
             let requests = (0..ids.len()).map(|i| Account::request(ids[i], when));
-            for (id, result) in ids.iter().zip(self.cluster.call_all(requests).await) {
-                oldest = oldest.min(Account::from_response(*id, result?)?.timestamp);
+            for result in self.cluster.call_all(requests).await {
+                let Response::Row { at, .. } = result? else { return Err(Error::Unintelligible) };
+                oldest = oldest.min(at);
             }
         }
         Ok(oldest)

@@ -278,8 +278,14 @@ impl Client {
         when: When,
         done: impl FnOnce(Result<AsOf<Option<Account>>, Error>) + Send + 'static,
     ) {
-        self.submit(Account::request(id, when), move |result| {
-            done(result.map_err(Error::from).and_then(|r| Account::from_response(id, r)));
+        let client = self.clone();
+        self.submit(Account::request(id, when), move |result| match result {
+            Ok(Response::Row { at, head }) if head.needs_index(at) => {
+                let (runtime, row) =
+                    (client.cluster.lane.runtime().clone(), Response::Row { at, head });
+                runtime.spawn(async move { done(client.account_in(id, row).await) });
+            }
+            _ => done(result.map_err(Error::from).and_then(|r| Account::from_response(id, r))),
         });
     }
 }

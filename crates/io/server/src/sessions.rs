@@ -331,9 +331,7 @@ impl Drop for Replies {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tally_types::{
-        CallId, Head, MAX_RESERVATIONS, Reservation, Response, Row, Timestamp, Value,
-    };
+    use tally_types::{CallId, Head, Reservation, Reservations, Response, Row, Timestamp, Value};
 
     use super::*;
 
@@ -394,7 +392,7 @@ mod tests {
         let (calls, mut replies) = sessions.open();
         let (mut row, at) = (Row::new(Value::default(), 0, 0), Timestamp::MAX);
         let reservation = Reservation { owner: 1, since: at, until: at, amount: 1 };
-        (0..MAX_RESERVATIONS).for_each(|_| row.reserved.add(reservation));
+        row.reserved = Reservations::listing(vec![(reservation, 0); 1024]);
         let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
         sessions.deliver(vec![(calls.id, vec![Reply { id: CallId(0), result }; 2000])]);
 

@@ -6,8 +6,8 @@ use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext
 use futures::FutureExt;
 use tally_client::RangeInfo;
 use tally_ledger::{
-    Account, Entry, Error, HoldEnding, HoldState, Leg, Placed, Receipt, Status, Transfer,
-    TransferKey, actions::LoggedAction, keys,
+    Account, AccountId, Currency, Entry, Error, HoldEnding, HoldState, Leg, Placed, Receipt,
+    Status, Transfer, TransferKey, actions::LoggedAction, keys, parse_row_value,
 };
 use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Timestamp};
 
@@ -59,18 +59,18 @@ fn accounts(page: Scanned, at: Timestamp) -> Result<Vec<Account>, Error> {
 
 struct EntryRow {
     entry: Entry,
-    /// As the entry's commit left it.
-    account: Account,
+    account: AccountId,
+    currency: Currency,
     /// How many of the account's entries with the same timestamp came before it.
     position: u64,
 }
 
 const ENTRIES: Table<EntryRow> = Table {
     columns: &[
-        ("account", Id(|it| it.account.id.0)),
+        ("account", Id(|it| it.account.0)),
         ("payer", Id(|it| it.entry.payer.0)),
         ("id", Text(|it| it.entry.id.as_str())),
-        ("currency", Text(|it| it.account.currency.as_str())),
+        ("currency", Text(|it| it.currency.as_str())),
         ("amount", Amount(|it| it.entry.amount)),
         ("balance", Amount(|it| it.entry.balance)),
         ("timestamp", Number(|it| it.entry.timestamp.0)),
@@ -88,8 +88,8 @@ fn entries(page: Scanned, _: Timestamp) -> Result<Vec<EntryRow>, Error> {
             continue;
         };
         for (position, entry) in (0..).zip(Entry::from_version(&version)?.into_iter().rev()) {
-            let account = Account::from_row(id, row, entry.timestamp)?;
-            entries.push(EntryRow { entry, account, position });
+            let (currency, _) = parse_row_value(&row.value)?;
+            entries.push(EntryRow { entry, account: id, currency, position });
         }
     }
     Ok(entries)

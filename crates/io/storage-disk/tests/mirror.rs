@@ -35,14 +35,9 @@ fn change() -> impl Strategy<Value = Change> {
     let row =
         (value(), any::<i64>(), any::<i64>(), 0..3u64).prop_map(|(value, total, minimum, n)| {
             let mut row = Row::new(value, total, minimum);
-            for amount in 0..n {
-                row.reserved.add(Reservation {
-                    owner: 1,
-                    since: Timestamp(n),
-                    until: Timestamp::MAX,
-                    amount,
-                });
-            }
+            let (since, until) = (Timestamp(n), Timestamp::MAX);
+            let list = (0..n).map(|amount| (Reservation { owner: 1, since, until, amount }, 0));
+            row.reserved = tally_types::Reservations::listing(list.collect());
             row
         });
     let tied =

@@ -7,12 +7,16 @@ use std::{
 };
 
 use tally_checker::Counts;
-use tally_types::testhooks::{self, Bug};
+use tally_types::testhooks::{self, Bug, Limit};
 
 use crate::{
     Fault, Layout, Rng, Trace, Workload, World, feed, general::GeneralTransactions, ms,
     nemesis::Nemesis, scans,
 };
+
+/// Half of all runs have these limits, so that a few holds on an account need an index.
+const SMALL_LISTS: &[(Limit, usize)] =
+    &[(Limit::ListedReservations, 1), (Limit::RepeatedReservations, 2)];
 
 /// All that a seed decides before its run begins.
 #[derive(Clone, Debug)]
@@ -99,6 +103,7 @@ impl Plan {
     /// Runs it on the calling thread.
     pub fn run(&self) -> Outcome {
         testhooks::plant(self.bug);
+        testhooks::set_limits(if self.rng.clone().chance(0.5) { SMALL_LISTS } else { &[] });
         testhooks::take_reached();
         let mut rng = self.rng.clone();
         let mut world = World::new(&self.layout, rng.fork());
@@ -109,6 +114,7 @@ impl Plan {
             Err(panic) => panic.downcast_ref::<&str>().copied().unwrap_or("a panic").into(),
         });
         testhooks::plant(None);
+        testhooks::set_limits(&[]);
         Outcome { verdict, fingerprint: world.fingerprint(), reached: testhooks::take_reached() }
     }
 

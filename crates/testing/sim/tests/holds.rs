@@ -9,7 +9,8 @@ use tally_client::{
 };
 use tally_sim::{Layout, Scene, SimClient, ms};
 use tally_types::{
-    DataRequest, Failure, MAX_RESERVATIONS, NodeId, Request, Response, Timestamp, When,
+    DataRequest, Failure, NodeId, Request, Response, Timestamp, When,
+    testhooks::{self, Limit},
 };
 use tally_workload::recorder::AccountOp;
 
@@ -222,7 +223,8 @@ fn a_hold_ends_once_whenever_its_leaseholder_dies() {
 #[test]
 fn an_account_takes_only_so_many_holds() {
     let mut scene = scene(ms(1));
-    let crowd = (0..MAX_RESERVATIONS + 5).map(|n| hold(&n.to_string(), 1, HOUR));
+    testhooks::set_limits(&[(Limit::Reservations, 1024)]);
+    let crowd = (0..1024 + 5).map(|n| hold(&n.to_string(), 1, HOUR));
     let crowd = join_all(crowd.map(|hold| begin(&scene, ms(0), hold)));
     let refusals: Vec<_> = scene.finish(crowd).into_iter().filter_map(declined).collect();
     assert_eq!(refusals, [Reason::TooManyHolds; 5]);
@@ -308,10 +310,9 @@ fn a_merchant_that_is_never_idle_is_frozen_and_unfrozen_promptly() {
 }
 
 #[test]
-fn an_account_with_all_the_holds_it_can_have_takes_a_burst_through_a_failover() {
+fn an_account_with_many_holds_takes_a_burst_through_a_failover() {
     let mut scene = scene(ms(1));
-    let holds =
-        (0..MAX_RESERVATIONS).map(|n| begin(&scene, ms(0), hold(&format!("h{n}"), 1, HOUR)));
+    let holds = (0..1024).map(|n| begin(&scene, ms(0), hold(&format!("h{n}"), 1, HOUR)));
     let holds = join_all(holds);
     assert!(scene.finish(holds).iter().all(|held| held.status == Status::Committed));
 
@@ -322,6 +323,71 @@ fn an_account_with_all_the_holds_it_can_have_takes_a_burst_through_a_failover() 
     assert_eq!(scene.balance(ALICE), ALL + 1000);
     scene.start(NodeId(2));
     scene.verify();
+}
+
+/// Places holds of one unit each, and returns when the last was placed.
+fn place(scene: &mut Scene, name: &str, count: i64, lasts: Duration) -> Timestamp {
+    let holds = (0..count).map(|n| begin(scene, ms(0), hold(&format!("{name}{n}"), 1, lasts)));
+    let holds = join_all(holds);
+    let placed = scene.finish(holds);
+    assert!(placed.iter().all(|held| held.status == Status::Committed));
+    placed.iter().map(|held| held.timestamp).max().unwrap()
+}
+
+#[test]
+fn thousands_of_holds_expire_and_end_exactly_though_the_lease_keeps_moving() {
+    let mut scene = scene(ms(1));
+    must(&mut scene, change(ALICE, "limit", Change::CreditLimit(3000)));
+    place(&mut scene, "long", 2500, HOUR);
+    let placed = place(&mut scene, "short", 500, ms(5000));
+    must(&mut scene, void("long0"));
+    scene.run_for(ms(5500));
+
+    // Nothing has been written since the expiries, and the new leaseholder has no index.
+    scene.hand_lease(ALICE, NodeId(1));
+    let moments = [When::Now, When::Now, When::Within(HOUR), When::At(placed + ms(5000))];
+    assert_eq!(moments.map(|when| alice(&mut scene, when).available), [ALL - 2499; 4]);
+    assert_eq!(alice(&mut scene, When::At(placed)).available, ALL - 3000);
+    let at = placed + ms(5000);
+    let scanned = scene.ask(async move |client| client.raw.accounts(AccountId(ALICE), at, 1).await);
+    assert_eq!(scanned[0].available, ALL - 2499);
+
+    scene.hand_lease(ALICE, NodeId(5));
+    assert_eq!(pay(&mut scene, ALICE, BOB, ALL + 502), Some(Reason::InsufficientFunds));
+    scene.hand_lease(ALICE, NodeId(2));
+    assert_eq!(pay(&mut scene, ALICE, BOB, ALL + 501), None);
+
+    // The next leaseholder inherits some of these as intents.
+    let captures = (1..2490).map(|n| begin(&scene, ms(n / 50), capture(&format!("long{n}"), 1)));
+    let captures = join_all(captures);
+    scene.run_for(ms(30));
+    scene.kill(NodeId(2));
+    assert!(scene.finish(captures).iter().all(|it| it.status == Status::Committed));
+    assert!(testhooks::was_reached("write waits for an index"));
+    assert_eq!(refusal(&mut scene, capture("long0", 1)), Some(Reason::HoldVoided));
+    let Account { balance, available, .. } = alice(&mut scene, When::Now);
+    assert_eq!((balance, available), (-2990, -3000));
+    scene.start(NodeId(2));
+    scene.verify();
+}
+
+#[test]
+fn thousands_of_holds_are_listed_newest_first() {
+    let mut scene = scene(ms(1));
+    place(&mut scene, "long", 1500, HOUR);
+    place(&mut scene, "short", 50, ms(1000));
+    must(&mut scene, void("long7"));
+    scene.run_for(ms(1100));
+    let (mut listed, mut cursor) = (Vec::new(), None);
+    for _ in 0..2 {
+        let page = scene
+            .ask(async move |client| client.raw.open_holds(AccountId(ALICE), 1000, cursor).await);
+        let page = page.value.unwrap();
+        listed.extend(page.holds.iter().map(|found| found.placed.receipt.timestamp));
+        cursor = page.next;
+    }
+    assert_eq!((listed.len(), cursor), (1499, None));
+    assert!(listed.is_sorted_by(|newer, older| newer > older));
 }
 
 /// A cluster whose rows are read on a node that takes this moment for the present.

@@ -8,7 +8,10 @@ use tally_client::{
     TransferId, Via,
 };
 use tally_sim::{Layout, Scene, SimClient, ms};
-use tally_types::{DataRequest, Failure, MAX_RESERVATIONS, Request, Response, Timestamp};
+use tally_types::{
+    DataRequest, Failure, Request, Response, Timestamp,
+    testhooks::{self, Limit},
+};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -67,11 +70,12 @@ fn on_slow_clocks_a_period_that_has_ended_is_not_cut_short() {
     }
 }
 
-/// Each version lists the holds in force, so one reply has few versions.
+/// Each version lists the holds in force, as in format 9, so one reply has few versions.
 #[test]
 fn a_page_does_not_read_on_through_any_number_of_holds() {
     let mut scene = Scene::new(&Layout::plain(1), &[(ALICE, 1), (BOB, 1)]);
-    for (lasts, count) in [(Duration::from_secs(3600), MAX_RESERVATIONS - 100), (ms(1), 3000)] {
+    testhooks::set_limits(&[(Limit::ListedReservations, 1024)]);
+    for (lasts, count) in [(Duration::from_secs(3600), 924), (ms(1), 3000)] {
         for first in (0..count).step_by(50) {
             let holds = (first..count.min(first + 50)).map(|number| {
                 let id = TransferId::new(&format!("{lasts:?}/{number}")).unwrap();

@@ -8,11 +8,11 @@ use tally_types::{
     testhooks::reached,
 };
 
-use super::{Waiter, recent::Link};
+use super::{Waiter, indexes::Indexes, recent::Link};
 use crate::{
     escrow::Escrow,
     outbox::{Effect, Outbox},
-    row::{Judgement, is_crowded, is_stale, judge},
+    row::{Judgement, is_stale, judge},
     timeline::{ALWAYS, Timeline},
 };
 
@@ -60,13 +60,18 @@ impl Cached {
     }
 
     /// Judges an operation against the row's head, which must be loaded, and its intents.
-    pub fn judge(&self, op: &Op, at: Timestamp, horizon: Timestamp) -> Judgement {
-        let (head, escrow) = (self.head.as_ref().expect("the row is loaded"), self.escrow());
-        match judge(op, at, head.row.as_ref(), escrow) {
-            _ if is_stale(op, head, horizon) => Judgement::Refuse(Refusal::Changed),
-            Judgement::Admit if is_crowded(at, head.row.as_ref(), escrow) => Judgement::Wait,
-            judgement => judgement,
+    pub fn judge(
+        &self,
+        op: &Op,
+        at: Timestamp,
+        horizon: Timestamp,
+        indexes: &Indexes,
+    ) -> Judgement {
+        let head = self.head.as_ref().expect("the row is loaded");
+        if is_stale(op, head, horizon) {
+            return Judgement::Refuse(Refusal::Changed);
         }
+        judge(op, at, head.row.as_ref(), indexes.get(&op.key, head), self.escrow())
     }
 }
 

@@ -230,7 +230,7 @@ impl Rows {
 
     fn judge_now(&mut self, guard: &LeaseGuard, write: &Write) -> Judgement {
         let row = self.cache.get(&write.op.key).expect("a row with a wait queue stays cached");
-        row.judge(&write.op, guard.clock.latest, self.horizon)
+        row.judge(&write.op, guard.clock.latest, self.horizon, &self.indexes)
     }
 }
 

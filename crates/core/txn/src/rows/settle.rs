@@ -21,7 +21,7 @@ use crate::{
     escrow::Escrow,
     locks::{Intent, LockNumber},
     outbox::{Asked, Outbox},
-    row::{Judgement, judge, perform},
+    row::{Judgement, judge},
     timeline::{ALWAYS, Slot},
 };
 
@@ -206,7 +206,8 @@ impl Rows {
                         let (_, IntentState { intent, lock, .. }) = self.intents.remove(handle);
                         let Intent { id, action, .. } = intent;
                         timeline.settled(&action);
-                        version = match (version, perform(head, action, at, Some(id))) {
+                        let later = self.indexes.perform(key, head, action, at, Some(id));
+                        version = match (version, later) {
                             (Some(earlier), Some(later)) => Some(earlier.tied_with(later)),
                             (earlier, later) => earlier.or(later),
                         };
@@ -226,12 +227,25 @@ impl Rows {
             self.waiters -= 1;
             match waiter.work {
                 Work::Read(reader) => {
+                    let index = self.indexes.get(key, head);
                     let head = Some(&*head).filter(|_| row.before != Link::LACKS_VALUE);
-                    out.effects.push(reader.answer(key, at, head, row.changed_in, self.horizon))
+                    out.effects.push(reader.answer(
+                        key,
+                        at,
+                        (head, index),
+                        row.changed_in,
+                        self.horizon,
+                    ))
                 }
                 Work::Queued(age) => {
                     let Some(write) = self.queues.find(key, age) else { continue };
-                    match judge(&write.op, at, head.row.as_ref(), &Escrow::NONE) {
+                    match judge(
+                        &write.op,
+                        at,
+                        head.row.as_ref(),
+                        self.indexes.get(key, head),
+                        &Escrow::NONE,
+                    ) {
                         Judgement::Refuse(why) => {
                             let write = self.queues.leave(key, age).expect("it was just found");
                             write.writer.answer(at, Some(why), out);
@@ -262,6 +276,7 @@ impl Rows {
         let now = guard.uptime;
         self.intents.shrink();
         self.contended.forget(now);
+        self.indexes.forget(now);
         let mut in_doubt = Set::default();
         self.intents.for_each_mut(|(attempt, key), state| {
             if state.status == Status::Undecided && now - state.since >= QUERY_DECISION_AFTER {

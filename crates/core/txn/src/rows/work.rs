@@ -1,8 +1,8 @@
 //! The requests that a row serves, and how each is answered.
 
 use tally_types::{
-    Attempt, Failure, Head, Key, Op, Patience, Priority, Refusal, Rejection, Response, Timestamp,
-    Uptime, Vote,
+    Attempt, Failure, Head, Key, Op, Patience, Priority, Refusal, Rejection, ReservationIndex,
+    Response, Timestamp, Uptime, Vote,
     testhooks::{Bug, planted},
 };
 
@@ -73,12 +73,12 @@ pub(crate) struct Reader {
 
 impl Reader {
     /// Answers for `at`, given that every intent at or below it has settled into `head`. With no
-    /// head, the engine answers.
+    /// head, the engine answers. With no index, a reader that needs one rebuilds its own.
     pub(super) fn answer(
         self,
         key: &Key,
         at: Timestamp,
-        head: Option<&Head>,
+        (head, index): (Option<&Head>, Option<&ReservationIndex>),
         changed_in: u64,
         horizon: Timestamp,
     ) -> (u64, Effect) {
@@ -90,7 +90,11 @@ impl Reader {
         };
         let revealed =
             if planted(Bug::ReadSkipsCommitWait) { Timestamp::ZERO } else { head.changed_by(at) };
-        let row = Response::Row { at, head: head.clone() };
+        let mut head = head.clone();
+        if let Some((index, row)) = index.filter(|_| head.needs_index(at)).zip(head.row.as_mut()) {
+            row.reserved.make_exact(at, index);
+        }
+        let row = Response::Row { at, head };
         (changed_in, Effect::Reply(self.caller, Ok(row), Reveals::up_to(revealed)))
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     LeaseGuard,
     locks::Intent,
     outbox::Outbox,
-    row::{Judgement, is_blind, perform},
+    row::{Judgement, is_blind},
 };
 
 /// One try at a write.
@@ -124,8 +124,9 @@ impl Rows {
         let floor = self.floor.max(row.floor).max(written);
         let offered = attempt.map(|attempt| attempt.began).filter(|offered| *offered > floor);
         let at = offered.unwrap_or_else(|| guard.timestamps.stamp(guard.clock.latest, floor));
-        let judgement = row.judge(op, at, self.horizon);
+        let judgement = row.judge(op, at, self.horizon, &self.indexes);
         let head = row.head.as_mut().expect("it is loaded");
+        self.indexes.want(&op.key, head, guard.uptime, out);
         let (priority, closure) = (writer.priority(), self.queues.closure(&op.key));
         let may_pass = |attempt| {
             closure
@@ -150,7 +151,7 @@ impl Rows {
             }
             (Judgement::Admit, None) => {
                 self.recent.keep(head.clone(), at, &mut row.before);
-                let version = perform(head, op.action.clone(), at, None);
+                let version = self.indexes.perform(&op.key, head, op.action.clone(), at, None);
                 let version = version.expect("a lone write is a put or a delete");
                 out.redo.write(&Change::Version(op.key.clone(), version));
                 row.changed_in = out.redo.index_so_far();
@@ -161,6 +162,10 @@ impl Rows {
             (Judgement::Refuse(why), _) => {
                 row.floor = at;
                 writer.answer(at, Some(why), out);
+            }
+            (Judgement::NeedsIndex, _) => {
+                self.waiters += 1;
+                self.indexes.wait(waiting(writer), head, out);
             }
             _ => self.wait(guard.uptime, waiting(writer), at, this.closing, out),
         }

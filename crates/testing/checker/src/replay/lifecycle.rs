@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// An account may be refused another hold once it has this many.
-const MAX_HOLDS: u32 = 1024;
+const MAX_HOLDS: u32 = 250_000;
 /// A hold may be refused another capture once it has had this many.
 const MAX_CAPTURES: u32 = 1000;
 

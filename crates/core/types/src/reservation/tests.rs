@@ -1,0 +1,134 @@
+use super::*;
+use crate::{DataRequest, Head, Key, Response, Row, Value, Version, wire};
+
+/// A row's history, beside a plain list of what is left of each reservation.
+#[derive(Default)]
+struct Books {
+    heads: Vec<Head>,
+    reserved: Reservations,
+    index: Option<ReservationIndex>,
+    model: Vec<(Reservation, u64)>,
+}
+
+impl Books {
+    fn head(&self) -> &Head {
+        self.heads.last().unwrap()
+    }
+
+    fn write(&mut self, change: Option<Note>, at: Timestamp) {
+        let is_tied = self.heads.pop_if(|last| last.written == at).is_some();
+        self.reserved.write(change, (at, is_tied), &mut self.index);
+        let row = Row { reserved: self.reserved.clone(), ..Row::new(Value::default(), 0, 0) };
+        let row = Some(wire::decode(&wire::encode(&row)).unwrap());
+        self.heads.push(Head { written: at, row });
+    }
+
+    /// Returns whether the page was the last.
+    fn read_page(&self, rebuild: &mut Rebuild, limit: usize) -> bool {
+        let DataRequest::HistoryAfter { at, after, .. } = rebuild.request(1) else { panic!() };
+        let heads = self.heads.iter().rev().skip_while(|head| head.written > at);
+        let heads = heads.take_while(|head| head.written > after).take(limit);
+        let versions = Vec::from_iter(heads.map(|head| Version::new(head.clone(), 0, None)));
+        let next = versions.last().map(|last| last.head.written.previous());
+        rebuild.add_page(Response::History { at, versions, next }).unwrap()
+    }
+
+    fn check(&self, at: Timestamp) {
+        let in_force = || self.model.iter().filter(|(each, _)| at < each.until);
+        let (count, sum) = (in_force().count(), in_force().map(|it| i128::from(it.1)).sum());
+        let (exact, bound) = (Reserved { count, sum, is_exact: true }, self.reserved.at(at, None));
+        assert!(bound.count >= count && bound.sum >= sum && (!bound.is_exact || bound == exact));
+        let lapses = self.model.iter().map(|(each, _)| each.until).filter(|until| *until <= at);
+        assert!(lapses.max().unwrap_or_default() <= self.head().changed_by(at));
+        let index = self.index.as_ref();
+        if index.is_some() || !self.reserved.is_summarized() {
+            assert_eq!(self.reserved.at(at, index), exact);
+            assert_eq!(self.reserved.in_force(at, index).len(), count);
+            assert!(
+                in_force().all(|(it, left)| self.reserved.left_of(it, at, index) == Some(*left))
+            );
+        }
+    }
+}
+
+/// Rows fill and empty, writes tie, and indexes are lost and then rebuilt while writes go on.
+#[test]
+fn summaries_and_rebuilt_indexes_agree_with_a_plain_list() {
+    let mut state = 1u64;
+    let mut below = |bound: u64| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) % bound
+    };
+    let (mut books, mut at, mut rebuild) = (Books::default(), Timestamp(1), None::<Rebuild>);
+    let (mut rebuilt, mut relisted) = (0, 0);
+    for step in 0..60_000 {
+        at.0 += if below(5000) == 0 { 100_000 } else { below(8) };
+        books.model.retain(|(each, _)| at < each.until);
+        let reserves = if step / 1000 % 2 == 0 { 5 } else { 1 };
+        let place = below(books.model.len().max(1) as u64) as usize;
+        let change = match (below(10), books.model.get_mut(place)) {
+            (kind, _) if kind < reserves => {
+                let (until, amount) = (Timestamp(at.0 + 1 + below(5000)), 1 + below(100));
+                let reservation = Reservation { owner: step, since: at, until, amount };
+                books.model.push((reservation, amount));
+                Some(Note::Stands(reservation, 0))
+            }
+            (7, Some((reservation, left))) => {
+                let amount = below(*left + 1);
+                *left -= amount;
+                Some(Note::Taken(*reservation, amount))
+            }
+            (8, Some(_)) => {
+                let (reservation, left) = books.model.swap_remove(place);
+                Some(Note::Released(reservation, below(left + 1)))
+            }
+            _ => None,
+        };
+        let was_summarized = books.reserved.is_summarized();
+        books.write(change, at);
+        relisted += usize::from(was_summarized && !books.reserved.is_summarized());
+
+        rebuild.take_if(|rebuild| !rebuild.add_write(books.head()));
+        if let Some(done) = rebuild.take_if(|rebuild| books.read_page(rebuild, 20)) {
+            (books.index, rebuilt) = (Some(done.finish()), rebuilt + 1);
+        } else if below(100) == 0 {
+            (books.index, rebuild) = (None, Rebuild::new(&Key::default(), books.head()));
+            // No rebuild begins in the middle of a version.
+            at.0 += 1;
+        }
+        for ahead in [0, below(300)] {
+            books.check(Timestamp(at.0 + ahead));
+        }
+    }
+    assert!(rebuilt > 100 && relisted > 5, "{rebuilt} rebuilds, and {relisted} returns to a list");
+}
+
+#[test]
+fn versions_stay_small_and_a_rebuild_reads_about_one_for_each_reservation() {
+    const COUNT: u64 = 5000;
+    let mut books = Books::default();
+    for at in (1..=5 * COUNT).map(Timestamp) {
+        let reservation = Reservation { owner: 1, since: at, until: Timestamp::MAX, amount: 1 };
+        books.write((at.0 <= COUNT).then_some(Note::Stands(reservation, 0)), at);
+    }
+    let bytes = books.heads.iter().map(|head| wire::encode(head).len()).sum::<usize>();
+    assert!(bytes < 100 * books.heads.len(), "{bytes} bytes");
+    let mut rebuild = Rebuild::new(&Key::default(), books.head()).unwrap();
+    assert!(books.read_page(&mut rebuild, COUNT as usize + 200));
+    assert_eq!(rebuild.finish().len(), COUNT as usize);
+}
+
+#[test]
+fn a_list_is_encoded_as_in_format_9_however_long() {
+    let reservation =
+        |owner| Reservation { owner, since: Timestamp(1), until: Timestamp(9), amount: 3 };
+    let list = Vec::from_iter((0..1024).map(|owner| (reservation(owner), 1u64)));
+    let old = wire::encode(&Some(&list));
+    let mut books = Books { reserved: wire::decode(&old).unwrap(), ..Books::default() };
+    assert_eq!(wire::encode(&books.reserved), old);
+
+    books.model = list.iter().map(|(each, _)| (*each, 2)).collect();
+    books.write(None, Timestamp(2));
+    assert!(books.reserved.is_summarized());
+    books.check(Timestamp(8));
+}
