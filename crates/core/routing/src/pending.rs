@@ -139,10 +139,12 @@ impl<T> Pending<T> {
 
     /// Whether the next copy may go through a relay. Requests that are few gain nothing by it.
     pub fn suits_relay(&self, lacks_leader: bool) -> bool {
-        use ProtocolRequest::{Prepare, Resolve};
+        use ProtocolRequest::{Confirm, Pin, Prepare, Resolve};
         let is_frequent = match &self.request {
             Request::Data(request) => !matches!(request, DataRequest::Scan { .. }),
-            Request::Protocol(request) => matches!(request, Prepare { .. } | Resolve { .. }),
+            Request::Protocol(request) => {
+                matches!(request, Prepare { .. } | Resolve { .. } | Pin { .. } | Confirm { .. })
+            }
             other => other.is_describe(),
         };
         is_frequent && (self.copies == 0 || lacks_leader && self.copies < RELAYED_COPIES)

@@ -287,6 +287,10 @@ impl Coordinator {
                 round.contended.push(vote_id.op);
                 self.vote(vote_id, Ok(Vote::Prepared(at)), context);
             }
+            Ok(Vote::Revocable(at)) => {
+                round.revocable.push(vote_id.op);
+                self.vote(vote_id, Ok(Vote::Prepared(at)), context);
+            }
             Ok(Vote::Admitted) => round.go_on_unvoted(context),
             Ok(Vote::Refused(at, Refusal::Changed)) => {
                 let is_claim = round.transaction().ops[vote_id.op as usize].action.is_claim();
@@ -313,7 +317,9 @@ impl Coordinator {
             Ok(Vote::Unprepared) if round.is_recovery() => self.abort(vote_id.open, None, context),
             Ok(Vote::Unprepared) => self.abort_and_retry(&vote_id, context),
             // Silence is not a "no": the client may have been told that this attempt committed.
-            Err(_) if round.is_recovery() && !planted(Bug::SilenceAborts) => {
+            Err(_) if round.may_have_committed() && !planted(Bug::SilenceAborts) => {
+                round.become_recovery();
+                self.uneven.insert(vote_id.open);
                 round::query_intent(vote_id, context);
             }
             Err(Failure::Overloaded) => {
@@ -349,7 +355,10 @@ impl Coordinator {
         match (vote, self.open.get_mut(vote_id.open)) {
             // The abort may have reached the row before the prepare did. Tell the row again, or its
             // readers would wait until it asked.
-            (Ok(Vote::Prepared(_) | Vote::Contended(_) | Vote::Admitted), _) => {
+            (
+                Ok(Vote::Prepared(_) | Vote::Contended(_) | Vote::Revocable(_) | Vote::Admitted),
+                _,
+            ) => {
                 let VoteId { attempt, row: key, .. } = vote_id;
                 let resolve = ProtocolRequest::Resolve { key, attempt, decision: Decision::Abort };
                 context.out.once_durable(Effect::Tell(resolve));

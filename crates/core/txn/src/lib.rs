@@ -86,7 +86,7 @@
 //! have heard "committed", and the attempt aborts. Silence from a row is never taken for a "no":
 //! the new tenure asks until it gets an answer.
 //!
-//! Bob's row never decides for itself. An intent that has had no decision for 250 ms asks the id's
+//! Once its vote is firm, Bob's row never decides for itself. An intent that has had no decision for 250 ms asks the id's
 //! leaseholder (`QueryDecision`), and so does every intent that a new tenure inherits.
 //!
 //! The client, meanwhile, sends the transfer again. That is safe because **ids are idempotent**:
@@ -113,7 +113,8 @@
 //! # MVCC and floors
 //!
 //! Every change to a row adds a version, and a read at timestamp `t` sees the newest version at or
-//! below `t`. The read waits only for undecided intents at or below `t`.
+//! below `t`. The read waits only for undecided intents at or below `t`, and on a busy row it passes the
+//! credits of a coordinator that has stalled (`rows/stragglers.rs`).
 //!
 //! Every row has a *floor*: the highest timestamp at which the row has been read or written. A read
 //! raises the floor, and new intents are stamped above it, so what a read saw stays true. Floors

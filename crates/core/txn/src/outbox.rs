@@ -6,6 +6,7 @@ use slab::Slab;
 use tally_types::{
     Attempt, CallId, Failure, Key, NodeId, Position, ProtocolRequest, Record, Rejection, Request,
     Response, ScanKind, SlabHandle, Span, Timestamp, Uptime, Vote, shrink_slab,
+    testhooks::{Limit, limit},
 };
 
 use crate::{coordinator::Recheck, redo::RedoBuilder};
@@ -26,6 +27,14 @@ pub struct Caller {
     pub origin: Origin,
     /// The caller's number for the call.
     pub id: CallId,
+}
+
+impl Caller {
+    /// Whether the call is the own of one of these nodes. A call that a node only relays has a tag.
+    pub fn is_one_of(self, nodes: &[NodeId]) -> bool {
+        let mut nodes = nodes.iter().take(limit(Limit::CellVoters, usize::MAX));
+        self.id.tag() == 0 && nodes.any(|node| self.origin == Origin::Node(*node))
+    }
 }
 
 /// The newest commit timestamp that a reply tells of. Commit wait keeps the reply until then.
@@ -196,8 +205,13 @@ impl Outbox {
 
     /// Sends a request, and remembers why.
     pub fn ask(&mut self, why: Asked, request: impl Into<Request>) {
+        self.ask_after(0, why, request);
+    }
+
+    /// The same, once the log has committed up to `index`.
+    pub fn ask_after(&mut self, index: u64, why: Asked, request: impl Into<Request>) {
         let tag = RequestTag(self.asked.insert(why));
-        self.at_once(Effect::Ask(tag, request.into()));
+        self.effects.push((index, Effect::Ask(tag, request.into())));
     }
 
     /// Why a request was sent.

@@ -8,6 +8,7 @@ mod indexes;
 mod recent;
 mod scan;
 mod settle;
+mod stragglers;
 mod wait_queue;
 mod work;
 mod write;
@@ -27,6 +28,7 @@ use self::{
     contention::ContendedRows,
     indexes::Indexes,
     recent::Recent,
+    stragglers::{Firmness, Stragglers},
     wait_queue::WaitQueues,
     work::{Waiter, Work},
 };
@@ -82,6 +84,7 @@ pub(crate) struct Rows {
     waiters: usize,
     queues: WaitQueues,
     contended: ContendedRows,
+    stragglers: Stragglers,
     /// How long the last closed wait queue took to drain.
     last_drain: Duration,
     /// Scans that wait for younger attempts: since when, at which row, and at which timestamp.
@@ -101,7 +104,7 @@ impl Rows {
         for ((attempt, key), (lock, intent)) in inherited {
             reached("intent inherited");
             let timeline = rows.cache.fetch(key, out).timeline();
-            let mut state = IntentState::new(intent.clone(), *lock, now);
+            let mut state = IntentState::new(intent.clone(), *lock, now, 0);
             state.query_decision(key, *attempt, out);
             let handle = rows.intents.insert((*attempt, key.clone()), state);
             timeline.add_intent(intent.prepared, *attempt, handle, &intent.action);
@@ -207,6 +210,7 @@ impl Rows {
             }
             _ => {
                 self.waiters += 1;
+                self.stragglers.note_waiting_read(key, row, guard.uptime);
                 let waiter = Waiter { since: guard.uptime, work: Work::Read(reader) };
                 row.timeline_from(&mut self.spare).wait(at, waiter);
             }
@@ -220,15 +224,21 @@ impl Rows {
     /// attempts. The timestamp goes into the log, and each later tenure begins by barring
     /// everything up to the log's highest timestamp.
     pub fn query_intent(&mut self, caller: Caller, key: &Key, attempt: Attempt, out: &mut Outbox) {
-        self.barred = self.barred.max(attempt.began);
-        out.redo.log_timestamp(attempt.began);
-        let vote = self.prepared(key, attempt).map_or(Vote::Unprepared, Vote::Prepared);
+        self.bar(attempt, out);
+        let mut vote = Vote::Unprepared;
+        if let Some(handle) = self.intents.find(&(attempt, key.clone())) {
+            let state = &mut self.intents[handle];
+            if state.firmness == Firmness::Revocable {
+                state.firmness = Firmness::Firm;
+            }
+            vote = Vote::Prepared(state.intent.prepared);
+        }
         out.once_durable(Effect::Reply(caller, Ok(Response::Vote(vote)), Reveals::NOTHING));
     }
 
-    /// The timestamp of the attempt's intent on the row, if it has one.
-    fn prepared(&self, key: &Key, attempt: Attempt) -> Option<Timestamp> {
-        self.intents.find(&(attempt, key.clone())).map(|it| self.intents[it].intent.prepared)
+    fn bar(&mut self, attempt: Attempt, out: &mut Outbox) {
+        self.barred = self.barred.max(attempt.began);
+        out.redo.log_timestamp(attempt.began);
     }
 
     /// Raises the range's floor, and returns the timestamp up to which all rows have settled.

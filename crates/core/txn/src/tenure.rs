@@ -141,7 +141,13 @@ impl Tenure {
                 );
             }
             ProtocolRequest::Prepare { id, attempt, ranked } => {
-                let writer = Writer::Remote { caller, id, attempt, priority: ranked.priority };
+                let writer = Writer::Remote {
+                    caller,
+                    id,
+                    attempt,
+                    priority: ranked.priority,
+                    is_distant: ranked.is_distant,
+                };
                 if ranked.above > Timestamp::ZERO {
                     self.rows.raise_floor(&ranked.op.key, ranked.above, &mut self.out);
                 }
@@ -149,6 +155,12 @@ impl Tenure {
             }
             ProtocolRequest::QueryIntent { key, attempt } => {
                 self.rows.query_intent(caller, &key, attempt, &mut self.out);
+            }
+            ProtocolRequest::Pin { key, attempt } => {
+                self.rows.confirm(guard.uptime, caller, (&key, attempt), None, &mut self.out);
+            }
+            ProtocolRequest::Confirm { key, attempt, at } => {
+                self.rows.confirm(guard.uptime, caller, (&key, attempt), Some(at), &mut self.out);
             }
             ProtocolRequest::Resolve { key, attempt, decision } => {
                 self.rows.resolve(guard, &key, attempt, decision, &mut self.out);
@@ -251,10 +263,11 @@ impl Tenure {
         self.count_local_votes(guard);
     }
 
-    /// Call every few milliseconds. Settles deferred intents, times out scans that may be in a
-    /// deadlock, and frees the ids whose claims came to nothing.
+    /// Call every few milliseconds. Settles deferred intents, lets reads pass stalled ones, times out
+    /// scans that may be in a deadlock, and frees the ids whose claims came to nothing.
     pub fn tick(&mut self, guard: &mut LeaseGuard) {
         self.rows.resume(guard, &mut self.out);
+        self.rows.pass_stragglers(guard, &mut self.out);
         self.rows.break_deadlocks(guard.uptime, &mut self.out);
         let Self { span, rows, coordinator, out, .. } = self;
         coordinator.release_claims(&mut CoordinatorContext { span, rows, guard, out });

@@ -82,6 +82,11 @@ impl<W> Timeline<W> {
         }
     }
 
+    /// Its slots in order, each with its timestamp.
+    pub fn iter(&self) -> impl Iterator<Item = (Timestamp, &Slot<W>)> {
+        self.slots.iter().map(|((at, _), slot)| (*at, slot))
+    }
+
     /// Whether the row as of `at` is still to be worked out.
     pub fn blocks(&self, at: Timestamp) -> bool {
         self.slots.first().is_some_and(|((first, _), _)| *first <= at)

@@ -95,6 +95,23 @@ fn query_intent_waits_for_a_new_entry_and_bars_its_attempt_here_and_in_later_ten
     assert_eq!(successor.prepare(retry, 1), Vote::Prepared(BEGAN.next()));
 }
 
+/// A deposed tenure can take a late copy of a prepare, while its successor revokes the vote that counts.
+#[test]
+fn a_confirmation_waits_for_the_entry_of_its_intent_or_else_for_a_new_one() {
+    let attempt = Attempt { began: BEGAN, incarnation: 1 };
+    let confirm = || ProtocolRequest::Confirm { key: key(), attempt, at: BEGAN };
+    let mut participant = Leaseholder::above(Timestamp::ZERO);
+    participant.prepare(attempt, 1);
+    assert_eq!(
+        participant.ask(confirm()),
+        Some((NEXT_ENTRY, Response::Vote(Vote::Prepared(BEGAN))))
+    );
+
+    let mut participant = Leaseholder::above(Timestamp::ZERO);
+    assert_eq!(participant.ask(confirm()), Some((NEXT_ENTRY, Response::Vote(Vote::Unprepared))));
+    assert_eq!(participant.prepare(attempt, 1), Vote::Barred(BEGAN));
+}
+
 #[test]
 fn two_attempts_that_a_restarted_node_gave_one_timestamp_stay_apart() {
     let [first, second] = [1, 2].map(|incarnation| Attempt { began: BEGAN, incarnation });

@@ -61,8 +61,13 @@ impl Participant {
     }
 
     fn prepare(&mut self, number: u64, delta: i64, priority: Priority) -> Vec<Told> {
-        let ranked =
-            RankedOp { op: op(Action::Add(delta)), priority, above: Timestamp::ZERO }.into();
+        let ranked = RankedOp {
+            op: op(Action::Add(delta)),
+            priority,
+            above: Timestamp::ZERO,
+            is_distant: false,
+        }
+        .into();
         self.step(number, ProtocolRequest::Prepare { id: key(), attempt: attempt(number), ranked })
     }
 

@@ -233,6 +233,11 @@ pub enum ProtocolRequest {
     /// Asks the coordinator why an attempt was refused, for a claim that must record that. Answered
     /// with `Record`: the attempt's own, less its memo, or none if the attempt aborted.
     QueryRefusal { id: Key, attempt: Attempt },
+    /// Asks a row not to revoke its [revocable](Vote::Revocable) vote. Answered with `Vote`.
+    Pin { key: Key, attempt: Attempt },
+    /// As `Pin`, for the one vote that a durably staged attempt still lacks. If the row has the intent, the
+    /// attempt has thereby committed at `at`. So from now on only the row's answer can abort it.
+    Confirm { key: Key, attempt: Attempt, at: Timestamp },
 }
 
 // A request is moved several times on its way.
@@ -372,7 +377,10 @@ impl ProtocolRequest {
     fn key(&self) -> &Key {
         match self {
             Self::Prepare { ranked, .. } => &ranked.op.key,
-            Self::QueryIntent { key, .. } | Self::Resolve { key, .. } => key,
+            Self::QueryIntent { key, .. }
+            | Self::Resolve { key, .. }
+            | Self::Pin { key, .. }
+            | Self::Confirm { key, .. } => key,
             Self::QueryDecision { id, .. } | Self::QueryRefusal { id, .. } => id,
         }
     }

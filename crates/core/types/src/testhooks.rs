@@ -102,6 +102,12 @@ pub enum Limit {
     ListedReservations,
     /// How many of them a rolling checkpoint repeats at once.
     RepeatedReservations,
+    /// How many of a range's voters count as its cell, whose prepares get firm votes.
+    CellVoters,
+    /// How many intents a read must wait among for its row to be watched.
+    WatchedIntents,
+    /// The longest that a read waits for a revocable vote, in milliseconds.
+    RevocationMillis,
 }
 
 #[cfg(feature = "testhooks")]

@@ -365,11 +365,19 @@ pub struct RankedOp {
     pub priority: Priority,
     /// The row must judge it above this timestamp. Zero, unless a refusal is being confirmed.
     pub above: Timestamp,
+    /// Whether its coordinator's node has no replica of the row. The receiver works that out.
+    #[serde(skip)]
+    pub is_distant: bool,
 }
 
 impl From<Op> for Arc<RankedOp> {
     fn from(op: Op) -> Self {
-        Self::new(RankedOp { op, priority: Priority::default(), above: Timestamp::ZERO })
+        Self::new(RankedOp {
+            op,
+            priority: Priority::default(),
+            above: Timestamp::ZERO,
+            is_distant: false,
+        })
     }
 }
 
@@ -421,6 +429,9 @@ pub enum Vote {
     /// The answer to an attempt that has no other intents ([`Patience::Anyone`]): its wait is over,
     /// and the row has an intent that is not yet durable. Go on, and ask the row again for its vote.
     Admitted,
+    /// As `Prepared`, but the row may drop the intent until it is [pinned](crate::ProtocolRequest::Pin) or
+    /// [confirmed](crate::ProtocolRequest::Confirm). The attempt must not commit before then.
+    Revocable(Timestamp),
 }
 
 /// How an attempt ended. Rows hear of a decision only once no failure can change it.

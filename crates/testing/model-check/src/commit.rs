@@ -21,6 +21,9 @@
 //! 2. The answer to an intent query waits for a new log entry.
 //! 3. So does the answer "abort" to a decision query, unless it comes from a durable record.
 //! 4. An attempt's name has more in it than its timestamp, which a restarted node may repeat.
+//!
+//! If the payee [revokes](Commit::revokes), it may drop an intent that it has voted for, until the coordinator
+//! asks it to *confirm*. It then shows the credit to a reader, which counts as telling the client.
 
 mod promises;
 mod story;
@@ -83,6 +86,18 @@ pub enum Flaw {
     AnnouncesEarly,
     /// A new tenure does not start above what the last one served.
     ForgetsFloor,
+    /// A coordinator takes a revocable vote for a firm one.
+    SkipsConfirmation,
+    /// It asks for the confirmation before its staging record is durable.
+    ConfirmsEarly,
+    /// It aborts if the confirmation gets no answer.
+    ConfirmationTimesOut,
+    /// A tenure revokes a vote that an earlier tenure gave.
+    RevokesInherited,
+    /// A vote stays revocable after an intent query has found it.
+    RevokesQueried,
+    /// A revocation does not bar its attempt.
+    RevocationDoesNotBar,
 }
 
 /// The model, and its size.
@@ -102,6 +117,8 @@ pub struct Commit {
     pub reads: bool,
     /// Whether the payer can pay only once, and a rival withdrawal wants the same money.
     pub scarce: bool,
+    /// Whether the payee's votes are revocable.
+    pub revokes: bool,
     /// The rule to leave out, if any.
     pub flaw: Option<Flaw>,
 }
@@ -179,6 +196,8 @@ enum RoundKind {
     Original(u8),
     /// Its recovery, by the tenure that began with this many failures and splits behind it.
     Recovery(u8),
+    /// The last step of the attempt itself, if it has a revocable vote.
+    Confirmation,
 }
 
 impl RoundId {
@@ -190,6 +209,7 @@ impl RoundId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Vote {
     Prepared(Time),
+    Revocable(Time),
     Refused,
     Unprepared,
     /// The range makes no new intent for an attempt at or below this timestamp.
@@ -201,6 +221,8 @@ enum Message {
     Prepare(RoundId, usize),
     QueryIntent(RoundId, usize),
     Vote(RoundId, usize, Vote),
+    /// To the payee: the attempt commits at this timestamp if the payee still has its intent.
+    Confirm(RoundId, Time),
     /// To any row: the commit timestamp, or `None` for an abort.
     Decision(Attempt, Option<Time>),
     /// To the payee: the staging record and all intents are durable, and make this timestamp.
@@ -259,6 +281,7 @@ enum StepKind {
     TimeOut,
     Read,
     Withdraw,
+    Revoke(Attempt),
     /// The oldest entry in the log commits.
     Replicate,
     Fail,
@@ -311,7 +334,12 @@ impl Commit {
     fn succeed(&self, state: &mut State, old: &Tenure, keys: [bool; 3]) -> Tenure {
         let knows_reads = self.clocks == Clocks::Honest && !self.has(Flaw::ForgetsFloor);
         let served = if state.was_read && knows_reads { READ_AT } else { 0 };
-        old.successor(self, keys, served, state.failures + state.splits, &mut state.network)
+        let mut next =
+            old.successor(self, keys, served, state.failures + state.splits, &mut state.network);
+        if self.has(Flaw::RevokesInherited) {
+            next.adopt_votes(&state.attempts);
+        }
+        next
     }
 
     /// What a clock may read when the next attempt starts.
@@ -386,6 +414,7 @@ impl Model for Commit {
             }
             if !tenure.is_deposed {
                 may(StepKind::Replicate);
+                state.attempts.iter().for_each(|&attempt| may(StepKind::Revoke(attempt)));
                 if state.failures < self.failures {
                     may(StepKind::Fail);
                 }
@@ -423,6 +452,7 @@ impl Model for Commit {
                 state.was_read = true;
             }
             StepKind::Withdraw => tenure.withdraw(self)?,
+            StepKind::Revoke(attempt) => tenure.revoke(self, attempt)?,
             StepKind::Replicate => tenure.replicate(network)?,
             StepKind::Fail => {
                 let mut old = tenure.clone();

@@ -39,6 +39,7 @@ const COMMIT: Commit = Commit {
     splits: 1,
     reads: true,
     scarce: false,
+    revokes: false,
     flaw: None,
 };
 /// The smallest model in which leases overlap.
@@ -209,6 +210,31 @@ fn a_row_that_hears_of_a_commit_before_the_staging_record_is_durable_spends_what
     ];
     let sound = Commit { scarce: true, ..OVERLAP };
     needs_rule(sound, commit::Flaw::AnnouncesEarly, commit::CERTAIN, &story);
+}
+
+#[test]
+fn a_payee_that_revokes_its_votes_keeps_every_promise() {
+    Commit { revokes: true, attempts: 1, failures: 2, ..COMMIT }.holds();
+    Commit { revokes: true, splits: 0, ..COMMIT }.holds();
+    Commit { revokes: true, failures: 2, reads: true, ..OVERLAP }.holds();
+    Commit { revokes: true, splits: 1, scarce: true, ..OVERLAP }.holds();
+}
+
+#[test]
+fn each_rule_about_revocable_votes_is_needed() {
+    use commit::Flaw::*;
+    let flaws = [
+        SkipsConfirmation,
+        ConfirmsEarly,
+        ConfirmationTimesOut,
+        RevokesInherited,
+        RevokesQueried,
+        RevocationDoesNotBar,
+    ];
+    for flaw in flaws {
+        Commit { revokes: true, reads: true, flaw: Some(flaw), ..OVERLAP }
+            .breaks(commit::ACKNOWLEDGED);
+    }
 }
 
 #[test]

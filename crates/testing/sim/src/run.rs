@@ -14,9 +14,14 @@ use crate::{
     nemesis::Nemesis, scans,
 };
 
-/// Half of all runs have these limits, so that a few holds on an account need an index.
-const SMALL_LISTS: &[(Limit, usize)] =
-    &[(Limit::ListedReservations, 1), (Limit::RepeatedReservations, 2)];
+/// Half of all runs have these limits, so that a few holds on an account need an index, and reads revoke votes.
+const SMALL_LIMITS: &[(Limit, usize)] = &[
+    (Limit::ListedReservations, 1),
+    (Limit::RepeatedReservations, 2),
+    (Limit::CellVoters, 0),
+    (Limit::WatchedIntents, 1),
+    (Limit::RevocationMillis, 8),
+];
 
 /// All that a seed decides before its run begins.
 #[derive(Clone, Debug)]
@@ -103,7 +108,7 @@ impl Plan {
     /// Runs it on the calling thread.
     pub fn run(&self) -> Outcome {
         testhooks::plant(self.bug);
-        testhooks::set_limits(if self.rng.clone().chance(0.5) { SMALL_LISTS } else { &[] });
+        testhooks::set_limits(if self.rng.clone().chance(0.5) { SMALL_LIMITS } else { &[] });
         testhooks::take_reached();
         let mut rng = self.rng.clone();
         let mut world = World::new(&self.layout, rng.fork());

@@ -43,6 +43,7 @@ mod sound_engine;
 mod stalls;
 mod statements;
 mod stores;
+mod stragglers;
 mod stuck_locks;
 mod tied_holds;
 mod transactions;

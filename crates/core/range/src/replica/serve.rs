@@ -1,5 +1,7 @@
 //! Deciding who answers a call: the tenure, the engine, another node, or nobody yet.
 
+use std::sync::Arc;
+
 use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
@@ -55,14 +57,22 @@ impl Replica {
 
     /// Takes a step of the commit protocol. Only a prepare is new work, and so can be refused. The
     /// other steps finish work that was already accepted.
-    pub fn serve_protocol(&mut self, caller: Caller, request: ProtocolRequest, host: &mut Host) {
+    pub fn serve_protocol(
+        &mut self,
+        caller: Caller,
+        mut request: ProtocolRequest,
+        host: &mut Host,
+    ) {
         let Some((leader, state)) = self.leaseholder(host) else {
             return self.serve_later(caller, Request::Protocol(request), host);
         };
-        if let ProtocolRequest::Prepare { ranked, .. } = &request {
+        if let ProtocolRequest::Prepare { ranked, .. } = &mut request {
             leader.traffic.note_write(&ranked.op.key, &mut host.rng);
             if let Some(rejection) = refuse_new_work(leader, state, true, host) {
                 return self.reply(caller, Err(rejection), host);
+            }
+            if !caller.is_one_of(&state.descriptor.voters) {
+                Arc::make_mut(ranked).is_distant = true;
             }
         }
         leader.enqueue(TenureInput::Protocol(caller, request), host);

@@ -60,7 +60,13 @@ impl Coordinator {
                 Want::ClaimId(claim) => {
                     let IdClaim { id, attempt, ranked } = &**claim;
                     let (id, attempt, priority) = (id.clone(), *attempt, ranked.priority);
-                    let writer = Writer::Remote { caller: *caller, id, attempt, priority };
+                    let writer = Writer::Remote {
+                        caller: *caller,
+                        id,
+                        attempt,
+                        priority,
+                        is_distant: false,
+                    };
                     rows.write(guard, writer, &ranked.op, out);
                 }
                 Want::Decision(_) | Want::Refusal(_) => {

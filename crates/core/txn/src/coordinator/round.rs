@@ -49,7 +49,7 @@ enum Phase {
     /// Every vote is in, and the row that refused is being asked again, above the claims.
     Confirming,
     /// An earlier tenure logged the staging record, and may have told the client that the attempt
-    /// committed.
+    /// committed. Or a row may have confirmed it, and does not answer.
     Recovery,
 }
 
@@ -76,6 +76,10 @@ pub(super) struct Round {
     voted_first: Option<u32>,
     /// The operations whose rows want to hear of an implicit commit.
     pub contended: Vec<u32>,
+    /// The operations whose rows may still revoke their votes.
+    pub revocable: Vec<u32>,
+    /// Whether the last of those has been asked to confirm, which it may take for a commit.
+    is_committing: bool,
     /// How many votes have been asked for and are still to come.
     missing: usize,
     /// How many claims are prepared.
@@ -118,6 +122,8 @@ impl Round {
             plan,
             voted_first: plan.first_op,
             contended: Vec::new(),
+            revocable: Vec::new(),
+            is_committing: false,
             missing: usize::from(plan.first_op.is_some()),
             prepared_claims: 0,
             decisive: None,
@@ -156,6 +162,8 @@ impl Round {
             plan: Plan::default(),
             voted_first: None,
             contended: Vec::new(),
+            revocable: Vec::new(),
+            is_committing: false,
             missing,
             prepared_claims: 0,
             decisive: None,
@@ -190,6 +198,16 @@ impl Round {
         self.phase == Phase::Recovery
     }
 
+    /// Whether somebody may know that the attempt has committed, so that silence cannot abort it.
+    pub fn may_have_committed(&self) -> bool {
+        self.is_recovery() || self.is_committing
+    }
+
+    /// The row that was asked to confirm does not answer. Like a successor, this tenure can only keep asking.
+    pub fn become_recovery(&mut self) {
+        self.phase = Phase::Recovery;
+    }
+
     /// Whether the attempt has asked only its first row, and has no vote yet.
     pub fn awaits_first_vote(&self) -> bool {
         self.phase == Phase::First
@@ -220,7 +238,8 @@ impl Round {
             return None;
         }
         if self.refusals.is_empty() {
-            return Some((self.highest, Outcome::Committed));
+            self.secure_votes(context.out);
+            return (self.missing == 0).then_some((self.highest, Outcome::Committed));
         }
         let all = mem::take(&mut self.refusals);
         let Refused { op, at, why } =
@@ -232,6 +251,40 @@ impl Round {
         (self.phase, self.missing) = (Phase::Confirming, 1);
         self.ask(op, false, context);
         None
+    }
+
+    /// Every row is prepared. Asks those whose votes are revocable to stand by them. Only the last to be asked
+    /// can learn that the attempt commits, so that place goes to the largest credit.
+    fn secure_votes(&mut self, out: &mut Outbox) {
+        if self.revocable.is_empty() {
+            return;
+        }
+        let (mut asked, staged_in) = (mem::take(&mut self.revocable), self.staged_in());
+        self.is_committing = staged_in.is_some() && asked.len() == 1;
+        if staged_in.is_some() && asked.len() > 1 {
+            asked.sort_by_key(|op| self.transaction().ops[*op as usize].action.delta());
+            self.revocable.extend(asked.pop());
+        }
+        self.missing = asked.len();
+        let attempt = self.attempt;
+        for op in asked {
+            let key = self.transaction().ops[op as usize].key.clone();
+            let why = Asked::Vote(VoteId { open: self.open, attempt, op, row: key.clone() });
+            match staged_in.filter(|_| self.is_committing) {
+                Some(index) => {
+                    reached("vote confirmed");
+                    out.ask_after(
+                        index,
+                        why,
+                        ProtocolRequest::Confirm { key, attempt, at: self.highest },
+                    );
+                }
+                None => {
+                    reached("vote pinned");
+                    out.ask(why, ProtocolRequest::Pin { key, attempt });
+                }
+            }
+        }
     }
 
     /// Makes this refusal the outcome, whatever the other rows say. Its vote is still to be counted, and so
@@ -348,7 +401,10 @@ impl Round {
             }
             rows.write(guard, Writer::Local { vote_id, id: id.clone(), priority }, op, out);
         } else {
-            let (id, ranked) = (id.clone(), Arc::new(RankedOp { op: op.clone(), priority, above }));
+            let (id, ranked) = (
+                id.clone(),
+                Arc::new(RankedOp { op: op.clone(), priority, above, is_distant: false }),
+            );
             out.ask(Asked::Vote(vote_id), ProtocolRequest::Prepare { id, attempt, ranked });
         }
     }

@@ -14,6 +14,7 @@ use super::{
     cache::Cached,
     contention::Closing,
     recent::Link,
+    stragglers::Firmness,
     work::{Waiter, Work},
 };
 use crate::{
@@ -39,7 +40,10 @@ pub(crate) struct IntentState {
     status: Status,
     /// Whether the row's escrow counts on it, which an implicit commit allows before `status` does.
     is_certain: bool,
-    since: Uptime,
+    pub firmness: Firmness,
+    /// The log entry that makes it durable.
+    pub logged_in: u64,
+    pub since: Uptime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,8 +56,9 @@ enum Status {
 }
 
 impl IntentState {
-    pub fn new(intent: Intent, lock: LockNumber, since: Uptime) -> Self {
-        Self { intent, lock, status: Status::Undecided, is_certain: false, since }
+    pub fn new(intent: Intent, lock: LockNumber, since: Uptime, logged_in: u64) -> Self {
+        let (status, firmness) = (Status::Undecided, Firmness::Firm);
+        Self { intent, lock, status, is_certain: false, firmness, logged_in, since }
     }
 
     pub fn query_decision(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
@@ -106,6 +111,7 @@ impl Rows {
                 row.floor = row.floor.max(at);
                 if let Decision::ImplicitCommit(_) = decision {
                     reached("implicit commit heard");
+                    state.firmness = Firmness::Committed(at);
                     return self.serve_closed_queue(guard, key, out);
                 }
                 row.timeline().commit(*prepared, handle, at);

@@ -6,6 +6,7 @@ use tally_types::{
     testhooks::{Bug, planted},
 };
 
+use super::{IntentState, stragglers::Firmness};
 use crate::outbox::{
     Caller, Effect, HistoricalRead, HistoricalRow, HistoricalScan, Outbox, Referral, Reveals,
     VoteId,
@@ -107,7 +108,7 @@ pub(crate) enum Writer {
     /// This range's coordinator.
     Local { vote_id: VoteId, id: Key, priority: Priority },
     /// Another range's coordinator.
-    Remote { caller: Caller, id: Key, attempt: Attempt, priority: Priority },
+    Remote { caller: Caller, id: Key, attempt: Attempt, priority: Priority, is_distant: bool },
 }
 
 impl Writer {
@@ -140,8 +141,9 @@ impl Writer {
         }
     }
 
-    /// Says that the row has the attempt's intent, at `at`.
-    pub(super) fn prepared(self, at: Timestamp, is_contended: bool, out: &mut Outbox) {
+    /// Says that the row has the attempt's intent.
+    pub(super) fn prepared(self, state: &IntentState, is_contended: bool, out: &mut Outbox) {
+        let at = state.intent.prepared;
         out.redo.log_timestamp(at);
         match self {
             // It promises nothing, so it need not wait for the log.
@@ -149,6 +151,7 @@ impl Writer {
                 let admitted = Ok(Response::Vote(Vote::Admitted));
                 out.at_once(Effect::Reply(caller, admitted, Reveals::NOTHING));
             }
+            _ if state.firmness == Firmness::Revocable => self.vote(Vote::Revocable(at), out),
             Self::Remote { .. } if is_contended => self.vote(Vote::Contended(at), out),
             _ => self.vote(Vote::Prepared(at), out),
         }

@@ -11,6 +11,7 @@ use super::{
     MAX_PILED_UP_INTENTS, MAX_WAITERS, Rows,
     contention::Closing,
     recent::Link,
+    stragglers::Firmness,
     work::{Waiter, Work, Write, Writer},
 };
 use crate::{
@@ -89,9 +90,13 @@ impl Rows {
     ) {
         let attempt = writer.transaction().map(|(_, attempt)| attempt);
         if let Writer::Remote { attempt, .. } = writer {
-            if let Some(at) = self.prepared(&op.key, attempt) {
+            if let Some(handle) = self.intents.find(&(attempt, op.key.clone())) {
                 reached("prepare repeated");
-                return writer.prepared(at, self.contended.contains(&op.key), out);
+                return writer.prepared(
+                    &self.intents[handle],
+                    self.contended.contains(&op.key),
+                    out,
+                );
             }
             if attempt.began <= self.barred && !planted(Bug::UnbarredRecovery) {
                 reached("prepare barred");
@@ -139,7 +144,15 @@ impl Rows {
                 row.floor = row.floor.max(head.changed_by(at));
                 let intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
                 let lock = out.redo.locks.add_intent(attempt, &op.key, &intent);
-                let state = IntentState::new(intent, lock, guard.uptime);
+                let mut state =
+                    IntentState::new(intent, lock, guard.uptime, out.redo.index_so_far());
+                let is_contended = self.contended.contains(&op.key);
+                if let Writer::Remote { is_distant: true, .. } = writer
+                    && self.stragglers.may_revoke(op, priority)
+                    && !is_contended
+                {
+                    state.firmness = Firmness::Revocable;
+                }
                 let handle = self.intents.insert((attempt, op.key.clone()), state);
                 row.timeline_from(&mut self.spare).add_intent(
                     at,
@@ -147,7 +160,7 @@ impl Rows {
                     handle,
                     &op.action,
                 );
-                writer.prepared(at, self.contended.contains(&op.key), out);
+                writer.prepared(&self.intents[handle], is_contended, out);
             }
             (Judgement::Admit, None) => {
                 self.recent.keep(head.clone(), at, &mut row.before);

@@ -33,6 +33,10 @@ impl<K: Ord + Copy, V> Slots<K, V> {
         self.ring.front()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.ring.iter().map(|(key, value)| (key, value)).chain(&self.overflow)
+    }
+
     /// Some of the first values, in order.
     pub fn first_few(&self) -> impl Iterator<Item = &V> {
         self.ring.iter().take(4).map(|(_, value)| value)

@@ -24,6 +24,7 @@ impl Display for Step {
             StepKind::TimeOut => write!(f, "gives up"),
             StepKind::Read => write!(f, "reads the payee"),
             StepKind::Withdraw => write!(f, "lets the rival withdraw"),
+            StepKind::Revoke(attempt) => write!(f, "revokes its vote on {attempt}"),
             StepKind::Replicate => write!(f, "commits an entry"),
             StepKind::Fail => write!(f, "is replaced"),
             StepKind::Split(row) => write!(f, "splits at the {}", ROW_NAMES[row]),
@@ -38,6 +39,10 @@ fn describe(message: Message, row: &str, f: &mut Formatter) -> fmt::Result {
             write!(f, "gets the {row}'s intent query of {}", round.attempt)
         }
         Message::Vote(_, _, Vote::Prepared(at)) => write!(f, "hears the {row} prepared at {at}"),
+        Message::Vote(_, _, Vote::Revocable(at)) => {
+            write!(f, "hears the {row} revocably prepared at {at}")
+        }
+        Message::Confirm(round, at) => write!(f, "is asked to confirm {} at {at}", round.attempt),
         Message::Vote(_, _, Vote::Refused) => write!(f, "hears the {row} refused"),
         Message::Vote(_, _, Vote::Unprepared) => write!(f, "hears the {row} is unprepared"),
         Message::Vote(_, _, Vote::Barred(at)) => write!(f, "hears the {row} is barred up to {at}"),

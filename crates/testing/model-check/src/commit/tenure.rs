@@ -28,6 +28,8 @@ pub struct Tenure {
     /// Its next attempt is stamped above this.
     attempt_floor: Time,
     round: Option<Round>,
+    /// The attempts whose intents on the payee it may still drop.
+    revocable: BTreeSet<Attempt>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,6 +38,8 @@ struct Round {
     prepared: [Option<Time>; 2],
     /// Whether it has asked only one row so far, and logged no staging record.
     is_leading: bool,
+    /// Whether the payee's vote is still to be confirmed.
+    is_revocable: bool,
 }
 
 impl Tenure {
@@ -75,6 +79,12 @@ impl Tenure {
             network.extend(ROWS.map(|row| Message::QueryIntent(id, row)));
         }
         next
+    }
+
+    /// Takes these attempts' intents for its own to revoke, which is a flaw.
+    pub fn adopt_votes(&mut self, attempts: &[Attempt]) {
+        let mut row = self.saved.rows[PAYEE];
+        self.revocable.extend(attempts.iter().filter(|it| row.intent(**it).is_some()));
     }
 
     /// Its keys below `row` and from there on. A range splits once its log has committed.
@@ -162,7 +172,7 @@ impl Tenure {
         match message {
             Message::Prepare(_, to) | Message::QueryIntent(_, to) => to == row && self.holds(row),
             Message::Decision(..) => self.holds(row),
-            Message::ImplicitCommit(..) => row == PAYEE && self.holds(row),
+            Message::ImplicitCommit(..) | Message::Confirm(..) => row == PAYEE && self.holds(row),
             Message::Vote(round, from, _) => from == row && self.round() == Some(round),
             Message::Outcome(_) | Message::Unavailable(_) => false,
         }
@@ -266,13 +276,24 @@ impl Tenure {
                     None if round.attempt.timestamp <= self.barred => Vote::Barred(self.barred),
                     None if refuse => Vote::Refused,
                     None => {
+                        self.revocable
+                            .extend((model.revokes && row == PAYEE).then_some(round.attempt));
                         Vote::Prepared(self.add_intent(model, &mut data, row, round.attempt)?)
                     }
+                };
+                let vote = match vote {
+                    Vote::Prepared(at)
+                        if row == PAYEE && self.revocable.contains(&round.attempt) =>
+                    {
+                        Vote::Revocable(at)
+                    }
+                    firm => firm,
                 };
                 self.write(data);
                 self.once_durable(Message::Vote(round, row, vote), network);
             }
             Message::QueryIntent(round, _) => self.query_intent(model, round, row, network),
+            Message::Confirm(round, at) => self.confirm(model, round, at, network),
             Message::Decision(attempt, decision) => {
                 self.resolve(model, &mut data, row, attempt, decision);
                 self.write(data);
@@ -288,11 +309,46 @@ impl Tenure {
         Some(())
     }
 
+    /// Stands by the payee's vote, and shows a reader the credit, unless the vote has been revoked.
+    fn confirm(&mut self, model: &Commit, round: RoundId, at: Time, network: &mut Network) {
+        let attempt = round.attempt;
+        let Some(prepared) = *self.memory().rows[PAYEE].intent(attempt) else {
+            return self.query_intent(model, round, PAYEE, network);
+        };
+        self.revocable.remove(&attempt);
+        let vote = Message::Vote(round, PAYEE, Vote::Prepared(prepared));
+        if *self.saved.rows[PAYEE].intent(attempt) == Some(prepared) {
+            network.insert(vote);
+        }
+        self.once_durable(vote, network);
+        if at >= prepared {
+            self.once_durable(Message::Outcome(Record { attempt, committed: Some(at) }), network);
+        }
+    }
+
+    /// Takes the payee's vote back.
+    pub fn revoke(&mut self, model: &Commit, attempt: Attempt) -> Option<()> {
+        if !self.revocable.remove(&attempt) {
+            return None;
+        }
+        let mut data = self.memory();
+        data.rows[PAYEE].intent(attempt).take()?;
+        if !model.has(Flaw::RevocationDoesNotBar) {
+            self.barred = self.barred.max(attempt.timestamp);
+            data.note_timestamp(attempt.timestamp);
+        }
+        self.write(data);
+        Some(())
+    }
+
     /// Bars the attempt, and says whether the row has the attempt's intent.
     fn query_intent(&mut self, model: &Commit, round: RoundId, row: usize, network: &mut Network) {
         let (mut data, timestamp) = (self.memory(), round.attempt.timestamp);
         let intent = *data.rows[row].intent(round.attempt);
         let answer = Message::Vote(round, row, intent.map_or(Vote::Unprepared, Vote::Prepared));
+        if row == PAYEE && !model.has(Flaw::RevokesQueried) {
+            self.revocable.remove(&round.attempt);
+        }
         if model.has(Flaw::LeaseOnly) {
             return self.once_durable(answer, network);
         }
@@ -335,9 +391,12 @@ impl Tenure {
         Some(())
     }
 
-    /// Aborts for want of a vote. A recovery never does.
+    /// Aborts for want of a vote. A recovery never does, nor does a confirmation.
     pub fn time_out(&mut self, model: &Commit, network: &mut Network) -> Option<()> {
         let round = self.round.filter(|round| !round.id.is_recovery())?;
+        if round.id.kind == RoundKind::Confirmation && !model.has(Flaw::ConfirmationTimesOut) {
+            return None;
+        }
         self.end(model, round, self.memory(), None, network);
         self.once_durable(Message::Unavailable(round.id.attempt), network);
         Some(())
@@ -373,27 +432,31 @@ impl Tenure {
     ) -> Option<()> {
         let mut round = self.round.filter(|round| round.prepared[row].is_none())?;
         let record = match vote {
-            Vote::Prepared(at) => {
+            // A row that is asked first gives no such vote.
+            Vote::Revocable(_) if round.is_leading => return None,
+            Vote::Prepared(at) | Vote::Revocable(at) => {
                 round.prepared[row] = Some(at);
+                round.is_revocable |=
+                    vote == Vote::Revocable(at) && !model.has(Flaw::SkipsConfirmation);
                 if round.is_leading {
                     return self.ask_rest(model, round, refuse, network);
                 }
                 self.round = Some(round);
                 let Some(record) = round.record() else { return Some(()) };
+                if round.is_revocable {
+                    self.ask_to_confirm(model, round, record.committed?, network);
+                    return Some(());
+                }
                 // This is what parallel commits gains: the client hears as soon as the staging
                 // record is durable.
-                let staging_record = Some(round.id.attempt);
                 let is_announced = model.scarce && !round.id.is_recovery();
                 let announcement = (record.committed.filter(|_| is_announced))
                     .map(|at| Message::ImplicitCommit(record.attempt, at));
                 if model.has(Flaw::AnnouncesEarly) {
                     network.extend(announcement);
                 }
-                match self.log.iter_mut().find(|(data, _)| data.staging_record == staging_record) {
-                    Some((_, waiting)) if self.saved.staging_record != staging_record => waiting,
-                    _ => &mut *network,
-                }
-                .extend(announcement.into_iter().chain([Message::Outcome(record)]));
+                self.once_staged(record.attempt, network)
+                    .extend(announcement.into_iter().chain([Message::Outcome(record)]));
                 Some(record)
             }
             Vote::Refused => Some(Record { attempt: round.id.attempt, committed: None }),
@@ -405,6 +468,33 @@ impl Tenure {
         };
         self.end(model, round, self.memory(), record, network);
         Some(())
+    }
+
+    fn ask_to_confirm(
+        &mut self,
+        model: &Commit,
+        mut round: Round,
+        at: Time,
+        network: &mut Network,
+    ) {
+        (round.id.kind, round.prepared[PAYEE], round.is_revocable) =
+            (RoundKind::Confirmation, None, false);
+        self.round = Some(round);
+        let is_early = model.has(Flaw::ConfirmsEarly);
+        let out = if is_early { network } else { self.once_staged(round.id.attempt, network) };
+        out.insert(Message::Confirm(round.id, at));
+    }
+
+    /// Where a message goes that must wait until the attempt's staging record is durable.
+    fn once_staged<'a>(
+        &'a mut self,
+        attempt: Attempt,
+        network: &'a mut Network,
+    ) -> &'a mut Network {
+        match self.log.iter_mut().find(|(data, _)| data.staging_record == Some(attempt)) {
+            Some((_, waiting)) if self.saved.staging_record != Some(attempt) => waiting,
+            _ => network,
+        }
     }
 
     /// Logs the record, if there is one, in place of the staging record, and tells the rows.
@@ -460,6 +550,9 @@ impl Tenure {
         attempt: Attempt,
         decision: Option<Time>,
     ) {
+        if row == PAYEE {
+            self.revocable.remove(&attempt);
+        }
         let (floor, row) = (&mut self.floors[row], &mut data.rows[row]);
         if let (Some(prepared), Some(at)) = (row.intent(attempt).take(), decision)
             && (at >= prepared || model.has(Flaw::KeepsLateCopies))
@@ -506,7 +599,7 @@ impl Tenure {
 
 impl Round {
     fn new(id: RoundId) -> Self {
-        Self { id, prepared: [None; 2], is_leading: false }
+        Self { id, prepared: [None; 2], is_leading: false, is_revocable: false }
     }
 
     /// The commit, at the highest prepare timestamp, once every row has prepared.
