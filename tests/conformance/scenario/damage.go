@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -62,7 +63,7 @@ func (r *run) damageFirstCopies(node int, spoil harm, files part, every bool) {
 		}
 		defer file.Close()
 		contents, _ := os.ReadFile(path)
-		if written := bytes.TrimRight(contents, "\x00"); len(written) > 0 { // A log is padded with zeros.
+		if written := inUse(path, contents); len(written) > 0 {
 			at := r.Intn(len(written))
 			r.note("damage %s at %d of %d", path, at, len(written))
 			lab.Must(spoil(file, int64(at), written[at]))
@@ -71,6 +72,27 @@ func (r *run) damageFirstCopies(node int, spoil harm, files part, every bool) {
 			}
 		}
 	}
+}
+
+// inUse leaves out a file's padding, where damage would test nothing. A log's is random, so this walks its batches,
+// each of which begins with its length in seven bytes.
+func inUse(path string, contents []byte) []byte {
+	if filepath.Ext(path) != ".raftlog" {
+		return bytes.TrimRight(contents, "\x00")
+	}
+	const logHeader = 69
+	end := logHeader
+	for end+8 <= len(contents) && contents[end] == 0 {
+		length := int(binary.BigEndian.Uint64(contents[end:]) >> 8)
+		if length == 0 {
+			break
+		}
+		end += length
+	}
+	if end > len(contents) {
+		return contents
+	}
+	return contents[:end]
 }
 
 // revive starts a node if it is dead, as systemd would. One that is damaged may stop again at any moment.
