@@ -28,8 +28,10 @@ impl Backfill {
             match self.read_progress().await {
                 Ok(progress) if progress != worker.stored => {
                     self.note_progress(progress.clone());
-                    (worker.stored, worker.may_start) =
-                        (progress, Instant::now() + TAKEOVER_TIMEOUT);
+                    // A new cluster's first write stores this, though no node is at work yet.
+                    let is_first = progress == Some(Progress::running(None, keys::span().start));
+                    let patience = if is_first { Duration::ZERO } else { TAKEOVER_TIMEOUT };
+                    (worker.stored, worker.may_start) = (progress, Instant::now() + patience);
                 }
                 // Books with no account stay unwritten, since only such books can be restored into.
                 Ok(_) if Instant::now() >= worker.may_start && self.has_an_account().await => {
