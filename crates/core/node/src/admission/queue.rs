@@ -203,7 +203,15 @@ impl AdmissionQueue {
         self.taken.iter().sum::<usize>() < self.turn_limit()
     }
 
-    /// Whether calls have lately had a long wait for this node's own thread or engine.
+    /// Notes how long the node's log takes to sync. If that alone keeps windows from growing, then
+    /// whatever waits is waiting for this node.
+    pub fn note_sync_time(&mut self, now: Uptime, sync_time: Duration) {
+        if sync_time > TARGET_COMMIT_TIME && self.waiting() > 0 {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
+    }
+
+    /// Whether calls have lately had a long wait for this node's own thread, engine or log.
     pub fn is_overloaded(&self, now: Uptime) -> bool {
         now < self.overloaded_until
     }

@@ -151,11 +151,12 @@ impl Node {
             self.cadence.note_crowding();
         }
         self.admission.queue.set_distance(self.host.farthest_peer);
+        self.admission.queue.note_sync_time(now, self.log.sync_time);
         let participants = self.router.under_way(now) > self.admission.queue.prepare_limit();
         self.admission.queue.end_turn(Backpressure { engine: busy, participants });
     }
 
-    /// Whether calls have lately had a long wait for this node's own thread or engine.
+    /// Whether calls have lately had a long wait for this node's own thread, engine or log.
     pub fn is_overloaded(&self) -> bool {
         self.admission.queue.is_overloaded(self.host.uptime)
     }

@@ -280,3 +280,15 @@ fn a_node_is_overloaded_only_if_calls_wait_for_the_node_itself() {
         assert!(!rig.queue.is_overloaded(rig.now + OVERLOAD_MEMORY));
     }
 }
+
+/// Bug 94.
+#[test]
+fn a_slow_log_overloads_a_node_once_commits_have_to_wait() {
+    let mut rig = Rig::new(CLEAR);
+    for (numbers, expected) in [(0..ACCOUNT, false), (ACCOUNT..2 * ACCOUNT, true)] {
+        rig.offer(numbers, |_| payment(1, 2));
+        rig.turns(10, Duration::ZERO);
+        rig.queue.note_sync_time(rig.now, Duration::from_millis(150));
+        assert_eq!(rig.queue.is_overloaded(rig.now), expected);
+    }
+}
