@@ -141,7 +141,8 @@ pub struct Size {
 pub struct Load {
     /// Operations on rows per second. A read counts as a quarter of a write.
     pub rate: f64,
-    /// A key with about half of the traffic below it.
+    /// A key with about half of the traffic below it. There is none if nearly all of the traffic is
+    /// that of one payer, whose transfers the range coordinates.
     pub middle: Option<Key>,
     /// The busiest key, and its share of the traffic, from 0 to 1.
     pub hottest: Option<(Key, f64)>,

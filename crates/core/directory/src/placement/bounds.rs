@@ -63,7 +63,7 @@ pub fn split(cluster: &mut Projection, cells: &Cells) {
     let limits = Limits::new(cluster, cells);
     let is_busy = |range: &&Range| range.view.usage.latest > limits.rate_of(range, cluster.policy);
     for range in cluster.ranges.iter().filter(is_busy) {
-        let is_due = range.view.hot_key.is_some() && load_split_point(range).is_some();
+        let is_due = range.view.hot_key.is_some() && load_split_point(cluster, range).is_some();
         if let Some(leader) = range.leader
             && is_due
             && range.view.freedom != Freedom::Manual
@@ -104,7 +104,7 @@ pub fn refine(cluster: &mut Projection, cells: &Cells, ranges: &[RangeIndex]) ->
         if !is_worth_it || !range.allows(Freedom::JustMoved) {
             return None;
         }
-        Some((range.load, index, load_split_point(range)?))
+        Some((range.load, index, load_split_point(cluster, range)?))
     });
     let Some((_, index, at)) = splits.min_by(|a, b| a.0.total_cmp(&b.0)) else { return false };
     cluster.propose(index, ChangeKind::Split { at, pinned: false });
@@ -216,7 +216,7 @@ fn split_by_load(cluster: &Projection, index: RangeIndex, limits: Limits) -> Opt
     if range.view.hot_key.is_none() && is_sequential(cluster, index) {
         return None;
     }
-    load_split_point(range)
+    load_split_point(cluster, range)
 }
 
 /// Whether a range's load has yet to show that it will last, and can wait until it has. A bulk load
@@ -229,7 +229,12 @@ fn is_burst(cluster: &Projection, range: &Range) -> bool {
 }
 
 /// Where to divide a range's load.
-fn load_split_point(range: &Range) -> Option<Position> {
+fn load_split_point(cluster: &Projection, range: &Range) -> Option<Position> {
+    // Each split would stop all of a hot payer's transfers, which is needless while its node keeps up.
+    let is_one_payer = range.view.status.load.as_ref().is_some_and(|load| load.middle.is_none());
+    if is_one_payer && range.leader.is_some_and(|it| cluster.nodes[it].state == NodeState::Fit) {
+        return None;
+    }
     // Split before a hot key and then after it, which leaves the key in a range of its own.
     let keys = match range.view.hot_key {
         Some(key) => [Some(key.clone()), successor(key)],

@@ -638,6 +638,22 @@ fn keys_written_in_order_are_not_chased_with_splits() {
 }
 
 #[test]
+fn a_hot_payers_range_stays_whole_while_its_node_keeps_up() {
+    let mut toy = busy(5, 5);
+    settle(&mut toy, "at first");
+    let span = |toy: &Toy| toy.ranges.find(&at(MERCHANT)).descriptor().span.clone();
+    let before = span(&toy);
+    toy.traffic.has_hot_payers = true;
+    toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 150_000.0));
+    toy.run(seconds(10));
+    assert_eq!(span(&toy), before);
+    let node = toy.ranges.find(&at(MERCHANT)).leader();
+    toy.node(node.0).broken_links = vec![NodeId(node.0 % 5 + 1)];
+    toy.run(seconds(5));
+    assert_ne!(span(&toy), before);
+}
+
+#[test]
 fn a_hot_payers_records_split_though_a_bulk_load_has_just_passed_next_door() {
     let mut toy = Toy::new(Policy::default(), 5, 5);
     fill(&mut toy, 20, |_| (1..=5).map(NodeId).collect());

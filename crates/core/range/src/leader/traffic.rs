@@ -9,6 +9,16 @@ const MIN_WINDOW: Duration = Duration::from_secs(1);
 const MAX_SAMPLES: usize = 256;
 /// A write costs about this many reads.
 const WRITE_COST: u64 = 4;
+/// If one payer has this much of a range's load, moving the rest would gain little.
+const DOMINANT_SHARE: f64 = 0.8;
+/// It takes this many of a payer's ids to tell that they come in order.
+const MIN_IDS: usize = 16;
+
+#[derive(Debug)]
+struct Payment {
+    payer: Key,
+    id: Key,
+}
 
 /// A stratified random sample of the keys used in the present window: one unit of work out of each
 /// `stride` consecutive units. If the sampled places were fixed, a client could order its requests
@@ -21,16 +31,16 @@ pub(crate) struct Traffic {
     stride: u64,
     next_sample: u64,
     samples: Vec<Key>,
-    /// The sampled payers whose transactions' ids lie right beside them.
-    payers: Vec<Key>,
+    /// Some of the sampled commits whose ids lie right beside their payers, oldest first.
+    payments: Vec<Payment>,
     /// The load in the last whole window.
     pub load: Option<Load>,
 }
 
 impl Traffic {
     pub fn new(now: Uptime) -> Self {
-        let (samples, payers) = Default::default();
-        Self { since: now, units: 0, stride: 1, next_sample: 0, samples, payers, load: None }
+        let (samples, payments) = Default::default();
+        Self { since: now, units: 0, stride: 1, next_sample: 0, samples, payments, load: None }
     }
 
     pub fn note(&mut self, request: &DataRequest, span: &Span, rng: &mut SmallRng) {
@@ -62,9 +72,10 @@ impl Traffic {
 
     fn note_payer(&mut self, Transaction { id, ops, .. }: &Transaction) {
         let payer = ops.first().map(|op| &op.key).filter(|payer| id.starts_with(stem(payer)));
-        if self.payers.len() < MAX_SAMPLES {
-            self.payers.extend(payer.cloned());
+        if self.payments.len() == MAX_SAMPLES {
+            self.payments = self.payments.drain(..).step_by(2).collect();
         }
+        self.payments.extend(payer.map(|payer| Payment { payer: payer.clone(), id: id.clone() }));
     }
 
     fn count(&mut self, key: &Key, units: u64, rng: &mut SmallRng) {
@@ -83,27 +94,46 @@ impl Traffic {
 
     /// Ends the window if it is long enough.
     ///
-    /// A contended payer is reported by the prefix that it shares with its ids, so that no split
-    /// comes between them. Its debits would otherwise have a remote coordinator, and each would be
-    /// turned away once before it could wait.
+    /// Some payers are reported by the prefix that they share with their ids, so that no split comes
+    /// between the two, and gives each debit a remote coordinator. A contended payer's debits would then
+    /// be turned away once before they could wait. Ids that come in order would all still have one
+    /// coordinator, which would have twice the prepares to send. See `journal/hot-payers.md`.
     pub fn roll(&mut self, now: Uptime, is_contended: impl Fn(&Key) -> bool) {
         if now - self.since < MIN_WINDOW {
             return;
         }
-        let Self { since, units, mut samples, payers, .. } =
+        let Self { since, units, mut samples, payments, .. } =
             std::mem::replace(self, Self::new(now));
-        for key in samples.iter_mut().filter(|key| is_contended(key) && payers.contains(key)) {
-            *key = Key::new(stem(key));
+        let (count, mut is_dominated) = (samples.len() as f64, false);
+        samples.sort_unstable();
+        let runs = samples.chunk_by_mut(Key::eq);
+        for run in runs.filter(|run| run.len() >= MIN_IDS || is_contended(&run[0])) {
+            let own = payments.iter().filter(|payment| payment.payer == run[0]);
+            let ids = Vec::from_iter(own.map(|payment| &payment.id));
+            is_dominated |= ids.len() >= MIN_IDS && run.len() as f64 >= count * DOMINANT_SHARE;
+            if !ids.is_empty() && (is_contended(&run[0]) || are_in_order(ids)) {
+                run.fill(Key::new(stem(&run[0])));
+            }
         }
         samples.sort_unstable();
         let longest_run = samples.chunk_by(Key::eq).max_by_key(|run| run.len());
         self.load = Some(Load {
             rate: units as f64 / WRITE_COST as f64 / (now - since).as_secs_f64(),
-            middle: samples.get(samples.len() / 2).cloned(),
-            hottest: longest_run
-                .map(|run| (run[0].clone(), run.len() as f64 / samples.len() as f64)),
+            middle: samples.get(samples.len() / 2).filter(|_| !is_dominated).cloned(),
+            hottest: longest_run.map(|run| (run[0].clone(), run.len() as f64 / count)),
         });
     }
+}
+
+/// Whether a split in the middle of the older ids would leave nearly all the newer ones on one side.
+fn are_in_order(mut ids: Vec<&Key>) -> bool {
+    if ids.len() < MIN_IDS {
+        return false;
+    }
+    let newer = ids.split_off(ids.len() / 2);
+    ids.sort_unstable();
+    let above = newer.iter().filter(|id| **id > ids[ids.len() / 2]).count();
+    above.min(newer.len() - above) < newer.len() / 8
 }
 
 /// A key without its last byte.
@@ -137,17 +167,43 @@ mod tests {
         assert!(hottest == hot && share > 0.9, "{hottest:?} has {share}");
     }
 
-    #[test]
-    fn only_a_contended_payer_is_reported_together_with_its_ids() {
-        let hottest = |id: &[u8], is_contended| {
+    /// The load of one payer's transfers with these ids, and as many writes to `others` rows for each.
+    fn load_of(ids: impl Iterator<Item = Key>, others: u8, is_contended: bool) -> Load {
+        let (mut traffic, mut rng) = (Traffic::new(Uptime::ZERO), SmallRng::seed_from_u64(1));
+        for id in ids {
             let op =
                 Op { key: Key::new(&[1, 7, 1]), expect: Expect::Anything, action: Action::Add(-1) };
-            let (id, memo, ops) = (Key::new(id), Value::default(), vec![op]);
+            let (memo, ops) = (Value::default(), vec![op]);
             let commit = DataRequest::Commit(Transaction { id, memo, ops, scanned: None }.into());
-            let (mut traffic, mut rng) = (Traffic::new(Uptime::ZERO), SmallRng::seed_from_u64(1));
             traffic.note(&commit, &Span::of_prefix(1), &mut rng);
-            traffic.roll(Uptime::ZERO + MIN_WINDOW, |_| is_contended);
-            traffic.load.unwrap().hottest.unwrap().0
+            (0..others).for_each(|other| traffic.note_write(&Key::new(&[1, other, 1]), &mut rng));
+        }
+        traffic.roll(Uptime::ZERO + MIN_WINDOW, |_| is_contended);
+        traffic.load.unwrap()
+    }
+
+    fn ids(step: u32) -> impl Iterator<Item = Key> {
+        (1..5000)
+            .map(move |number| Key::concat(&[&[1, 7, 0], &step.wrapping_mul(number).to_be_bytes()]))
+    }
+
+    #[test]
+    fn a_payer_is_reported_together_with_ids_that_rise_or_fall() {
+        let hottest = |step| load_of(ids(step), 0, false).hottest.unwrap().0;
+        assert_eq!([hottest(1), hottest(u32::MAX)], [Key::new(&[1, 7]), Key::new(&[1, 7])]);
+        assert_eq!(hottest(0x9e37_79b9), Key::new(&[1, 7, 1]));
+    }
+
+    #[test]
+    fn a_range_that_serves_little_but_one_payer_has_no_middle() {
+        assert_eq!(load_of(ids(1), 0, false).middle, None);
+        assert_ne!(load_of(ids(1), 1, false).middle, None);
+    }
+
+    #[test]
+    fn a_contended_payer_is_reported_together_with_its_ids() {
+        let hottest = |id: &[u8], is_contended| {
+            load_of([Key::new(id)].into_iter(), 0, is_contended).hottest.unwrap().0
         };
         assert_eq!(hottest(&[1, 7, 0, 9], true), Key::new(&[1, 7]));
         assert_eq!(hottest(&[1, 7, 0, 9], false), Key::new(&[1, 7, 1]));

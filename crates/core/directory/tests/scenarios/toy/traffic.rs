@@ -30,6 +30,8 @@ pub struct Heat(pub Range<u64>, pub f64);
 pub struct Traffic {
     pub heats: Vec<Heat>,
     pub bytes_per_key: u64,
+    /// Whether the hot keys are payers that coordinate their own transfers.
+    pub has_hot_payers: bool,
     noise: u64,
 }
 
@@ -63,8 +65,9 @@ impl Traffic {
             }
         }
         // The only key whose share matters is one with half of the traffic, and that is the median.
-        let hottest = Some((at(low).key, self.rate_of(low..low + 1) / rate));
-        Load { rate: measured, middle: Some(at(low).key), hottest }
+        let share = self.rate_of(low..low + 1) / rate;
+        let middle = (!self.has_hot_payers || share < 0.8).then(|| at(low).key);
+        Load { rate: measured, middle, hottest: Some((at(low).key, share)) }
     }
 
     fn rate_of(&self, keys: Range<u64>) -> f64 {
