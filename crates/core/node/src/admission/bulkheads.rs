@@ -170,7 +170,7 @@ impl Bulkheads {
                 released.extend(self.try_permit(now, applicant, Self::is_full, refusals));
             }
             lane.shed(now, refusals);
-            if !lane.is_empty() || lane.is_standing(now) {
+            if !lane.is_empty() || lane.is_standing() {
                 self.waiting += lane.weight();
                 self.lanes.insert(compartment, lane);
             }

@@ -62,7 +62,9 @@ pub(super) struct Lane {
     weight: usize,
     max_weight: usize,
     max_calls: usize,
-    standing_until: Uptime,
+    /// The queue stands until the first turn after this that refuses nothing. Time alone does not end
+    /// it, since an overloaded node can stall for longer.
+    standing_until: Option<Uptime>,
     /// What its refusals say.
     reason: Overload,
 }
@@ -70,7 +72,7 @@ pub(super) struct Lane {
 impl Lane {
     pub fn new(reason: Overload, max_weight: usize) -> Self {
         let (repeated, fresh) = Default::default();
-        let (max_calls, standing_until) = (usize::MAX, Uptime::ZERO);
+        let (max_calls, standing_until) = (usize::MAX, None);
         Self { repeated, fresh, weight: 0, max_weight, max_calls, standing_until, reason }
     }
 
@@ -87,13 +89,13 @@ impl Lane {
         self.weight == 0
     }
 
-    pub fn is_standing(&self, now: Uptime) -> bool {
-        now < self.standing_until
+    pub fn is_standing(&self) -> bool {
+        self.standing_until.is_some()
     }
 
     /// Whether its calls wait for longer than a short burst would explain.
     pub fn is_slow(&self, now: Uptime) -> bool {
-        let limit = if self.is_standing(now) { STANDING_QUEUE_TIMEOUT } else { OVERLOADED_AFTER };
+        let limit = if self.is_standing() { STANDING_QUEUE_TIMEOUT } else { OVERLOADED_AFTER };
         self.fresh.front().is_some_and(|oldest| now - oldest.arrived >= limit)
     }
 
@@ -104,7 +106,7 @@ impl Lane {
         {
             // A lane that fills in less than its timeout would otherwise never count as standing.
             if self.is_slow(now) {
-                self.standing_until = now + STANDING_QUEUE_MEMORY;
+                self.standing_until = Some(now + STANDING_QUEUE_MEMORY);
             }
             return refusals.push((applicant.caller(), self.reason));
         }
@@ -122,14 +124,15 @@ impl Lane {
     /// Keeps a standing queue short. Call it after the turn has taken its calls, so that a node whose
     /// turns are longer than the timeout still gets some.
     pub fn shed(&mut self, now: Uptime, refusals: &mut Refusals) {
-        while self.is_standing(now)
+        while self.is_standing()
             && let Some(late) =
                 self.fresh.pop_front_if(|it| now - it.arrived >= STANDING_QUEUE_TIMEOUT)
         {
             self.weight -= late.weight;
-            self.standing_until = now + STANDING_QUEUE_MEMORY;
+            self.standing_until = Some(now + STANDING_QUEUE_MEMORY);
             refusals.push((late.caller(), self.reason));
         }
+        self.standing_until.take_if(|until| now >= *until);
     }
 
     /// Refuses the calls that have waited too long.
@@ -137,7 +140,7 @@ impl Lane {
         for calls in [&mut self.repeated, &mut self.fresh] {
             while let Some(late) = calls.pop_front_if(|it| now - it.arrived >= QUEUE_TIMEOUT) {
                 self.weight -= late.weight;
-                self.standing_until = now + STANDING_QUEUE_MEMORY;
+                self.standing_until = Some(now + STANDING_QUEUE_MEMORY);
                 refusals.push((late.caller(), self.reason));
             }
             if calls.is_empty() {

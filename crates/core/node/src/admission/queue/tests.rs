@@ -134,6 +134,21 @@ fn a_queue_is_kept_short_only_while_it_stands() {
 }
 
 #[test]
+fn a_queue_that_fills_before_anything_times_out_stands_and_a_stall_does_not_end_that() {
+    let mut rig = Rig::new(ENGINE);
+    rig.offer(0..MAX_QUEUED as u64, read);
+    rig.turn(OVERLOADED_AFTER, ENGINE);
+    rig.offer(0..1, read);
+    rig.turn(Duration::ZERO, ENGINE);
+    assert_eq!(rig.queue.waiting(), 0);
+
+    rig.offer(0..TURN, read);
+    rig.turn(2 * STANDING_QUEUE_MEMORY, ENGINE);
+    rig.turn(Duration::ZERO, ENGINE);
+    assert_eq!(rig.queue.waiting(), 0);
+}
+
+#[test]
 fn memory_is_bounded_however_many_accounts_are_crowded() {
     let mut rig = Rig::new(ENGINE);
     let flood = 3 * MAX_QUEUED as u64;
