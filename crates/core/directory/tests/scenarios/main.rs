@@ -4,4 +4,5 @@ mod cells;
 mod directory_leader;
 mod placement;
 mod rest;
+mod splits;
 mod toy;

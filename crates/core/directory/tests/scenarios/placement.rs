@@ -9,10 +9,10 @@ use tally_types::{Descriptor, Duty, NodeId, Order, Position, RangeId, Reshape};
 
 use crate::toy::{Heat, KEYS, Range, Toy, at, number, seconds};
 
-const MERCHANT: u64 = 12_345_678;
+pub const MERCHANT: u64 = 12_345_678;
 
 /// A settled cluster with 6 GB of data, and 20,000 operations a second for each node.
-fn busy(nodes: u16, zones: u16) -> Toy {
+pub fn busy(nodes: u16, zones: u16) -> Toy {
     let mut toy = Toy::new(Policy::default(), nodes, zones);
     toy.traffic.bytes_per_key = 100;
     toy.traffic.heats = vec![Heat(0..KEYS, 20_000.0 * f64::from(nodes))];
@@ -21,7 +21,7 @@ fn busy(nodes: u16, zones: u16) -> Toy {
 }
 
 /// Replaces the first data range with `count` equal ones, on voters chosen by their number.
-fn fill(toy: &mut Toy, count: u64, voters: impl Fn(u64) -> Vec<NodeId>) {
+pub fn fill(toy: &mut Toy, count: u64, voters: impl Fn(u64) -> Vec<NodeId>) {
     let mut start = toy.range(RangeId::FIRST_DATA).descriptor().span.start.clone();
     for index in 0..count {
         let end = if index + 1 < count { at((index + 1) * KEYS / count) } else { Position::last() };
@@ -30,7 +30,7 @@ fn fill(toy: &mut Toy, count: u64, voters: impl Fn(u64) -> Vec<NodeId>) {
     }
 }
 
-fn settle(toy: &mut Toy, what: &str) {
+pub fn settle(toy: &mut Toy, what: &str) {
     let before = toy.asked.len();
     let took = toy.settle();
     let count = |kind: fn(&Reshape) -> bool| toy.asked[before..].iter().filter(|c| kind(c)).count();
@@ -402,25 +402,6 @@ fn nothing_is_done_about_load_while_every_node_is_unfit_or_has_a_broken_link() {
     assert!(toy.asked.len() > before);
 }
 
-/// Bug 195. The nodes that are still fit have as much to do as the one that is not.
-#[test]
-fn an_overloaded_nodes_ranges_split_only_if_another_node_has_far_less_to_do() {
-    for (heat, is_expected) in [(6000.0, false), (60_000.0, true)] {
-        let mut toy = Toy::new(Policy::default(), 5, 5);
-        fill(&mut toy, 25, |_| (1..=5).map(NodeId).collect());
-        toy.traffic.heats = vec![Heat(0..KEYS, 100_000.0)];
-        toy.run(seconds(15));
-        let hot = toy.ranges.find(&at(MERCHANT));
-        let (node, span) = (hot.leader(), hot.descriptor().span.clone());
-        // Such a node is unfit, and yet keeps its leases, as an overloaded one does.
-        toy.node(node.0).broken_links = vec![NodeId(node.0 % 5 + 1)];
-        toy.run(seconds(2));
-        toy.traffic.heats.push(Heat(number(&span.start)..number(&span.end), heat));
-        toy.run(seconds(10));
-        assert_eq!(toy.ranges.find(&at(MERCHANT)).descriptor().span != span, is_expected);
-    }
-}
-
 #[test]
 fn a_hot_range_splits_and_its_halves_move() {
     let mut toy = busy(15, 5);
@@ -623,52 +604,6 @@ fn a_cluster_that_cools_merges_all_its_ranges_and_comes_to_rest_whatever_its_zon
         settle(&mut toy, "the load has gone");
         assert_eq!(toy.ranges.iter().count(), 2, "{nodes} nodes in {zones} zones");
     }
-}
-
-#[test]
-fn keys_written_in_order_are_not_chased_with_splits() {
-    let mut toy = Toy::new(Policy::default(), 5, 5);
-    for tenth in 0..1200 {
-        toy.traffic.heats = vec![Heat(tenth * 1000..(tenth + 1) * 1000, 10_000.0)];
-        toy.run(seconds(1) / 10);
-    }
-    let splits = toy.asked.iter().filter(|change| matches!(change, Reshape::Split { .. })).count();
-    println!("two minutes of keys in order: {splits} splits");
-    assert!(splits <= 5);
-}
-
-#[test]
-fn a_hot_payers_range_stays_whole_while_its_node_keeps_up() {
-    let mut toy = busy(5, 5);
-    settle(&mut toy, "at first");
-    let span = |toy: &Toy| toy.ranges.find(&at(MERCHANT)).descriptor().span.clone();
-    let before = span(&toy);
-    toy.traffic.has_hot_payers = true;
-    toy.traffic.heats.push(Heat(MERCHANT..MERCHANT + 1, 150_000.0));
-    toy.run(seconds(10));
-    assert_eq!(span(&toy), before);
-    let node = toy.ranges.find(&at(MERCHANT)).leader();
-    toy.node(node.0).broken_links = vec![NodeId(node.0 % 5 + 1)];
-    toy.run(seconds(5));
-    assert_ne!(span(&toy), before);
-}
-
-#[test]
-fn a_hot_payers_records_split_though_a_bulk_load_has_just_passed_next_door() {
-    let mut toy = Toy::new(Policy::default(), 5, 5);
-    fill(&mut toy, 20, |_| (1..=5).map(NodeId).collect());
-    settle(&mut toy, "empty ranges");
-    toy.traffic.heats = vec![Heat(0..KEYS, 3_000_000.0)];
-    toy.run(seconds(2));
-    toy.traffic.heats.clear();
-    toy.run(seconds(5));
-
-    let records = MERCHANT - 1000..MERCHANT;
-    toy.traffic.heats =
-        vec![Heat(MERCHANT..MERCHANT + 1, 150_000.0), Heat(records.clone(), 100_000.0)];
-    toy.run(seconds(8));
-    let ranges = BTreeSet::from_iter(records.map(|key| toy.ranges.find(&at(key)).descriptor().id));
-    assert!(ranges.len() >= 4, "{ranges:?}");
 }
 
 #[test]
