@@ -26,6 +26,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [consensus-library.md](consensus-library.md): why raft-rs, and how little of it is used
 - [leases.md](leases.md): promises that are never written down
 - [failover.md](failover.md): short leases that a stall does not cost
+- [slow-nodes.md](slow-nodes.md): judging a node by what its peers see of it
+- [regions.md](regions.md): keeping all leases in one region, chosen by measurement
 - [broken-links.md](broken-links.md): going round a partial partition, and sharing a slow link
 - [lost-disks.md](lost-disks.md): what the vote of a node that may have forgotten is worth
 - [rejoin-without-clocks.md](rejoin-without-clocks.md): nonces and quorum rounds, in place of the timeouts that guarded a lost disk

@@ -54,6 +54,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The link between {{ $labels.instance }} and node {{ $labels.peer }} is broken."
+      - alert: TallyDBNodeSlow
+        expr: max without (verdict) (tallydb_suitability{verdict=~"slow|probation"}) == 1
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps its peers waiting, or did not long ago."
       # No delay, since the nodes stop serving at `token_grace`. One that is merely cut off does not count.
       - alert: TallyDBTokensStale
         expr: count by (job) (tallydb_tokens_age_seconds > 15) > count by (job) (tallydb_tokens_age_seconds) / 2

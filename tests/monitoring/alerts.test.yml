@@ -103,6 +103,20 @@ tests:
           - exp_labels: {severity: ticket, job: tallydb, instance: a, peer: "3"}
             exp_annotations: {summary: "The link between a and node 3 is broken."}
 
+  - name: a node is slow for a moment and then on probation, and another is far
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_suitability{job="tallydb", instance="a", verdict="slow"}', values: 1 stale}
+      - {series: 'tallydb_suitability{job="tallydb", instance="a", verdict="probation"}', values: _ 1 1 stale}
+      - {series: 'tallydb_suitability{job="tallydb", instance="b", verdict="far"}', values: 1x4}
+    alert_rule_test:
+      - alertname: TallyDBNodeSlow
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, instance: a}
+            exp_annotations: {summary: "a keeps its peers waiting, or did not long ago."}
+      - {alertname: TallyDBNodeSlow, eval_time: 4m, exp_alerts: []}
+
   - name: a is cut off, and then the directory loses its majority
     interval: 1m
     input_series:

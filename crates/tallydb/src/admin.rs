@@ -10,7 +10,7 @@ use tally_server::{
     advice,
     proto::{DrainRequest, cluster_client::ClusterClient},
 };
-use tally_types::{Duty, NodeStatus, Span};
+use tally_types::{Duty, NodeStatus, PeerTiming, Span, Suitability};
 use tokio::time::timeout;
 
 use crate::{
@@ -292,6 +292,7 @@ fn state(node: &NodeStatus) -> &'static str {
         (Duty::Decommission, _) if node.replicas == 0 => "decommissioned",
         (Duty::Decommission, _) => "leaving",
         (Duty::Serve, None) => "silent",
+        (Duty::Serve, Some(health)) if health.suitability == Suitability::Slow => "slow",
         (Duty::Serve, Some(health)) if !health.fit => "unfit",
         (Duty::Serve, Some(_)) => "serving",
     }
@@ -309,6 +310,21 @@ fn obstacle(leaving: &NodeStatus, nodes: &[NodeStatus]) -> Option<String> {
              one there, or run `tallydb node recommission {id}`."
         )
     })
+}
+
+fn quorum_time(node: &NodeStatus) -> Option<Duration> {
+    PeerTiming::quorum_time(&node.health.as_ref()?.peers)
+}
+
+/// Why leases avoid a node that has nothing wrong with it now.
+fn lack_of_leases(node: &NodeStatus) -> Option<String> {
+    let reason = match node.health.as_ref()?.suitability {
+        Suitability::Preferred | Suitability::Slow => return None,
+        Suitability::Standby => "is a standby".into(),
+        Suitability::Probation => "was slow not long ago".into(),
+        Suitability::Far => format!("is far from a quorum, at {}", millis(quorum_time(node)?)),
+    };
+    Some(format!("Node {} {reason}, so leases go to other nodes.", node.member.id))
 }
 
 fn describe_nodes(nodes: &[NodeStatus]) -> (String, Vec<Value>) {
@@ -333,10 +349,13 @@ fn describe_nodes(nodes: &[NodeStatus]) -> (String, Vec<Value>) {
             "epsilon_ms": epsilon.map(|it| it.as_secs_f64() * 1e3),
             "replicas": node.replicas, "leases": node.leases, "bytes": node.bytes, "load": node.load,
             "obstacle": obstacle(node, nodes),
+            "suitability": node.health.as_ref().map(|it| it.suitability),
+            "quorum_ms": quorum_time(node).map(|it| it.as_secs_f64() * 1e3),
         }));
     }
-    let obstacles = nodes.iter().filter_map(|node| obstacle(node, nodes));
-    (obstacles.fold(rows.to_string(), |text, obstacle| format!("{text}\n\n{obstacle}")), json)
+    let notes =
+        nodes.iter().filter_map(|node| obstacle(node, nodes).or_else(|| lack_of_leases(node)));
+    (notes.fold(rows.to_string(), |text, note| format!("{text}\n\n{note}")), json)
 }
 
 #[derive(Debug, clap::Args)]

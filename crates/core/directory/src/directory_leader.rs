@@ -19,6 +19,7 @@ use crate::{
     placement::ChangeKind,
     range_table::RangeTable,
     store::{Fact, Loader, Slot, Store},
+    suitability::Verdicts,
 };
 
 /// How long the directory's rows are left alone after a request for them has failed.
@@ -62,6 +63,8 @@ pub struct DirectoryLeader<C> {
 
     range_table: RangeTable,
     node_table: NodeTable,
+    verdicts: Verdicts,
+    judged_at: Uptime,
     /// The last roll call that was begun. Number zero asks nothing.
     roll_call: RollCall,
     /// The highest timestamp that any node has reported from its logs.
@@ -103,6 +106,8 @@ impl<C: Copy> DirectoryLeader<C> {
             began: now,
             range_table: RangeTable::default(),
             node_table: NodeTable::default(),
+            verdicts: Verdicts::default(),
+            judged_at: now,
             roll_call: RollCall { directory_leader: tenure, number: 0 },
             highest_logged: Timestamp::ZERO,
             manual_until: BTreeMap::new(),
@@ -180,6 +185,7 @@ impl<C: Copy> DirectoryLeader<C> {
         self.expire(now);
         self.run_orders(now);
         self.review_leavers(now);
+        self.judge_nodes(now);
         self.place(now);
         self.sync_rows(now);
         for (caller, query, asked) in std::mem::take(&mut self.queries) {

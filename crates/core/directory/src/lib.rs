@@ -18,6 +18,8 @@
 //!   Storage][copysets], 2013): with few distinct replica sets, simultaneous failures seldom hit a
 //!   range's quorum. Our *cells* are disjoint copysets with one node from each zone. They are not
 //!   drawn at random or stored, but inferred from where the replicas are.
+//! - **Outlier detection**: leases are kept off nodes that their peers find slow or far away. See
+//!   `suitability.rs`.
 //!
 //! "Directory" does not have Spanner's meaning here, which is a set of keys with a common prefix.
 //!
@@ -81,6 +83,7 @@ pub mod placement;
 mod policy;
 mod range_table;
 mod store;
+mod suitability;
 
 pub use directory_leader::{DirectoryLeader, Task};
 pub use policy::Policy;

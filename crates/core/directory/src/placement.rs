@@ -58,6 +58,7 @@ pub fn plan(policy: &Policy, view: &View) -> Vec<PlannedChange> {
 
     replicas::finish_moves(&mut cluster, &cells);
     replicas::repair(&mut cluster, &mut cells);
+    leases::evacuate(&mut cluster);
     bounds::split(&mut cluster, &cells);
     bounds::gather(&mut cluster, &cells);
     replicas::follow_anchors(&mut cluster, &cells);

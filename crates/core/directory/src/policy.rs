@@ -39,6 +39,11 @@ pub struct Policy {
     pub tolerance: f64,
     /// How many replicas a node sends at once, and how many it receives.
     pub moves_per_node: u32,
+    /// The zones that hold every lease while they can. With none, leases go where commits are quickest.
+    // Naming zones gains a round trip for clients that are all in one region. It is off because only the
+    // operator knows that. See journal/regions.md.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lease_zones: Vec<u16>,
 }
 
 impl Default for Policy {
@@ -57,6 +62,7 @@ impl Default for Policy {
             split_rate: 100.0,
             tolerance: 0.1,
             moves_per_node: 2,
+            lease_zones: Vec::new(),
         }
     }
 }

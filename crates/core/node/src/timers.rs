@@ -38,8 +38,12 @@ impl Timers {
     }
 
     /// Whether heartbeats are due. If so, they count as sent.
+    ///
+    /// A node that has work sends them a tick early. They also time its peers, and Linux's CPU quotas have
+    /// the same period, so they could otherwise meet a throttled peer only ever while it runs.
     pub fn take_heartbeat(&mut self, now: Uptime) -> bool {
-        take(&mut self.heartbeat, HEARTBEAT_INTERVAL, now)
+        let early = if self.is_quiet(now) { Duration::ZERO } else { TICK };
+        take(&mut self.heartbeat, HEARTBEAT_INTERVAL - early, now)
     }
 
     /// Notes that there is work, whose timers may need every tick.

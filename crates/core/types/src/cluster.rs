@@ -68,6 +68,8 @@ pub struct Health {
     /// Whether it should hold leases. A node that is draining, has only just started, or has a poor
     /// clock or a slow disk says no, and transfers its leases away by itself.
     pub fit: bool,
+    /// Calls queue for its own thread or engine.
+    pub is_overloaded: bool,
     /// The first of its ranges that has a leader and is not committing, if there is one.
     pub stalled: Option<RangeId>,
     /// The first of its ranges that has long been subsumed for a merge.

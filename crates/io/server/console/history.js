@@ -125,9 +125,13 @@ function condition({ report, leaving, replicas }, now) {
     const peers = report.broken_links.join(", ");
     return is(`cut from ${peers}`, "warn", `lost the link to node ${peers}, and took a detour`);
   }
+  if (report.suitability === "slow") return is("slow", "bad", "began to keep its peers waiting");
   if (report.epsilon >= 50) return is("wide clock", "warn", `widened to ε = ${millis(report.epsilon)}`);
   if (leaving) return is("leaving", "warn", "began to leave");
   if (!report.fit) return is("resting", "warn", "stopped taking leases for now");
+  if (report.suitability === "probation") return is("on probation", "warn", "got quick again, and must stay so to get leases");
+  if (report.suitability === "far") return is("far", "", "turned out too far from a quorum for leases");
+  if (report.suitability === "standby") return is("standby", "", "left the leases to other zones");
   return is("serving", "", "returned to normal");
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tally_client::RangeInfo;
 use tally_node::Halt;
-use tally_types::{Descriptor, Duty, NodeId, NodeStatus};
+use tally_types::{Descriptor, Duty, NodeId, NodeStatus, Suitability};
 
 /// For a node with an empty store that no directory has answered.
 pub(crate) const NO_CLUSTER: &str = "the node has no data, and has found no cluster to join. If the \
@@ -118,8 +118,19 @@ pub fn on_hazards(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Vec<String> {
         .chain(first)
         .chain(disks)
         .chain(nodes.iter().filter_map(clock_trouble))
+        .chain(nodes.iter().filter_map(slowness))
         .chain(lane_trouble(nodes))
         .collect()
+}
+
+fn slowness(node: &NodeStatus) -> Option<String> {
+    (node.health.as_ref()?.suitability == Suitability::Slow).then(|| {
+        format!(
+            "Node {} is slow: its peers wait for it far more than for each other. Check its CPU and \
+             its network.",
+            node.member.id
+        )
+    })
 }
 
 fn clock_trouble(node: &NodeStatus) -> Option<String> {

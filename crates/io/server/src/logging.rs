@@ -84,6 +84,12 @@ fn log_changes(before: &Status, now: &Status) {
     if fit != before.fit {
         tracing::info!(fit, "fitness for leases changed");
     }
+    if now.suitability != before.suitability {
+        tracing::info!(
+            verdict = now.suitability.name(),
+            "the directory's verdict on this node changed"
+        );
+    }
     if new.leases_lost > old.leases_lost {
         tracing::warn!(lost = new.leases_lost - old.leases_lost, leases, "leases lost");
     }

@@ -14,7 +14,7 @@ use std::{
 use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts};
 use tally_node::Status;
 use tally_security::Identity;
-use tally_types::{Histogram, Now, Stage};
+use tally_types::{Histogram, Now, PeerTiming, Stage};
 
 use self::{page::Page, space::SpaceWatch};
 use crate::{
@@ -183,6 +183,10 @@ fn ranges(page: &mut Page, status: &Status) {
         "peer",
         &status.broken_links,
     );
+    let verdict = [("verdict", status.suitability.name().to_owned())];
+    page.info("suitability", "How good a place for leases it is judged to be.", &verdict);
+    let quorum = PeerTiming::quorum_time(&status.peers).map_or(f64::NAN, |it| it.as_secs_f64());
+    page.gauge("quorum_round_trip_seconds", "How soon a majority can answer it.", quorum);
     for (name, help, count) in [
         ("leases_opened", "Times that it began to serve a range.", counters.leases_opened),
         ("leases_lost", "Leases that ended without a hand-over.", counters.leases_lost),

@@ -37,6 +37,7 @@ mod restore;
 mod scenarios;
 mod seeds;
 mod sizes;
+mod slow_and_far;
 mod slow_engine;
 mod slow_feed;
 mod sound_engine;

@@ -46,6 +46,7 @@ impl<C: Copy> DirectoryLeader<C> {
         if !health.disk_hangs {
             self.node_table.get_or_insert(node).worked_at = Some(now);
         }
+        let suitability = self.verdicts.of(node).unwrap_or(health.suitability);
         let entry = self.node_table.get_or_insert(node);
         (entry.heard, entry.is_recovering) = (Some((now, health)), recovering.is_some());
         self.node_table.describe(&member);
@@ -94,6 +95,7 @@ impl<C: Copy> DirectoryLeader<C> {
             members: (digest != members_digest).then(|| self.node_table.membership()),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
             stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
+            suitability,
             ..report_response
         })
     }

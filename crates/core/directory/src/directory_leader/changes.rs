@@ -56,6 +56,15 @@ impl<C: Copy> DirectoryLeader<C> {
         }
     }
 
+    pub(super) fn judge_nodes(&mut self, now: Uptime) {
+        if now - self.judged_at >= self.policy.period && self.is_informed(now) {
+            self.judged_at = now;
+            if self.verdicts.review(&self.policy, &self.node_table, now) {
+                self.active_at = now;
+            }
+        }
+    }
+
     pub(super) fn place(&mut self, now: Uptime) {
         let elapsed = now - self.planned_at;
         let idle = self.policy.period * IDLE_PERIODS;
@@ -160,12 +169,15 @@ impl<C: Copy> DirectoryLeader<C> {
                 _ if node.duty == Duty::Decommission => NodeState::Leaving,
                 None => NodeState::Silent,
                 Some(health) if !health.broken_links.is_empty() => NodeState::Unfit,
-                Some(health) if health.fit && silence <= MAX_REPORT_DELAY => NodeState::Fit,
+                Some(_) if silence > MAX_REPORT_DELAY => NodeState::Unfit,
+                Some(health) if health.is_overloaded => NodeState::Overloaded,
+                Some(health) if health.fit => NodeState::Fit,
                 Some(_) => NodeState::Unfit,
             };
             let zone = node.member.as_ref().map(|member| member.zone);
             let cores = node.member.as_ref().map_or(1, |member| member.cores);
-            NodeView { id, zone, cores, state }
+            let suitability = self.verdicts.of(id).unwrap_or_default();
+            NodeView { id, zone, cores, state, suitability }
         });
         let ranges = self.range_table.iter().map(|entry| RangeView {
             status: &entry.status,

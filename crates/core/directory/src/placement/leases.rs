@@ -1,4 +1,4 @@
-//! The rule that balances load by transferring leases.
+//! The rules that transfer leases: to more suitable nodes, and among equally suitable ones for balance.
 //!
 //! A hot key needs no rule of its own. Its range goes to the node that has least else to do, and
 //! is then too heavy to be worth moving, so everything else leaves that node instead.
@@ -6,7 +6,7 @@
 use super::{
     ChangeKind, Freedom, NodeState, bounds,
     cells::Cells,
-    projection::{NodeIndex, Projection, RangeIndex, Share},
+    projection::{NodeIndex, Projection, Range, RangeIndex, Share},
 };
 
 /// A node may be a party to this many lease transfers at once.
@@ -18,6 +18,48 @@ const LEASES_PER_TRANSFER: usize = 3;
 /// The first factor applies while the node's leases are being moved anyway, and the second
 /// otherwise.
 const LAST_RESORT: [f64; 2] = [0.8, 1.3];
+
+/// Gives each lease to the most suitable of its range's voters, and of those to the least busy.
+pub fn evacuate(cluster: &mut Projection) {
+    let mut misplaced = Vec::from_iter(
+        (0..cluster.ranges.len()).filter(|&range| better_leaseholder(cluster, range).is_some()),
+    );
+    // Transferring the directory's lease ends this directory leader, so that goes last.
+    let is_moving = |range: &Range| matches!(range.view.pending, Some(ChangeKind::Lease(_)));
+    if misplaced.len() > 1 || cluster.ranges.iter().any(is_moving) {
+        misplaced.retain(|&range| !cluster.ranges[range].is_directory());
+    }
+    misplaced.sort_by(|&a, &b| cluster.ranges[b].load.total_cmp(&cluster.ranges[a].load));
+    for range in misplaced {
+        if let Some(to) = better_leaseholder(cluster, range)
+            && (cluster.nodes[to].lease_transfers as usize) < max_transfers(cluster)
+        {
+            cluster.propose(range, ChangeKind::Lease(cluster.nodes[to].id));
+        }
+    }
+}
+
+fn better_leaseholder(cluster: &Projection, range: RangeIndex) -> Option<NodeIndex> {
+    let (range, nodes) = (&cluster.ranges[range], &cluster.nodes);
+    let present = nodes[range.leader.filter(|_| range.allows(Freedom::JustMoved))?].suitability;
+    let is_better =
+        |&to: &NodeIndex| nodes[to].state == NodeState::Fit && nodes[to].suitability < present;
+    range.voters.iter().copied().filter(is_better).min_by(|&a, &b| {
+        let by_load = || cluster.excess(a).total_cmp(&cluster.excess(b));
+        nodes[a].suitability.cmp(&nodes[b].suitability).then_with(by_load)
+    })
+}
+
+fn max_transfers(cluster: &Projection) -> usize {
+    MAX_TRANSFERS_PER_NODE.max(cluster.ranges.len() / cluster.nodes.len() / LEASES_PER_TRANSFER)
+}
+
+/// Whether balancing may give `to` a lease that `from` has.
+fn can_relieve(cluster: &Projection, from: NodeIndex, to: NodeIndex) -> bool {
+    let (from, to) = (&cluster.nodes[from], &cluster.nodes[to]);
+    to.state == NodeState::Fit
+        && (to.suitability <= from.suitability || from.state == NodeState::Leaving)
+}
 
 /// Evens out the load on each core, and takes every lease from a node that is leaving.
 pub fn balance(cluster: &mut Projection, cells: &Cells) {
@@ -84,7 +126,7 @@ fn separate_hot_keys(
         room(from) < -cluster.load_tolerance * cluster.fair_per_core * cluster.nodes[from].cores;
     let offers = hot(from).filter(|(_, range)| is_crowded && range.allows(Freedom::Free));
     let offers = offers.flat_map(|(index, range)| {
-        let fit = range.voters.iter().filter(|&&to| cluster.nodes[to].state == NodeState::Fit);
+        let fit = range.voters.iter().filter(|&&to| can_relieve(cluster, from, to));
         fit.map(move |&to| (room(to) - range.load, index, to))
     });
     let best = offers.filter(|(left, ..)| *left > 0.0).max_by(|a, b| a.0.total_cmp(&b.0));
@@ -101,9 +143,12 @@ fn is_stuck(
     is_rebalancing: bool,
 ) -> bool {
     let (source, tolerance) = (share(cluster, from), cluster.load_tolerance);
-    let is_fit = |node: NodeIndex| cluster.nodes[node].state == NodeState::Fit;
     let offers = leases.iter().map(|&index| &cluster.ranges[index]).flat_map(|range| {
-        range.voters.iter().filter(|&&to| is_fit(to)).map(|&to| (range.load, to))
+        range
+            .voters
+            .iter()
+            .filter(|&&to| can_relieve(cluster, from, to))
+            .map(|&to| (range.load, to))
     });
     let is_needed = |(_, to): (f64, NodeIndex)| {
         is_uneven(cluster, from, to, tolerance * LAST_RESORT[usize::from(!is_rebalancing)])
@@ -111,7 +156,9 @@ fn is_stuck(
     };
     let is_good =
         |(load, to): (f64, NodeIndex)| source.gain(share(cluster, to), load, tolerance) > 0.0;
-    is_fit(from) && offers.clone().any(is_needed) && !offers.clone().any(is_good)
+    cluster.nodes[from].state == NodeState::Fit
+        && offers.clone().any(is_needed)
+        && !offers.clone().any(is_good)
 }
 
 /// Nodes are compared with the whole cluster. Otherwise the gaps within a cell would add to the
@@ -127,19 +174,19 @@ fn best_lease_transfer(
     is_rebalancing: bool,
 ) -> Option<(RangeIndex, NodeIndex)> {
     let is_leaving = cluster.nodes[from].state == NodeState::Leaving;
-    let limit = MAX_TRANSFERS_PER_NODE
-        .max(cluster.ranges.len() / cluster.nodes.len() / LEASES_PER_TRANSFER);
+    let limit = max_transfers(cluster);
     let is_ready = |node: NodeIndex| (cluster.nodes[node].lease_transfers as usize) < limit;
-    let is_fit = |node: NodeIndex| cluster.nodes[node].state == NodeState::Fit;
     // An unfit node sheds its leases by itself.
-    if !is_ready(from) || !(is_fit(from) && !cluster.nodes[from].is_isolating || is_leaving) {
+    let can_give = cluster.nodes[from].state <= NodeState::Overloaded;
+    if !is_ready(from) || !(can_give && !cluster.nodes[from].is_isolating || is_leaving) {
         return None;
     }
     let source = share(cluster, from);
     let mut best = None;
     for &index in leases.iter().filter(|&&index| cluster.ranges[index].allows(Freedom::Free)) {
         let range = &cluster.ranges[index];
-        for &to in range.voters.iter().filter(|&&to| is_fit(to) && is_ready(to)) {
+        for &to in range.voters.iter().filter(|&&to| can_relieve(cluster, from, to) && is_ready(to))
+        {
             let target = share(cluster, to);
             let gain = source.gain(target, range.load, cluster.load_tolerance);
             // Once begun, go on for as long as there is a gain. Nodes left at the very edge of the

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
-use tally_types::{Descriptor, NodeId, RangeId};
+use tally_types::{Descriptor, NodeId, RangeId, Suitability};
 
 use super::{ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View, voters_for};
 use crate::Policy;
@@ -32,6 +32,7 @@ pub struct Node {
     zone_number: Option<u16>,
     pub cores: f64,
     pub state: NodeState,
+    pub suitability: Suitability,
     /// The total size of the node's replicas.
     pub bytes: f64,
     /// The total load on the ranges that the node leads.
@@ -100,7 +101,8 @@ pub struct Projection<'a> {
     pub zones: [Vec<NodeIndex>; VOTERS],
     /// The cluster's load, as measured or as averaged, whichever is more.
     pub total_rate: f64,
-    /// The load that each core would have, apart from that of keys too hot for any one node.
+    /// The load that each core of the most suitable nodes would have,
+    /// apart from that of keys too hot for any one node.
     pub fair_per_core: f64,
     /// The policy's tolerance, widened while the cluster's load is light, or changing.
     pub load_tolerance: f64,
@@ -321,7 +323,9 @@ impl<'a> Projection<'a> {
     }
 
     fn fair_load_per_core(&self) -> f64 {
-        let serving = || self.nodes.iter().filter(|node| node.is_serving()).map(|node| node.cores);
+        let serving = || self.nodes.iter().filter(|node| node.is_serving());
+        let best = serving().map(|node| node.suitability).min();
+        let serving = || serving().filter(|it| Some(it.suitability) == best).map(|it| it.cores);
         let (cores, largest) = (serving().sum::<f64>().max(1.0), serving().fold(1.0, f64::max));
         // Each round leaves out more of the load that is too much for any one node.
         (0..3).fold(f64::INFINITY, |fair, _| {
@@ -343,6 +347,7 @@ fn nodes(view: &View) -> Vec<Node> {
         zone_number: node.zone,
         cores: node.cores.max(1).into(),
         state: node.state,
+        suitability: node.suitability,
         bytes: 0.0,
         load: 0.0,
         sending: 0,

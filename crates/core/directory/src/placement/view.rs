@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Key, NodeId, Position, RangeId, RangeStatus};
+use tally_types::{Key, NodeId, Position, RangeId, RangeStatus, Suitability};
 
 use super::Usage;
 
@@ -26,6 +26,8 @@ pub struct NodeView {
     pub cores: u16,
     /// What the node can be used for.
     pub state: NodeState,
+    /// How good a place for leases it is.
+    pub suitability: Suitability,
 }
 
 /// What a node can be used for, from best to worst.
@@ -33,6 +35,8 @@ pub struct NodeView {
 pub enum NodeState {
     /// The node takes replicas and leases.
     Fit,
+    /// Calls queue for the node. It takes no more leases, but balancing may take some from it.
+    Overloaded,
     /// The node says that it should take no leases, or it has a broken link, or its report is late.
     /// It is given replicas when they need a place, but not for balance.
     Unfit,

@@ -34,8 +34,13 @@ fn range(id: u64, voters: [u16; 5]) -> RangeStatus {
 /// ranges.
 #[test]
 fn a_large_range_that_is_stuck_between_two_cells_does_not_chase_the_others_back_and_forth() {
-    let node =
-        |id| NodeView { id: NodeId(id), zone: Some((id - 1) % 5), cores: 1, state: NodeState::Fit };
+    let node = |id| NodeView {
+        id: NodeId(id),
+        zone: Some((id - 1) % 5),
+        cores: 1,
+        state: NodeState::Fit,
+        suitability: Default::default(),
+    };
     let cells = [[1, 3, 4, 5, 7], [2, 3, 4, 5, 6]];
     let mut ranges = vec![range(RangeId::DIRECTORY.0, [1, 3, 4, 5, 6])];
     ranges.extend((2..21).map(|id| range(id, cells[id as usize % 2])));

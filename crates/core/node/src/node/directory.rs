@@ -45,6 +45,7 @@ impl Node {
             health: Health {
                 epsilon: self.monitor.reading().map_or(Duration::MAX, Interval::epsilon),
                 fit: self.host.wants_leases(),
+                is_overloaded: self.is_overloaded(),
                 stalled: self.stalled_ranges().min(),
                 stuck_merge: self.stuck_merges().min(),
                 broken_links: self.broken_links(),

@@ -21,7 +21,7 @@ use std::{
 use tally_txn::{Caller, Origin};
 use tally_types::{
     Call, CallId, DataRequest, Forward, Map, NodeId, Overload, RangeId, Rejection, Reply, Request,
-    Uptime, testhooks::reached,
+    Suitability, Uptime, testhooks::reached,
 };
 
 use super::Node;
@@ -207,7 +207,7 @@ impl Node {
         let mut leaders = replica.leader().into_iter().chain(guess);
         match leaders.find(|it| *it == self.host.id || self.relay.reaches(*it, Uptime::ZERO)) {
             Some(leader) if leader == self.host.id => Hop::Here,
-            _ if !self.host.wants_leases() => Hop::Nowhere,
+            _ if !self.is_fit_to_relay() => Hop::Nowhere,
             Some(leader) => Hop::To(leader),
             // A caller with a guess should try that, in case it is this node that is cut off.
             None if guess.is_none()
@@ -218,6 +218,12 @@ impl Node {
             }
             None => Hop::Nowhere,
         }
+    }
+
+    /// A node that is only far is still the nearest for the callers in its zone.
+    fn is_fit_to_relay(&self) -> bool {
+        let is_slow = matches!(self.host.suitability, Suitability::Slow | Suitability::Probation);
+        self.host.wants_leases() && !is_slow
     }
 
     /// Whether most of `voters` answer this node. If not, it may never hear how their election ended.
@@ -235,7 +241,7 @@ impl Node {
             .router
             .relays()
             .nearest(&route.descriptor.voters, |voter| self.relay.reaches(voter, lately));
-        relay.filter(|_| matches!(caller.origin, Origin::Client(_)) && self.host.wants_leases())
+        relay.filter(|_| matches!(caller.origin, Origin::Client(_)) && self.is_fit_to_relay())
     }
 
     fn forward(&mut self, caller: Caller, request: Request, to: NodeId, forward: Forward) {

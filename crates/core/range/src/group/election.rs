@@ -22,7 +22,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use raft::eraftpb::Message;
 use rand::RngExt;
-use tally_types::{Descriptor, LogPoint, NodeId, Uptime};
+use tally_types::{Descriptor, LogPoint, NodeId, Suitability, Uptime};
 
 use crate::{
     Fitness, Host,
@@ -109,7 +109,9 @@ impl Election {
     pub fn reset_timer(&mut self, host: &mut Host) {
         // A vote waits for the voter's disk, which may have to finish another sync first. This
         // node's own disk is the best guess at that one, and failed terms make up for a bad guess.
-        let first = timing::election_timeout(host.lease_duration) / 2 + host.stores.sync_time * 3;
+        // The votes and their check also take a round trip each.
+        let waits = host.stores.sync_time * 3 + host.farthest_peer * 2;
+        let first = timing::election_timeout(host.lease_duration) / 2 + waits;
         let round = (first * (1 << (self.failed_terms.clamp(1, 5) - 1))).min(MAX_CAMPAIGN_TIMEOUT);
         self.timer = (host.uptime, round.mul_f32(host.rng.random_range(0.7..1.0)));
     }
@@ -154,12 +156,19 @@ impl Election {
             return false;
         }
         // Each range's order starts with a different voter, which spreads a dead node's leases. A
-        // node that is not fit comes after every node that is.
+        // node that should hold no lease comes after every node that may.
         let voters = descriptor.voters.len() as u64;
         let position = descriptor.voters.iter().position(|voter| *voter == host.id).unwrap_or(0);
-        let after_the_fit = if host.fitness == Fitness::Fit { 0 } else { voters };
+        let after_the_fit =
+            if host.fitness == Fitness::Fit && host.suitability <= Suitability::Standby {
+                0
+            } else {
+                voters
+            };
         let slot = (position as u64 + descriptor.id.0) % voters + after_the_fit;
-        host.uptime - since >= delay + CAMPAIGN_STAGGER * slot as u32
+        // One candidate's request must reach the next before that has voted for itself.
+        let stagger = CAMPAIGN_STAGGER + host.farthest_peer / 2;
+        host.uptime - since >= delay + stagger * slot as u32
     }
 
     /// Takes a vote or pre-vote for the present campaign. Returns whether the vote is new and the

@@ -5,7 +5,9 @@ use std::{fmt::Write, time::Duration};
 use serde::Serialize;
 use tally_client::RangeInfo;
 use tally_ledger::keys;
-use tally_types::{Duty, Health, Histogram, NodeId, NodeStatus, Position, RangeId, Set, Timestamp};
+use tally_types::{
+    Duty, Health, Histogram, NodeId, NodeStatus, Position, RangeId, Set, Suitability, Timestamp,
+};
 
 use crate::advice;
 
@@ -46,6 +48,7 @@ pub struct Node {
 struct Report {
     at: f64,
     fit: bool,
+    suitability: Suitability,
     /// A range of the node's that is not committing.
     stalled: Option<RangeId>,
     /// One that has long been closed for a merge.
@@ -116,11 +119,12 @@ fn node(node: &NodeStatus) -> Node {
 }
 
 fn report(
-    Health { epsilon, fit, stalled, stuck_merge, broken_links, activity, .. }: Health,
+    Health { epsilon, fit, suitability, stalled, stuck_merge, broken_links, activity, .. }: Health,
 ) -> Report {
     Report {
         at: millis(activity.at - Timestamp::ZERO),
         fit,
+        suitability,
         stalled,
         stuck_merge,
         broken_links,
