@@ -14,7 +14,10 @@ use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
 use slab::Slab;
 use tally_txn::Reveals;
-use tally_types::{Interval, Timestamp};
+use tally_types::{
+    Interval, Reply, Response, Timestamp,
+    testhooks::{Bug, planted},
+};
 
 /// The replies in commit wait.
 #[derive(Debug)]
@@ -63,6 +66,20 @@ impl<T> CommitWait<T> {
 /// Whether [`CommitWait::pass`] would keep such a reply.
 pub(crate) fn must_wait(reveals: Reveals, clock: Option<Interval>) -> bool {
     reveals.newest().is_some_and(|newest| !has_passed(newest, clock))
+}
+
+/// Checks a client's reply by what it says, and not by what its maker claimed that it reveals.
+#[inline]
+pub(crate) fn assert_is_over(reply: &Reply, clock: Option<Interval>) {
+    let told = match &reply.result {
+        Ok(Response::Record(Some(record))) => record.timestamp,
+        Ok(Response::Row { head, .. }) => head.written,
+        _ => return,
+    };
+    // The checker of histories must find these bugs by itself.
+    let is_planted = || planted(Bug::NoCommitWait) || planted(Bug::ReadSkipsCommitWait);
+    let is_early = must_wait(Reveals::up_to(told), clock);
+    assert!(!is_early || is_planted(), "a reply tells of {told:?} too early, at {clock:?}");
 }
 
 fn has_passed(timestamp: Timestamp, clock: Option<Interval>) -> bool {

@@ -29,8 +29,8 @@
 //! - **Group commit** (`store/proposals.rs`), across ranges as well as transactions. A busy node
 //!   works in time slots that all nodes share, and spends on them the time that commit wait would
 //!   waste (`cadence.rs`).
-//! - **Fork-join** (`executor.rs`): inputs are queued at their tenures, and each turn runs the queues
-//!   as independent batches. The driver's [`Executor`] may use several threads for that.
+//! - **Actors** (`executor.rs`): inputs are queued at their tenures, and each queue is run as an
+//!   independent batch. The driver's [`Executor`] may do that on other threads, while the node goes on.
 //! - **Recovery by nonce** (`rejoin.rs`), for a node that may have lost its disk: Liskov and
 //!   Cowling, [Viewstamped Replication Revisited][vr], 2012. Our nonces are answered by the
 //!   ordinary heartbeats, with no recovery messages of their own.
@@ -64,7 +64,7 @@
 //! | A vote or an acknowledgement | Its log batch is synced | `group`, in `tally_range` |
 //! | An effect of a transaction | Its entry is applied | `deferred`, in `tally_range` |
 //! | Anything else in the node | The last replica's events are handled | `Node::with` |
-//! | Any use of a tenure | Its batch has been given back | `Node::run_batches` |
+//! | Any use of a tenure | Its batch has run, or is cancelled | `leader::batch`, in `tally_range` |
 //! | A historical read | The engine has its entries | `store::queries` |
 //! | Opening a snapshot, emptying a log | The engine is flushed | `replicas::stopped` |
 //! | *Every* reply | The timestamps that it reveals have passed | `commit_wait` |

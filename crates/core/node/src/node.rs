@@ -20,7 +20,7 @@ mod route_lookup;
 mod status;
 mod timestamps;
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
@@ -74,6 +74,9 @@ use crate::{
     timers::Timers,
 };
 
+/// Until a turn has lasted this long, it has time to wait for the tenures that it has lent out.
+const SHORT_TURN: Duration = Duration::from_millis(1);
+
 /// One node. See the [crate] documentation.
 pub struct Node {
     config: Config,
@@ -85,7 +88,9 @@ pub struct Node {
     replicas: ReplicaTable,
     stopped: StoppedReplicas,
     snapshots: Snapshots,
-    executor: Arc<dyn Executor>,
+    executor: Box<dyn Executor>,
+    /// When the present turn began, with its first input or else with its poll.
+    turn_began: Option<Uptime>,
 
     // Whether the clock and the disk can be trusted.
     monitor: HealthMonitor,
@@ -187,7 +192,8 @@ impl Node {
             log: LogQueue::default(),
             engine: EngineQueue::new(config.limits.flush_bytes),
             queries: Queries::default(),
-            executor: Arc::new(Serial(engine.record_filter())),
+            executor: Box::new(Serial::new(engine.record_filter())),
+            turn_began: None,
             archiver: Archiver::default(),
             directory_leader: None,
             reporter: Reporter::new(rng.random()),
@@ -214,7 +220,7 @@ impl Node {
     }
 
     /// Has `executor` run the tenures' batches from now on, in place of [`Serial`].
-    pub fn set_executor(&mut self, executor: Arc<dyn Executor>) {
+    pub fn set_executor(&mut self, executor: Box<dyn Executor>) {
         self.executor = executor;
     }
 
@@ -225,6 +231,7 @@ impl Node {
             return;
         }
         self.set_time(now);
+        self.turn_began.get_or_insert(now.uptime);
         match input {
             Input::Frame(frame) => self.receive(frame),
             Input::Calls(arrival) => self.take_arrival(arrival),
@@ -278,6 +285,8 @@ impl Node {
         }
         self.set_time(now);
         self.cadence.begin_turn(now.uptime, self.host.clock);
+        let spare_until = self.turn_began.take().unwrap_or(now.uptime) + SHORT_TURN;
+        self.finish_batches(Uptime::ZERO);
         let is_tick = self.run_timers();
         for peer in self.links.take_rerouted() {
             self.router.resend(now.uptime, peer);
@@ -288,9 +297,9 @@ impl Node {
         for range in self.host.checks.take_answered() {
             self.replicas.touch(range);
         }
-        self.work();
+        self.work(spare_until);
         if self.propose() {
-            self.work();
+            self.work(spare_until);
         }
         if now.uptime >= self.engine.due_at(self.host.out.engine.is_hurried()) {
             let is_due = self.engine.due_ranges(now.uptime);
@@ -346,6 +355,7 @@ impl Node {
     fn set_time(&mut self, now: Now) {
         self.monitor.read(now.interval);
         let last = mem::replace(&mut self.host.uptime, now.uptime);
+        assert!(last <= now.uptime, "the node must get the clock's readings in order");
         if self.timers.has_stalled(last, now.uptime) {
             // The heartbeats that the node seems to have missed may be waiting for it.
             self.excuse_silence(self.host.id, last);
@@ -369,7 +379,12 @@ impl Node {
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
         let release = self.monitor.review_clock(now.uptime);
         let has_narrowed = self.has_uncertain_start && self.monitor.usable(now.interval).is_some();
-        if (has_narrowed || matches!(release, Some(Release::FirstAgreement)))
+        let has_improved = has_narrowed || matches!(release, Some(Release::FirstAgreement));
+        if has_improved && !self.host.has_stamped() {
+            // A tenure that is lent could stamp at any moment.
+            self.with_each(Replica::take_tenure_back);
+        }
+        if has_improved
             && let Some(clock) = now.interval
             && !self.host.has_stamped()
         {
@@ -552,10 +567,10 @@ impl Node {
 
     /// Advances the replicas, and carries out their effects. A few passes see most local exchanges
     /// through. More would keep the driver waiting.
-    fn work(&mut self) {
+    fn work(&mut self, spare_until: Uptime) {
         for _ in 0..4 {
             self.advance_replicas();
-            self.carry_out_effects();
+            self.carry_out_effects(spare_until);
             if !self.replicas.any_touched() {
                 break;
             }

@@ -22,13 +22,16 @@ use std::{collections::BTreeMap, mem};
 use tally_storage::LogPoint;
 use tally_txn::{Effect, LeaseGuard, Referral, Tenure};
 use tally_types::{
-    NodeId, RangeId, Size, Timestamp, Uptime,
+    Interval, NodeId, RangeId, Size, Timestamp, Uptime,
     testhooks::{Bug, planted, reached},
 };
 
 pub(crate) use self::planner::{AdminGoal, AdminRequest, MAX_CAUGHT_UP_LAG};
 pub(crate) use self::read_index::HeldRead;
-pub use self::{batch::Batch, merge::MergeFailure};
+pub use self::{
+    batch::{Batch, RunningTenure},
+    merge::MergeFailure,
+};
 use self::{
     ceiling::Ceiling, lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic,
 };
@@ -61,9 +64,7 @@ enum Phase {
     Closed,
     /// `Open` is logged at this index, and the tenure will start above this floor.
     Opening(u64, Timestamp),
-    Serving(TenureId, Box<Tenure>),
-    /// The serving tenure is away in a [`Batch`], for part of one turn of the node.
-    Lent,
+    Serving(TenureId, RunningTenure),
     /// The range is closed, and another voter was told at this time to take over.
     TransferringLease(Uptime),
 }
@@ -158,18 +159,37 @@ impl Leader {
     }
 
     /// The running tenure, for uses that need no lease.
-    pub fn tenure(&self) -> Option<(TenureId, &Tenure)> {
+    pub fn tenure(&self) -> Option<(TenureId, &RunningTenure)> {
         match &self.phase {
             Phase::Serving(id, tenure) => Some((*id, tenure)),
-            Phase::Lent => panic!("a tenure must be given back before it is used"),
             _ => None,
         }
     }
 
+    /// The clock's present reading, if a tenure is running and the lease covers that reading.
+    pub fn leased_clock(&self, host: &mut Host) -> Option<Interval> {
+        self.tenure()?;
+        Some(Self::lease_guard(self.range, &self.lease, host)?.clock)
+    }
+
+    /// Runs the tenure's timers, now or once it is back.
+    pub fn tick_tenure(&mut self, ctx: &mut LeaderContext) {
+        self.check_lease(ctx);
+        if let Phase::Serving(_, running) = &mut self.phase
+            && running.is_lent()
+        {
+            running.missed.tick = true;
+        } else if let Some((tenure, mut guard)) = self.act(ctx.host) {
+            tenure.tick(&mut guard);
+        }
+    }
+
     /// This and [`Self::begin_batch`] are the only ways to make the tenure act. Both check the lease.
+    /// The tenure must be at home.
     pub fn act<'a>(&'a mut self, host: &'a mut Host) -> Option<(&'a mut Tenure, LeaseGuard<'a>)> {
         let Phase::Serving(_, tenure) = &mut self.phase else { return None };
-        Some((tenure, Self::lease_guard(self.range, &self.lease, host)?))
+        let guard = Self::lease_guard(self.range, &self.lease, host)?;
+        Some((tenure.get_for(&guard), guard))
     }
 
     /// Ends a suspended tenure if the clock is unusable, or the lease lapsed long ago.
@@ -224,8 +244,8 @@ impl Leader {
                 let (span, next) = (descriptor.span.clone(), ctx.group.last_index() + 1);
                 let horizon = ctx.state.oldest_valid_read();
                 let tenure = Tenure::new(&mut guard, span, floor, locks, horizon, next);
-                self.phase =
-                    Phase::Serving(TenureId { range: descriptor.id, opened }, Box::new(tenure));
+                let id = TenureId { range: descriptor.id, opened };
+                self.phase = Phase::Serving(id, RunningTenure::new(tenure));
                 self.traffic = Traffic::new(ctx.host.uptime);
                 self.ceiling = Ceiling::default();
                 ctx.group.has_served = true;
@@ -264,6 +284,7 @@ impl Leader {
 
     /// Ends the tenure, if there is one, and logs `Close`.
     fn close(&mut self, ctx: &mut LeaderContext) {
+        self.take_back(ctx);
         self.propose_redo(ctx.group);
         if let Some(high) = self.end_tenure(ctx) {
             ctx.group.propose(&Command::Close(high));
@@ -275,7 +296,12 @@ impl Leader {
         self.load_failed = None;
         ctx.host.out.retries.extend(self.read_index.withdraw());
         match mem::replace(&mut self.phase, Phase::Closed) {
-            Phase::Serving(id, mut tenure) => {
+            Phase::Serving(id, mut running) => {
+                if running.is_lent() {
+                    reached("deposed while the tenure was lent");
+                    self.ceiling.forgo(running.bring_home(id.range, ctx.host));
+                }
+                let mut tenure = running.into_inner();
                 ctx.host.out.retries.extend(tenure.withdraw_calls());
                 let (effects, high) = tenure.end();
                 release_or_defer(self.term, self.ceiling, id, effects.into_iter(), ctx);
@@ -283,7 +309,6 @@ impl Leader {
             }
             Phase::Opening(_, floor) => Some(floor),
             Phase::Closed | Phase::TransferringLease(_) => None,
-            Phase::Lent => panic!("a tenure must be given back before it can end"),
         }
     }
 
@@ -294,9 +319,15 @@ impl Leader {
         self.phase = Phase::TransferringLease(ctx.host.uptime);
     }
 
-    /// Proposes the tenure's redo: what the tenure has done since the last proposal.
+    /// Proposes the tenure's redo, which is what it has done since the last proposal. A tenure that
+    /// is lent proposes once it is back.
     pub fn propose_redo(&mut self, group: &mut Group) {
-        let Phase::Serving(TenureId { opened, .. }, tenure) = &mut self.phase else { return };
+        let Phase::Serving(TenureId { opened, .. }, running) = &mut self.phase else { return };
+        running.missed.proposal = running.is_lent();
+        if running.is_lent() {
+            return;
+        }
+        let tenure = running.get();
         let Some(redo) = tenure.take_redo(group.last_index() + 1) else { return };
         if let Some(size) = &mut self.size {
             size.bytes += redo.stored_bytes() as u64;
@@ -321,8 +352,10 @@ impl Leader {
 
     /// Passes the tenure's effects on, or sets them aside until their entries commit.
     pub fn drain_effects(&mut self, ctx: &mut LeaderContext) {
-        if let Phase::Serving(id, tenure) = &mut self.phase {
-            release_or_defer(self.term, self.ceiling, *id, tenure.take_effects(), ctx);
+        if let Phase::Serving(id, running) = &mut self.phase
+            && !running.is_lent()
+        {
+            release_or_defer(self.term, self.ceiling, *id, running.get().take_effects(), ctx);
         }
     }
 

@@ -140,7 +140,7 @@ pub use host::{
     TenureId,
 };
 pub use lane_table::{LaneChange, LaneTable};
-pub use leader::{Batch, MergeFailure};
+pub use leader::{Batch, MergeFailure, RunningTenure};
 pub use leader_checks::{LeaderCheck, LeaderChecks};
 pub use meetings::{Meetings, Process};
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};

@@ -20,7 +20,8 @@ use tally_types::{
 pub(crate) use self::divergence::Comparison;
 use self::{serve::Queued, strong_reads::Allegiance};
 use crate::{
-    Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, Sender, StoreId, TenureId,
+    Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, RunningTenure, Sender, StoreId,
+    TenureId,
     deferred::Deferred,
     fragment::Fragments,
     group::{Group, ReplicaTrust},
@@ -158,7 +159,7 @@ impl Replica {
     }
 
     /// The running tenure, if the replica is serving.
-    pub fn tenure(&self) -> Option<(TenureId, &tally_txn::Tenure)> {
+    pub fn tenure(&self) -> Option<(TenureId, &RunningTenure)> {
         self.leader.as_ref()?.tenure()
     }
 
@@ -304,9 +305,7 @@ impl Replica {
         }
         self.group.tick(&self.state.descriptor, host);
         self.follow_role(host);
-        if let Some((tenure, mut guard)) = self.act(host) {
-            tenure.tick(&mut guard);
-        }
+        self.lead(host, Leader::tick_tenure);
         let is_damaged = self.is_damaged;
         self.lead(host, |leader, ctx| leader.housekeep(is_damaged, ctx));
         self.lead(host, Leader::check_congestion);

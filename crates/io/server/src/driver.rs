@@ -251,7 +251,7 @@ impl Driver {
         self.peers.join(node.cluster());
         tracing::info!("recovered");
         let (cores, records) = (self.config.member().cores.into(), store.engine().record_filter());
-        node.set_executor(Arc::new(TenureThreads::start(cores, records)));
+        node.set_executor(Box::new(TenureThreads::new(cores, records, &self.inbox)));
         let transit = self.transit.clone();
         let (inbox, boot_token) = (self.inbox.clone(), self.boot_token.take());
         let workers = Workers::start(store, boot_token, inbox, transit.clone(), &self.config);

@@ -58,6 +58,8 @@ pub struct Batch {
 struct Waiting {
     next: Batch,
     calls: Vec<Arrival>,
+    /// The node has something to do that is not an input.
+    is_woken: bool,
 }
 
 impl Inbox {
@@ -81,6 +83,11 @@ impl Inbox {
     /// Adds an input of a kind that cannot pile up.
     pub fn post(&self, input: Input) {
         self.add(|waiting| waiting.next.inputs.push(input));
+    }
+
+    /// Has the node take a turn, even if nothing waits here.
+    pub fn wake(&self) {
+        self.add(|waiting| waiting.is_woken = true);
     }
 
     /// Adds the engine's answers, with the charge for them.
@@ -120,7 +127,7 @@ impl Inbox {
         let arrival = Arrival { client, calls, at: tally_clock::uptime() };
         let permits = self.calls.clone().acquire_many_owned(permits as u32).await;
         let permits = permits.expect("never closed");
-        self.add(|Waiting { next, calls }| {
+        self.add(|Waiting { next, calls, .. }| {
             calls.push(arrival);
             match &mut next.call_permits {
                 Some(all) => all.merge(permits),
@@ -167,9 +174,10 @@ impl Inbox {
         let mut waiting = self.waiting.lock();
         let Waiting { next, calls, .. } = &*waiting;
         let idle = next.inputs.is_empty() && next.status_requests.is_empty() && calls.is_empty();
-        if idle && !timeout.is_zero() {
+        if idle && !waiting.is_woken && !timeout.is_zero() {
             self.arrived.wait_for(&mut waiting, timeout);
         }
+        waiting.is_woken = false;
         mem::swap(&mut waiting.next, batch);
         batch.inputs.extend(waiting.calls.drain(..).map(Input::Calls));
         drop(waiting);

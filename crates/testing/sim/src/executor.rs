@@ -5,28 +5,79 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tally_node::{Batch, Executor};
 use tally_storage::RecordFilter;
+use tally_types::{Uptime, testhooks::reached};
 
 use crate::rng::Rng;
 
-/// Runs batches in a random order, and gives them back in another, some while others have yet to run.
-pub(crate) struct Shuffled {
-    pub rng: Mutex<Rng>,
-    pub records: Arc<dyn RecordFilter>,
+/// The chance that the node goes on with its turn, each time that it asks for a batch.
+const LATE: f64 = 0.1;
+
+/// Runs batches in a random order and gives them back in another, some of them turns later. Clones
+/// share the batches.
+#[derive(Clone)]
+pub(crate) struct Shuffled(Arc<Mutex<Batches>>);
+
+struct Batches {
+    rng: Rng,
+    records: Arc<dyn RecordFilter>,
+    waiting: Vec<Batch>,
+    done: Vec<Batch>,
+}
+
+impl Shuffled {
+    pub fn new(rng: Rng, records: Arc<dyn RecordFilter>) -> Self {
+        Self(Arc::new(Mutex::new(Batches { rng, records, waiting: Vec::new(), done: Vec::new() })))
+    }
+
+    /// Whether the node has yet to take a batch back.
+    pub fn has_batches(&self) -> bool {
+        self.0.lock().len() > 0
+    }
+
+    /// May run a batch, as a thread could at any moment of the node's turn.
+    pub fn interleave(&self) {
+        let batches = &mut *self.0.lock();
+        if !batches.waiting.is_empty() && batches.rng.chance(0.5) {
+            let place = batches.place_among(batches.waiting.len());
+            batches.run(place);
+        }
+    }
+}
+
+impl Batches {
+    fn len(&self) -> usize {
+        self.waiting.len() + self.done.len()
+    }
+
+    fn place_among(&mut self, count: usize) -> usize {
+        self.rng.between(0..=count as u64 - 1) as usize
+    }
+
+    fn run(&mut self, place: usize) {
+        let mut batch = self.waiting.swap_remove(place);
+        batch.run(&*self.records);
+        self.done.push(batch);
+    }
 }
 
 impl Executor for Shuffled {
-    fn run(&self, mut waiting: Vec<Batch>, finished: &mut dyn FnMut(Batch)) {
-        let (mut rng, mut done) = (self.rng.lock(), Vec::new());
-        while !waiting.is_empty() || !done.is_empty() {
-            let place = rng.between(0..=(waiting.len() + done.len() - 1) as u64) as usize;
-            match place.checked_sub(waiting.len()) {
-                Some(place) => finished(done.swap_remove(place)),
-                None => {
-                    let mut batch = waiting.swap_remove(place);
-                    batch.run(&*self.records);
-                    done.push(batch);
-                }
+    fn start(&mut self, batches: Vec<Batch>) {
+        self.0.lock().waiting.extend(batches);
+    }
+
+    fn next_finished(&mut self, _: Uptime) -> Option<Batch> {
+        let batches = &mut *self.0.lock();
+        while batches.len() > 0 {
+            if batches.rng.chance(LATE) {
+                reached("node went on without a batch");
+                break;
+            }
+            let place = batches.place_among(batches.len());
+            match place.checked_sub(batches.waiting.len()) {
+                Some(place) => return Some(batches.done.swap_remove(place)),
+                None => batches.run(place),
             }
         }
+        None
     }
 }

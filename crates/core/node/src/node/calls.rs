@@ -2,10 +2,10 @@
 //!
 //! [`Node::serve`] admits a call, and `dispatch` finds the replica that answers it. The replica
 //! queues the call at its *tenure*, one unbroken spell of holding the range's lease. Later in the
-//! turn [`Node::run_batches`] runs those queues, and each tenure asks for what it needs as
+//! turn [`Node::start_batches`] has those queues run, and each tenure asks for what it needs as
 //! [`Effect`]s. Its reply goes through [`Node::reply`] into commit wait, and from there to the outbox.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_directory::Task;
 use tally_range::{RangeEffect, Replica, TenureId, timing};
@@ -22,7 +22,7 @@ use tally_types::{
 use super::Node;
 use crate::{
     admission::limits::MAX_WEIGHT_PER_TURN,
-    commit_wait::{CommitWait, must_wait},
+    commit_wait::{self, CommitWait, must_wait},
     health,
     net::catch_up,
     replicas::snapshot::MergePurpose,
@@ -316,7 +316,7 @@ impl Node {
         }
         while let Some((origin, reply)) = self.calls.commit_wait.release(self.monitor.believed()) {
             self.calls.bytes_in_commit_wait -= sheddable_bytes(&reply);
-            self.deliver(origin, reply);
+            self.end_commit_wait(origin, reply);
         }
         self.stopwatch.release(now, self.monitor.believed());
     }
@@ -354,8 +354,16 @@ impl Node {
         }
         let reply = (caller.origin, reply);
         if let Some((origin, reply)) = self.calls.commit_wait.pass(reply, reveals, clock) {
-            self.deliver(origin, reply);
+            self.end_commit_wait(origin, reply);
         }
+    }
+
+    #[inline]
+    fn end_commit_wait(&mut self, origin: Origin, reply: Reply) {
+        if let Origin::Client(_) = origin {
+            commit_wait::assert_is_over(&reply, self.monitor.believed());
+        }
+        self.deliver(origin, reply);
     }
 
     pub(super) fn deliver(&mut self, origin: Origin, reply: Reply) {
@@ -366,23 +374,25 @@ impl Node {
         }
     }
 
-    /// Runs the inputs that are queued at tenures, and returns whether there were any. Each batch's
-    /// effects are carried out while other batches may still be running. That is safe because no
-    /// effect needs a tenure.
-    fn run_batches(&mut self) -> bool {
-        if self.host.out.runnable.is_empty() {
-            return false;
-        }
+    /// Lends out the tenures that have inputs queued.
+    fn start_batches(&mut self) {
         let mut batches = Vec::with_capacity(self.host.out.runnable.len());
         while let Some(range) = self.host.out.runnable.pop() {
-            let replica = self.replicas.touch(range);
-            batches.extend(replica.and_then(|replica| replica.begin_batch(&mut self.host)));
+            batches.extend(self.with(range, Replica::begin_batch).flatten());
         }
-        Arc::clone(&self.executor).run(batches, &mut |batch| {
+        self.executor.start(batches);
+    }
+
+    /// Takes back the tenures whose batches have run, and carries out their effects. Returns whether
+    /// there were any.
+    pub(super) fn finish_batches(&mut self, spare_until: Uptime) -> bool {
+        let mut has_finished_any = false;
+        while let Some(batch) = self.executor.next_finished(spare_until) {
             self.with(batch.range(), |replica, host| replica.finish_batch(batch, host));
             self.drain_effects();
-        });
-        true
+            has_finished_any = true;
+        }
+        has_finished_any
     }
 
     /// Carries out replicas' effects, and those that follow at once. Returns whether there were any.
@@ -406,7 +416,7 @@ impl Node {
     }
 
     /// Does what replicas and the router have asked for, until they ask for no more.
-    pub(super) fn carry_out_effects(&mut self) {
+    pub(super) fn carry_out_effects(&mut self, spare_until: Uptime) {
         loop {
             let retries = mem::take(&mut self.host.out.retries);
             let idle = !self.drain_effects() && retries.is_empty();
@@ -414,8 +424,13 @@ impl Node {
                 self.dispatch(caller, request, self.host.uptime);
             }
             self.drain_directory_leader();
+            if self.drain_router() || !idle {
+                continue;
+            }
             // Batches go last, so that they are as large as they can be.
-            if !self.drain_router() && idle && !self.run_batches() {
+            if !self.host.out.runnable.is_empty() {
+                self.start_batches();
+            } else if !self.finish_batches(spare_until) {
                 return;
             }
         }

@@ -121,6 +121,8 @@ impl Node {
         let is_news = |it: &LaneGrant| it.ticket == record.ticket && Some(*it) != record.grant;
         let Some(grant) = response.grant.filter(is_news) else { return };
         record.grant = Some(grant);
+        // A tenure that is lent would go on stamping in the old lane.
+        self.with_each(tally_range::Replica::take_tenure_back);
         self.host.timestamps.enter(grant);
         self.reporter.report_soon();
         self.identity.save_in_log(&mut self.host.out.log);

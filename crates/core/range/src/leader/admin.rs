@@ -107,11 +107,12 @@ impl Leader {
         ctx: &mut LeaderContext,
         propose: impl FnOnce(&mut Group),
     ) -> u64 {
+        self.take_back(ctx);
         self.propose_redo(ctx.group);
         propose(ctx.group);
         let index = ctx.group.last_index();
         if let Phase::Serving(_, tenure) = &mut self.phase {
-            tenure.skip_to(index + 1);
+            tenure.get().skip_to(index + 1);
         }
         index
     }

@@ -1,84 +1,292 @@
-//! Lending a tenure out, so that any thread can run its queued inputs.
+//! Lending a tenure out, so that another thread can run its queued inputs while the node goes on.
+//!
+//! ```text
+//!   at home ── begin_batch ──▶ lent ── Batch::run ──▶ has run ── take_back ──▶ at home
+//!                                └───────────── take_back ─────────────────────▶
+//! ```
+//!
+//! A tenure has one batch out at a time, so it sees inputs and readings of the clock in the order
+//! in which the node did. Inputs that come meanwhile wait for the next batch. A tick or a proposal
+//! that finds the tenure lent is made up for when it is back. Anything rarer, such as a sweep or a
+//! split, takes the tenure back at once: it waits for a batch that is running, and cancels one that
+//! has not begun. That loses nothing, since an input that is still queued has had no effect.
 
-use std::mem;
+use std::{
+    mem,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
 use tally_storage::RecordFilter;
 use tally_txn::{LeaseGuard, Tenure, TenureInput, TimestampAllocator};
-use tally_types::{Interval, RangeId, Timestamp, Uptime, testhooks::reached};
+use tally_types::{
+    Interval, Key, RangeId, Timestamp, Uptime,
+    testhooks::{Bug, planted, reached},
+};
 
 use super::{Leader, LeaderContext, Phase};
-use crate::{Host, TenureId};
+use crate::Host;
+
+/// Backpressure: once this many inputs wait for a lent tenure, the node waits for the tenure too.
+const MAX_WAITING_INPUTS: usize = 4096;
 
 /// A tenure with its queued inputs, and the proof that its lease covers a reading of the clock that
 /// was taken after they arrived.
-///
-/// The replica can do nothing without its tenure. So the node must run the batch and
-/// [give it back](crate::Replica::finish_batch) before it calls that replica again.
-pub struct Batch {
-    id: TenureId,
+struct Loan {
     tenure: Box<Tenure>,
     uptime: Uptime,
     clock: Interval,
     lease_end: Timestamp,
     timestamps: TimestampAllocator,
+    has_run: bool,
+}
+
+/// Empty once the leader has taken its tenure back.
+#[derive(Clone, Default)]
+struct SharedLoan(Arc<Mutex<Option<Loan>>>);
+
+impl SharedLoan {
+    fn lock(&self) -> MutexGuard<'_, Option<Loan>> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+/// The right to run a tenure's queued inputs, on any thread and at any later time. The node must then
+/// [give it back](crate::Replica::finish_batch).
+pub struct Batch {
+    range: RangeId,
+    inputs: usize,
+    loan: SharedLoan,
 }
 
 impl Batch {
     /// The tenure's range.
     pub fn range(&self) -> RangeId {
-        self.id.range
+        self.range
     }
 
     /// How many inputs there are to run.
     pub fn inputs(&self) -> usize {
-        self.tenure.queued()
+        self.inputs
     }
 
-    /// Runs them. `records` must be the filter of the node's engine.
+    /// Runs them, unless the batch has been cancelled. `records` must be the filter of the node's engine.
     pub fn run(&mut self, records: &dyn RecordFilter) {
-        let Self { tenure, uptime, clock, lease_end, timestamps, .. } = self;
+        let mut loan = self.loan.lock();
+        let Some(Loan { tenure, uptime, clock, lease_end, timestamps, has_run }) = &mut *loan
+        else {
+            return;
+        };
         let (uptime, clock, lease_end) = (*uptime, *clock, *lease_end);
+        assert!(!mem::replace(has_run, true), "a batch runs once");
+        assert!(clock.latest < lease_end || planted(Bug::ServePastLease), "the lease has ended");
         tenure.run(&mut LeaseGuard { uptime, clock, lease_end, timestamps }, records);
     }
 }
+
+/// What the node reads of a tenure.
+#[derive(Clone, Copy)]
+struct Gauges {
+    served: (Timestamp, Timestamp),
+    cached_rows: usize,
+    open_commits: usize,
+    lock_bytes: usize,
+}
+
+enum Whereabouts {
+    Home(Box<Tenure>),
+    /// With the gauges as they were when it left.
+    Lent(SharedLoan, Gauges),
+}
+
+/// What was due while a tenure was lent.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Missed {
+    pub tick: bool,
+    pub proposal: bool,
+}
+
+/// A leader's tenure, which may be lent to another thread. Each figure is the [`Tenure`]'s own, as of
+/// the last moment at which it was at home.
+pub struct RunningTenure {
+    whereabouts: Whereabouts,
+    /// The inputs that have come since it was lent.
+    waiting: Vec<TenureInput>,
+    /// The uptime of the last reading of the clock at which it was let act.
+    acted_at: Uptime,
+    pub(crate) missed: Missed,
+}
+
+impl RunningTenure {
+    pub(super) fn new(tenure: Tenure) -> Self {
+        let (waiting, acted_at, missed) = Default::default();
+        Self { whereabouts: Whereabouts::Home(Box::new(tenure)), waiting, acted_at, missed }
+    }
+
+    /// See [`Tenure::served`].
+    pub fn served(&self) -> (Timestamp, Timestamp) {
+        self.gauge(Tenure::served, |gauges| gauges.served)
+    }
+
+    /// See [`Tenure::cached_rows`].
+    pub fn cached_rows(&self) -> usize {
+        self.gauge(Tenure::cached_rows, |gauges| gauges.cached_rows)
+    }
+
+    /// See [`Tenure::open_commits`].
+    pub fn open_commits(&self) -> usize {
+        self.gauge(Tenure::open_commits, |gauges| gauges.open_commits)
+    }
+
+    /// See [`Tenure::lock_bytes`].
+    pub fn lock_bytes(&self) -> usize {
+        self.gauge(Tenure::lock_bytes, |gauges| gauges.lock_bytes)
+    }
+
+    /// Whether it may have done work that is not yet in the log.
+    pub fn has_redo(&self) -> bool {
+        self.gauge(Tenure::has_redo, |_| true)
+    }
+
+    /// See [`Tenure::is_contended`]. Only placement asks, just after a sweep has brought the tenure home.
+    pub(super) fn is_contended(&self, key: &Key) -> bool {
+        self.gauge(|tenure| tenure.is_contended(key), |_| false)
+    }
+
+    pub(crate) fn is_lent(&self) -> bool {
+        self.gauge(|_| false, |_| true)
+    }
+
+    /// Whether it is at home, with inputs to run.
+    pub(crate) fn is_runnable(&self) -> bool {
+        self.gauge(|tenure| tenure.queued() > 0, |_| false)
+    }
+
+    #[inline]
+    fn gauge<T>(&self, at_home: impl FnOnce(&Tenure) -> T, lent: impl FnOnce(&Gauges) -> T) -> T {
+        match &self.whereabouts {
+            Whereabouts::Home(tenure) => at_home(tenure),
+            Whereabouts::Lent(_, gauges) => lent(gauges),
+        }
+    }
+
+    /// The tenure, which must be at home.
+    pub(super) fn get(&mut self) -> &mut Tenure {
+        let Whereabouts::Home(tenure) = &mut self.whereabouts else { panic!("{IS_LENT}") };
+        tenure
+    }
+
+    /// The same, to act at the reading of `guard`.
+    pub(super) fn get_for(&mut self, guard: &LeaseGuard) -> &mut Tenure {
+        let last = mem::replace(&mut self.acted_at, guard.uptime);
+        assert!(last <= guard.uptime, "a tenure must get the clock's readings in order");
+        self.get()
+    }
+
+    pub(super) fn into_inner(self) -> Box<Tenure> {
+        let Whereabouts::Home(tenure) = self.whereabouts else { panic!("{IS_LENT}") };
+        tenure
+    }
+
+    fn lend(&mut self, range: RangeId, guard: LeaseGuard) -> Batch {
+        let tenure = self.get_for(&guard);
+        let batch = Batch { range, inputs: tenure.queued(), loan: SharedLoan::default() };
+        let gauges = Gauges {
+            served: tenure.served(),
+            cached_rows: tenure.cached_rows(),
+            open_commits: tenure.open_commits(),
+            lock_bytes: tenure.lock_bytes(),
+        };
+        let lent = Whereabouts::Lent(batch.loan.clone(), gauges);
+        let Whereabouts::Home(tenure) = mem::replace(&mut self.whereabouts, lent) else {
+            unreachable!("it was just seen at home")
+        };
+        let LeaseGuard { uptime, clock, lease_end, timestamps } = guard;
+        let timestamps = timestamps.clone();
+        *batch.loan.lock() =
+            Some(Loan { tenure, uptime, clock, lease_end, timestamps, has_run: false });
+        batch
+    }
+
+    /// Brings the tenure home, and returns the highest timestamp at which its batch began a read.
+    pub(super) fn bring_home(&mut self, range: RangeId, host: &mut Host) -> Timestamp {
+        let Whereabouts::Lent(loan, _) = &self.whereabouts else { return Timestamp::ZERO };
+        let Loan { mut tenure, has_run, .. } = loan.lock().take().expect("only this takes it");
+        if has_run {
+            // These were ahead of the clock.
+            host.out.retries.extend(tenure.withdraw_calls());
+        } else {
+            reached("batch cancelled");
+        }
+        tenure.enqueue_all(&mut self.waiting);
+        if tenure.queued() > 0 {
+            host.out.runnable.push(range);
+        }
+        let read = tenure.take_highest_read();
+        self.whereabouts = Whereabouts::Home(tenure);
+        read
+    }
+}
+
+const IS_LENT: &str = "a tenure must be taken back before it is used";
 
 impl Leader {
     /// Queues an input for the tenure, which must be running.
     #[inline]
     pub fn enqueue(&mut self, input: TenureInput, host: &mut Host) {
-        let Phase::Serving(id, tenure) = &mut self.phase else { panic!("no tenure is running") };
-        if tenure.queued() == 0 {
+        let Phase::Serving(id, running) = &mut self.phase else { panic!("no tenure is running") };
+        let needs_node = match &mut running.whereabouts {
+            Whereabouts::Home(tenure) => {
+                tenure.enqueue(input);
+                tenure.queued() == 1
+            }
+            Whereabouts::Lent(..) => {
+                running.waiting.push(input);
+                running.waiting.len() == MAX_WAITING_INPUTS
+            }
+        };
+        if needs_node {
             host.out.runnable.push(id.range);
         }
-        tenure.enqueue(input);
     }
 
     /// Lends the tenure out, if it has inputs and may act. A suspended tenure keeps its answers, but
     /// its calls are sent to wait at the replica, like any other calls that find no leaseholder.
-    pub fn begin_batch(&mut self, host: &mut Host) -> Option<Batch> {
-        let Phase::Serving(_, tenure) = &mut self.phase else { return None };
-        if tenure.queued() == 0 {
+    pub fn begin_batch(&mut self, ctx: &mut LeaderContext) -> Option<Batch> {
+        if self.tenure()?.1.waiting.len() >= MAX_WAITING_INPUTS {
+            reached("node waits for a tenure");
+            self.take_back(ctx);
+        }
+        let Phase::Serving(_, running) = &mut self.phase else { return None };
+        if !running.is_runnable() {
             return None;
         }
-        let Some(guard) = Self::lease_guard(self.range, &self.lease, host) else {
+        let Some(guard) = Self::lease_guard(self.range, &self.lease, ctx.host) else {
             reached("inputs held for a suspended tenure");
-            host.out.retries.extend(tenure.withdraw_calls());
+            ctx.host.out.retries.extend(running.get().withdraw_calls());
             return None;
         };
-        let LeaseGuard { uptime, clock, lease_end, timestamps } = guard;
-        let Phase::Serving(id, tenure) = mem::replace(&mut self.phase, Phase::Lent) else {
-            unreachable!("it was just seen serving")
-        };
-        Some(Batch { id, tenure, uptime, clock, lease_end, timestamps: timestamps.clone() })
+        Some(running.lend(self.range, guard))
     }
 
-    /// Takes the tenure back, and passes its effects on.
-    pub fn finish_batch(&mut self, Batch { id, mut tenure, .. }: Batch, ctx: &mut LeaderContext) {
-        assert!(matches!(self.phase, Phase::Lent) && id.range == ctx.state.descriptor.id);
-        ctx.host.out.retries.extend(tenure.withdraw_calls());
-        let read = tenure.take_highest_read();
-        self.phase = Phase::Serving(id, tenure);
-        self.raise_ceiling(read, ctx);
-        self.drain_effects(ctx);
+    /// Takes the tenure back from a batch that has run, unless it has been taken back already.
+    pub fn finish_batch(&mut self, batch: Batch, ctx: &mut LeaderContext) -> Missed {
+        let Phase::Serving(_, running) = &mut self.phase else { return Missed::default() };
+        let missed = mem::take(&mut running.missed);
+        if matches!(&running.whereabouts, Whereabouts::Lent(it, _) if Arc::ptr_eq(&it.0, &batch.loan.0))
+        {
+            self.take_back(ctx);
+        }
+        missed
+    }
+
+    /// Brings the tenure home if it is lent, and passes its effects on.
+    pub fn take_back(&mut self, ctx: &mut LeaderContext) {
+        if let Phase::Serving(_, running) = &mut self.phase
+            && running.is_lent()
+        {
+            let read = running.bring_home(self.range, ctx.host);
+            self.raise_ceiling(read, ctx);
+            self.drain_effects(ctx);
+        }
     }
 }

@@ -45,6 +45,14 @@ impl Ceiling {
         assert!(at <= self.time, "a read was served above the ceiling");
         self.index
     }
+
+    /// For a leader that can log no more. If a read at `at` needed a higher ceiling, the answers that
+    /// the log does not cover wait for an entry that never commits, and so are interrupted.
+    pub fn forgo(&mut self, at: Timestamp) {
+        if at > self.time {
+            *self = Self { time: at, index: u64::MAX };
+        }
+    }
 }
 
 impl Leader {
@@ -60,9 +68,9 @@ impl Leader {
     }
 
     /// Proposes a higher ceiling if a read at `at` needs one, or if reads soon will. A tenure must
-    /// be running.
+    /// be running. One that is lent gets its ceiling when it is back.
     pub(super) fn raise_ceiling(&mut self, at: Timestamp, ctx: &mut LeaderContext) {
-        if at <= ctx.state.high {
+        if at <= ctx.state.high || self.tenure().is_some_and(|(_, it)| it.is_lent()) {
             return;
         }
         let time = ctx.host.clock.map_or(at, |clock| at.max(clock.earliest + CEILING_AHEAD));

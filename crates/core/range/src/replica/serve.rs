@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tally_storage::Answer;
 use tally_txn::{Caller, LeaseGuard, Referral, RequestTag, Tenure, TenureInput};
 use tally_types::{
-    DataRequest, Failure, Key, Overload, Position, ProtocolRequest, RangeId, RangeRequest,
-    Rejection, Request, Reshape, Response, Restore, Uptime, testhooks::reached,
+    DataRequest, Failure, Interval, Key, Overload, Position, ProtocolRequest, RangeId,
+    RangeRequest, Rejection, Request, Reshape, Response, Restore, Uptime, testhooks::reached,
 };
 
 use super::Replica;
@@ -84,7 +84,6 @@ impl Replica {
             return self.serve_later(caller, Request::Range(request), host);
         };
         let is_congested = leader.congested;
-        let (tenure, _) = leader.act(host).expect("the lease was just checked");
         let result = match request {
             RangeRequest::Describe(_) => Ok(Response::Ranges(self.status().into_iter().collect())),
             RangeRequest::Clock(_) => return self.hold_strong_read(caller, request.into(), host),
@@ -118,7 +117,10 @@ impl Replica {
                     Err(Rejection::Invalid("restore: the range is not taking that layer".into()))
                 }
                 Restore::Load(..) if is_congested => Err(Rejection::Overloaded(Overload::RangeLog)),
-                Restore::Load(.., items) => return tenure.restore(caller, items),
+                Restore::Load(.., items) => {
+                    let (tenure, _) = self.act(host).expect("the lease was just checked");
+                    return tenure.restore(caller, items);
+                }
             },
         };
         self.reply(caller, result, host);
@@ -155,7 +157,7 @@ impl Replica {
 
     /// The leader, if it has a tenure whose lease covers the clock's present reading.
     fn leaseholder(&mut self, host: &mut Host) -> Option<(&mut Leader, &RangeState)> {
-        self.act(host)?;
+        self.leased_clock(host)?;
         Some((self.leader.as_mut()?, &self.state))
     }
 
@@ -213,7 +215,7 @@ impl Replica {
         if self.queue.is_empty() && self.probes.is_empty() {
             return;
         }
-        let is_over = closing || self.act(host).is_some();
+        let is_over = closing || self.holds_lease(host);
         let into_call = |queued: Queued| (queued.caller, queued.request);
         if is_over || self.redirects(false, host) {
             host.out.retries.extend(self.queue.drain(..).map(into_call));
@@ -279,8 +281,7 @@ impl Replica {
 
     /// Has the node run the answers that waited for a suspended tenure, once it may act again.
     pub(super) fn resume_inputs(&mut self, host: &mut Host) {
-        if self.tenure().is_some_and(|(_, tenure)| tenure.queued() > 0) && self.act(host).is_some()
-        {
+        if self.tenure().is_some_and(|(_, tenure)| tenure.is_runnable()) && self.holds_lease(host) {
             host.out.runnable.push(self.state.descriptor.id);
         }
     }
@@ -288,19 +289,46 @@ impl Replica {
     /// Lends out the tenure with its queued inputs, if it has any and the lease covers the clock's
     /// present reading. Call it for each range in [`Actions::runnable`](crate::Actions::runnable).
     pub fn begin_batch(&mut self, host: &mut Host) -> Option<Batch> {
-        self.leader.as_mut()?.begin_batch(host)
+        let mut batch = None;
+        self.lead(host, |leader, ctx| batch = leader.begin_batch(ctx));
+        batch
     }
 
-    /// Takes back a batch that has been run.
+    /// Takes back a batch that has been run, and makes up for what its tenure has missed. The batch
+    /// may be from an earlier tenure, or an earlier replica of the range.
     pub fn finish_batch(&mut self, batch: Batch, host: &mut Host) {
-        self.lead(host, |leader, ctx| leader.finish_batch(batch, ctx));
+        let mut missed = Default::default();
+        self.lead(host, |leader, ctx| missed = leader.finish_batch(batch, ctx));
+        if missed.tick {
+            self.lead(host, Leader::tick_tenure);
+        }
+        if missed.proposal {
+            self.propose(host);
+        }
     }
 
+    /// Brings the tenure home if it is lent, so that it does nothing more until its next batch.
+    pub fn take_tenure_back(&mut self, host: &mut Host) {
+        self.lead(host, Leader::take_back);
+    }
+
+    /// The clock's present reading, if the replica has a tenure whose lease covers it.
+    #[inline]
+    pub(super) fn leased_clock(&mut self, host: &mut Host) -> Option<Interval> {
+        let clock = self.leader.as_ref()?.leased_clock(host);
+        if clock.is_none() {
+            self.lead(host, Leader::check_lease);
+        }
+        clock
+    }
+
+    /// The tenure, for this thread to use. That may mean waiting for its batch.
     pub(super) fn act<'a>(
         &'a mut self,
         host: &'a mut Host,
     ) -> Option<(&'a mut Tenure, LeaseGuard<'a>)> {
-        self.lead(host, Leader::check_lease);
+        self.leased_clock(host)?;
+        self.take_tenure_back(host);
         self.leader.as_mut()?.act(host)
     }
 }

@@ -38,12 +38,12 @@ impl Replica {
             return;
         }
         let confirmed = self.confirmed_round(host);
-        let Some((tenure, guard)) = self.act(host) else {
+        let Some(clock) = self.leased_clock(host) else {
             // They wait at the replica, like any other calls that find no leaseholder.
             let leader = self.leader.as_mut().expect("it has reads");
             return host.out.retries.extend(leader.read_index.withdraw());
         };
-        let (clock, (floor, _)) = (guard.clock, tenure.served());
+        let (floor, _) = self.tenure().expect("it holds the lease").1.served();
         let (leader, range) = (self.leader.as_mut().expect("it acts"), self.state.descriptor.id);
         if host.is_far_ahead(self.state.high.max(floor), clock) {
             // The present, by this clock, may lie before commits that were acknowledged long ago.

@@ -1,6 +1,6 @@
 //! Taking a tenure's inputs in batches.
 //!
-//! A node queues each input at its tenure, and runs the queues later in the same turn. A batch needs
+//! A node queues each input at its tenure, and later has the queue run as one batch. A batch needs
 //! only one check of the lease, and its cache misses can overlap. It touches nothing outside the
 //! tenure but the timestamp allocator, so several tenures can run at once, on different threads.
 //!
@@ -15,7 +15,7 @@ use tally_types::{
     testhooks::reached,
 };
 
-use super::{LeaseGuard, PREFETCH_GROUP, Tenure};
+use super::{KEPT_ROOM, LeaseGuard, PREFETCH_GROUP, Tenure};
 use crate::{Caller, Effect, RequestTag};
 
 /// Something for a tenure to act on.
@@ -37,6 +37,15 @@ impl Tenure {
     pub fn enqueue(&mut self, input: TenureInput) {
         self.inputs.push(input);
         prefetch_spare(&mut self.inputs);
+    }
+
+    /// Keeps all of `inputs`, and leaves that list empty.
+    pub fn enqueue_all(&mut self, inputs: &mut Vec<TenureInput>) {
+        if self.inputs.is_empty() && !inputs.is_empty() {
+            mem::swap(&mut self.inputs, inputs);
+        }
+        self.inputs.append(inputs);
+        inputs.shrink_to(KEPT_ROOM);
     }
 
     /// How many inputs are queued.

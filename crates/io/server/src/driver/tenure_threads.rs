@@ -1,70 +1,109 @@
-//! The threads that share the tenures' work with the node's thread.
+//! The threads that run tenures for the node's thread.
 //!
-//! Over half of a busy node's work is inside its tenures, and no two tenures share any state. So in
-//! each turn the node forks: it deals the tenures' batches out to these threads, and carries out each
-//! batch's effects as that batch comes back. While it has no effects to carry out, it steals a batch
-//! that has not begun. So a thread that is slow to wake holds up nothing.
+//! Half of a busy node's work is inside its tenures, and no two tenures share any state. So the node
+//! lends its tenures to these threads, as batches. While its turn has time to spare it waits for them,
+//! so that their effects leave with that turn. Otherwise it goes on, and a later turn takes them back.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{
+    cmp::Reverse,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst, fence},
+    },
+};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_node::{Batch, Executor, Serial};
 use tally_storage::RecordFilter;
+use tally_types::Uptime;
 
-use crate::process::spawn;
+use crate::{inbox::Inbox, process::spawn};
 
-/// Waking other threads costs more than it saves for fewer inputs than this. Turns grow with the load,
+/// Waking another thread costs more than it saves for fewer inputs than this. Turns grow with the load,
 /// so a node uses these threads only when its own thread is short of time.
 const MIN_SHARED_INPUTS: usize = 192;
-/// With more threads than this, the part of a turn that cannot be shared takes all the time.
-const MAX_THREADS: usize = 3;
+/// The node's thread cannot keep more threads than this busy.
+const MAX_THREADS: usize = 4;
 
-/// The channels need no bound, since a node has at most one batch for each range.
+/// The channels need no bound, since a node has at most one batch out for each range, besides the few
+/// that it has cancelled.
 pub struct TenureThreads {
     /// Each thread's queue.
     queues: Vec<(Sender<Batch>, Receiver<Batch>)>,
     finished: Receiver<Batch>,
+    /// How many batches have gone into those queues, and not come back.
+    out: usize,
+    /// The node has gone on without some batch, and must be woken for it.
+    is_late: Arc<AtomicBool>,
+    /// The `spare_until` of the turn in which it did so.
+    left_at: Uptime,
+    /// For the batches that the node's thread runs itself.
     serial: Serial,
 }
 
 impl TenureThreads {
     /// Starts as many threads as suit a node with so many cores, which may be none.
-    pub fn start(cores: usize, records: Arc<dyn RecordFilter>) -> Self {
+    pub fn new(cores: usize, records: Arc<dyn RecordFilter>, inbox: &Arc<Inbox>) -> Self {
         let threads = (cores / 3).min(MAX_THREADS);
-        let (finish, finished) = unbounded();
+        let ((finish, finished), is_late) = (unbounded(), Arc::<AtomicBool>::default());
         let queues = Vec::from_iter((0..threads).map(|_| unbounded::<Batch>()));
         for (_, queue) in &queues {
             let (queue, finish, records) = (queue.clone(), finish.clone(), records.clone());
+            let (is_late, inbox) = (is_late.clone(), inbox.clone());
             spawn("tenures", move || {
                 for mut batch in queue {
                     batch.run(&*records);
                     let _ = finish.send(batch);
+                    // Either the node sees the batch, or this thread sees that the node has gone on.
+                    fence(SeqCst);
+                    if is_late.swap(false, SeqCst) {
+                        inbox.wake();
+                    }
                 }
             });
         }
-        Self { queues, finished, serial: Serial(records) }
+        let serial = Serial::new(records);
+        Self { queues, finished, out: 0, is_late, left_at: Uptime::ZERO, serial }
     }
 
-    /// A batch that has been run, by another thread or else by this one.
-    fn next_finished(&self) -> Batch {
-        if let Ok(batch) = self.finished.try_recv() {
-            return batch;
-        }
+    /// Runs a batch that no thread has begun, if there is one.
+    fn steal(&mut self) -> Option<Batch> {
         let longest = self.queues.iter().map(|(_, queue)| queue).max_by_key(|queue| queue.len());
-        if let Some(mut stolen) = longest.and_then(|queue| queue.try_recv().ok()) {
-            stolen.run(&*self.serial.0);
-            return stolen;
+        self.serial.start(vec![longest?.try_recv().ok()?]);
+        self.serial.next_finished(Uptime::ZERO)
+    }
+
+    fn next_from_threads(&mut self, spare_until: Uptime) -> Option<Batch> {
+        if let Ok(batch) = self.finished.try_recv() {
+            return Some(batch);
         }
-        self.finished.recv().expect("the threads last as long as the process")
+        let spare = spare_until - tally_clock::uptime();
+        // What is left from an earlier turn shows that the threads are further behind than the node.
+        let is_left_over = (Uptime::ZERO < self.left_at) && self.left_at < spare_until;
+        if (is_left_over || !spare.is_zero())
+            && let Some(batch) = self.steal()
+        {
+            return Some(batch);
+        }
+        if !spare.is_zero()
+            && let Ok(batch) = self.finished.recv_timeout(spare)
+        {
+            return Some(batch);
+        }
+        self.left_at = spare_until;
+        self.is_late.store(true, SeqCst);
+        fence(SeqCst);
+        self.finished.try_recv().ok()
     }
 }
 
 impl Executor for TenureThreads {
-    fn run(&self, mut batches: Vec<Batch>, finished: &mut dyn FnMut(Batch)) {
-        let (count, inputs) = (batches.len(), batches.iter().map(Batch::inputs).sum::<usize>());
-        if self.queues.is_empty() || count == 1 || inputs < MIN_SHARED_INPUTS {
-            return self.serial.run(batches, finished);
+    fn start(&mut self, mut batches: Vec<Batch>) {
+        let inputs = batches.iter().map(Batch::inputs).sum::<usize>();
+        if self.queues.is_empty() || inputs < MIN_SHARED_INPUTS {
+            return self.serial.start(batches);
         }
+        (self.out, self.left_at) = (self.out + batches.len(), Uptime::ZERO);
         // The largest go first, so that the threads end at about the same time.
         batches.sort_unstable_by_key(|batch| Reverse(batch.inputs()));
         for batch in batches {
@@ -72,6 +111,15 @@ impl Executor for TenureThreads {
             let (queue, _) = &self.queues[batch.range().0 as usize % self.queues.len()];
             assert!(queue.send(batch).is_ok(), "the threads last as long as the process");
         }
-        (0..count).for_each(|_| finished(self.next_finished()));
+    }
+
+    fn next_finished(&mut self, spare_until: Uptime) -> Option<Batch> {
+        let own = self.serial.next_finished(spare_until);
+        if own.is_some() || self.out == 0 {
+            return own;
+        }
+        let batch = self.next_from_threads(spare_until)?;
+        self.out -= 1;
+        Some(batch)
     }
 }
