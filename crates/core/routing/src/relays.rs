@@ -42,6 +42,10 @@ impl Relays {
         }
     }
 
+    pub(crate) fn are_used(&self) -> bool {
+        !self.ranks.is_empty()
+    }
+
     /// Some node that is near and `fit`. Each `rotation` begins with another.
     pub(crate) fn any_near(
         &self,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Key, NodeId, Position, RangeRequest, Serial, Uptime};
+use tally_types::{Key, NodeId, Position, RangeRequest, Request, Serial, Uptime};
 
 use super::{Router, probing::PROBE_DEADLINE};
 use crate::{
@@ -65,6 +65,16 @@ impl<T> Router<T> {
             (Some(node), ..) | (None, None, Some(node)) => NextHop::Direct(node, Some(version)),
             (None, None, None) => NextHop::Wait(SearchTarget::Leader(version.range), Some(version)),
         }
+    }
+
+    /// The leader of a request's range, if nothing stands in the way to it: no search, relay or detour.
+    pub(super) fn direct_leader(&mut self, request: &Request) -> Option<NodeId> {
+        if self.relays.are_used() || !self.searches.is_empty() {
+            return None;
+        }
+        let (key, at) = request.target();
+        let leader = self.routes.find(key, at)?.leader?;
+        (self.peers.usable(leader) && self.peers.detour(leader).is_none()).then_some(leader)
     }
 
     /// Asks `node` for the routes around the request `serial`, unless it is too soon to ask again.
