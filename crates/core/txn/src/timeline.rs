@@ -6,9 +6,12 @@
 
 mod slots;
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    iter,
+    ops::{Range, RangeInclusive},
+};
 
-use tally_types::{Action, Attempt, SlabHandle, Timestamp, prefetch, testhooks::reached};
+use tally_types::{Action, Attempt, SlabHandle, Timestamp, testhooks::reached};
 
 use self::slots::Slots;
 use crate::escrow::Escrow;
@@ -17,12 +20,12 @@ pub(crate) const ALWAYS: RangeInclusive<Timestamp> = Timestamp::ZERO..=Timestamp
 
 /// How many of a row's intents can share one timestamp. Each tie takes another incarnation of some
 /// node, which gave the timestamp out again after a restart.
-const MAX_TIED: u64 = 64;
+const MAX_TIED: u8 = 64;
 
 /// The order of the slots at one timestamp. The undecided intents come first, so that no commit
 /// settles while another may still tie with it. Waiters come last, since they must see the commits.
-const PENDING: Range<u64> = 0..MAX_TIED;
-const COMMITTED: Range<u64> = MAX_TIED..2 * MAX_TIED;
+const PENDING: Range<u8> = 0..MAX_TIED;
+const COMMITTED: Range<u8> = MAX_TIED..2 * MAX_TIED;
 
 /// One place in a [`Timeline`]. `W` is whatever waits.
 #[derive(Debug)]
@@ -32,14 +35,23 @@ pub(crate) enum Slot<W> {
     /// A committed intent, at its commit timestamp.
     Committed(SlabHandle),
     /// Something that needs the row exactly as of this timestamp.
-    Waiting(Box<W>),
+    Waiting(W),
+}
+
+impl<W> Slot<W> {
+    fn of_intent(((at, tie), intent): ((Timestamp, u8), SlabHandle)) -> (Timestamp, Self) {
+        (at, if PENDING.contains(&tie) { Self::Pending(intent) } else { Self::Committed(intent) })
+    }
 }
 
 /// The intents and waiters of one row.
 #[derive(Debug)]
 pub(crate) struct Timeline<W> {
-    /// By timestamp and then sequence number: see [`PENDING`].
-    slots: Slots<(Timestamp, u64), Slot<W>>,
+    /// By timestamp, and then as [`PENDING`] says.
+    intents: Slots<(Timestamp, u8), SlabHandle>,
+    /// By timestamp, and then by arrival. They are large, and nearly always come in order. Intents do not, so
+    /// each kind has its own list.
+    waiters: Slots<(Timestamp, u64), W>,
     /// The sequence number of the last waiter.
     sequence: u64,
     pub escrow: Escrow,
@@ -49,47 +61,51 @@ pub(crate) struct Timeline<W> {
 
 impl<W> Default for Timeline<W> {
     fn default() -> Self {
-        let youngest = Attempt::OLDEST;
-        Self { slots: Slots::new(), sequence: COMMITTED.end, escrow: Escrow::NONE, youngest }
+        let (intents, waiters, youngest) = (Slots::new(), Slots::new(), Attempt::OLDEST);
+        Self { intents, waiters, sequence: 0, escrow: Escrow::NONE, youngest }
     }
 }
 
 impl<W> Timeline<W> {
     /// How many intents and waiters there are.
     pub fn len(&self) -> usize {
-        self.slots.len()
+        self.intents.len() + self.waiters.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.slots.first().is_none()
+        self.intents.first().is_none() && self.waiters.first().is_none()
     }
 
     /// Whether an empty timeline is worth keeping for another row.
     pub fn is_small(&self) -> bool {
-        self.slots.is_small()
+        self.intents.is_small() && self.waiters.is_small()
     }
 
     pub fn prefetch_slots(&self) {
-        self.slots.prefetch_ends();
-    }
-
-    /// Prefetches the waiters that are next in line.
-    pub fn prefetch_waiters(&self) {
-        for slot in self.slots.first_few() {
-            if let Slot::Waiting(waiter) = slot {
-                prefetch(&**waiter);
-            }
-        }
+        self.intents.prefetch_ends();
+        self.waiters.prefetch_ends();
     }
 
     /// Its slots in order, each with its timestamp.
-    pub fn iter(&self) -> impl Iterator<Item = (Timestamp, &Slot<W>)> {
-        self.slots.iter().map(|((at, _), slot)| (*at, slot))
+    pub fn iter(&self) -> impl Iterator<Item = (Timestamp, Slot<&W>)> {
+        let (mut intents, mut waiters) =
+            (self.intents.iter().peekable(), self.waiters.iter().peekable());
+        iter::from_fn(move || {
+            let next_intent = intents.peek().map(|(place, _)| place.0);
+            match waiters.next_if(|(place, _)| next_intent.is_none_or(|next| place.0 < next)) {
+                Some((place, waiter)) => Some((place.0, Slot::Waiting(waiter))),
+                None => intents.next().map(|(place, intent)| Slot::of_intent((*place, *intent))),
+            }
+        })
     }
 
     /// Whether the row as of `at` is still to be worked out.
     pub fn blocks(&self, at: Timestamp) -> bool {
-        self.slots.first().is_some_and(|((first, _), _)| *first <= at)
+        self.has_intent_by(at) || self.waiters.first().is_some_and(|((first, _), _)| *first <= at)
+    }
+
+    fn has_intent_by(&self, at: Timestamp) -> bool {
+        self.intents.first().is_some_and(|((first, _), _)| *first <= at)
     }
 
     pub fn add_intent(
@@ -101,14 +117,17 @@ impl<W> Timeline<W> {
     ) {
         self.escrow.add_intent(action);
         self.youngest = self.youngest.max(attempt);
-        self.insert(prepared, PENDING, || Slot::Pending(intent));
+        self.insert(prepared, PENDING, intent);
     }
 
     /// Lets an intent settle, once [`Escrow::commit`] has been told of it.
     pub fn commit(&mut self, prepared: Timestamp, intent: SlabHandle, committed: Timestamp) {
         assert!(committed >= prepared);
-        self.remove_pending(prepared, intent);
-        self.insert(committed, COMMITTED, || Slot::Committed(intent));
+        // It usually commits at its own timestamp, and so keeps its place.
+        if !self.intents.rekey((prepared, PENDING.start), &intent, (committed, COMMITTED.start)) {
+            self.remove_pending(prepared, intent);
+            self.insert(committed, COMMITTED, intent);
+        }
     }
 
     pub fn abort(&mut self, prepared: Timestamp, intent: SlabHandle, action: &Action) {
@@ -123,30 +142,24 @@ impl<W> Timeline<W> {
 
     pub fn wait(&mut self, at: Timestamp, waiter: W) {
         self.sequence += 1;
-        let is_new = self.slots.try_insert((at, self.sequence), Slot::Waiting(waiter.into()));
+        let is_new = self.waiters.try_insert((at, self.sequence), waiter);
         assert!(is_new, "each waiter has a sequence number of its own");
     }
 
     /// Takes the first slot, unless it is undecided, or is an intent and there is no `room` for it.
     pub fn pop(&mut self, room: bool) -> Option<(Timestamp, Slot<W>)> {
-        let may_go = match self.slots.first()?.1 {
-            Slot::Pending(_) => false,
-            Slot::Committed(_) => room,
-            Slot::Waiting(_) => true,
-        };
-        if !may_go {
-            return None;
+        if self.waiters.first().is_some_and(|((at, _), _)| !self.has_intent_by(*at)) {
+            return self.waiters.pop_first().map(|((at, _), waiter)| (at, Slot::Waiting(waiter)));
         }
-        self.slots.pop_first().map(|((at, _), slot)| (at, slot))
+        self.intents.first().filter(|((_, tie), _)| room && COMMITTED.contains(tie))?;
+        self.intents.pop_first().map(Slot::of_intent)
     }
 
     /// Takes the first slot if it is another commit at `at`. It belongs in the same version as the
     /// commit that [`Self::pop`] just gave out.
     pub fn pop_tied(&mut self, at: Timestamp) -> Option<SlabHandle> {
-        let first = self.slots.first().filter(|((first, _), _)| *first == at)?;
-        let Slot::Committed(intent) = first.1 else { return None };
-        self.slots.pop_first();
-        Some(intent)
+        self.intents.first().filter(|((first, tie), _)| *first == at && COMMITTED.contains(tie))?;
+        self.intents.pop_first().map(|(_, intent)| intent)
     }
 
     /// Takes out the waiters in a span of timestamps that `chosen` accepts.
@@ -155,20 +168,13 @@ impl<W> Timeline<W> {
         span: RangeInclusive<Timestamp>,
         chosen: impl Fn(&W) -> bool,
     ) -> Vec<W> {
-        let places = (*span.start(), 0)..=(*span.end(), u64::MAX);
-        let is_chosen = |slot: &Slot<W>| matches!(slot, Slot::Waiting(waiter) if chosen(waiter));
-        let waiters =
-            self.slots.extract_if(places, is_chosen).into_iter().filter_map(|slot| match slot {
-                Slot::Waiting(waiter) => Some(*waiter),
-                _ => None,
-            });
-        waiters.collect()
+        self.waiters.extract_if((*span.start(), 0)..=(*span.end(), u64::MAX), chosen)
     }
 
     /// Puts an intent at the first of these sequence numbers that is free.
-    fn insert(&mut self, at: Timestamp, numbers: Range<u64>, intent: impl Fn() -> Slot<W>) {
+    fn insert(&mut self, at: Timestamp, numbers: Range<u8>, intent: SlabHandle) {
         for tie in numbers {
-            if self.slots.try_insert((at, tie), intent()) {
+            if self.intents.try_insert((at, tie), intent) {
                 return;
             }
             reached("timestamps tied");
@@ -177,8 +183,9 @@ impl<W> Timeline<W> {
     }
 
     fn remove_pending(&mut self, prepared: Timestamp, intent: SlabHandle) {
-        let is_it = |slot: &Slot<W>| matches!(slot, Slot::Pending(pending) if *pending == intent);
-        let was_there = PENDING.into_iter().any(|tie| self.slots.remove_if((prepared, tie), is_it));
+        let is_it = |pending: &SlabHandle| *pending == intent;
+        let was_there =
+            PENDING.into_iter().any(|tie| self.intents.remove_if((prepared, tie), is_it));
         assert!(was_there, "{intent:?} is no undecided intent at {prepared}");
     }
 }

@@ -203,7 +203,7 @@ impl Rows {
         let (Some(head), Some(timeline)) = (&mut row.head, &mut row.timeline) else { return woken };
         while let Some((at, slot)) = timeline.pop(!out.redo.is_full()) {
             let waiter = match slot {
-                Slot::Waiting(waiter) => *waiter,
+                Slot::Waiting(waiter) => waiter,
                 Slot::Pending(_) => unreachable!("an undecided intent is never popped"),
                 Slot::Committed(first) => {
                     let (before, mut version) = (head.clone(), None::<Version>);

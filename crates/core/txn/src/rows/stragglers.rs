@@ -173,15 +173,15 @@ impl Rows {
         let timeout = self.stragglers.timeout();
         let is_overdue = |handle| now - self.intents[handle].since >= timeout;
         let is_stuck =
-            matches!(timeline.iter().next(), Some((_, Slot::Pending(it))) if is_overdue(*it));
+            matches!(timeline.iter().next(), Some((_, Slot::Pending(it))) if is_overdue(it));
         if !is_stuck {
             return passage;
         }
         let (mut head, mut commits, mut revocable) = (head.clone(), BinaryHeap::new(), Vec::new());
         for (at, slot) in timeline.iter() {
             let (handle, firmness) = match slot {
-                Slot::Pending(handle) => (*handle, self.intents[*handle].firmness),
-                Slot::Committed(handle) => (*handle, Firmness::Committed(at)),
+                Slot::Pending(handle) => (handle, self.intents[handle].firmness),
+                Slot::Committed(handle) => (handle, Firmness::Committed(at)),
                 Slot::Waiting(waiter) => {
                     match waiter.work {
                         // Only the engine could answer it.

@@ -117,6 +117,5 @@ impl<'a> Lookups<'a> {
         timelines.iter().for_each(|timeline| prefetch(*timeline));
         self.ids.iter().for_each(IdLookups::prefetch);
         timelines.iter().for_each(|timeline| timeline.prefetch_slots());
-        timelines.iter().for_each(|timeline| timeline.prefetch_waiters());
     }
 }

@@ -37,11 +37,6 @@ impl<K: Ord + Copy, V> Slots<K, V> {
         self.ring.iter().map(|(key, value)| (key, value)).chain(&self.overflow)
     }
 
-    /// Some of the first values, in order.
-    pub fn first_few(&self) -> impl Iterator<Item = &V> {
-        self.ring.iter().take(4).map(|(_, value)| value)
-    }
-
     pub fn prefetch_ends(&self) {
         self.ring.front().into_iter().chain(self.ring.back()).for_each(prefetch);
     }
@@ -84,6 +79,26 @@ impl<K: Ord + Copy, V> Slots<K, V> {
         let removed = place.and_then(|place| self.ring.remove(place));
         self.refill();
         removed.is_some()
+    }
+
+    /// Gives the entry with this `key` and `value` a `higher` key, if that is cheap because the entry keeps
+    /// its place. Returns whether it did.
+    #[inline]
+    pub fn rekey(&mut self, key: K, value: &V, higher: K) -> bool
+    where
+        V: PartialEq,
+    {
+        let Some(place) = self.search(key).ok().filter(|place| self.ring[*place].1 == *value)
+        else {
+            return false;
+        };
+        let next =
+            self.ring.get(place + 1).map(|(next, _)| next).or_else(|| self.overflow.keys().next());
+        let fits = next.is_none_or(|next| higher < *next);
+        if fits {
+            self.ring[place].0 = higher;
+        }
+        fits
     }
 
     /// Takes out, in order, the values within `keys` that `chosen` accepts.
@@ -129,7 +144,7 @@ mod tests {
     proptest! {
         #[test]
         fn slots_behave_as_one_ordered_map(
-            steps in prop::collection::vec((0..8u8, 0..24u8, any::<u8>()), 1..200),
+            steps in prop::collection::vec((0..9u8, 0..24u8, any::<u8>()), 1..200),
         ) {
             let (mut slots, mut model) = (Slots::new(), BTreeMap::new());
             let is_even = |value: &u8| value.is_multiple_of(2);
@@ -142,6 +157,12 @@ mod tests {
                     0 => assert_eq!(slots.extract_if(key..=key + 9, is_even), extract(key..=key + 9)),
                     1 | 2 => assert_eq!(slots.remove_if(key, is_even), !extract(key..=key).is_empty()),
                     3 => assert_eq!(slots.pop_first(), model.pop_first()),
+                    8 => {
+                        let (higher, value) = (key + 1 + value % 3, model.get(&key).copied().unwrap_or(0));
+                        if slots.rekey(key, &value, higher) {
+                            assert_eq!((model.remove(&key), model.insert(higher, value)), (Some(value), None));
+                        }
+                    }
                     _ => {
                         assert_eq!(slots.try_insert(key, value), !model.contains_key(&key));
                         model.entry(key).or_insert(value);
