@@ -23,7 +23,8 @@ Only the last was built.
 | A persistent tree whose nodes lie in versions | A read takes a logarithmic number of look-ups, but each hold writes a path of nodes, and live nodes drift into the archive |
 | **A summary, and a log in the account's own history** | A reader who falls between an expiry and the next write, and is not at the leaseholder, reads about one version for each hold |
 
-The history won because everything already carries it. Splits, merges, snapshots, the archive, backups, restores to a moment and recovery needed no change, and nor did the transactions that clients build.
+The history won because everything already carries it. Merges, snapshots, backups, restores to a moment and recovery needed no change, and nor did the transactions that clients build.
+I thought the same of splits and the archive, which was [bug 220](bug-220-holds-needed-the-archive.md).
 
 ## What shaped it
 

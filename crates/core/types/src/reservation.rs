@@ -124,6 +124,12 @@ impl Reservations {
         self.list().is_err()
     }
 
+    /// The oldest of the row's versions that a [`Rebuild`] reads, if the row needs one.
+    #[inline]
+    pub fn logged_from(&self) -> Option<Timestamp> {
+        Some(self.list().err()?.from)
+    }
+
     #[inline]
     fn list(&self) -> Result<&List, &Summary> {
         match self.0.as_deref() {

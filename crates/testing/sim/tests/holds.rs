@@ -7,7 +7,9 @@ use tally_client::{
     Account, AccountId, Capture, Change, Client, Cluster, Error, Hold, Leg, Portion, Reason,
     Receipt, Status, Transfer, TransferId, Via,
 };
+use tally_ledger::keys;
 use tally_sim::{Layout, Scene, SimClient, ms};
+use tally_storage::ArchiveHealth;
 use tally_types::{
     DataRequest, Failure, NodeId, Request, Response, Timestamp, When,
     testhooks::{self, Limit},
@@ -368,6 +370,29 @@ fn thousands_of_holds_expire_and_end_exactly_though_the_lease_keeps_moving() {
     let Account { balance, available, .. } = alice(&mut scene, When::Now);
     assert_eq!((balance, available), (-2990, -3000));
     scene.start(NodeId(2));
+    scene.verify();
+}
+
+#[test]
+fn an_account_with_many_holds_is_read_and_pays_while_the_archive_is_down() {
+    let layout = Layout { archive_after: Some(ms(2000)), ..Layout::plain(3) };
+    let mut scene = Scene::new(&layout, &[(ALICE, 2), (BOB, 3)]);
+    place(&mut scene, "long", 100, HOUR);
+    place(&mut scene, "short", 100, ms(1000));
+    let last = keys::transfer(AccountId(ALICE), &id("short99"));
+    let is_evicted = (0..60).any(|_| {
+        scene.run_for(ms(600));
+        scene.flush_engines();
+        scene.nodes().into_iter().all(|node| scene.has_evicted(node, &last))
+    });
+    assert!(is_evicted);
+    scene.archive.set_health(ArchiveHealth::Down);
+    scene.hand_lease(ALICE, NodeId(1));
+
+    assert_eq!(alice(&mut scene, When::Now).available, ALL - 100);
+    assert_eq!(pay(&mut scene, ALICE, BOB, ALL - 99), Some(Reason::InsufficientFunds));
+    assert_eq!(pay(&mut scene, ALICE, BOB, ALL - 100), None);
+    scene.archive.set_health(ArchiveHealth::Healthy);
     scene.verify();
 }
 

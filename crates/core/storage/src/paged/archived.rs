@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use tally_types::{
-    COLLECTED_PREFIX, Key, Position, Record, Scanned, Span, Timestamp, Version, is_collected,
+    COLLECTED_PREFIX, Head, Key, Position, Record, Scanned, Span, Timestamp, Version, is_collected,
     testhooks::reached, wire,
 };
 
@@ -143,6 +143,12 @@ impl View {
         if partition.span.start <= Position::of(from.key.clone()) {
             // Whatever has been evicted is older than this version.
             let Some(kept) = self.kept_version(partition, &from.key)? else { return Ok(()) };
+            let logged_from = kept.row.and_then(|row| row.reserved.logged_from());
+            // No eviction drops the log of its reservations.
+            if logged_from.is_some_and(|oldest| oldest <= above.next()) {
+                return Ok(());
+            }
+            let kept = kept.written;
             if kept <= above || (kept <= from.at && certain + 1 >= limit) {
                 return Ok(());
             }
@@ -157,14 +163,14 @@ impl View {
         Ok(())
     }
 
-    /// When a row was last written, as of the moment through which the partition has evicted.
-    fn kept_version(&self, partition: &Partition, key: &Key) -> Result<Option<Timestamp>> {
+    /// A row as of the moment through which the partition has evicted.
+    fn kept_version(&self, partition: &Partition, key: &Key) -> Result<Option<Head>> {
         let (at, hash) = (partition.catalog.progress.evicted_through, self.options.hash(key));
         let (runs, mut kept) = (self.runs_as_of(partition, Some(hash), at), Vec::new());
         if let Some(part) = row_from(key, at).within(&partition.span) {
             versions_in(&runs, &part, hash, Timestamp::ZERO, 1, &mut kept)?;
         }
-        Ok(kept.pop().map(|version| version.head.written))
+        Ok(kept.pop().map(|version| version.head))
     }
 
     /// Up to `limit` of the versions in `part` that the files have, newest first. A checkpoint

@@ -1,7 +1,8 @@
 //! Eviction: the compaction that drops archived history from the disk.
 //!
 //! It merges a partition's oldest runs into one. Of all that the archive has, it keeps only each
-//! row's newest version, so that reads of the present need no archive. Each record that it drops
+//! row's newest version, and the versions that log its reservations, so that the present needs no archive.
+//! Each record that it drops
 //! goes into a new [index of ids](super::id_index), which takes effect together with the new run.
 //! So there is no moment at which the engine has neither a record nor its fingerprint.
 //!
@@ -162,6 +163,7 @@ fn evict(
     let mut ends: Vec<_> = catalog.files(span).map(|file| file.slice.through).collect();
     ends.sort_unstable();
     let (mut ids, mut highest_id, mut kept_row) = (IdSorter::new(tables), 0, None::<Vec<u8>>);
+    let mut kept_from = Timestamp::MAX;
     let history = partition.runs.iter().rev().filter(|run| !run.is_checkpoint());
     let runs: Vec<_> = history.cloned().collect();
     let mut merge = Merge::open(&runs, span, Wanted::ALL)?;
@@ -178,6 +180,11 @@ fn evict(
             highest_id = highest_id.max(rank(name(key)));
         } else if kept_row.as_deref() != Some(key) {
             key.clone_into(kept_row.get_or_insert_default());
+            let row = if let Entry::Version(version) = entry { version.row } else { None };
+            kept_from = row.and_then(|row| row.reserved.logged_from()).unwrap_or(Timestamp::MAX);
+            run.add(key, entry, table)?;
+        } else if entry.time() >= kept_from {
+            reached("log of reservations kept");
             run.add(key, entry, table)?;
         }
         merge.advance()?;

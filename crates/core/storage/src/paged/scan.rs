@@ -266,7 +266,22 @@ impl View {
         weights.extend(ids);
         weights.sort_by(|a, b| a.0.cmp(&b.0));
         weights.dedup_by(|a, b| a.0 == b.0);
-        Ok(summary::size(&weights))
+        let mut size = summary::size(&weights);
+        size.middle = size.middle.map(|cut| self.spare_reservations(span, cut)).transpose()?;
+        Ok(size)
+    }
+
+    /// Moves a cut out of the log of a row's reservations. An engine can read that log without the archive
+    /// only if it has the row's head too.
+    fn spare_reservations(&self, span: &Span, cut: Position) -> Result<Position> {
+        if cut.at == Timestamp::MAX || !span.contains_key(&cut.key) {
+            return Ok(cut);
+        }
+        let row = self.head_at(&cut.key, Timestamp::MAX)?.row;
+        let logged_from = row.and_then(|row| row.reserved.logged_from());
+        let Some(oldest) = logged_from.filter(|oldest| *oldest <= cut.at) else { return Ok(cut) };
+        let below = Position { at: oldest.previous(), ..cut };
+        Ok(if below < span.end { below } else { Position::of(below.key) })
     }
 }
 

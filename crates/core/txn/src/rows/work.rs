@@ -187,7 +187,11 @@ impl Writer {
         match self {
             Self::Alone(caller) | Self::Remote { caller, .. } => out.reject(caller, rejection),
             Self::Local { vote_id, .. } => {
-                out.votes.push_back((vote_id, Err(Failure::Unavailable)))
+                let failure = match rejection {
+                    Rejection::Archive(fault) => Failure::Archive(fault),
+                    _ => Failure::Unavailable,
+                };
+                out.votes.push_back((vote_id, Err(failure)))
             }
         }
     }
