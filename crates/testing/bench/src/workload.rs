@@ -7,6 +7,7 @@ mod ids;
 mod mix;
 mod population;
 mod trace;
+mod zipf;
 
 use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 

@@ -1,8 +1,10 @@
 //! Who pays whom, and how much.
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use rand_distr::{Distribution, LogNormal, Zipf};
+use rand_distr::{Distribution, LogNormal};
 use tally_ledger::AccountId;
+
+use super::zipf::Zipf;
 
 const SKEW: f64 = 0.9;
 const MEDIAN_CENTS: f64 = 1200.0;
@@ -13,7 +15,7 @@ const AMOUNT_SIGMA: f64 = 0.8;
 pub struct Population {
     pub size: u64,
     keys: [u64; 3],
-    zipf: Zipf<f64>,
+    zipf: Zipf,
     amounts: LogNormal<f64>,
 }
 
@@ -26,7 +28,7 @@ impl Population {
         Self {
             size,
             keys: SmallRng::seed_from_u64(seed).random(),
-            zipf: Zipf::new((size - 2) as f64, SKEW).expect("there are accounts"),
+            zipf: Zipf::new(size - 2, SKEW),
             amounts: LogNormal::new(MEDIAN_CENTS.ln(), AMOUNT_SIGMA).expect("sigma is finite"),
         }
     }
@@ -57,7 +59,7 @@ impl Population {
     }
 
     pub fn popular(&self, rng: &mut SmallRng) -> AccountId {
-        self.ranked(self.zipf.sample(rng) as u64 - 1)
+        self.ranked(self.zipf.sample(rng) - 1)
     }
 
     pub fn anyone(&self, rng: &mut SmallRng) -> AccountId {
