@@ -9,7 +9,7 @@
 
 use std::{sync::Arc, time::Instant};
 
-use tally_client::{AccountId, Expected, When};
+use tally_client::{AccountId, AsOf, Error, Expected, When};
 use tally_security::Permission;
 use tally_types::{Denial, Overload, limits::transaction_weight};
 use tokio::sync::mpsc;
@@ -64,16 +64,22 @@ struct Finished {
     answer: Answer,
 }
 
-#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
+/// The usual answers become messages only as they are sent. A message is several times as large, and
+/// its strings would be made on one thread and freed on another.
 enum Answer {
-    /// A result that is small, with its operation and its start unless the metrics have counted it.
-    Small(Option<(&'static str, Instant)>, Result<Reply>),
+    /// Of the transfer that started then.
+    Receipt(Instant, ClientResult<tally_client::Receipt>),
+    /// Of the read that started then, of this account.
+    Account(Instant, u64, ClientResult<AsOf<Option<tally_client::Account>>>),
+    Refusal(Box<Problem>),
     Encoded(Vec<u8>, Charge),
 }
 
+type ClientResult<T> = std::result::Result<T, Error>;
+
 impl Ticket {
-    fn answer(self, uncounted: Option<(&'static str, Instant)>, result: Result<Reply>) {
-        self.finish(Answer::Small(uncounted, result));
+    fn refuse(self, problem: Problem) {
+        self.finish(Answer::Refusal(problem.into()));
     }
 
     /// Answers with a result of any size. That of a read is shed, if the connection has no room.
@@ -81,7 +87,7 @@ impl Ticket {
         let mut encoded = Vec::new();
         append(self.tag, result, &mut encoded);
         if is_read && !reader.has_room_for(encoded.len()) {
-            return self.answer(None, Err(Problem::overloaded(Overload::UnreadReplies)));
+            return self.refuse(Problem::overloaded(Overload::UnreadReplies));
         }
         let charge = reader.charge(encoded.capacity());
         self.finish(Answer::Encoded(encoded, charge));
@@ -134,10 +140,10 @@ impl Window {
         match call {
             None => {
                 let problem = Problem::invalid("call", "is missing, or newer than this node");
-                ticket.answer(None, Err(problem));
+                ticket.refuse(problem);
             }
             Some(call) if !self.caller.role.may(rules::of_stream_call(&call)) => {
-                ticket.answer(None, Err(Denial::Forbidden.into()));
+                ticket.refuse(Denial::Forbidden.into());
             }
             Some(Call::CreateTransfer(transfer)) if transfer.reverses.is_none() => {
                 self.create_transfer(transfer, ticket, now);
@@ -159,7 +165,7 @@ impl Window {
 
     /// Answers a request that was not decoded.
     pub fn refuse(&mut self, tag: u64, problem: Problem) {
-        self.ticket(tag, 1).answer(None, Err(problem));
+        self.ticket(tag, 1).refuse(problem);
     }
 
     fn ticket(&mut self, tag: u64, weight: usize) -> Ticket {
@@ -175,13 +181,20 @@ impl Window {
         let (now, mut answered) = (Instant::now(), 0);
         while let Some(Finished { tag, weight, answer }) = next.take() {
             answered += weight;
+            let mut conclude = |operation, start, result: Result<Reply>| {
+                self.api.metrics.count(operation, now - start, result.as_ref().err());
+                append(tag, result, &mut message);
+            };
             match answer {
-                Answer::Small(uncounted, result) => {
-                    if let Some((operation, start)) = uncounted {
-                        self.api.metrics.count(operation, now - start, result.as_ref().err());
-                    }
-                    append(tag, result, &mut message);
+                Answer::Receipt(start, receipt) => {
+                    let reply = receipt.map(|it| Reply::Receipt(Receipt::new("committed", it)));
+                    conclude("create_transfer", start, reply.map_err(Problem::from));
                 }
+                Answer::Account(start, id, read) => {
+                    let found = read.map_err(Problem::from).and_then(|it| Account::found(id, it));
+                    conclude("get_account", start, found.map(Reply::Account));
+                }
+                Answer::Refusal(problem) => append(tag, Err(*problem), &mut message),
                 Answer::Encoded(encoded, _charge) => message.extend_from_slice(&encoded),
             }
             if message.len() < ANSWER_BYTES {
@@ -193,21 +206,18 @@ impl Window {
     }
 
     fn create_transfer(&self, transfer: Transfer, ticket: Ticket, start: Instant) {
-        let answer = move |result| ticket.answer(Some(("create_transfer", start)), result);
+        let answer = move |receipt| ticket.finish(Answer::Receipt(start, receipt));
         match tally_client::Transfer::try_from(transfer) {
             Err(invalid) => answer(Err(invalid.into())),
-            Ok(transfer) => self.api.gateway.submit_transfer(transfer, move |_, receipt| {
-                let receipt = receipt.map(|receipt| Receipt::new("committed", receipt));
-                answer(receipt.map(Reply::Receipt).map_err(Problem::from));
-            }),
+            Ok(transfer) => {
+                self.api.gateway.submit_transfer(transfer, |_, receipt| answer(receipt))
+            }
         }
     }
 
     fn get_account(&self, id: u64, ticket: Ticket, start: Instant) {
-        self.api.gateway.submit_balance(AccountId(id), When::Now, move |read| {
-            let account = read.map_err(Problem::from).and_then(|read| Account::found(id, read));
-            ticket.answer(Some(("get_account", start)), account.map(Reply::Account));
-        });
+        let answer = move |read| ticket.finish(Answer::Account(start, id, read));
+        self.api.gateway.submit_balance(AccountId(id), When::Now, answer);
     }
 }
 
