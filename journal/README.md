@@ -83,6 +83,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [errors-for-operators.md](errors-for-operators.md): what the tools say with no majority, or with no `init`
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters
 - [counting-refusals.md](counting-refusals.md): one counter that no limit can miss
+- [slow-transfers.md](slow-transfers.md): request ids, deadlines, and the log of slow transfers
 - [watching.md](watching.md): metrics and the console, without slowing commits
 
 **Knowing that it is right**

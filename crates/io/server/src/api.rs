@@ -36,7 +36,9 @@ use crate::{
     history::{self, KnownHistory},
     metrics::Metrics,
     proto::Problem,
+    request_context::within_clients,
     slots::{Slot, Slots},
+    slow_log::SlowRequests,
 };
 
 /// Audits and operators' orders get this many times the usual timeout.
@@ -59,6 +61,7 @@ pub struct Api {
     streams: Windows,
     reads: Arc<ReadBudget>,
     scans: Arc<Slots>,
+    slow: Arc<SlowRequests>,
     timeout: Duration,
     stop: CancellationToken,
 }
@@ -92,6 +95,7 @@ impl Api {
             streams,
             reads,
             scans: Slots::new(MAX_SCANS),
+            slow: SlowRequests::over(config.slow_commit).into(),
             timeout,
             stop,
         }
@@ -100,7 +104,12 @@ impl Api {
     /// The gateway, for one request. The deadline is the router's to keep, since only it knows
     /// whether a request that ran out of time can still take effect.
     fn client(&self) -> Client {
-        self.gateway.with_deadline(Instant::now() + self.timeout).expecting(history::expected())
+        self.client_until(Instant::now() + self.timeout).expecting(history::expected())
+    }
+
+    /// The gateway, which gives up at `deadline` or when the request's client does.
+    fn client_until(&self, deadline: Instant) -> Client {
+        self.gateway.with_deadline(within_clients(deadline))
     }
 
     /// The same, for a request that reads many rows and changes nothing.
@@ -123,7 +132,7 @@ impl Api {
     /// The gateway, for an audit or an operator's order.
     fn long_running_client(&self) -> Client {
         let timeout = LONG_TIMEOUT_FACTOR * self.timeout;
-        let client = self.gateway.with_timeout(timeout).with_deadline(Instant::now() + timeout);
+        let client = self.client_until(Instant::now() + timeout).with_timeout(timeout);
         client.expecting(history::expected())
     }
 }

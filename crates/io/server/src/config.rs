@@ -148,6 +148,11 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub request_timeout: Duration,
+    /// A transfer that takes longer than this is logged, with its request's id and the stages of its commit.
+    #[arg(long, env = "TALLYDB_SLOW_COMMIT", default_value = "250ms")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub slow_commit: Duration,
     /// Send to peers and clients at most this often. Where packets are dear, a few milliseconds
     /// save processor time and shorten the tail, at the price of a slower median. In a cluster that relays
     /// calls, zero means 3ms, and nodes that share ranges send to each other three times as often.

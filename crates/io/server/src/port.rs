@@ -45,6 +45,7 @@ use crate::{
     access::{Authorizer, layers::bearer, origins::OwnHosts, rules},
     connections::{Connection, Connections, OpenRequest},
     proto::Problem,
+    request_context::RequestContext,
     unsent::CountedBody,
 };
 
@@ -182,8 +183,9 @@ impl ConnectionSettings {
                 has_asked.store(true, Relaxed);
                 let request = request.map(Body::new);
                 let room = settings.admit(&request, &connection, &authorizer);
-                answer(site.clone(), request, from, connection.clone(), room)
-                    .map(Ok::<_, Infallible>)
+                let context = RequestContext::of(request.headers());
+                let answer = answer(site.clone(), request, from, connection.clone(), room);
+                context.serve(answer).map(Ok::<_, Infallible>)
             }
         });
         let serve = async {

@@ -117,8 +117,7 @@ impl Api {
 
     pub async fn compare_replicas(&self, _: CompareReplicasRequest) -> Result<Comparison> {
         // A dead voter holds each of its ranges up for one timeout, so that is the usual one.
-        let client =
-            self.gateway.with_deadline(Instant::now() + 2 * LONG_TIMEOUT_FACTOR * self.timeout);
+        let client = self.client_until(Instant::now() + 2 * LONG_TIMEOUT_FACTOR * self.timeout);
         let ranges = client.compare_replicas().await?.into_iter().map(|range| RangeChecksums {
             range: range.range.0,
             agree: range.agree(),

@@ -1,5 +1,7 @@
 //! The `Ledger` service.
 
+use std::time::Instant;
+
 use futures::future::try_join_all;
 use tally_client::{
     AccountId, AtomicBatch, Client, Error, Reference, Timestamp, TransferId, in_order,
@@ -10,6 +12,7 @@ use super::{Api, DEFAULT_PAGE, Result, batch, convert::when};
 use crate::{
     access::{Caller, OnBehalf},
     proto::*,
+    request_context::RequestContext,
 };
 
 /// The most items in one request.
@@ -61,8 +64,20 @@ impl Api {
     }
 
     pub async fn create_transfer(&self, transfer: Transfer) -> Result<Receipt> {
-        let create = async { Ok(commit(&self.client(), transfer).await?) };
+        let create = async { Ok(self.commit(&self.client(), transfer).await?) };
         self.metrics.observe("create_transfer", create).await
+    }
+
+    async fn commit(
+        &self,
+        client: &Client,
+        transfer: Transfer,
+    ) -> std::result::Result<Receipt, Error> {
+        let start = Instant::now();
+        let transfer = transfer.resolve(client).await?;
+        let receipt = client.transfer(&transfer).await;
+        self.slow.note(&transfer, receipt.as_ref(), start, RequestContext::current);
+        Ok(Receipt::new("committed", receipt?))
     }
 
     pub async fn create_transfers(
@@ -108,7 +123,7 @@ impl Api {
         });
         let run = |transfer, deadline| async move {
             self.may_go_on(caller)?;
-            Ok(commit(&self.gateway.with_deadline(deadline), transfer).await?)
+            Ok(self.commit(&self.client_until(deadline), transfer).await?)
         };
         Ok(batch::each(weighed, &self.batches, self.timeout, run).await)
     }
@@ -124,7 +139,7 @@ impl Api {
             .map(|transfer| async move {
                 self.may_go_on(caller)?;
                 match transfer {
-                    Ok(transfer) => commit(&self.client(), transfer).await.map(Ok),
+                    Ok(transfer) => self.commit(&self.client(), transfer).await.map(Ok),
                     Err(malformed) => Ok(Err(malformed)),
                 }
             })
@@ -138,7 +153,7 @@ impl Api {
         transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
     ) -> Result<Vec<Result<Receipt>>> {
         limit("transfers", transfers.len(), MAX_BATCH_TRANSFERS)?;
-        let client = &self.client();
+        let (client, start) = (&self.client(), Instant::now());
         let resolving = transfers.enumerate().map(|(place, transfer)| async move {
             let resolved = async { Ok(transfer?.resolve(client).await?) };
             resolved
@@ -149,10 +164,17 @@ impl Api {
         let receipts = match &transfers[..] {
             [] => Vec::new(),
             [only] => {
-                let receipt = client.transfer(only).await.map_err(Problem::from);
-                vec![receipt.map_err(|problem| problem.within("transfers[0]"))?]
+                let receipt = client.transfer(only).await;
+                self.slow.note(only, receipt.as_ref(), start, RequestContext::current);
+                vec![receipt.map_err(|error| Problem::from(error).within("transfers[0]"))?]
             }
-            _ => client.transfer_atomically(&AtomicBatch::new(transfers)?).await?,
+            _ => {
+                let batch = AtomicBatch::new(transfers)?;
+                let receipts = client.transfer_atomically(&batch).await;
+                let first = receipts.as_ref().map(|all| &all[0]);
+                self.slow.note(&batch.transfers()[0], first, start, RequestContext::current);
+                receipts?
+            }
         };
         Ok(receipts.into_iter().map(|receipt| Ok(Receipt::new("committed", receipt))).collect())
     }
@@ -250,9 +272,4 @@ async fn open(client: &Client<OnBehalf>, account: NewAccount) -> Result<OpenedAc
         timestamp: opened.timestamp.0,
         state: opened.state.as_str().into(),
     })
-}
-
-async fn commit(client: &Client, transfer: Transfer) -> std::result::Result<Receipt, Error> {
-    let transfer = transfer.resolve(client).await?;
-    Ok(Receipt::new("committed", client.transfer(&transfer).await?))
 }

@@ -22,6 +22,8 @@ use crate::{
     access::{Caller, explain, rules},
     history,
     proto::{stream_answer::Reply, stream_request::Call, *},
+    request_context::RequestContext,
+    slow_log::SlowRequests,
     unsent::{Charge, Reader},
 };
 
@@ -44,6 +46,8 @@ pub struct Window {
     caller: Caller,
     /// The history that the stream was opened with.
     expected: Option<Expected>,
+    /// With the context of the call that opened the stream.
+    slow: Arc<(Arc<SlowRequests>, Option<RequestContext>)>,
     reader: Arc<Reader>,
     weight: WindowWeight,
     /// The window is what bounds this channel.
@@ -112,6 +116,7 @@ impl Window {
         let (sender, finished) = mpsc::unbounded_channel();
         Self {
             weight: api.streams.open(),
+            slow: Arc::new((api.slow.clone(), RequestContext::current())),
             api,
             caller,
             expected: history::expected(),
@@ -207,11 +212,14 @@ impl Window {
 
     fn create_transfer(&self, transfer: Transfer, ticket: Ticket, start: Instant) {
         let answer = move |receipt| ticket.finish(Answer::Receipt(start, receipt));
+        let slow = self.slow.clone();
         match tally_client::Transfer::try_from(transfer) {
             Err(invalid) => answer(Err(invalid.into())),
-            Ok(transfer) => {
-                self.api.gateway.submit_transfer(transfer, |_, receipt| answer(receipt))
-            }
+            Ok(transfer) => self.api.gateway.submit_transfer(transfer, move |transfer, receipt| {
+                let (slow, context) = &*slow;
+                slow.note(&transfer, receipt.as_ref(), start, || context.clone());
+                answer(receipt);
+            }),
         }
     }
 
