@@ -10,6 +10,7 @@ mod scan;
 mod settle;
 mod stragglers;
 mod wait_queue;
+mod warm;
 mod work;
 mod write;
 
@@ -23,6 +24,7 @@ use tally_types::{
     Uptime, Vote, is_collected, limits::MAX_LOCK_BYTES, testhooks::reached,
 };
 
+pub use self::warm::WarmRows;
 use self::{
     cache::Cache,
     contention::ContendedRows,

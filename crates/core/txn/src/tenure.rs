@@ -19,7 +19,7 @@ use crate::{
     coordinator::{Coordinator, CoordinatorContext, IdClaim, Want},
     outbox::{Asked, Outbox},
     redo::RedoBuilder,
-    rows::{Reader, Rows, Writer},
+    rows::{Reader, Rows, WarmRows, Writer},
 };
 
 /// How far the range's floor trails the clock: far enough for a prepare to arrive with its
@@ -328,6 +328,16 @@ impl Tenure {
     /// Whether a write has lately had to wait for the row.
     pub fn is_contended(&self, key: &Key) -> bool {
         self.rows.is_contended(key)
+    }
+
+    /// Some rows that were lately in use, as they will be once all of this tenure's redo is applied.
+    pub fn warm_rows(&self) -> WarmRows {
+        self.rows.warm_rows()
+    }
+
+    /// Takes an earlier tenure's rows, before any input. Nothing may have written them since.
+    pub fn warm_up(&mut self, rows: WarmRows) {
+        self.rows.warm_up(rows);
     }
 
     /// How many rows are in memory.

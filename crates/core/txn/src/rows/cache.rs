@@ -168,6 +168,21 @@ impl Cache {
         &mut entry.into_mut().row
     }
 
+    /// The heads of the rows that are not bulky, and whose floors are above `since`.
+    pub fn small_heads(&self, since: Timestamp) -> impl Iterator<Item = (&Key, &Head)> {
+        let entries = self.shards.iter().flatten();
+        let used = entries.filter(move |it| it.row.floor > since && !self.bulky.contains(&it.key));
+        used.filter_map(|it| Some((&it.key, it.row.head.as_ref()?)))
+    }
+
+    /// Adds a row whose head is known, unless the row is loading already.
+    pub fn add_head(&mut self, key: Key, head: Head) {
+        let (hashed, row) = (hash(&key), Cached { head: Some(head), ..Cached::default() });
+        let entry =
+            self.shards[shard(hashed)].entry(hashed, |it| it.key == key, |it| hash(&it.key));
+        entry.or_insert(Entry { key, row });
+    }
+
     /// Notes the size of a row that has been loaded or written.
     pub fn weigh(&mut self, key: &Key, bytes: usize) {
         if bytes > MAX_SMALL_ROW_BYTES && !self.bulky.contains(key) {
