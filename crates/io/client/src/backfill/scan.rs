@@ -2,6 +2,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
+use futures::future::join_all;
 use tally_ledger::{
     AccountId, Error, keys,
     pointer::backfill::{self, Progress},
@@ -82,8 +83,12 @@ impl Worker<'_> {
             _ => keys::span().start,
         };
         let mut next_beat = Instant::now();
-        for piece in client.pieces(Span { start, ..keys::span() }).await {
-            let at = client.clock_at(piece.start.clone()).await?.latest;
+        let pieces = client.pieces(Span { start, ..keys::span() }).await;
+        // Later commits bring their own pointers. With a timestamp taken on reaching each range, the scan
+        // would wait for every range's safe time in turn, and then read all that had come meanwhile.
+        let clocks = join_all(pieces.iter().map(|it| client.clock_at(it.start.clone()))).await;
+        for (piece, clock) in pieces.into_iter().zip(clocks) {
+            let at = clock?.latest;
             let (mut scan, kind) = (Scan::new(piece.clone()), ScanKind::Commits(Timestamp::ZERO));
             while let Some(page) =
                 client.next_page(&mut scan, at, kind, Via::RouteWithRetries).await?
