@@ -42,8 +42,8 @@ pub async fn in_one_history<T>(
 /// up another, so a retry is told which to give.
 pub fn of_write(kind: &str, id: &TransferId, error: impl Into<anyhow::Error>) -> anyhow::Error {
     let error = error.into();
-    let context = match error.downcast_ref() {
-        Some(Error::OutcomeUnknown | Error::Unintelligible) => {
+    let context = match error.downcast_ref::<Error>() {
+        Some(error) if error.is_in_doubt() => {
             format!("{kind} {id} may have taken effect, so run this again only with `--id {id}`")
         }
         _ => format!("{kind} {id}"),
@@ -54,7 +54,7 @@ pub fn of_write(kind: &str, id: &TransferId, error: impl Into<anyhow::Error>) ->
 /// The outcomes of several writes, or else the error whose exit code is true of them all.
 pub fn all_of<T>(results: Vec<Result<T, Error>>) -> anyhow::Result<Vec<T>> {
     let errors = || results.iter().filter_map(|result| result.as_ref().err());
-    let in_doubt = errors().find(|it| matches!(it, Error::OutcomeUnknown | Error::Unintelligible));
+    let in_doubt = errors().find(|it| it.is_in_doubt());
     match (in_doubt, errors().find(|error| error.is_passing())) {
         (Some(error), _) => Err(error.clone().into()),
         (_, Some(error)) if results.iter().any(Result::is_ok) => {
@@ -70,7 +70,7 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         Some(
             Error::Overloaded | Error::Unavailable | Error::ClockUncertain | Error::Archive(_),
         ) => 4,
-        Some(Error::OutcomeUnknown | Error::Unintelligible) => 5,
+        Some(Error::OutcomeUnknown | Error::ReasonArchived(_) | Error::Unintelligible) => 5,
         Some(Error::HistoryChanged(_)) => 3,
         Some(Error::Denied(_)) => 6,
         None if error.is::<Invalid>() => 2,

@@ -88,6 +88,12 @@ pub enum Error {
     /// The operation may have taken effect, or may yet.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,
+    /// It was declined, now or earlier, but the archive has failed, and the reason is there. Like
+    /// [`Self::OutcomeUnknown`], it may have used up its id.
+    #[error(
+        "it was declined, but the reason is out of reach: {0}; send the request again unchanged"
+    )]
+    ReasonArchived(ArchiveFault),
     /// A node's answer makes no sense under this schema. The operation may have taken effect.
     #[error("the cluster's answer could not be understood")]
     Unintelligible,
@@ -105,14 +111,38 @@ impl Error {
             Self::Overloaded => "overloaded",
             Self::Unavailable | Self::Archive(_) => "unavailable",
             Self::ClockUncertain => "clock_uncertain",
-            Self::OutcomeUnknown | Self::Unintelligible => "outcome_unknown",
+            Self::OutcomeUnknown | Self::ReasonArchived(_) | Self::Unintelligible => {
+                "outcome_unknown"
+            }
         }
     }
 
     /// Whether the error is transient, so that the same request may succeed later.
     pub fn is_passing(&self) -> bool {
         use Error::*;
-        matches!(self, Overloaded | Unavailable | ClockUncertain | Archive(_) | OutcomeUnknown)
+        matches!(
+            self,
+            Overloaded
+                | Unavailable
+                | ClockUncertain
+                | Archive(_)
+                | OutcomeUnknown
+                | ReasonArchived(_)
+        )
+    }
+
+    /// Whether the request may have changed something.
+    pub fn is_in_doubt(&self) -> bool {
+        self.code() == Self::OutcomeUnknown.code()
+    }
+
+    /// For the error of a look-up that was to explain a decline. The decline is recorded, so an error that
+    /// says that nothing has changed might not be true.
+    pub fn after_decline(cause: impl Into<Self>) -> Self {
+        match cause.into() {
+            Self::Archive(fault) => Self::ReasonArchived(fault),
+            _ => Self::OutcomeUnknown,
+        }
     }
 
     /// For the error of a read at a timestamp that the cluster picked, and not the user. If a node
@@ -147,7 +177,7 @@ impl From<Failure> for Error {
         match failure {
             Failure::Unavailable => Self::Unavailable,
             Failure::ClockUncertain => Self::ClockUncertain,
-            Failure::Overloaded => Self::Overloaded,
+            Failure::Overloaded | Failure::Archive(ArchiveFault::Busy) => Self::Overloaded,
             Failure::Invalid(reason) => {
                 let named = reason.split_once(": ").filter(|(field, _)| !field.contains(' '));
                 let (field, problem) = named.unwrap_or(("request", &reason));

@@ -75,6 +75,8 @@ reasons! {
     GatheredReads = "gathered_reads",
     /// A token has too many scans under way at one gateway.
     GatewayScans = "gateway_scans",
+    /// Too many reads wait for the archive.
+    ArchiveReads = "archive_reads",
 }
 
 /// How many refusals there have been for each reason.

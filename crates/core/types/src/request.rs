@@ -531,7 +531,7 @@ pub enum Rejection {
 /// Why the archive was of no use. The log of the node that found out has the details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ArchiveFault {
-    /// The object store refused, or was too slow, or the node has too much waiting for it.
+    /// The object store refused, or was too slow.
     #[error("this needs history that is in the archive, which cannot be reached")]
     Unreachable,
     /// A file is missing, or is not what was written.
@@ -540,6 +540,9 @@ pub enum ArchiveFault {
     /// The node was started without the archive's URL.
     #[error("this needs history that is in the archive, and the node has no archive configured")]
     Unconfigured,
+    /// The store answers, but the node has too much waiting for it. A user is told `overloaded`.
+    #[error("too many reads are waiting for the archive")]
+    Busy,
 }
 
 /// What is wrong with a caller's token.

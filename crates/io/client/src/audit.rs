@@ -5,11 +5,11 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
-    ArchiveFault, DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request,
-    Response, Scan, ScanKind, Scanned, Span, Sum, Timestamp,
+    DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request, Response, Scan,
+    ScanKind, Scanned, Span, Sum, Timestamp,
 };
 
-use crate::{Client, Cluster, Via, cluster::ARCHIVE_SCANS};
+use crate::{Client, Cluster, Via, scan_limit::ScanLimit};
 
 /// How many ranges one audit has at work at once.
 const PARALLEL_SCANS: usize = 64;
@@ -37,18 +37,17 @@ impl<C: Cluster> Client<C> {
         };
         let mut audit = Audit::new(at);
         let mut unasked = VecDeque::from(self.pieces(keys::span()).await);
-        let (mut at_once, mut scans) = (unasked.len().min(PARALLEL_SCANS), FuturesUnordered::new());
+        let (mut limit, mut scans) =
+            (ScanLimit(unasked.len().min(PARALLEL_SCANS)), FuturesUnordered::new());
         loop {
-            let is_crowded = at_once > ARCHIVE_SCANS;
+            let at_once = limit.0;
             while scans.len() < at_once
                 && let Some(piece) = unasked.pop_front()
             {
-                scans.push(async move { (piece.clone(), is_crowded, self.sum(piece, at).await) });
+                scans.push(async move { (piece.clone(), at_once, self.sum(piece, at).await) });
             }
-            let Some((piece, was_crowded, sums)) = scans.next().await else { break };
-            // It may only have waited too long behind this audit's other scans.
-            if was_crowded && matches!(sums, Err(Error::Archive(ArchiveFault::Unreachable))) {
-                at_once = ARCHIVE_SCANS;
+            let Some((piece, one_of, sums)) = scans.next().await else { break };
+            if limit.backs_off(one_of, &sums) {
                 unasked.push_back(piece);
                 continue;
             }

@@ -14,9 +14,6 @@ use crate::{Expected, Session};
 
 /// How many requests one operation keeps under way at once.
 pub(crate) const WINDOW: usize = 1024;
-/// How many scans one operation keeps under way once the archive has failed one. A node has this
-/// many threads for them, and fails a scan that waits too long for a thread.
-pub(crate) const ARCHIVE_SCANS: usize = 8;
 
 /// How a request is to be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -23,11 +23,11 @@ use tally_ledger::{
     feed::{Cursor, Window},
     keys,
 };
-use tally_types::{ArchiveFault, History, Position, Scanned, Span, Timestamp};
+use tally_types::{History, Position, Scanned, Span, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::{
-    Client, Expected, Runtime, Session, Via, cluster::ARCHIVE_SCANS, moments::refuse_before,
+    Client, Expected, Runtime, Session, Via, moments::refuse_before, scan_limit::ScanLimit,
 };
 
 /// The whole feed.
@@ -89,7 +89,7 @@ struct Scanning {
     unscanned: BTreeMap<Position, Span>,
     has_commits: bool,
     /// The most scans at once, if the budget allows as many.
-    max_scans: usize,
+    max_scans: ScanLimit,
 }
 
 impl<C: Runtime> Client<C> {
@@ -231,7 +231,7 @@ impl<C: Runtime> Feed<C> {
             let bytes = self.budget.bytes;
             let window = self.cursor().window(until, bytes);
             let unscanned = self.pieces.iter().map(|it| (it.start.clone(), it.clone())).collect();
-            let (has_commits, max_scans) = (false, usize::MAX);
+            let (has_commits, max_scans) = (false, ScanLimit(usize::MAX));
             self.unfinished =
                 Some(Box::new(Scanning { window, unscanned, has_commits, max_scans }));
         }
@@ -258,8 +258,7 @@ impl<C: Runtime> Feed<C> {
         let (mut unasked, mut scans) =
             (Vec::from_iter(unscanned.values().cloned()), FuturesUnordered::new());
         loop {
-            let at_once = self.budget.scans.clamp(1, *max_scans);
-            let is_crowded = at_once.min(unscanned.len()) > ARCHIVE_SCANS;
+            let at_once = self.budget.scans.min(unscanned.len()).clamp(1, max_scans.0);
             while scans.len() < at_once
                 && let Some(span) = unasked.pop()
             {
@@ -272,13 +271,11 @@ impl<C: Runtime> Feed<C> {
                             select(own, shared).await.factor_first().0.ok()
                         }
                     };
-                    (start, is_crowded, client.scan(span, at, kind, Via::RouteWithRetries).await)
+                    (start, at_once, client.scan(span, at, kind, Via::RouteWithRetries).await)
                 });
             }
-            let Some((start, was_crowded, scanned)) = scans.next().await else { return Ok(()) };
-            // It may only have waited too long behind this feed's other scans.
-            if was_crowded && matches!(scanned, Err(Error::Archive(ArchiveFault::Unreachable))) {
-                *max_scans = ARCHIVE_SCANS;
+            let Some((start, one_of, scanned)) = scans.next().await else { return Ok(()) };
+            if max_scans.backs_off(one_of, &scanned) {
                 unasked.extend(unscanned.get(&start).cloned());
                 continue;
             }

@@ -91,8 +91,7 @@ impl<C: Cluster> Client<C> {
             if !matches!(response, Response::Conflict) {
                 let mut receipt = self.receipt_of(&ending, response).await?;
                 let hold = ending.hold().transfer().id();
-                // The decline is recorded, so no other error would be true.
-                self.explain(hold, &mut receipt).await.or(Err(Error::OutcomeUnknown))?;
+                self.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
                 return Ok(receipt);
             }
             // The conflict answered one copy. Another may have gone unanswered, and may yet be
@@ -128,7 +127,7 @@ impl<C: Cluster> Client<C> {
         let earlier = self.named_captures(receipt.payer, hold, When::At(then), MAX_CAPTURES);
         let (earlier, last) = try_join(earlier, self.last_endings(receipt.payer, hold, then))
             .await
-            .or(Err(Error::OutcomeUnknown))?;
+            .map_err(Error::after_decline)?;
         let had_ended = last.iter().any(|(it, end)| {
             it.is_final() && end.status == Status::Committed && end.timestamp <= then
         });

@@ -61,6 +61,7 @@ mod recovery;
 mod reservations;
 mod restore;
 mod retry;
+mod scan_limit;
 mod session;
 mod statements;
 mod transaction;

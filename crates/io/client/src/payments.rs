@@ -46,8 +46,7 @@ impl<C: Cluster> Client<C> {
         let all = batch.transfers();
         let requests = (0..all.len()).map(|i| Transfer::find_request(all[i].payer(), all[i].id()));
         let found = all.iter().zip(self.cluster.call_all(requests).await);
-        // The decline is recorded, so no other error would be true.
-        found.map(|(it, found)| batch.decline(it, found.or(Err(Error::OutcomeUnknown))?)).collect()
+        found.map(|(it, found)| batch.decline(it, found.map_err(Error::after_decline)?)).collect()
     }
 
     /// Makes `transfer` a [reversal](Transfer::reversing) of a transfer that is not at hand. It has

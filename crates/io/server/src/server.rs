@@ -151,7 +151,7 @@ impl Server {
     ) -> anyhow::Result<()> {
         let inbox = Arc::new(Inbox::with_room_for(config.inbox_weight()));
         let budgets = config.budgets();
-        let sessions = Sessions::new(inbox.clone(), budgets.gateways.limit());
+        let sessions = Sessions::new(inbox.clone(), budgets.gateways.clone());
         let (frames, calls) = (self.frame_runtime.clone(), Handle::current());
         let peers = Peers::new(
             &config,

@@ -33,6 +33,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    budget::{Budget, Permit},
     connections::Connection,
     inbox::Inbox,
     overloads,
@@ -59,20 +60,14 @@ pub struct Sessions {
     inbox: Arc<Inbox>,
     open: Mutex<Map<ClientId, Arc<ReplyQueue>>>,
     next_id: AtomicU64,
-    gateways: Arc<GatewayBudget>,
-}
-
-/// The bytes of the replies that wait for all gateways together.
-struct GatewayBudget {
-    limit: usize,
-    held: AtomicUsize,
+    gateways: Arc<Budget>,
 }
 
 /// What a session's replies are charged to.
 enum Account {
     /// A routing client's connection.
     Client(Arc<Reader>),
-    Gateway(Arc<GatewayBudget>),
+    Gateway(Arc<Budget>),
 }
 
 /// A batch of replies, and the bytes that it holds.
@@ -107,9 +102,8 @@ pub struct Replies {
 }
 
 impl Sessions {
-    /// `gateway_bytes` is what may wait for all gateways together.
-    pub fn new(inbox: Arc<Inbox>, gateway_bytes: usize) -> Arc<Self> {
-        let gateways = Arc::new(GatewayBudget { limit: gateway_bytes, held: 0.into() });
+    /// `gateways` is what may wait for all gateways together.
+    pub fn new(inbox: Arc<Inbox>, gateways: Arc<Budget>) -> Arc<Self> {
         Arc::new(Self { inbox, open: Mutex::default(), next_id: AtomicU64::new(1), gateways })
     }
 
@@ -163,25 +157,14 @@ impl Sessions {
 /// Bytes that count against an [`Account`] until this is dropped.
 enum AccountCharge {
     Client { _charge: Charge },
-    Gateway(Arc<GatewayBudget>, usize),
+    Gateway { _permit: Permit },
 }
 
 impl Account {
     fn charge(&self, bytes: usize) -> AccountCharge {
         match self {
             Self::Client(reader) => AccountCharge::Client { _charge: reader.charge(bytes) },
-            Self::Gateway(all) => {
-                all.held.fetch_add(bytes, SeqCst);
-                AccountCharge::Gateway(all.clone(), bytes)
-            }
-        }
-    }
-}
-
-impl Drop for AccountCharge {
-    fn drop(&mut self) {
-        if let Self::Gateway(all, bytes) = self {
-            all.held.fetch_sub(*bytes, SeqCst);
+            Self::Gateway(all) => AccountCharge::Gateway { _permit: all.charge(bytes) },
         }
     }
 }
@@ -220,9 +203,7 @@ impl ReplyQueue {
         let backlog = self.backlog.load(SeqCst);
         let has_room = match &self.account {
             Account::Client(reader) => reader.has_room_for(bytes),
-            Account::Gateway(all) => {
-                backlog <= MIN_GATEWAY_BYTES || all.held.load(SeqCst) <= all.limit
-            }
+            Account::Gateway(all) => backlog <= MIN_GATEWAY_BYTES || all.room() > 0,
         };
         has_room && backlog <= SHED_BYTES
     }
@@ -347,7 +328,7 @@ mod tests {
 
     #[test]
     fn a_slow_reader_gets_backpressure_until_it_reads() {
-        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
+        let sessions = Sessions::new(Arc::new(Inbox::new()), Budget::new(usize::MAX));
         let (calls, mut replies) = sessions.open();
         answer(&sessions, &calls, BACKPRESSURE_BYTES / SMALL_REPLY + 1);
         let mut submit = Box::pin(calls.submit(Vec::new()));
@@ -360,7 +341,7 @@ mod tests {
 
     #[test]
     fn a_batch_that_waits_keeps_no_more_than_it_is_charged_for() {
-        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
+        let sessions = Sessions::new(Arc::new(Inbox::new()), Budget::new(usize::MAX));
         let (calls, mut replies) = sessions.open();
         answer(&sessions, &calls, 1);
         let mut roomy = Vec::with_capacity(256);
@@ -373,7 +354,7 @@ mod tests {
     #[test]
     fn every_caller_that_waits_for_room_is_woken() {
         for is_read in [true, false] {
-            let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
+            let sessions = Sessions::new(Arc::new(Inbox::new()), Budget::new(usize::MAX));
             let (calls, mut replies) = sessions.open();
             answer(&sessions, &calls, BACKPRESSURE_BYTES / SMALL_REPLY + 1);
             let mut waiters = [(); 3].map(|()| Box::pin(calls.submit(Vec::new())));
@@ -388,7 +369,7 @@ mod tests {
 
     #[test]
     fn batches_stay_small_though_each_row_lists_many_reservations() {
-        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
+        let sessions = Sessions::new(Arc::new(Inbox::new()), Budget::new(usize::MAX));
         let (calls, mut replies) = sessions.open();
         let (mut row, at) = (Row::new(Value::default(), 0, 0), Timestamp::MAX);
         let reservation = Reservation { owner: 1, since: at, until: at, amount: 1 };
@@ -403,7 +384,7 @@ mod tests {
     #[test]
     fn large_replies_are_shed_rather_than_cost_a_slow_reader_its_session() {
         const COUNT: usize = 2 * MAX_BACKLOG_BYTES / (64 << 10);
-        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
+        let sessions = Sessions::new(Arc::new(Inbox::new()), Budget::new(usize::MAX));
         let (calls, mut replies) = sessions.open();
         let (row, at) = (Row::new(Value::new(&[0; 64 << 10]), 0, 0), Timestamp::MAX);
         let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
@@ -420,7 +401,7 @@ mod tests {
     #[test]
     fn all_gateways_share_one_budget_and_one_that_keeps_up_is_served() {
         const BUDGET: usize = 32 << 20;
-        let sessions = Sessions::new(Arc::new(Inbox::new()), BUDGET);
+        let sessions = Sessions::new(Arc::new(Inbox::new()), Budget::new(BUDGET));
         let (row, at) = (Row::new(Value::new(&[0; 64 << 10]), 0, 0), Timestamp::MAX);
         let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
         let flood = vec![Reply { id: CallId(0), result }; 1024];
@@ -433,12 +414,12 @@ mod tests {
         });
         assert!(kept.iter().sum::<usize>() <= BUDGET + kept.len() * MAX_BATCH_BYTES, "{kept:?}");
         assert!(kept.iter().all(|bytes| *bytes > MIN_GATEWAY_BYTES));
-        assert_eq!(sessions.gateways.held.load(SeqCst), 0);
+        assert_eq!(sessions.gateways.held(), 0);
     }
 
     #[test]
     fn a_client_that_never_reads_loses_its_session() {
-        let sessions = Sessions::new(Arc::new(Inbox::new()), usize::MAX);
+        let sessions = Sessions::new(Arc::new(Inbox::new()), Budget::new(usize::MAX));
         let (calls, replies) = sessions.open();
         const BATCH: usize = 8 << 10;
         let batches = MAX_BACKLOG_BYTES / (BATCH * SMALL_REPLY);

@@ -8,6 +8,7 @@ use tally_sim::{Layout, Scene, SimClient, ms};
 use tally_types::{ArchiveFault, DataRequest, Failure, Request, Response, Timestamp};
 
 const RANGES: u64 = 30;
+const BUSY: Failure = Failure::Archive(ArchiveFault::Busy);
 const UNREACHABLE: Failure = Failure::Archive(ArchiveFault::Unreachable);
 
 /// Takes the number of a scan and how many others are running, and says how the scan fails.
@@ -65,7 +66,7 @@ fn scene(refusal: Refusal) -> (Scene, Client<Busy>, Vec<Timestamp>) {
 }
 
 fn beyond_eight_at_once(_: u32, running: u32) -> Option<Failure> {
-    (running >= 8).then_some(UNREACHABLE)
+    (running >= 8).then_some(BUSY)
 }
 
 /// Reads every transfer from the feed, once and in order. Returns how many calls failed.
@@ -97,7 +98,9 @@ fn a_feed_scans_fewer_ranges_at_once_if_the_archive_cannot_keep_up() {
 fn a_feed_keeps_its_finished_scans_when_another_fails() {
     // Other readers take the threads, however few scans this one sends.
     assert!(read_feed(|number, _| number.is_multiple_of(10).then_some(UNREACHABLE)) > 0);
-    assert!(read_feed(|number, _| number.is_multiple_of(10).then_some(Failure::Overloaded)) > 0);
+    read_feed(|number, _| number.is_multiple_of(10).then_some(Failure::Overloaded));
+    // It takes a long run of refusals to bring a feed down to one scan at a time, and to fail that.
+    assert!(read_feed(|number, _| (20..70).contains(&number).then_some(Failure::Overloaded)) > 0);
 }
 
 #[test]
@@ -123,9 +126,16 @@ fn a_feed_and_an_audit_still_report_an_archive_that_is_down() {
 
 /// Other readers have half of the threads.
 #[test]
-#[should_panic(expected = "a busy archive was called unreachable")]
-fn known_issue_186_an_archive_that_is_only_busy_is_not_blamed() {
-    let (mut scene, client, paid) = scene(|_, running| (running >= 4).then_some(UNREACHABLE));
+fn an_audit_finishes_beside_other_readers_of_the_archive() {
+    let (mut scene, client, paid) = scene(|_, running| (running >= 4).then_some(BUSY));
+    let at = Some(paid[3]);
+    let expected = scene.ask(async move |client| client.raw.audit(at).await);
+    assert_eq!(scene.finish(async move { client.audit(at).await }), Ok(expected));
+}
+
+#[test]
+fn an_archive_that_is_only_busy_is_not_blamed() {
+    let (mut scene, client, paid) = scene(|_, _| Some(BUSY));
     let audit = scene.finish(async move { client.audit(Some(paid[3])).await });
-    assert!(!matches!(audit, Err(Error::Archive(_))), "a busy archive was called unreachable");
+    assert_eq!(audit, Err(Error::Overloaded));
 }

@@ -140,7 +140,9 @@ pub fn terms(code: Currency, allow_negative: bool) -> check::Terms {
 /// Whether a write that failed with `error` may have taken effect.
 pub fn failure(error: &Error) -> Failure {
     match error {
-        Error::OutcomeUnknown | Error::Unintelligible => Failure::Unknown,
+        Error::OutcomeUnknown | Error::ReasonArchived(_) | Error::Unintelligible => {
+            Failure::Unknown
+        }
         Error::IdConflict(_) => Failure::Conflict,
         Error::Invalid(_)
         | Error::Denied(_)

@@ -51,11 +51,11 @@ impl Cluster for PartlyArchived {
 }
 
 #[test]
-#[should_panic(expected = "the error does not name the archive")]
-fn known_issue_185_a_retry_that_needs_a_damaged_file_says_so() {
+fn a_retry_that_needs_a_damaged_file_says_so() {
     let batch = AtomicBatch::new(vec![pay("first"), pay("second")]).unwrap();
     let declined = record(batch.request(), Outcome::Refused { op: 0, why: Refusal::BelowMinimum });
     let client = Client::over(PartlyArchived(Records(vec![declined])));
     let error = block_on(client.transfer_atomically(&batch)).unwrap_err();
     assert!(error.to_string().contains("archive"), "the error does not name the archive");
+    assert_eq!(error.code(), "outcome_unknown");
 }

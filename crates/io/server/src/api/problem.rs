@@ -97,7 +97,9 @@ impl From<Error> for Problem {
             Error::Unavailable | Error::ClockUncertain | Error::Archive(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, None)
             }
-            Error::OutcomeUnknown | Error::Unintelligible => (StatusCode::GATEWAY_TIMEOUT, None),
+            Error::OutcomeUnknown | Error::ReasonArchived(_) | Error::Unintelligible => {
+                (StatusCode::GATEWAY_TIMEOUT, None)
+            }
         };
         Self { field, ..Self::new(status, error.code(), &error) }
     }

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -11,19 +11,23 @@ use std::{
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tally_archive::{Bucket, ParquetArchive};
 use tally_storage::{Answer, Archive, Engine, Query, Urgency};
-use tally_types::ArchiveFault;
+use tally_types::{ArchiveFault, Overload};
 
 use super::workers::{answer_all, lower_priority};
-use crate::{Config, data_dir::DataDir, inbox::Inbox, process, store::Store, transit::Transit};
+use crate::{
+    Config, data_dir::DataDir, inbox::Inbox, overloads, process, store::Store, transit::Transit,
+};
 
-/// A scan can take minutes, so the look-ups that retries wait for have threads of their own.
-const LOOK_UP_THREADS: usize = 8;
-const READ_THREADS: usize = 8;
+/// A scan can take minutes, so the look-ups that retries wait for have threads of their own, and so do reads
+/// of one row. Those threads mostly wait for the store.
+const LOOK_UP_THREADS: usize = 16;
+const ROW_THREADS: usize = 48;
+const SCAN_THREADS: usize = 8;
 /// So does work on whole files, which takes seconds: two uploads, a scrub, and peers' files.
 const UPLOAD_THREADS: usize = 4;
 const MAX_QUEUED: usize = 16_384;
-/// A read that has waited this long for a thread fails. Its caller is about to give up.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read that has waited this long for a thread fails, well before its caller would send another copy.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause after a failure to list the files that the cluster inherits.
 const LISTING_PAUSE: Duration = Duration::from_secs(5);
 
@@ -31,12 +35,14 @@ const LISTING_PAUSE: Duration = Duration::from_secs(5);
 pub static READS: AtomicU64 = AtomicU64::new(0);
 /// Those that it failed.
 pub static FAILED_READS: AtomicU64 = AtomicU64::new(0);
+/// Whether the latest read that ran could not reach the store.
+static IS_UNREACHABLE: AtomicBool = AtomicBool::new(false);
 
 type Queued = (u64, Query, Instant);
 
-/// The queues of look-ups, of other reads and of uploads, if the node has an archive.
+/// The queues of look-ups, of reads of one row, of scans and of uploads, if the node has an archive.
 #[derive(Clone)]
-pub struct ArchiveQueues(Option<[Sender<Queued>; 3]>);
+pub struct ArchiveQueues(Option<[Sender<Queued>; 4]>);
 
 impl ArchiveQueues {
     pub fn start(
@@ -56,8 +62,12 @@ impl ArchiveQueues {
         ));
         let archive: Arc<dyn Archive> =
             Arc::new(ParquetArchive::new(bucket, &config.cluster, cache_bytes, handle));
-        let pools =
-            [("archive", LOOK_UP_THREADS), ("archive", READ_THREADS), ("upload", UPLOAD_THREADS)];
+        let pools = [
+            ("archive", LOOK_UP_THREADS),
+            ("archive", ROW_THREADS),
+            ("archive", SCAN_THREADS),
+            ("upload", UPLOAD_THREADS),
+        ];
         Self(Some(pools.map(|(name, threads)| {
             let (sender, queue) = bounded(MAX_QUEUED);
             for queue in vec![queue; threads] {
@@ -76,21 +86,28 @@ impl ArchiveQueues {
     pub fn submit(&self, number: u64, query: Query) -> Option<Answer> {
         let is_read = is_read(&query);
         READS.fetch_add(is_read.into(), Relaxed);
-        let fault = match &self.0 {
-            None => ArchiveFault::Unconfigured,
-            Some([look_ups, reads, uploads]) => {
-                let queue = match query.urgency() {
-                    Urgency::LookUp => look_ups,
-                    _ if is_read => reads,
-                    _ => uploads,
-                };
-                queue.try_send((number, query, Instant::now())).err()?;
-                ArchiveFault::Unreachable
-            }
+        let Some([look_ups, rows, scans, uploads]) = &self.0 else {
+            FAILED_READS.fetch_add(is_read.into(), Relaxed);
+            return Some(Answer::ArchiveFailed(ArchiveFault::Unconfigured));
         };
-        FAILED_READS.fetch_add(is_read.into(), Relaxed);
-        Some(Answer::ArchiveFailed(fault))
+        let queue = match query.urgency() {
+            Urgency::LookUp => look_ups,
+            Urgency::Past => rows,
+            _ if is_read => scans,
+            _ => uploads,
+        };
+        queue.try_send((number, query, Instant::now())).err().map(|_| refuse())
     }
+}
+
+/// The answer to a query for which there was no thread. It blames the store only if that holds the threads up.
+fn refuse() -> Answer {
+    if IS_UNREACHABLE.load(Relaxed) {
+        FAILED_READS.fetch_add(1, Relaxed);
+        return Answer::ArchiveFailed(ArchiveFault::Unreachable);
+    }
+    overloads::count(Overload::ArchiveReads);
+    Answer::ArchiveFailed(ArchiveFault::Busy)
 }
 
 fn is_read(query: &Query) -> bool {
@@ -107,13 +124,16 @@ fn work(
     lower_priority();
     for (number, query, since) in queue {
         let run = |query: &Query| {
-            let answer = if is_read(query) && since.elapsed() > QUEUE_TIMEOUT {
-                Answer::ArchiveFailed(ArchiveFault::Unreachable)
-            } else {
-                store.answer_or_stop(store.engine().query_archive(query, archive), inbox)
-            };
-            if is_read(query) && matches!(answer, Answer::ArchiveFailed(_)) {
-                FAILED_READS.fetch_add(1, Relaxed);
+            if is_read(query) && since.elapsed() > QUEUE_TIMEOUT {
+                return refuse();
+            }
+            let answer = store.answer_or_stop(store.engine().query_archive(query, archive), inbox);
+            if is_read(query) {
+                IS_UNREACHABLE.store(
+                    matches!(answer, Answer::ArchiveFailed(ArchiveFault::Unreachable)),
+                    Relaxed,
+                );
+                FAILED_READS.fetch_add(matches!(answer, Answer::ArchiveFailed(_)).into(), Relaxed);
             }
             answer
         };

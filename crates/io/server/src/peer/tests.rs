@@ -37,7 +37,7 @@ impl TestNode {
             ..Config::default()
         };
         let inbox = Arc::new(Inbox::new());
-        let sessions = Sessions::new(inbox.clone(), usize::MAX);
+        let sessions = Sessions::new(inbox.clone(), crate::budget::Budget::new(usize::MAX));
         let peers =
             Peers::new(&config, identity, inbox, sessions, Handle::current(), Handle::current());
         tokio::spawn(peers.clone().listen(listener));
