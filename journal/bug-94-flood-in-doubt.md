@@ -47,8 +47,20 @@ is the only true answer. No fix can remove that case. A node's log falls over a 
 The rest is not known to be beyond a fix: the doubt of commits whose own leaseholder lives, and that of splits and lease transfers. In every case the answer is true, as
 [promise 5](../docs/promises.md) defines it. Reads still have no bulkhead.
 
+## Placement's part
+
 On five real nodes whose disks took 150 ms a write, with no other fault, three floods from six payers left 319 to 1,319 transfers in doubt. Placement split and moved the busy ranges one after another,
 for about 1.5 s each. With placement held off, or at 100 ms, none was in doubt. The machine was overloaded throughout.
+
+A node now [counts as overloaded](bug-195-overload-feeds-itself.md) while calls wait and its log takes over 60 ms to sync, and [a hot payer's range](hot-payers.md) stays whole. These are three runs of each build of
+`benchmarks/flood.py 24 4000 150`, changed to have six payers. The two ran side by side on 16 cores of a shared machine, and the later one also has one round of syncs where the earlier has two.
+
+| | Committed, thousands | `outcome_unknown` | `unavailable` |
+|---|---|---|---|
+| f52805e6 | 140, 111, 105 | 2,262; 2,327; 1,131 | 1,117; 722; 2,259 |
+| With both rules | 200, 199, 213 | None | None |
+
+`a_slow_log_overloads_a_node_once_commits_have_to_wait` tests the first rule.
 
 ## Tried and failed
 
