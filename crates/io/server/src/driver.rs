@@ -39,12 +39,6 @@ use crate::{
 /// machine is suspended.
 const MAX_SLEEP: Duration = Duration::from_millis(100);
 
-/// Once turns take this long on average, the thread pads each turn to [`MIN_TURN`], so that inputs
-/// gather into larger batches. Every turn wakes several threads and sends several packets, however
-/// little it did. The node's own [`Output::gather_until`] does not cover a load of reads alone.
-const BUSY_TURN: Duration = Duration::from_micros(25);
-const MIN_TURN: Duration = Duration::from_micros(250);
-
 /// By this long after a node has stopped, no leader is left that relies on its promises.
 const LEASES_EXPIRE: Duration = Duration::from_secs(3);
 /// How long a node whose store is suspect waits to hear that its ranges can spare it.
@@ -257,7 +251,7 @@ impl Driver {
         let workers = Workers::start(store, boot_token, inbox, transit.clone(), &self.config);
         let mut _paced;
         let mut batch = Batch::default();
-        let (mut sleep, mut average_turn) = (Duration::ZERO, Duration::ZERO);
+        let mut sleep = Duration::ZERO;
         let mut offset_noted_at = Uptime::ZERO;
         let (mut steps_reported, mut quarantined) = (0, false);
         loop {
@@ -324,9 +318,7 @@ impl Driver {
             }
             let worked = tally_clock::uptime() - began;
             node.note_turn(worked);
-            average_turn = (average_turn * 15 + worked) / 16;
-            let min_turn = if average_turn > BUSY_TURN { MIN_TURN } else { Duration::ZERO };
-            thread::sleep(gather_until.max(began + min_turn) - (began + worked));
+            thread::sleep(gather_until - (began + worked));
             sleep = (wake_at - tally_clock::uptime()).min(MAX_SLEEP);
         }
     }

@@ -190,6 +190,14 @@ impl Links {
         self.neighbours.iter().filter(move |(node, it)| is_detoured(**node, it)).map(|it| *it.0)
     }
 
+    /// Whether a link is broken between two nodes that are up, so that frames go round it.
+    pub fn has_detours(&self) -> bool {
+        let is_up = |node: NodeId| {
+            node == self.me || self.neighbours.contains_key(&node) && self.is_up(node)
+        };
+        self.broken.keys().any(|(from, _)| is_up(*from))
+    }
+
     fn next_hop(&self, to: NodeId) -> Option<NodeId> {
         self.neighbours.get(&to)?.next_hop
     }

@@ -12,9 +12,8 @@ use tally_range::{RangeEffect, Replica, TenureId, timing};
 use tally_storage::{Inquiry, Query};
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
-    Call, DataRequest, Failure, Forward, History, Interval, NodeId, Overload, Position,
-    ProtocolRequest, RangeId, RangeRequest, Rejection, Reply, Request, Response, Timestamp, Uptime,
-    When,
+    Call, DataRequest, Failure, Forward, History, Interval, NodeId, Overload, Position, RangeId,
+    RangeRequest, Rejection, Reply, Request, Response, Timestamp, Uptime, When,
     limits::MAX_READ_AHEAD,
     testhooks::{Bug, planted},
 };
@@ -141,11 +140,6 @@ impl Node {
             );
             self.counters.reads += u64::from(is_read);
             self.counters.commits += u64::from(matches!(data, DataRequest::Commit(_)));
-        }
-        if let Request::Data(DataRequest::Commit(_))
-        | Request::Protocol(ProtocolRequest::Prepare { .. }) = request
-        {
-            self.cadence.note_write();
         }
         self.dispatch(caller, request, self.host.uptime);
     }
@@ -463,7 +457,6 @@ impl Node {
                 self.queries.ask(Query::Garbage { span, horizon, max_bytes }, job)
             }
             Effect::Timed(times) => {
-                self.cadence.note_commit(self.host.uptime - times.arrived);
                 self.stopwatch.durable(times, self.host.uptime, self.monitor.believed())
             }
         }

@@ -86,7 +86,8 @@ impl Node {
     pub(super) fn heartbeat(&mut self) {
         let now = self.host.uptime;
         self.log.decay_sync_time();
-        self.cadence.review();
+        let calls = self.counters.reads + self.counters.commits;
+        self.cadence.review(calls, self.links.has_detours());
         self.review_recovery();
         self.review_mark();
         self.gather_voters();

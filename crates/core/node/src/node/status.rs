@@ -185,7 +185,6 @@ impl Node {
 
     /// Notes how long one of the driver's turns took, for the metrics.
     pub fn note_turn(&mut self, took: Duration) {
-        self.cadence.note_turn(took);
         self.stopwatch.timings.turns.add(took, 1);
     }
 

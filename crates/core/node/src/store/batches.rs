@@ -86,8 +86,7 @@ impl LogQueue {
             return None;
         }
         (self.is_urgent, self.held_until) = (false, None);
-        let appends = writes.iter().filter(|(_, write)| matches!(write, LogWrite::Append(_)));
-        cadence.note_entries(appends.count());
+        writes.iter().for_each(|(_, write)| cadence.note_logged(write));
         self.batches.push_back((*number, now, std::mem::take(&mut self.waiting)));
         Some(filling.cut())
     }
