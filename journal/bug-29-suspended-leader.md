@@ -21,6 +21,7 @@ An answer also carries the voter's clock, and does not count if that proves the 
 which was too short for an election. Reads at a given timestamp need no round, and a look-up that finds nothing already waited for a log entry.
 
 The checks are messages of their own. Heartbeats would also have renewed every lease, and moved every election timer, at each read.
+They were made for each range at first, and are now [one for each pair of nodes](leader-checks.md).
 
 ## Test
 

@@ -27,8 +27,8 @@
 //!   Nichols and Jacobson, [Controlling Queue Delay][codel], 2012. It takes only the work that
 //!   it can finish soon, and gives each account a bulkhead.
 //! - **Group commit** (`store/proposals.rs`), across ranges as well as transactions. A busy node
-//!   works in time slots that all nodes share, and spends on them the time that commit wait would
-//!   waste (`cadence.rs`).
+//!   lets work gather until it fills a batch, or until the end of a time slot that all nodes share.
+//!   That spends the time which commit wait would waste (`cadence.rs`).
 //! - **Actors** (`executor.rs`): inputs are queued at their tenures, and each queue is run as an
 //!   independent batch. The driver's [`Executor`] may do that on other threads, while the node goes on.
 //! - **Recovery by nonce** (`rejoin.rs`), for a node that may have lost its disk: Liskov and
@@ -62,6 +62,9 @@
 //! | This | Waits until | Where |
 //! |---|---|---|
 //! | A vote or an acknowledgement | Its log batch is synced | `group`, in `tally_range` |
+//! | Entries, to be sent | The block of their timestamps is synced | `node::timestamps` |
+//! | A strong read | A quorum has answered a later check | `leader_checks`, in `tally_range` |
+//! | A read's answer | A ceiling above it is applied | `leader::ceiling`, in `tally_range` |
 //! | An effect of a transaction | Its entry is applied | `deferred`, in `tally_range` |
 //! | Anything else in the node | The last replica's events are handled | `Node::with` |
 //! | Any use of a tenure | Its batch has run, or is cancelled | `leader::batch`, in `tally_range` |
