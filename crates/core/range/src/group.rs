@@ -181,9 +181,7 @@ impl Group {
         match message.msg_type {
             MessageType::MsgAppend | MessageType::MsgTimeoutNow if !self.trust.is_vouched() => {}
             MessageType::MsgAppend => {
-                if let Some(append) =
-                    self.early_appends.pass(message, self.last_index(), host.uptime)
-                {
+                if let Some(append) = self.early_appends.pass(message, self.last_index(), host) {
                     self.step(append, host);
                     self.step_early_appends(host);
                 }
