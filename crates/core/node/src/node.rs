@@ -18,6 +18,7 @@ mod prefetch;
 mod relay;
 mod route_lookup;
 mod status;
+mod strong_reads;
 mod timestamps;
 
 use std::{mem, sync::Arc, time::Duration};

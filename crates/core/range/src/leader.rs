@@ -27,7 +27,7 @@ use tally_types::{
 };
 
 pub(crate) use self::planner::{AdminGoal, AdminRequest, MAX_CAUGHT_UP_LAG};
-pub(crate) use self::read_index::HeldRead;
+pub(crate) use self::read_index::HeldReads;
 pub use self::{
     batch::{Batch, RunningTenure},
     merge::MergeFailure,
@@ -141,6 +141,7 @@ impl Leader {
     }
 
     /// Proof that the leader may act now: the clock is usable, and its reading is inside the lease.
+    #[inline]
     fn lease_guard<'a>(
         range: RangeId,
         lease: &Lease,
@@ -167,6 +168,7 @@ impl Leader {
     }
 
     /// The clock's present reading, if a tenure is running and the lease covers that reading.
+    #[inline]
     pub fn leased_clock(&self, host: &mut Host) -> Option<Interval> {
         self.tenure()?;
         Some(Self::lease_guard(self.range, &self.lease, host)?.clock)

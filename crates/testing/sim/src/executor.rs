@@ -22,11 +22,18 @@ struct Batches {
     records: Arc<dyn RecordFilter>,
     waiting: Vec<Batch>,
     done: Vec<Batch>,
+    /// Batches are run at once, but none is given back.
+    is_keeping: bool,
 }
 
 impl Shuffled {
     pub fn new(rng: Rng, records: Arc<dyn RecordFilter>) -> Self {
-        Self(Arc::new(Mutex::new(Batches { rng, records, waiting: Vec::new(), done: Vec::new() })))
+        let (waiting, done, is_keeping) = Default::default();
+        Self(Arc::new(Mutex::new(Batches { rng, records, waiting, done, is_keeping })))
+    }
+
+    pub fn keep_batches(&self, is_keeping: bool) {
+        self.0.lock().is_keeping = is_keeping;
     }
 
     /// Whether the node has yet to take a batch back.
@@ -67,6 +74,10 @@ impl Executor for Shuffled {
 
     fn next_finished(&mut self, _: Uptime) -> Option<Batch> {
         let batches = &mut *self.0.lock();
+        if batches.is_keeping {
+            (0..batches.waiting.len()).for_each(|_| batches.run(0));
+            return None;
+        }
         while batches.len() > 0 {
             if batches.rng.chance(LATE) {
                 reached("node went on without a batch");

@@ -19,6 +19,7 @@ mod holds;
 mod identities;
 mod lanes;
 mod late_rescue;
+mod lent_tenures;
 mod lying_clocks;
 mod merges;
 mod old_directory;

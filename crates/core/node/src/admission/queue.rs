@@ -115,18 +115,31 @@ impl AdmissionQueue {
     pub fn offer(&mut self, now: Uptime, applicant: Applicant) -> Option<Applicant> {
         let applicant = self.bulkheads.enter(now, applicant, &mut self.refusals)?;
         let class = Class::of(&applicant);
-        // Arrivals leave half the turn to any other lanes' backlog.
-        let share = if self.is_ready() { self.turn_limit() / 2 } else { self.turn_limit() };
-        let lane = &mut self.lanes[class as usize];
-        if lane.is_empty()
-            && !self.backpressure.holds_back(class)
-            && self.taken.iter().sum::<usize>() < share
-        {
-            self.taken[class as usize] += applicant.weight;
+        if self.admit(class, applicant.weight) {
             return Some(applicant);
         }
-        lane.push(now, applicant, &mut self.refusals);
+        self.lanes[class as usize].push(now, applicant, &mut self.refusals);
         None
+    }
+
+    /// Admits a read of one row if [`Self::offer`] would. Otherwise it must be offered.
+    #[inline]
+    pub fn admit_read(&mut self) -> bool {
+        self.admit(Class::Read, 1)
+    }
+
+    /// Takes room in this turn for a call that has just arrived, unless that call must wait.
+    #[inline]
+    fn admit(&mut self, class: Class, weight: usize) -> bool {
+        // Arrivals leave half the turn to any other lanes' backlog.
+        let share = if self.is_ready() { self.turn_limit() / 2 } else { self.turn_limit() };
+        let has_room = self.lanes[class as usize].is_empty()
+            && !self.backpressure.holds_back(class)
+            && self.taken.iter().sum::<usize>() < share;
+        if has_room {
+            self.taken[class as usize] += weight;
+        }
+        has_room
     }
 
     /// Takes a call that has already had its turn at a relay, and gives it back unless it must wait

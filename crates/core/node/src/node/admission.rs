@@ -66,9 +66,13 @@ impl Node {
                 node.prefetch_calls(calls);
             }
         };
-        let mut served = 0;
-        self.take_in_groups(&mut calls, prefetch, |node, call| {
-            let applicant = Applicant::new(Origin::Client(client.0), call, at);
+        let (origin, mut served) = (Origin::Client(client.0), 0);
+        self.take_in_groups(&mut calls, prefetch, |node, mut call| {
+            if node.take_strong_read(origin, &mut call) {
+                served += 1;
+                return;
+            }
+            let applicant = Applicant::new(origin, call, at);
             if let Some(admitted) = node.admission.queue.offer(now, applicant) {
                 node.take_call(admitted.origin, admitted.call);
                 served += 1;

@@ -142,6 +142,11 @@ impl RunningTenure {
         self.gauge(Tenure::lock_bytes, |gauges| gauges.lock_bytes)
     }
 
+    /// How many inputs wait for it to come home.
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// Whether it may have done work that is not yet in the log.
     pub fn has_redo(&self) -> bool {
         self.gauge(Tenure::has_redo, |_| true)
@@ -249,10 +254,20 @@ impl Leader {
         }
     }
 
+    /// Queues all of `inputs`, and leaves that list empty.
+    pub fn enqueue_all(&mut self, inputs: &mut Vec<TenureInput>, host: &mut Host) {
+        let Phase::Serving(id, running) = &mut self.phase else { panic!("no tenure is running") };
+        match &mut running.whereabouts {
+            Whereabouts::Home(tenure) => tenure.enqueue_all(inputs),
+            Whereabouts::Lent(..) => running.waiting.append(inputs),
+        }
+        host.out.runnable.push(id.range);
+    }
+
     /// Lends the tenure out, if it has inputs and may act. A suspended tenure keeps its answers, but
     /// its calls are sent to wait at the replica, like any other calls that find no leaseholder.
     pub fn begin_batch(&mut self, ctx: &mut LeaderContext) -> Option<Batch> {
-        if self.tenure()?.1.waiting.len() >= MAX_WAITING_INPUTS {
+        if self.tenure()?.1.waiting() >= MAX_WAITING_INPUTS {
             reached("node waits for a tenure");
             self.take_back(ctx);
         }

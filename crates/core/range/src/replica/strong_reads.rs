@@ -1,13 +1,17 @@
 //! Strong reads: those of the present, which must see every commit that was acknowledged before
 //! they arrived. `leader_checks.rs` says why they wait for a quorum.
 
-use tally_txn::{Caller, TenureInput};
-use tally_types::{NodeId, Overload, Rejection, Request, Response, testhooks::reached};
+use std::mem;
+
+use tally_txn::Caller;
+use tally_types::{
+    DataRequest, Key, NodeId, Overload, Rejection, Request, Response, When, testhooks::reached,
+};
 
 use super::{Replica, serve::MAX_QUEUED};
 use crate::{
     Host,
-    leader::HeldRead,
+    leader::HeldReads,
     quorum::{self, Electorate, VoteTrust},
     timing::MAX_LEASE_DURATION,
 };
@@ -28,8 +32,27 @@ impl Replica {
         if leader.read_index.held() >= MAX_QUEUED {
             return self.reply(caller, Err(Rejection::Overloaded(Overload::RangeWaiters)), host);
         }
-        let (since, round) = (host.uptime, host.checks.next_round());
-        leader.read_index.hold(HeldRead { caller, request, since, round });
+        let (round, now) = (host.checks.next_round(), host.uptime);
+        match request {
+            Request::Data(read) => leader.read_index.hold_row(caller, read, round, now),
+            request => leader.read_index.hold_clock(caller, request, round, now),
+        }
+    }
+
+    /// A short cut through [`Self::serve_data`] for a strong read of one row. Takes `key` and returns
+    /// true, unless the read might have to be refused or sent elsewhere. It leaves no events.
+    #[inline]
+    pub fn try_strong_read(&mut self, caller: Caller, key: &mut Key, host: &mut Host) -> bool {
+        let Some(leader) = &mut self.leader else { return false };
+        let is_open = !self.state.contents.is_shut() && !self.state.descriptor.is_unverified();
+        let has_room = !leader.congested && leader.read_index.held() < MAX_QUEUED;
+        if !is_open || !has_room || leader.leased_clock(host).is_none() {
+            return false;
+        }
+        let read = DataRequest::Read { key: mem::take(key), when: When::Now };
+        leader.traffic.note(&read, &self.state.descriptor.span, &mut host.rng);
+        leader.read_index.hold_row(caller, read, host.checks.next_round(), host.uptime);
+        true
     }
 
     /// Serves the reads that may now go on, and asks for the leader checks that the others need.
@@ -54,19 +77,21 @@ impl Replica {
         }
         // What earlier tenures acknowledged is at or below the floor.
         while floor <= clock.latest
-            && let Some(HeldRead { caller, request, .. }) =
+            && let Some(HeldReads { mut rows, clocks, .. }) =
                 leader.read_index.pop_confirmed(confirmed)
         {
-            match request {
-                Request::Data(read) => leader.enqueue(TenureInput::Data(caller, read), host),
-                _ => host.out.reply(range, caller, Ok(Response::Clock(clock))),
+            leader.enqueue_all(&mut rows, host);
+            leader.read_index.recycle(rows);
+            for (caller, _) in clocks {
+                host.out.reply(range, caller, Ok(Response::Clock(clock)));
             }
         }
-        while let Some(read) = leader.read_index.pop_expired(MAX_LEASE_DURATION, host.uptime) {
+        while let Some(reads) = leader.read_index.pop_expired(MAX_LEASE_DURATION, host.uptime) {
             reached("strong read timed out");
-            host.out.reply(range, read.caller, Err(Rejection::Unavailable));
+            for (caller, _) in reads.into_calls() {
+                host.out.reply(range, caller, Err(Rejection::Unavailable));
+            }
         }
-        leader.read_index.trim();
         if let Some(round) = leader.read_index.last_awaited().filter(|round| *round > confirmed) {
             host.checks.wait(&self.state.descriptor, round, host.uptime);
         }

@@ -41,7 +41,7 @@ impl Tenure {
 
     /// Keeps all of `inputs`, and leaves that list empty.
     pub fn enqueue_all(&mut self, inputs: &mut Vec<TenureInput>) {
-        if self.inputs.is_empty() && !inputs.is_empty() {
+        if self.inputs.is_empty() && self.inputs.capacity() < inputs.len() {
             mem::swap(&mut self.inputs, inputs);
         }
         self.inputs.append(inputs);
