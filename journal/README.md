@@ -60,6 +60,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [one-round-of-syncs.md](one-round-of-syncs.md): telling a torn write from damage, with no second round
 - [one-thread.md](one-thread.md): getting more from the node's thread
 - [tenure-threads.md](tenure-threads.md): sharing a node's work among threads, rather than running two nodes in each zone
+- [lent-tenures.md](lent-tenures.md): letting the loop go on while those threads work, and a short way for strong reads
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
 - [the-way-in.md](the-way-in.md): a streaming call for any language, and cheaper reads over HTTP
 - [client-libraries.md](client-libraries.md): four thin libraries over that call, and one list of scenarios

@@ -3,7 +3,7 @@
 **Decision.** Keep one node, with one loop, one log and one engine. Queue each input at its tenure, and in each turn run the tenures' queues as independent
 batches, on up to three more threads.
 
-**Status.** In use.
+**Status.** The batches are in use. [lent-tenures.md](lent-tenures.md) has replaced the join.
 
 **Prior art.** Fork-join with work stealing (Blumofe and Leiserson, "Scheduling Multithreaded Computations by Work Stealing", 1999). Partitioned
 single-threaded execution, as in H-Store, with the range as the partition.
