@@ -37,6 +37,8 @@ const RECOVERY_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_WAITING: usize = 8192;
 /// One commit in this many is timed. The number is prime, so as not to fall in step with batches.
 const TIMED_EVERY: u64 = 17;
+/// So are this many at the start of each second, so that at a light load the log tells of any that is slow.
+const ALSO_TIMED_PER_SECOND: u64 = 100;
 
 /// The rest of the tenure, as the coordinator uses it.
 pub(crate) struct CoordinatorContext<'a, 'b> {
@@ -120,6 +122,8 @@ pub(crate) struct Coordinator {
     recent: SlabMap<Key, (Record, u64)>,
     recent_order: VecDeque<(u64, SlabHandle)>,
     recorded: u64,
+    /// When the latest second with any outcome began, and how many had been recorded by then.
+    second: (Uptime, u64),
 }
 
 /// The look-ups of one id, for prefetching.
@@ -396,11 +400,16 @@ impl Coordinator {
         // is certain only once the record is.
         let certain_at =
             if record.outcome == Outcome::Committed { round.staged_in() } else { None };
-        if self.recorded.is_multiple_of(TIMED_EVERY)
+        let now = context.guard.uptime;
+        if now >= self.second.0 + Duration::from_secs(1) {
+            self.second = (now, self.recorded);
+        }
+        let is_sample = self.recorded.is_multiple_of(TIMED_EVERY);
+        if (is_sample || self.recorded - self.second.1 < ALSO_TIMED_PER_SECOND)
             && !round.is_recovery()
             && let Some(first) = waiting.first()
         {
-            let times = round.times(first.since, timestamp, context.guard.uptime);
+            let times = round.times(first.since, timestamp, now, is_sample);
             context.out.effects.push((certain_at.unwrap_or(recorded_in), Effect::Timed(times)));
         }
         self.recorded += 1;

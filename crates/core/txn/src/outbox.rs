@@ -138,8 +138,12 @@ pub struct HistoricalScan {
 }
 
 /// When a commit passed each point on its way to an outcome.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct CommitTimes {
+    /// The transaction's id.
+    pub id: Key,
+    /// Whether it is one of the evenly spaced commits that histograms count.
+    pub is_sample: bool,
     /// The coordinator took the request.
     pub arrived: Uptime,
     /// Its id was found to have no record.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
+use crate::{Key, Timestamp};
 
 /// A part of a commit's time at its leaseholder. Each begins where the one before ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +30,25 @@ impl Stage {
     /// What metrics call it.
     pub fn name(self) -> &'static str {
         ["queue", "lookup", "locks", "replication", "commit_wait"][self as usize]
+    }
+}
+
+/// How long one commit took at its leaseholder, in each [`Stage`] after the queue.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the stages have the comments")]
+pub struct TimedCommit {
+    /// The transaction's id.
+    pub id: Key,
+    pub lookup: Duration,
+    pub locks: Duration,
+    pub replication: Duration,
+    pub commit_wait: Duration,
+}
+
+impl TimedCommit {
+    /// The sum of its stages.
+    pub fn total(&self) -> Duration {
+        self.lookup + self.locks + self.replication + self.commit_wait
     }
 }
 

@@ -38,7 +38,7 @@ use crate::{
     proto::Problem,
     request_context::within_clients,
     slots::{Slot, Slots},
-    slow_log::SlowRequests,
+    slow_log::{self, SlowRequests},
 };
 
 /// Audits and operators' orders get this many times the usual timeout.
@@ -77,6 +77,7 @@ impl Api {
         metrics: Metrics,
         stop: CancellationToken,
     ) -> Self {
+        tokio::spawn(slow_log::log_commits(health.inbox.clone(), config.slow_commit));
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
         gateway.wait_for(start_backfill(for_feeds));

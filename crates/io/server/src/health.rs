@@ -24,7 +24,7 @@ pub struct Health {
     seeds: Vec<NodeId>,
     peers: Arc<Peers>,
     clock: Clock,
-    inbox: Arc<Inbox>,
+    pub inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
     authorizer: Authorizer,
     epsilon_limit: Duration,

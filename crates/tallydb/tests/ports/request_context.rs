@@ -52,6 +52,13 @@ fn a_slow_transfer_is_logged_with_its_request_and_its_stages() {
     };
     let request = line("slow request");
     assert!(request.contains(&format!(r#"request_id="mine" traceparent="{traceparent}""#)));
+    let commit = line("slow commit");
+    let ms = |stage: &str| -> f64 {
+        let (_, rest) = commit.split_once(&format!(" {stage}_ms=")).unwrap();
+        rest.split(' ').next().unwrap().parse().unwrap()
+    };
+    let stages: f64 = ["lookup", "locks", "replication", "commit_wait"].map(ms).iter().sum();
+    assert!(ms("total") > 250.0 && (ms("total") - stages).abs() < 0.01, "{commit}");
 }
 
 /// A gRPC library would give up by itself, and so hide what the node does.

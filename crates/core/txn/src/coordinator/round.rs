@@ -448,8 +448,16 @@ impl Round {
     }
 
     /// The timings of a commit that has just got its outcome.
-    pub fn times(&self, arrived: Uptime, timestamp: Timestamp, now: Uptime) -> CommitTimes {
-        CommitTimes { arrived, looked_up: self.began, locked: self.locked.min(now), timestamp }
+    pub fn times(
+        &self,
+        arrived: Uptime,
+        timestamp: Timestamp,
+        now: Uptime,
+        is_sample: bool,
+    ) -> CommitTimes {
+        let (id, looked_up, locked) =
+            (self.transaction().id.clone(), self.began, self.locked.min(now));
+        CommitTimes { id, is_sample, arrived, looked_up, locked, timestamp }
     }
 
     /// The tenure is ending. A successor finishes an attempt that has a staging record, but knows
