@@ -16,6 +16,7 @@ mod metadata;
 mod mirror;
 mod salvage;
 mod space;
+mod spare;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -51,6 +52,9 @@ const KEY: &[u8] = b"o";
 /// raft-engine copies even a long log forward once it has been in the way of ten purges. Spacing
 /// them this far apart lets a range keep about 40 files' worth for a lagging replica first.
 const FILES_PER_PURGE: u64 = 4;
+/// Transfers are packed already, and LZ4 at its usual pace saves only a tenth of them. At this one it
+/// skips over them, and still shrinks large values that repeat themselves.
+const LZ4_ACCELERATION: usize = 128;
 
 /// How many logs raft-engine is recovering, which it does on threads of its own.
 static RECOVERING: AtomicUsize = AtomicUsize::new(0);
@@ -206,6 +210,7 @@ impl Store {
             recovery_mode: RecoveryMode::TolerateTailCorruption,
             target_file_size: ReadableSize(options.file_bytes),
             purge_threshold: ReadableSize(8 * options.file_bytes),
+            compression_level: Some(LZ4_ACCELERATION),
             ..Config::default()
         };
         let files = Arc::new(Files::new(dir, options.file_bytes, disk, tail).map_err(io_error)?);
@@ -322,10 +327,7 @@ impl Log for DiskLog {
         writer.fill_batch(writes).map_err(log_error)?;
         let written = self.store.engine.write(&mut writer.batch, sync).map_err(log_error)?;
         writer.written_since_purge += written as u64;
-        // A quiet node never gets this far, and is spared the room.
-        if writer.written_since_purge >= writer.purge_every / FILES_PER_PURGE / 4 {
-            self.store.files.keep_a_spare();
-        }
+        self.store.files.spare.lock().note_logged(written as u64);
         if sync {
             self.store.files.tail.lock().commit(writer.trailer.number).map_err(io_error)?;
         }

@@ -1,32 +1,24 @@
-//! The log's files, of which the next is preallocated.
-//!
-//! Appending to a new file allocates disk blocks and cache pages, which made a sync three times as
-//! slow, and at times took most of a second. raft-engine reuses old files, but only once it has
-//! enough of them. Until then another thread fills each new file and its mirror first.
+//! The log's files, as raft-engine makes, opens, reuses and deletes them.
 
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io::{Error, Result, Write},
+    io::{Error, Result},
     mem,
     path::{Path, PathBuf},
     sync::Arc,
-    thread::{self, JoinHandle},
 };
 
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Permission};
 
 use super::{
-    file::{Disk, LogFile, Place, WRITE_BYTES},
+    file::{Disk, LogFile, Place},
     mirror::{self, Mirror},
-    space::{self, Marks, SECTOR, SectorHash},
+    space::SectorHash,
+    spare::Spare,
     tail::Tail,
 };
-
-const SPARE: &str = "SPARE";
-/// So that the log's own syncs never wait for much of the spare.
-const WRITES_PER_SYNC: u64 = 32;
 
 pub struct Files {
     pub disk: Arc<Disk>,
@@ -35,39 +27,22 @@ pub struct Files {
     reused: Mutex<Vec<SectorHash>>,
     /// The files that were there at the start, and that recovery has yet to open.
     unopened: Mutex<BTreeSet<PathBuf>>,
-    spare: PathBuf,
-    file_bytes: u64,
-    filling: Mutex<Option<JoinHandle<Result<Vec<SectorHash>>>>>,
+    pub spare: Mutex<Spare>,
 }
 
 impl Files {
     pub fn new(dir: &Path, file_bytes: u64, disk: Disk, tail: Tail) -> Result<Self> {
         let found = [numbered(dir, ".raftlog")?, numbered(dir, ".rewrite")?].concat();
         let unopened = Mutex::new(found.into_iter().map(|(_, path)| path).collect());
-        let (disk, spare) = (Arc::new(disk), dir.join(SPARE));
-        let (tail, (reused, filling)) = (Arc::new(Mutex::new(tail)), Default::default());
-        Ok(Self { disk, tail, reused, unopened, spare, file_bytes, filling })
+        let (disk, tail) = (Arc::new(disk), Arc::new(Mutex::new(tail)));
+        let spare = Mutex::new(Spare::new(dir, file_bytes));
+        Ok(Self { disk, tail, reused: Mutex::default(), unopened, spare })
     }
 
     /// Recovery passes over a file whose `stat` fails, as if the log ended before it.
     fn check_all_opened(&self) -> Result<()> {
         let overlooked = |path| Err(Error::other(format!("cannot look at {path:?}")));
         self.unopened.lock().first().map_or(Ok(()), overlooked)
-    }
-
-    /// Starts on a spare file, unless there is one.
-    pub fn keep_a_spare(&self) {
-        let mut filling = self.filling.lock();
-        if filling.is_none() {
-            let (path, bytes) = (self.spare.clone(), self.file_bytes);
-            let work = move || fill(&path, bytes).inspect_err(|_| delete_spare(&path));
-            *filling = thread::Builder::new().name("log-spare".into()).spawn(work).ok();
-        }
-    }
-
-    /// The hashes of the spare's sectors, if it is ready.
-    fn take_spare(&self) -> Option<Vec<SectorHash>> {
-        self.filling.lock().take_if(|filling| filling.is_finished())?.join().ok()?.ok()
     }
 
     /// Takes the hashes of an old file's sectors, if they are known.
@@ -113,38 +88,6 @@ pub fn delete_forgotten(dir: &Path) -> Result<()> {
     forgotten.try_for_each(|(_, path)| fs::remove_file(path))
 }
 
-/// Makes a spare and its mirror, and returns the hashes of its sectors.
-fn fill(spare: &Path, bytes: u64) -> Result<Vec<SectorHash>> {
-    // Not zeros, which damage could leave too.
-    let mut filler = Vec::new();
-    Marks::random(0).put_filler(0, WRITE_BYTES, &mut filler);
-    // After a crash the name may still be a link to a file of the log, which must not be emptied.
-    delete_spare(spare);
-    for path in [spare, &mirror::path_of(spare)] {
-        let mut file = File::create_new(path)?;
-        for count in 1..=bytes.div_ceil(WRITE_BYTES as u64) {
-            file.write_all(&filler)?;
-            if count % WRITES_PER_SYNC == 0 {
-                file.sync_data()?;
-            }
-        }
-        file.sync_all()?;
-    }
-    Ok(vec![space::hash(&filler[..SECTOR]); bytes as usize / SECTOR])
-}
-
-fn delete_spare(spare: &Path) {
-    drop((fs::remove_file(spare), mirror::delete(spare)));
-}
-
-impl Drop for Files {
-    fn drop(&mut self) {
-        // Left running, it could write into a file that a successor has put to use.
-        drop(self.filling.get_mut().take().map(JoinHandle::join));
-        delete_spare(&self.spare);
-    }
-}
-
 impl FileSystem for Files {
     type Handle = LogFile;
     type Reader = Place;
@@ -153,8 +96,8 @@ impl FileSystem for Files {
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<Self::Handle> {
         self.check_all_opened()?;
         let is_appended = path.as_ref().extension().is_some_and(|kind| kind == "raftlog");
-        if is_appended && let Some(hashes) = self.take_spare() {
-            self.reuse_as(&self.spare, path.as_ref(), hashes)?;
+        if is_appended && let Some((spare, hashes)) = self.spare.lock().take() {
+            self.reuse_as(&spare, path.as_ref(), hashes)?;
         }
         File::options().write(true).create(true).truncate(false).open(&path)?;
         self.open(path, Permission::ReadWrite)
