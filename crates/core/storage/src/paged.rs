@@ -45,6 +45,7 @@
 //! # The modules
 //!
 //! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
+//! A [`sorter`] makes a run of each batch.
 //! [`buffer`] and [`layout`] say which runs there are. [`view`] and [`scan`] answer queries through
 //! [`cursor`]s, while [`compaction`] and [`snapshot`] write new runs. [`damage`] lists the places
 //! that cannot be read.
@@ -77,6 +78,7 @@ mod run;
 mod scan;
 mod scrub;
 mod snapshot;
+mod sorter;
 mod table;
 mod upload;
 mod varint;
@@ -93,11 +95,12 @@ use self::{
     catalog::CatalogWriter,
     compaction::Input,
     layout::{Layout, Manifest},
-    page::PageReader,
+    page::{Packer, PageReader},
     retained::Cleared,
     run::{Kind, Run},
     scrub::Verified,
     snapshot::{Area, Chunk, Written},
+    sorter::Sorter,
     table::Tables,
     view::View,
 };
@@ -106,7 +109,7 @@ pub use self::{
     options::Options,
     table::{Access, BlockStore},
 };
-use crate::{Answer, Archive, Change, Engine, Error, Handle, Query, RecordFilter, Result, Write};
+use crate::{Answer, Archive, Engine, Error, Handle, Query, RecordFilter, Result, Write};
 
 type States = BTreeMap<RangeId, Bytes>;
 
@@ -131,7 +134,7 @@ struct Writer {
     view: View,
     states: States,
     /// Changes that are not in the write buffer yet.
-    changes: Vec<Change>,
+    changes: Sorter,
     reader: PageReader,
     /// No history after this is archived, in any partition.
     archived_through: Timestamp,
@@ -165,7 +168,7 @@ impl PagedEngine {
             writer: Mutex::new(Writer {
                 view,
                 states,
-                changes: Vec::new(),
+                changes: Sorter::default(),
                 reader: PageReader::default(),
                 archived_through: layout.archived_through(),
                 cleared: Vec::new(),
@@ -275,21 +278,7 @@ impl PagedEngine {
 
     fn apply(&self, write: &Write, writer: &mut Writer) -> Result<()> {
         match write {
-            Write::Changes(encoded) => {
-                let layout = &writer.view.layout;
-                writer.reader.read_all(encoded.clone(), |key, entry| {
-                    if entry.time() <= writer.archived_through {
-                        let archived = &layout.find(key, entry.at()).catalog.progress.archived;
-                        let is_new = entry.time() > archived.at(key, entry.at());
-                        assert!(
-                            is_new || entry.time() == Timestamp::ZERO,
-                            "archived history is final"
-                        );
-                    }
-                    writer.changes.push(entry.to_change(key));
-                    Ok(())
-                })?;
-            }
+            Write::Changes(encoded) => writer.add_changes(encoded)?,
             Write::State(range, Some(state)) => drop(writer.states.insert(*range, state.clone())),
             Write::State(range, None) => drop(writer.states.remove(range)),
             Write::Clear(span) => writer.clear(span, |_| Vec::new())?,
@@ -395,15 +384,28 @@ fn as_answer(error: Error) -> Result<Answer> {
 }
 
 impl Writer {
+    fn add_changes(&mut self, encoded: &Bytes) -> Result<()> {
+        self.reader.open(encoded.clone());
+        while self.reader.advance()? {
+            self.reader.unpack_key();
+            let (key, entry) = (self.reader.key(), self.reader.packed());
+            if entry.time <= self.archived_through {
+                let archived = &self.view.layout.find(key, entry.at()).catalog.progress.archived;
+                let is_new = entry.time > archived.at(key, entry.at());
+                assert!(is_new || entry.time == Timestamp::ZERO, "archived history is final");
+            }
+            self.changes.add(key, &entry);
+        }
+        Ok(())
+    }
+
     /// Moves the changes so far into the write buffer, as one batch.
     fn end_batch(&mut self) -> Result<()> {
-        const MAX_KEPT_CHANGES: usize = 1 << 15;
         if !self.changes.is_empty() {
             let buffer = self.view.buffers.last().expect("there always is one");
-            buffer.add(&self.changes, self.view.options)?;
+            let (batch, hashes) = self.changes.finish(self.view.options)?;
+            buffer.add(batch, &hashes);
             self.view.next_batch += 1;
-            self.changes.clear();
-            self.changes.shrink_to(MAX_KEPT_CHANGES);
         }
         Ok(())
     }
@@ -431,8 +433,9 @@ impl Writer {
         if let Some(catalog) = catalog.finish()? {
             catalog.apply_to(Arc::make_mut(&mut self.view.layout));
         }
+        let mut packer = Packer::default();
         chunk.for_each(|key, entry| {
-            self.changes.push(entry.to_change(key));
+            self.changes.add(key, &packer.pack(key, entry));
             Ok(())
         })
     }

@@ -4,25 +4,21 @@
 //! again. So a reader needs no more than a count of the batches that it may see. A hash index tells
 //! which batches have a key.
 
-use std::{cmp::Reverse, iter::successors, ops::Range, sync::Arc};
+use std::{iter::successors, ops::Range, sync::Arc};
 
 use parking_lot::RwLock;
-use tally_types::{Timestamp, is_collected, prefetch};
+use tally_types::{Timestamp, prefetch};
 
-use super::{
-    Options,
-    cursor::RANK_BYTES,
-    page::Entry,
-    run::{Kind, Run, RunWriter},
-    table::TableWriter,
-};
-use crate::{Change, Result};
+use super::{Options, run::Run};
 
 /// The index has a bucket for so many bytes of [`Options::buffer_bytes`].
 const BYTES_PER_BUCKET: usize = 48;
 /// A row's version at some moment is nearly always in one of this many batches, the last that began
 /// before that moment.
 const LAST_BATCHES: usize = 3;
+
+/// A bucket is fetched this many keys before it is needed.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// Batches are numbered in order, from one buffer to the next.
 pub struct Buffer {
@@ -87,12 +83,14 @@ impl Buffer {
         (contents.batches.len(), contents.bytes)
     }
 
-    /// Adds a batch. Of two changes at one position, the later counts.
-    pub fn add(&self, changes: &[Change], options: Options) -> Result<()> {
-        let (batch, hashes) = pack(changes, options)?;
+    /// Adds a batch, given the hashes of its keys.
+    pub fn add(&self, batch: Arc<Run>, hashes: &[u64]) {
         let contents = &mut *self.contents.write();
         let number = contents.batches.len() as u32;
-        for hash in hashes {
+        for (index, &hash) in hashes.iter().enumerate() {
+            if let Some(coming) = hashes.get(index + PREFETCH_DISTANCE) {
+                prefetch(&contents.buckets[contents.bucket(*coming)]);
+            }
             let bucket = contents.bucket(hash);
             let older = contents.buckets[bucket];
             contents.links.push(Link { tag: hash as u32, batch: number, older });
@@ -102,7 +100,6 @@ impl Buffer {
         let before = contents.newest_so_far.last().copied().unwrap_or_default();
         contents.newest_so_far.push(before.max(batch.summary.newest));
         contents.batches.push(batch);
-        Ok(())
     }
 
     /// Appends its batches that have these numbers, newest first. With a key's hash, it leaves out
@@ -155,52 +152,4 @@ impl Buffer {
             *lacks &= contents.batches_with(*hash).next().is_none();
         }
     }
-}
-
-/// Makes a run of `changes`, and lists the hashes of their keys.
-fn pack(changes: &[Change], options: Options) -> Result<(Arc<Run>, Vec<u64>)> {
-    let order = sort(changes);
-    let (mut table, mut run) = (TableWriter::default(), RunWriter::new(Kind::Batch, options));
-    let mut hashes = Vec::with_capacity(order.len());
-    for Place { index: Reverse(index), .. } in order {
-        let (key, entry) = Entry::of(&changes[index as usize]);
-        match entry {
-            Entry::Version(it) => assert!(it.written < Timestamp::MAX, "that is a record's"),
-            Entry::Forgotten { .. } => assert!(is_collected(key), "this row's history is for good"),
-            Entry::Record { .. } => {}
-        }
-        run.add(key, entry, &mut table)?;
-        hashes.push(options.hash(key));
-    }
-    hashes.dedup();
-    let root = run.finish(&mut table)?;
-    Ok((Run::open(table.finish()?, root)?, hashes))
-}
-
-/// Sorts as a change's position does, unless two keys differ only beyond their ranks.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Place {
-    rank: u128,
-    /// The key's length, but the same for all keys that are longer than their ranks.
-    length: u8,
-    at: Reverse<Timestamp>,
-    index: Reverse<u32>,
-}
-
-/// Puts `changes` in order of position, and leaves out all but the last at each.
-fn sort(changes: &[Change]) -> Vec<Place> {
-    let place = |(change, index)| {
-        let (key, entry) = Entry::of(change);
-        let length = key.len().min(RANK_BYTES + 1) as u8;
-        Place { rank: key.rank(), length, at: Reverse(entry.at()), index: Reverse(index) }
-    };
-    let key = |place: &Place| Entry::of(&changes[place.index.0 as usize]).0;
-    let is_long = |place: &Place| usize::from(place.length) > RANK_BYTES;
-    let mut order: Vec<_> = changes.iter().zip(0..).map(place).collect();
-    order.sort_unstable();
-    for alike in order.chunk_by_mut(|a, b| a.rank == b.rank && is_long(a) && is_long(b)) {
-        alike.sort_by(|a, b| key(a).cmp(key(b)));
-    }
-    order.dedup_by(|a, b| (a.rank, a.at) == (b.rank, b.at) && key(a) == key(b));
-    order
 }

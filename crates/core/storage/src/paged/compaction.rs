@@ -118,9 +118,9 @@ pub fn merge(
         let runs = input.newest_first();
         let mut merge = Merge::open(&runs, &input.span, Wanted::ALL)?;
         used.extend(merge.peek().map(|_| input.span.clone()));
-        while let Some((key, entry)) = merge.decode() {
-            if !(input.is_oldest && matches!(entry, Entry::Forgotten { .. })) {
-                run.add(key, entry, table)?;
+        while let Some(entry) = merge.peek() {
+            if !(input.is_oldest && entry.is_forgotten()) {
+                run.add_packed(entry.key(), &entry.packed(), table)?;
             }
             merge.advance()?;
         }

@@ -10,9 +10,11 @@ use std::{
 use tally_types::{Key, Position, Span, Timestamp};
 
 use super::{
+    key_codec::STEM_RANK,
     page::{Entry, PageReader},
     run::{Index, Page, Run},
     table::Access,
+    varint,
 };
 use crate::{Error, Result};
 
@@ -98,13 +100,19 @@ impl<'a> Cursor<'a> {
     /// Moves to the next wanted entry, if the span has another.
     #[inline]
     pub fn advance(&mut self) -> Result<bool> {
+        self.advance_to_stem(0)
+    }
+
+    /// As [`Self::advance`], but passes the keys whose stems rank below `stem`, and unpacks none of them.
+    #[inline]
+    fn advance_to_stem(&mut self, stem: u128) -> Result<bool> {
         loop {
             while !self.entry.advance()? {
                 if !self.turn_page()? {
                     return Ok(false);
                 }
             }
-            if self.wanted.has(&self.entry) {
+            if self.entry.stem_rank() >= stem && self.wanted.has(&self.entry) {
                 self.entry.unpack_key();
                 let (entry, end) = (&self.entry, self.end);
                 return Ok(
@@ -116,7 +124,7 @@ impl<'a> Cursor<'a> {
 
     fn advance_to(&mut self, target: &Position) -> Result<bool> {
         let rank = target.key.rank();
-        while self.advance()? {
+        while self.advance_to_stem(rank & STEM_RANK)? {
             let entry = &self.entry;
             if entry.rank() >= rank && target.cmp_to(entry.key(), entry.at()).is_le() {
                 return Ok(true);
@@ -313,7 +321,7 @@ impl<'a> Merge<'a> {
         let Some(first) = self.slots.peek() else { return Ok(()) };
         let (rank, key) = (first.rank, &mut self.scratch);
         key.clear();
-        key.extend_from_slice(first.cursor.entry.key());
+        varint::put_bytes(key, first.cursor.entry.key());
         while let Some(mut slot) = self.slots.peek_mut()
             && slot.rank == rank
             && is_there(slot.at)

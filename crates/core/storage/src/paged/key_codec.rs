@@ -53,7 +53,7 @@ fn stem(key: &[u8]) -> [u8; STEM] {
 }
 
 /// All of a key but its owner and its packed name.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Shape {
     /// The stem's first byte, its last, and its length.
     frame: [u8; 3],
@@ -61,11 +61,16 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// The rank of the stem of the key with this shape and owner.
+    #[inline]
+    pub fn stem_rank(self, owner: u64) -> u128 {
+        u128::from(self.frame[0]) << 120 | u128::from(owner) << 56 | u128::from(self.frame[1]) << 48
+    }
+
     /// Puts the key with this shape, owner and packed name in `key`, and returns its rank.
     #[inline]
-    pub fn unpack(self, owner: u64, packed: &[u8], key: &mut Vec<u8>) -> u128 {
-        let [first, last, length] = self.frame;
-        let stem = u128::from(first) << 120 | u128::from(owner) << 56 | u128::from(last) << 48;
+    fn unpack(self, owner: u64, packed: &[u8], key: &mut Vec<u8>) -> u128 {
+        let (stem, length) = (self.stem_rank(owner), self.frame[2]);
         key.clear();
         key.extend_from_slice(&stem.to_be_bytes());
         key.truncate(length.into());
@@ -91,12 +96,47 @@ impl Shape {
     }
 }
 
+/// The part of a key's rank that its stem decides.
+pub const STEM_RANK: u128 = u128::MAX << (128 - 8 * STEM);
+
+/// A key as pages hold it. It goes from one page to another without being spelled out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PackedKey<Name> {
+    pub owner: u64,
+    pub shape: Shape,
+    pub name: Name,
+}
+
+impl<Name> PackedKey<Name> {
+    /// The same key, with its name held in another way.
+    #[inline]
+    pub fn map<Other>(self, hold: impl FnOnce(Name) -> Other) -> PackedKey<Other> {
+        PackedKey { owner: self.owner, shape: self.shape, name: hold(self.name) }
+    }
+}
+
+impl<'a> PackedKey<&'a [u8]> {
+    /// Packs `key`, with its name in `buffer`.
+    #[inline]
+    pub fn new(key: &[u8], buffer: &'a mut Vec<u8>) -> Self {
+        let stem = stem(key);
+        let frame = [stem[0], stem[STEM - 1], key.len().min(STEM) as u8];
+        let form = pack(name(key), buffer);
+        Self { owner: owner(key), shape: Shape { frame, form }, name: buffer }
+    }
+
+    /// Spells the key out in `key`, and returns its rank.
+    #[inline]
+    pub fn unpack(self, key: &mut Vec<u8>) -> u128 {
+        self.shape.unpack(self.owner, self.name, key)
+    }
+}
+
 /// The last key that was written or read, but for its owner.
 #[derive(Debug, Default)]
 pub struct KeyCodec {
-    pub shape: Shape,
-    pub packed: Vec<u8>,
-    scratch: Vec<u8>,
+    shape: Shape,
+    packed: Vec<u8>,
 }
 
 impl KeyCodec {
@@ -109,42 +149,52 @@ impl KeyCodec {
         self.packed.clear();
     }
 
+    /// The last key, given its owner.
+    #[inline]
+    pub fn key(&self, owner: u64) -> PackedKey<&[u8]> {
+        PackedKey { owner, shape: self.shape, name: &self.packed }
+    }
+
     /// Appends `key`, but for its owner. Returns the flags that [`Self::read`] needs.
     #[inline]
-    pub fn write(&mut self, key: &[u8], out: &mut Vec<u8>) -> u64 {
-        let (mut flags, stem) = (0, stem(key));
-        let frame = [stem[0], stem[STEM - 1], key.len().min(STEM) as u8];
+    pub fn write(&mut self, key: PackedKey<&[u8]>, out: &mut Vec<u8>) -> u64 {
+        let (mut flags, Shape { frame, form }) = (0, key.shape);
         if frame != self.shape.frame {
             (self.shape.frame, flags) = (frame, FRAME);
             out.extend_from_slice(&frame);
         }
-        if key.len() <= STEM && self.shape.form == RAW {
+        if form == RAW && self.shape.form == RAW {
             return flags;
         }
-        let form = pack(name(key), &mut self.scratch);
         if form != self.shape.form {
             (self.shape.form, flags) = (form, flags | FORM);
             varint::put(out, form);
         }
-        let mut shared = self.scratch.iter().zip(&self.packed).take_while(|(a, b)| a == b).count();
+        let mut shared = key.name.iter().zip(&self.packed).take_while(|(a, b)| a == b).count();
         if shared > 1 {
             flags |= SHARED;
             varint::put(out, shared as u64);
         } else {
             shared = 0;
         }
-        out.extend_from_slice(&self.scratch[shared..]);
-        std::mem::swap(&mut self.packed, &mut self.scratch);
+        varint::put_bytes(out, &key.name[shared..]);
+        self.packed.clear();
+        varint::put_bytes(&mut self.packed, key.name);
         flags
     }
 
     /// Reads the next key. Only the lowest [`Self::FLAG_BITS`] of `flags` count.
-    #[inline]
+    #[inline(always)]
     pub fn read(&mut self, flags: u64, bytes: &mut &[u8]) -> Option<()> {
         // A row's key is nearly always a stem alone.
         if flags & (FRAME | FORM) == 0 && self.shape.form == RAW {
             return Some(());
         }
+        self.read_name(flags, bytes)
+    }
+
+    #[inline]
+    fn read_name(&mut self, flags: u64, bytes: &mut &[u8]) -> Option<()> {
         if flags & FRAME != 0 {
             self.shape.frame = bytes.split_off(..3)?.try_into().ok()?;
         }
@@ -162,7 +212,7 @@ impl KeyCodec {
             return None;
         }
         self.packed.truncate(shared);
-        self.packed.extend_from_slice(bytes.split_off(..length.checked_sub(shared)?)?);
+        varint::put_bytes(&mut self.packed, bytes.split_off(..length.checked_sub(shared)?)?);
         Some(())
     }
 }

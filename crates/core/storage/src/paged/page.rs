@@ -14,6 +14,7 @@
 //! reservations are stored when they change, or if they are large. A memo usually names its record's
 //! owner, and is stored without that number. A page can only be read from its start.
 
+mod packed;
 mod reader;
 
 use std::ops::Range;
@@ -21,9 +22,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use tally_types::{Attempt, Head, Key, Outcome, Record, Row, Timestamp, Value, Version, wire};
 
-pub use self::reader::PageReader;
+pub use self::{
+    packed::{Body, Packed, Packer},
+    reader::PageReader,
+};
 use super::{
-    key_codec::{KeyCodec, Shape, owner},
+    key_codec::{KeyCodec, PackedKey, Shape},
     varint,
 };
 use crate::Change;
@@ -190,16 +194,16 @@ impl Context {
         if self.records.len() == MAX_RECORDS {
             self.set_owner(self.owner);
         }
-        let start = self.record_names.len();
-        self.record_names.extend_from_slice(&self.ids.packed);
-        self.records.push((self.time, self.ids.shape, start..self.record_names.len()));
+        let (start, key) = (self.record_names.len(), self.ids.key(self.owner));
+        varint::put_bytes(&mut self.record_names, key.name);
+        self.records.push((self.time, key.shape, start..self.record_names.len()));
     }
 
-    /// Puts the key of one of `records` in `key`.
+    /// The key of one of `records`.
     #[inline]
-    fn record_key(&self, index: usize, key: &mut Vec<u8>) {
-        let (_, shape, name) = &self.records[index];
-        shape.unpack(self.owner, &self.record_names[name.clone()], key);
+    fn record_key(&self, index: usize) -> PackedKey<&[u8]> {
+        let (_, shape, name) = self.records[index].clone();
+        PackedKey { owner: self.owner, shape, name: &self.record_names[name] }
     }
 
     /// The total that the next version has, if it is the one before in the same row.
@@ -212,54 +216,73 @@ impl Context {
 /// Encodes entries. They take the least room if they come in order of position.
 #[derive(Debug, Default)]
 pub struct PageWriter {
+    encoder: Encoder,
+    packer: Packer,
+}
+
+#[derive(Debug, Default)]
+struct Encoder {
     out: Vec<u8>,
     context: Context,
-    scratch: Vec<u8>,
 }
 
 impl PageWriter {
     /// The size of the page so far.
     pub fn bytes(&self) -> usize {
-        self.out.len()
+        self.encoded().len()
     }
 
     /// The page so far.
     pub fn encoded(&self) -> &[u8] {
-        &self.out
+        &self.encoder.out
     }
 
     /// Begins another page.
     pub fn clear(&mut self) {
         const KEPT_CAPACITY: usize = 64 << 10;
-        self.out.clear();
-        self.out.shrink_to(KEPT_CAPACITY);
-        self.context.reset();
+        self.encoder.out.clear();
+        self.encoder.out.shrink_to(KEPT_CAPACITY);
+        self.encoder.context.reset();
     }
 
     /// Takes the page, and begins another.
     pub fn finish(&mut self) -> Bytes {
-        let page = Bytes::copy_from_slice(&self.out);
+        let page = Bytes::copy_from_slice(self.encoded());
         self.clear();
         page
     }
 
     pub fn add(&mut self, key: &[u8], entry: Entry) {
-        let (start, mut flags) = (self.out.len(), 0);
+        self.encoder.add(&self.packer.pack(key, entry));
+    }
+
+    #[inline]
+    pub fn add_packed(&mut self, entry: &Packed) {
+        self.encoder.add(entry);
+    }
+}
+
+impl Encoder {
+    fn add(&mut self, entry: &Packed) {
+        let (start, owner, mut flags) = (self.out.len(), entry.key.owner, 0);
         self.out.push(0);
-        if owner(key) != self.context.owner {
+        if owner != self.context.owner {
             flags = NEW_OWNER;
-            varint::put_signed(&mut self.out, owner(key).wrapping_sub(self.context.owner) as i64);
-            self.context.set_owner(owner(key));
+            varint::put_signed(&mut self.out, owner.wrapping_sub(self.context.owner) as i64);
+            self.context.set_owner(owner);
         }
-        flags |= match entry {
-            Entry::Record { timestamp, attempt, outcome, memo } => {
-                let key_flags = self.context.ids.write(key, &mut self.out) << ID_FLAGS;
-                key_flags | self.record(timestamp, attempt, outcome, memo)
+        flags |= match entry.body {
+            Body::Record { attempt, outcome, memo, owner_place } => {
+                let key_flags = self.context.ids.write(entry.key, &mut self.out) << ID_FLAGS;
+                key_flags | self.record(entry.time, attempt, outcome) | self.memo(memo, owner_place)
             }
-            Entry::Version(version) => self.row_key(key) | self.version(version),
-            Entry::Forgotten { written, bytes } => {
-                let key_flags = self.row_key(key);
-                self.time(written);
+            Body::Version { row, total, delta, cause, tied } => {
+                let flags = self.row_key(entry.key) | self.time_and_cause(entry.time, cause);
+                flags | self.row(row, total) | self.deltas(delta, tied)
+            }
+            Body::Forgotten { bytes } => {
+                let key_flags = self.row_key(entry.key);
+                self.time(entry.time);
                 varint::put(&mut self.out, bytes);
                 key_flags | FORGOTTEN
             }
@@ -276,7 +299,7 @@ impl PageWriter {
         }
     }
 
-    fn row_key(&mut self, key: &[u8]) -> u64 {
+    fn row_key(&mut self, key: PackedKey<&[u8]>) -> u64 {
         self.context.rows.write(key, &mut self.out) << ROW_FLAGS
     }
 
@@ -285,7 +308,7 @@ impl PageWriter {
         self.context.time = time;
     }
 
-    fn record(&mut self, time: Timestamp, attempt: Attempt, outcome: &Outcome, memo: &[u8]) -> u64 {
+    fn record(&mut self, time: Timestamp, attempt: Attempt, outcome: &Outcome) -> u64 {
         self.time(time);
         let (Self { out, context, .. }, Attempt { began, incarnation }) = (&mut *self, attempt);
         let mut flags = RECORD;
@@ -302,70 +325,63 @@ impl PageWriter {
             wire::append(outcome, out);
         }
         context.note_record();
-        flags | self.memo(memo)
-    }
-
-    fn memo(&mut self, memo: &[u8]) -> u64 {
-        let Self { out, context, scratch: owner } = self;
-        owner.clear();
-        varint::put(owner, context.owner);
-        let mut places = memo.windows(owner.len()).take(OWNER_PLACES);
-        let Some(place) = places.position(|there| there.iter().eq(&*owner)) else {
-            varint::put(out, memo.len() as u64);
-            out.extend_from_slice(memo);
-            return 0;
-        };
-        let after = &memo[place + owner.len()..];
-        varint::put(out, (after.len() * OWNER_PLACES + place) as u64);
-        out.extend_from_slice(&memo[..place]);
-        out.extend_from_slice(after);
-        OWNER_IN_MEMO
-    }
-
-    fn version(&mut self, version: VersionRef) -> u64 {
-        let mut flags = self.time_and_cause(version.written, version.cause);
-        let Self { out, context, .. } = self;
-        match version.row {
-            None => flags |= DELETED,
-            Some(row) => {
-                if row.total != context.expected_total() {
-                    flags |= NEW_TOTAL;
-                    varint::put_signed(out, row.total);
-                }
-                context.row.total = row.total;
-                if row.bytes() > MAX_SHARED_ROW_BYTES || *row != context.row {
-                    (context.row, flags) = (row.clone(), flags | NEW_ROW);
-                    wire::append(&Row { total: 0, ..row.clone() }, out);
-                }
-            }
-        }
-        context.delta = version.delta;
-        varint::put_signed(out, version.delta);
-        if !version.tied.is_empty() {
-            flags |= TIED;
-            wire::append(version.tied, out);
-        }
         flags
     }
 
-    fn time_and_cause(&mut self, written: Timestamp, cause: Option<&[u8]>) -> u64 {
+    fn memo(&mut self, memo: &[u8], owner_place: Option<u8>) -> u64 {
+        let (number, flags) = match owner_place.map(usize::from) {
+            Some(place) => ((memo.len() - place) * OWNER_PLACES + place, OWNER_IN_MEMO),
+            None => (memo.len(), 0),
+        };
+        varint::put(&mut self.out, number as u64);
+        varint::put_bytes(&mut self.out, memo);
+        flags
+    }
+
+    fn row(&mut self, row: Option<&Row>, total: i64) -> u64 {
+        let (Self { out, context }, mut flags) = (self, 0);
+        let Some(row) = row else { return DELETED };
+        if total != context.expected_total() {
+            flags |= NEW_TOTAL;
+            varint::put_signed(out, total);
+        }
+        context.row.total = row.total;
+        if row.bytes() > MAX_SHARED_ROW_BYTES || *row != context.row {
+            (context.row, flags) = (Row { total: 0, ..row.clone() }, flags | NEW_ROW);
+            wire::append(&context.row, out);
+        }
+        context.row.total = total;
+        flags
+    }
+
+    fn deltas(&mut self, delta: i64, tied: &[(i64, Option<Key>)]) -> u64 {
+        self.context.delta = delta;
+        varint::put_signed(&mut self.out, delta);
+        if tied.is_empty() {
+            return 0;
+        }
+        wire::append(tied, &mut self.out);
+        TIED
+    }
+
+    fn time_and_cause(&mut self, written: Timestamp, cause: Option<PackedKey<&[u8]>>) -> u64 {
         let Some(cause) = cause else {
             self.time(written);
             return NO_CAUSE;
         };
-        if let Some(index) = self.context.records.iter().position(|record| record.0 == written) {
-            self.context.record_key(index, &mut self.scratch);
-            if self.scratch == cause {
-                self.context.time = written;
-                varint::put(&mut self.out, index as u64);
-                return RECORDED;
-            }
+        if cause.owner == self.context.owner
+            && let Some(index) = self.context.records.iter().position(|it| it.0 == written)
+            && self.context.record_key(index) == cause
+        {
+            self.context.time = written;
+            varint::put(&mut self.out, index as u64);
+            return RECORDED;
         }
         self.time(written);
         let mut flags = 0;
-        if owner(cause) != self.context.owner {
+        if cause.owner != self.context.owner {
             flags = FOREIGN_CAUSE;
-            varint::put(&mut self.out, owner(cause) ^ self.context.owner);
+            varint::put(&mut self.out, cause.owner ^ self.context.owner);
         }
         flags | self.context.ids.write(cause, &mut self.out) << ID_FLAGS
     }

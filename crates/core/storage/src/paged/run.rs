@@ -25,7 +25,7 @@ use super::{
     archived::ArchivedBlocks,
     filter::Filter,
     key_codec::name,
-    page::{Entry, PageWriter},
+    page::{Body, Entry, Packed, Packer, PageWriter},
     table::{Access, Table, TableWriter},
 };
 use crate::Result;
@@ -258,6 +258,7 @@ pub struct RunWriter {
     /// The pages of the section in the making. The last is still in `page`, if that is not empty.
     pages: Vec<Page>,
     page: PageWriter,
+    packer: Packer,
     /// The hashes of that section's keys, and its highest id.
     hashes: Vec<u64>,
     highest_id: u128,
@@ -272,12 +273,26 @@ impl RunWriter {
         }
         let (oldest, newest) = (Timestamp::MAX, Timestamp::ZERO);
         let summary = Summary { kind, oldest, newest, highest_id: 0, forgotten_bytes: 0 };
-        let (sections, pages, page, hashes) = Default::default();
-        Self { options, summary, sections, pages, page, hashes, highest_id: 0 }
+        let (sections, pages, page, packer, hashes) = Default::default();
+        Self { options, summary, sections, pages, page, packer, hashes, highest_id: 0 }
     }
 
     /// Adds an entry, which must lie after all those before.
     pub fn add(&mut self, key: &[u8], entry: Entry, table: &mut TableWriter) -> Result<()> {
+        let mut packer = mem::take(&mut self.packer);
+        let added = self.add_packed(key, &packer.pack(key, entry), table);
+        self.packer = packer;
+        added
+    }
+
+    /// As [`Self::add`], for an entry from another page.
+    #[inline]
+    pub fn add_packed(
+        &mut self,
+        key: &[u8],
+        entry: &Packed,
+        table: &mut TableWriter,
+    ) -> Result<()> {
         if self.page.bytes() == 0 {
             let first = Position { key: Key::new(key), at: entry.at() };
             assert!(self.pages.last().is_none_or(|last| last.first < first), "a run is sorted");
@@ -285,21 +300,21 @@ impl RunWriter {
         }
         let (page, summary) = (self.pages.last_mut().expect("one is open"), &mut self.summary);
         page.oldest_version = page.oldest_version.min(entry.at());
-        summary.oldest = summary.oldest.min(entry.time());
-        summary.newest = summary.newest.max(entry.time());
-        match entry {
-            Entry::Record { .. } => self.highest_id = self.highest_id.max(rank(name(key))),
-            Entry::Forgotten { bytes, .. } => summary.forgotten_bytes += bytes,
-            Entry::Version(_) => {}
+        summary.oldest = summary.oldest.min(entry.time);
+        summary.newest = summary.newest.max(entry.time);
+        match entry.body {
+            Body::Record { .. } => self.highest_id = self.highest_id.max(rank(name(key))),
+            Body::Forgotten { bytes } => summary.forgotten_bytes += bytes,
+            Body::Version { .. } => {}
         }
-        let is_dropped = matches!(entry, Entry::Record { .. }) && planted(Bug::FilterMissesIds);
+        let is_dropped = matches!(entry.body, Body::Record { .. }) && planted(Bug::FilterMissesIds);
         if summary.kind == Kind::History && !is_dropped {
             let hash = self.options.hash(key);
             if self.hashes.last() != Some(&hash) {
                 self.hashes.push(hash);
             }
         }
-        self.page.add(key, entry);
+        self.page.add_packed(entry);
         if self.page.bytes() >= self.options.page_bytes {
             self.end_page(table)?;
             if self.pages.len() >= self.options.section_pages {

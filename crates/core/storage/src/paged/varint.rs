@@ -1,4 +1,4 @@
-//! Variable-length integers (LEB128), the building block of pages.
+//! Variable-length integers (LEB128) and short strings, the building blocks of pages.
 
 /// Appends `value`, seven bits to a byte.
 #[inline]
@@ -14,6 +14,25 @@ pub fn put(out: &mut Vec<u8>, mut value: u64) {
 #[inline]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
     put(out, (value << 1 ^ value >> 63) as u64);
+}
+
+/// Appends `bytes`. A short string takes two copies of fixed size, which overlap, and no call.
+#[inline(always)]
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    #[inline(always)]
+    fn both_ends<const N: usize>(out: &mut Vec<u8>, bytes: &[u8]) {
+        let end = out.len() + bytes.len();
+        out.extend_from_slice(&bytes[..N]);
+        out.truncate(end - N);
+        out.extend_from_slice(&bytes[bytes.len() - N..][..N]);
+    }
+    match bytes.len() {
+        0 => {}
+        4..8 => both_ends::<4>(out, bytes),
+        8..=16 => both_ends::<8>(out, bytes),
+        17..=32 => both_ends::<16>(out, bytes),
+        _ => out.extend_from_slice(bytes),
+    }
 }
 
 /// Reads what [`put`] wrote, and moves past it.

@@ -3,14 +3,17 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tally_types::{Attempt, Key, Outcome, Row, Timestamp, wire};
+use tally_types::{Attempt, Key, Outcome, Row, Timestamp, prefetch, wire};
 
 use super::{
-    BEGAN_EARLIER, Context, DELETED, Entry, FOREIGN_CAUSE, FORGOTTEN, ID_FLAGS, NEW_INCARNATION,
-    NEW_OWNER, NEW_ROW, NEW_TOTAL, NO_CAUSE, OWNER_IN_MEMO, OWNER_PLACES, RECORD, RECORDED,
-    REFUSED, ROW_FLAGS, TIED, VersionRef, varint,
+    BEGAN_EARLIER, Body, Context, DELETED, Entry, FOREIGN_CAUSE, FORGOTTEN, ID_FLAGS,
+    NEW_INCARNATION, NEW_OWNER, NEW_ROW, NEW_TOTAL, NO_CAUSE, OWNER_IN_MEMO, OWNER_PLACES, Packed,
+    PackedKey, RECORD, RECORDED, REFUSED, ROW_FLAGS, TIED, VersionRef, varint,
 };
 use crate::{Error, Result};
+
+/// About two entries.
+const PREFETCH_BYTES: usize = 64;
 
 /// Decodes a page, one entry at a time. Most entries are only passed over, so keys and causes are
 /// unpacked only on request.
@@ -73,6 +76,8 @@ impl PageReader {
         }
         let malformed = || Error::UnknownFormat("a page holds a malformed entry".into());
         self.current.read(&mut rest).ok_or_else(malformed)?;
+        // A merge comes back to each of hundreds of pages in turn, which the processor cannot foresee.
+        rest.get(PREFETCH_BYTES).into_iter().for_each(prefetch);
         self.entry = self.entry.end..self.page.len() - rest.len();
         Ok(true)
     }
@@ -80,9 +85,15 @@ impl PageReader {
     /// Works out the present entry's key, which [`Self::key`] and [`Self::rank`] need.
     #[inline]
     pub fn unpack_key(&mut self) {
-        let Current { context, key, flags, .. } = &mut self.current;
-        let codec = if *flags & RECORD != 0 { &context.ids } else { &context.rows };
-        self.current.rank = codec.shape.unpack(context.owner, &codec.packed, key);
+        let Current { context, key, flags, rank, .. } = &mut self.current;
+        *rank = packed_key(context, *flags).unpack(key);
+    }
+
+    /// The rank of the stem of the present entry's key, which need not have been unpacked.
+    #[inline]
+    pub fn stem_rank(&self) -> u128 {
+        let key = packed_key(&self.current.context, self.current.flags);
+        key.shape.stem_rank(key.owner)
     }
 
     #[inline]
@@ -129,52 +140,65 @@ impl PageReader {
         (!self.current.has(DELETED)).then_some(&self.current.context.row)
     }
 
+    /// The entry, for another page to take.
+    #[inline(always)]
+    pub fn packed(&self) -> Packed<'_> {
+        let (current, time) = (&self.current, self.time());
+        let Current { context, number, .. } = current;
+        let body = if self.is_record() {
+            let began = Timestamp(time.0.wrapping_sub(*number));
+            Body::Record {
+                attempt: Attempt { began, incarnation: context.incarnation },
+                outcome: current.outcome.as_ref().unwrap_or(&Outcome::Committed),
+                memo: &self.page[self.entry.end - current.memo_length..self.entry.end],
+                owner_place: current.has(OWNER_IN_MEMO).then_some(current.owner_place as u8),
+            }
+        } else if self.is_forgotten() {
+            Body::Forgotten { bytes: *number }
+        } else {
+            let cause = match current.has(RECORDED) {
+                true => context.record_key(*number as usize),
+                false => context.ids.key(*number),
+            };
+            Body::Version {
+                row: self.row(),
+                total: context.row.total,
+                delta: context.delta,
+                cause: (!current.has(NO_CAUSE)).then_some(cause),
+                tied: if current.has(TIED) { &current.tied } else { &[] },
+            }
+        };
+        Packed { key: packed_key(context, current.flags), time, body }
+    }
+
     /// The whole entry. Its cause, or its memo, is unpacked into `scratch`.
     #[inline]
     pub fn entry<'a>(&'a self, scratch: &'a mut Vec<u8>) -> Entry<'a> {
-        let (current, time) = (&self.current, self.time());
-        let Current { context, number, .. } = current;
-        if self.is_record() {
-            let began = Timestamp(time.0.wrapping_sub(*number));
-            return Entry::Record {
-                timestamp: time,
-                attempt: Attempt { began, incarnation: context.incarnation },
-                outcome: current.outcome.as_ref().unwrap_or(&Outcome::Committed),
-                memo: self.memo(scratch),
-            };
+        let Packed { key, time, body } = self.packed();
+        match body {
+            Body::Record { attempt, outcome, mut memo, owner_place } => {
+                if let Some((before, after)) = owner_place.map(|at| memo.split_at(at.into())) {
+                    scratch.clear();
+                    scratch.extend_from_slice(before);
+                    varint::put(scratch, key.owner);
+                    scratch.extend_from_slice(after);
+                    memo = scratch;
+                }
+                Entry::Record { timestamp: time, attempt, outcome, memo }
+            }
+            Body::Version { row, delta, cause, tied, .. } => {
+                let cause = cause.map(|cause| cause.unpack(scratch)).map(|_| &scratch[..]);
+                Entry::Version(VersionRef { written: time, row, delta, cause, tied })
+            }
+            Body::Forgotten { bytes } => Entry::Forgotten { written: time, bytes },
         }
-        if self.is_forgotten() {
-            return Entry::Forgotten { written: time, bytes: *number };
-        }
-        if current.has(RECORDED) {
-            context.record_key(*number as usize, scratch);
-        } else if !current.has(NO_CAUSE) {
-            context.ids.shape.unpack(*number, &context.ids.packed, scratch);
-        }
-        let cause = (!current.has(NO_CAUSE)).then_some(&scratch[..]);
-        let tied = if current.has(TIED) { &current.tied[..] } else { &[] };
-        Entry::Version(VersionRef {
-            written: time,
-            row: self.row(),
-            delta: context.delta,
-            cause,
-            tied,
-        })
     }
+}
 
-    #[inline]
-    fn memo<'a>(&'a self, scratch: &'a mut Vec<u8>) -> &'a [u8] {
-        let stored = &self.page[self.entry.end - self.current.memo_length..self.entry.end];
-        if !self.current.has(OWNER_IN_MEMO) {
-            return stored;
-        }
-        let (before, after) = stored.split_at(self.current.owner_place);
-        scratch.clear();
-        scratch.extend_from_slice(before);
-        varint::put(scratch, self.current.context.owner);
-        scratch.extend_from_slice(after);
-        scratch
-    }
+/// The key of the entry that has these flags, and has just been read.
+#[inline]
+fn packed_key(context: &Context, flags: u64) -> PackedKey<&[u8]> {
+    if flags & RECORD != 0 { &context.ids } else { &context.rows }.key(context.owner)
 }
 
 impl Current {
