@@ -62,7 +62,7 @@ pub use inheritance::{Ancestor, Inheritance};
 pub use log::*;
 pub use memory::{ArchiveHealth, MemoryArchive, MemoryEngine, MemoryLog};
 pub use model::ModelEngine;
-pub use paged::{Access, BlockStore, Compaction, Options, PagedEngine};
+pub use paged::{Access, BlockStore, Compaction, IdCodec, Options, PagedEngine};
 
 /// A fault of the local disk. A node stops at the first one, and its peers carry on, unless it is
 /// [damage](Error::is_damage) that a query met.

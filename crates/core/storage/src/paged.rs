@@ -106,6 +106,7 @@ use self::{
 };
 pub use self::{
     compaction::Compaction,
+    key_codec::IdCodec,
     options::Options,
     table::{Access, BlockStore},
 };

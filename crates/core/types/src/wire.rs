@@ -20,6 +20,9 @@ pub enum Malformed {
     /// They are [tagged](crate::versioned) with a format that this release does not read.
     #[error("a value is of format {0}")]
     Format(u8),
+    /// They hold a packed id that does not unpack.
+    #[error("malformed id")]
+    Id,
 }
 
 /// What a node says as it stops, if a log entry, a row or a snapshot does not decode.

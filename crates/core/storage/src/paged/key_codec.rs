@@ -13,7 +13,7 @@
 //! or other hexadecimal text takes four bits a digit, and leaves out the start that it shares with
 //! the previous name (front coding).
 
-use tally_types::rank;
+use tally_types::{Key, rank};
 
 use super::varint;
 
@@ -214,6 +214,37 @@ impl KeyCodec {
         self.packed.truncate(shared);
         varint::put_bytes(&mut self.packed, bytes.split_off(..length.checked_sub(shared)?)?);
         Some(())
+    }
+}
+
+/// Packs a series of records' keys as a page would, for other encodings to use.
+#[derive(Debug, Default)]
+pub struct IdCodec {
+    keys: KeyCodec,
+    scratch: Vec<u8>,
+}
+
+impl IdCodec {
+    /// Appends the next key.
+    pub fn write(&mut self, id: &[u8], out: &mut Vec<u8>) {
+        let id = PackedKey::new(id, &mut self.scratch);
+        varint::put(out, id.owner);
+        let flags = out.len();
+        out.push(0);
+        out[flags] = self.keys.write(id, out) as u8;
+    }
+
+    /// Reads the next key and moves past it, unless it is malformed.
+    pub fn read(&mut self, bytes: &mut &[u8]) -> Option<Key> {
+        let (owner, flags) = (varint::take(bytes)?, varint::take(bytes)?);
+        self.keys.read(flags, bytes)?;
+        self.keys.key(owner).unpack(&mut self.scratch);
+        Some(Key::new(&self.scratch))
+    }
+
+    /// Begins another series.
+    pub fn reset(&mut self) {
+        self.keys.reset();
     }
 }
 

@@ -11,12 +11,14 @@
 //!
 //! transaction      nothing, if SAME_TRANSACTION; otherwise
 //!                  id | change in timestamp | incarnation, unless SAME_INCARNATION
+//! id               as the engine's pages pack it, if PACKED_ID; otherwise a key
 //! key              length of the rest * 16 + length of the shared prefix | the rest
 //! ```
 //!
 //! Numbers are varints. A transfer's staging record follows the payer's intent, and so names
 //! neither the id nor the attempt again.
 
+use tally_storage::IdCodec;
 use tally_types::{
     Attempt, Key, Timestamp, Value,
     wire::{self, Malformed},
@@ -30,6 +32,8 @@ const SAME_TRANSACTION: u64 = 1 << 2;
 const SAME_INCARNATION: u64 = 1 << 3;
 /// The intent was prepared above its attempt's timestamp.
 const DELAYED: u64 = 1 << 4;
+/// Every id is packed, except in what format 9 wrote.
+const PACKED_ID: u64 = 1 << 5;
 
 /// A key shares fewer bytes than this with the key before it.
 const PREFIX_LIMIT: usize = 16;
@@ -63,6 +67,7 @@ impl Default for Previous {
 pub(super) struct Encoder {
     bytes: Vec<u8>,
     previous: Previous,
+    ids: IdCodec,
 }
 
 impl Encoder {
@@ -75,6 +80,7 @@ impl Encoder {
         self.bytes.clear();
         self.bytes.shrink_to(capacity);
         self.previous = Previous::default();
+        self.ids.reset();
     }
 
     pub fn remove(&mut self, age: u64) {
@@ -111,8 +117,9 @@ impl Encoder {
         }
         let is_same_incarnation = attempt.incarnation == before.incarnation;
         let flags = if is_same_incarnation { flags | SAME_INCARNATION } else { flags };
-        wire::append_varint(flags, &mut self.bytes);
-        self.key(id);
+        wire::append_varint(flags | PACKED_ID, &mut self.bytes);
+        self.ids.write(id, &mut self.bytes);
+        self.previous.rank = id.rank();
         wire::append(&attempt.began.0.wrapping_sub(before.began.0).cast_signed(), &mut self.bytes);
         if !is_same_incarnation {
             self.bytes.extend_from_slice(&attempt.incarnation.to_le_bytes());
@@ -132,11 +139,12 @@ impl Encoder {
 pub(super) struct Decoder<'a> {
     rest: &'a [u8],
     previous: Previous,
+    ids: IdCodec,
 }
 
 impl<'a> Decoder<'a> {
     pub fn new(segment: &'a [u8]) -> Self {
-        Self { rest: segment, previous: Previous::default() }
+        Self { rest: segment, previous: Previous::default(), ids: IdCodec::default() }
     }
 
     fn change(&mut self) -> Result<LockChange, Malformed> {
@@ -159,7 +167,7 @@ impl<'a> Decoder<'a> {
 
     fn transaction(&mut self, flags: u64) -> Result<(Key, Attempt), Malformed> {
         if flags & SAME_TRANSACTION == 0 {
-            self.previous.id = self.key()?;
+            self.previous.id = if flags & PACKED_ID == 0 { self.key()? } else { self.id()? };
             let Attempt { began, incarnation } = &mut self.previous.attempt;
             began.0 = began.0.wrapping_add_signed(wire::take(&mut self.rest)?);
             if flags & SAME_INCARNATION == 0 {
@@ -167,6 +175,12 @@ impl<'a> Decoder<'a> {
             }
         }
         Ok((self.previous.id.clone(), self.previous.attempt))
+    }
+
+    fn id(&mut self) -> Result<Key, Malformed> {
+        let id = self.ids.read(&mut self.rest).ok_or(Malformed::Id)?;
+        self.previous.rank = id.rank();
+        Ok(id)
     }
 
     fn key(&mut self) -> Result<Key, Malformed> {
