@@ -45,6 +45,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [stalled-leaders.md](stalled-leaders.md): stepping down when heartbeats get through and entries do not
 - [history-by-time.md](history-by-time.md): pages, epochs and checkpoints
 - [archive.md](archive.md): moving old history to Parquet files, and remembering its ids
+- [archived-reads.md](archived-reads.md): decoding one account's rows of a file, and a library that was never optimised
 - [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers, which they replaced
 - [formats.md](formats.md): format tags, conversion as values are read, fixtures and generated specimens
 - [sizes.md](sizes.md): cutting log entries and messages to size, and weighing requests
@@ -64,6 +65,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
 - [the-way-in.md](the-way-in.md): a streaming call for any language, and cheaper reads over HTTP
 - [client-libraries.md](client-libraries.md): four thin libraries over that call, and one list of scenarios
+- [memory-budget.md](memory-budget.md): one tree of permits for connections, bodies and answers
 - [memory-layout.md](memory-layout.md): slabs, rings and prefetching, since that thread waits for memory
 - [compact-locks.md](compact-locks.md): logging locks in a third of the bytes
 

@@ -30,8 +30,14 @@ in `crates/testing/sim/tests/busy_archive.rs`. The simulator's nodes have no lim
 
 Over more than 8 ranges, an archive that is really down is reported one round of scans later. A feed whose poll failed is parked for up to an hour, within the same bound on memory. No format changed.
 
-Keeping such scans in the fair queue was not tried: while the archive is down, they would hold up the scans that do not need it. An audit still begins again after an error, so many readers at once can fail it.
-`known_issue_186_an_archive_that_is_only_busy_is_not_blamed` is expected to fail.
+Keeping such scans in the fair queue was not tried: while the archive is down, they would hold up the scans that do not need it.
+
+## The rest of it
+
+A busy archive was still called unreachable, and an audit beside other readers still failed. The node knows which it is: whether its latest read reached the store. If it did, a read that gets no thread is now `overloaded`.
+An audit or a feed halves its scans on each such refusal, down to one (`crates/io/client/src/scan_limit.rs`), which replaces the step from 64 to 8. An archive that is down is reported at once again.
+
+The tests are `an_audit_finishes_beside_other_readers_of_the_archive`, which was an expected failure, and `an_archive_that_is_only_busy_is_not_blamed`. They mock the node's side, whose choice has no test of its own.
 
 ## Attempts to break it
 

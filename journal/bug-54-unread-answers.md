@@ -141,7 +141,7 @@ These are the highest peaks of three nodes, on a debug build and a crowded machi
 | The same | 512 | 614 | 613 and 642 | 320 |
 | The same | 1,024 | 1,228 | | 1,079, with neither change |
 
-`a_small_nodes_budgets_for_reads_fit_beside_its_caches` checks the sum.
+`a_small_nodes_budgets_fit_beside_its_caches` checks the sum.
 
 **Cost.** A small node caches less, and takes more page faults: half as many again at 5,000 transfers and 23,000 reads a second on nodes of 256 MiB. The processor time for a transfer was 446 to 886 µs in three runs,
 against 426 to 628 before, on a machine too crowded to tell them apart. The sustained flood read a quarter less on nodes of 256 MiB, and half as much on nodes of 512.
@@ -192,8 +192,9 @@ and the commits of `tests/faults/large_deletes.py` failed.
 
 ## Still open
 
-The budgets for reads have floors of 123 MiB together, and smaller ones would refuse the largest read of keys. So they do not fit in the smallest nodes: floods took one of 128 MiB to 183, where 153 are allowed,
-and one of 64 MiB to 176. An idle node takes 53. `known_issue_54_the_smallest_nodes_budgets_for_reads_fit_beside_their_caches` is expected to fail.
+The budgets for reads had floors of 123 MiB together, and floods took a node of 128 MiB to 183, where 153 are allowed, and one of 64 MiB to 176.
+They now have [one parent](memory-budget.md), and fit in 128 MiB beside the caches. But an idle node takes 53 more. In two runs of `tests/faults/sustained_reads.py 128`, which is expected to fail,
+the highest peaks were 170 and 209 MiB, on a crowded machine. Nodes of 256 MiB peaked at 182, where they had at about 200.
 
 A node could refuse to start with so little. It does not, since tests and labs run many nodes of 64 and 128 MiB on one machine.
 
