@@ -4,9 +4,10 @@ use std::{fmt::Write, time::Duration};
 
 use serde::Serialize;
 use tally_client::RangeInfo;
-use tally_ledger::keys;
+use tally_ledger::{AccountId, keys};
 use tally_types::{
-    Duty, Health, Histogram, NodeId, NodeStatus, Position, RangeId, Set, Suitability, Timestamp,
+    Duty, Health, Histogram, Key, NodeId, NodeStatus, Position, RangeId, Set, Suitability,
+    Timestamp,
 };
 
 use crate::advice;
@@ -138,6 +139,12 @@ fn report(
     }
 }
 
+/// A hot key is an account's row, or the prefix that the row shares with the account's records.
+fn hot_account(key: &Key) -> Option<AccountId> {
+    let account = keys::first_account_from(&Position::of(key.clone()))?;
+    keys::account(account).starts_with(key).then_some(account)
+}
+
 /// The last report of a range whose leader has fallen `silent` says nothing of its load now.
 fn range(range: &RangeInfo, silent: &Set<NodeId>) -> Range {
     let is_current = range.leader.is_some_and(|leader| !silent.contains(&leader));
@@ -152,7 +159,7 @@ fn range(range: &RangeInfo, silent: &Set<NodeId>) -> Range {
         learners: range.status.route.descriptor.learners.clone(),
         bytes: range.status.size.as_ref().map(|size| size.bytes),
         load: load.map(|load| load.rate.round()),
-        hottest: hottest.and_then(|(key, _)| Some(keys::parse_account(key)?.0.to_string())),
+        hottest: hottest.and_then(|(key, _)| Some(hot_account(key)?.0.to_string())),
     }
 }
 
