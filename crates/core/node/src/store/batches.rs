@@ -24,8 +24,9 @@ const WRITE_SLOT: Duration = Duration::from_millis(10);
 /// A batch can be this soon after the last, when a read or a new tenure is waiting.
 const HURRIED_EVERY: Duration = Duration::from_millis(4);
 /// Each batch saves its ranges' locks. When they pile up, batches are spaced out to keep
-/// to this many bytes of them a second.
-const STATE_RATE: f64 = 24e6;
+/// to this many bytes of them a second. That must be far more than a busy node needs: late batches
+/// are large, and then pass for a backlog (bug 195).
+const STATE_RATE: f64 = 480e6;
 /// The engine is flushed at least this often, so that the log can be truncated.
 const FLUSH_EVERY: Duration = Duration::from_secs(60);
 /// When ranges have changed shape, the engine is flushed sooner, but at most this often.
