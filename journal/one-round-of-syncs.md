@@ -39,6 +39,15 @@ A small C program made the system calls of five writers in step, every 3 ms, on 
 | The same, with `O_DIRECT` and two threads | 0.81; 238 | 1.03; 288 |
 | No mirror: the floor | 0.58; 157 | 0.63; 170 |
 
+On 32 quiet cores, with five nodes and 5 million accounts, timed alternately three times. The check of leadership by pairs of nodes, and the tree of memory budgets, came between the same two commits.
+
+| | Before | After |
+|---|---|---|
+| Cores at 5,000 a second | 6.2, 6.7, 6.6 | 3.0, 3.4, 3.1 |
+| Commit p99 at 100,000 a second, ms | 89, 62, 122 | 18, 20, 18 |
+| At 200,000 | 82, 157, 90 | 35, 34, 80 |
+| Bytes that a replica writes for a transfer: at 100,000, in new files; at 300,000, later in the same lab | 670; 405 | 930; 430 |
+
 ## What it costs
 
 - A new file's mirror is filled ahead too, so the first dozen files are written four times, not three. A mirror stays in the page cache until the kernel wants the room.

@@ -76,7 +76,7 @@ impl Options {
             buffer_bytes: memory_bytes / 8,
             buffer_batches: 2048,
             resident_bytes: memory_bytes / 8 * 3,
-            quick_filters: 32,
+            quick_filters: 64,
             page_bytes: 4 << 10,
             section_pages: 256,
             append_bytes: memory_bytes / 48,
