@@ -2,7 +2,7 @@
 
 **Decision.** Busy nodes propose at the same moments by their clocks, and share one sync among all leaders' entries. While commits are still durable in about 2ε, a node also takes only one turn in each 1.5 ms time slot. A quiet node does everything at once.
 
-**Status.** In use. It has not been shown to reach its goal of 3 cores for five nodes at 5,000 transfers a second, with a p50 of 12 ms.
+**Status.** The slots are in use. [One rule](one-rule-for-batching.md) has replaced the modes that decided when to use them.
 
 **Prior art.** Helland et al., "Group Commit Timers and High Volume Transaction Systems" (1987). Time slots on a common clock, as in time-division multiplexing.
 

@@ -66,7 +66,7 @@ heartbeats, the clock's quarantine, rejoining, splits and merges all take for gr
 | *250,000 a second:* two, turns of 0.75 ms, and one thread for calls | 18, 31 | 47 | none | 66 |
 
 Those runs shared any turn with 96 inputs. A node that is no longer full takes shorter turns, and spends what it gained on waking threads. So the threshold is now 192, and a
-node that takes over 64,000 commits and prepares a second works in [time slots](cadence.md) whether or not commit wait hides them.
+node that takes over 64,000 commits and prepares a second works in [time slots](cadence.md) whether or not commit wait hides them. That was [later undone](one-rule-for-batching.md), for its latency.
 
 ## What it gave, and what it cost
 

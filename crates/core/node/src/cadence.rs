@@ -84,11 +84,6 @@ impl Cadence {
         }
     }
 
-    /// Notes that commits wait at some account's bulkhead, so that a batch's worth is there already.
-    pub fn note_crowding(&mut self) {
-        self.fill_time = self.fill_time.and(Some(Duration::ZERO));
-    }
-
     /// Measures the load. Call it at each heartbeat, with the count of all calls served so far.
     pub fn review(&mut self, calls: u64, has_detours: bool) {
         let new_calls = (calls - mem::replace(&mut self.calls, calls)) as f64;

@@ -244,11 +244,6 @@ impl AdmissionQueue {
         self.bulkheads.waiting() + self.lanes.iter().map(Lane::weight).sum::<usize>()
     }
 
-    /// Whether commits wait at some account's bulkhead.
-    pub fn is_crowded(&self) -> bool {
-        self.bulkheads.waiting() > 0
-    }
-
     fn turn_limit(&self) -> usize {
         let least = MAX_WEIGHT_PER_TURN;
         self.turn_window.settled_size().clamp(least, least * MAX_WINDOW_GROWTH)

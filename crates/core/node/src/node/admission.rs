@@ -151,9 +151,6 @@ impl Node {
         } else {
             self.admission.busy_since = None;
         }
-        if self.admission.queue.is_crowded() {
-            self.cadence.note_crowding();
-        }
         self.admission.queue.set_distance(self.host.farthest_peer);
         self.admission.queue.note_sync_time(now, self.log.sync_time);
         let participants = self.router.under_way(now) > self.admission.queue.prepare_limit();
