@@ -63,6 +63,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [tenure-threads.md](tenure-threads.md): sharing a node's work among threads, rather than running two nodes in each zone
 - [lent-tenures.md](lent-tenures.md): letting the loop go on while those threads work, and a short way for strong reads
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
+- [one-rule-for-batching.md](one-rule-for-batching.md): batching by the load, and not by the latency
+- [leader-checks.md](leader-checks.md): confirming a leader once for each pair of nodes
 - [the-way-in.md](the-way-in.md): a streaming call for any language, and cheaper reads over HTTP
 - [client-libraries.md](client-libraries.md): four thin libraries over that call, and one list of scenarios
 - [memory-budget.md](memory-budget.md): one tree of permits for connections, bodies and answers
