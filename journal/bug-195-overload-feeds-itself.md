@@ -27,6 +27,7 @@ Repeated calls go first, and so displaced new work.
 | Declining to relay, or to take a draining node's leases, as a node that is catching up does | An overloaded node does neither. Callers would go directly, which takes more packets, and a busy cluster could not be restarted |
 | A standing queue forgetting that it stands, after 200 ms | A starved node's turn can take longer, and a second of calls then piled up again. Only a turn that refuses nothing ends it now |
 | A lane that fills in under a second | It never counted as standing, and so stayed full. It does now |
+| Spacing the engine's batches out, to save at most 24 MB of locks a second | The limit is 480 MB now. It was meant for a stuck row, and saving a lock has since become a copy. Under overload the engine sat idle for up to a second, and then got 10 to 25 MB at once, which passed for a backlog. One run of two at 640,000 a second committed almost nothing for two seconds. That the spacing caused this is inferred: in one later pair of runs, neither limit stalled |
 
 ## Test
 

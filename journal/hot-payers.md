@@ -19,3 +19,29 @@ That spreads random ids. UUIDv7 ids, which we advise, all go to the last range. 
 
 A leaseholder samples a busy payer's ids. They count as in order if the median of the older half leaves seven eighths of the newer half on one side. So counters, rising or falling, are treated as UUIDv7 is.
 Once the node is overloaded, a payer with scattered ids is split as before.
+
+## What it did
+
+A new lab was offered 150,000 a second for 8 s: `tallydb bench --workload hot-payer --no-reads --no-audits --accounts 300000`. The machine was shared, the data was on `tmpfs`, and every answer was checked. **Each row is one run.**
+
+| Cores | Ids | Build | Committed/s | p50, p99 in ms | The worst p99 after the second second |
+|---|---|---|---|---|---|
+| 16 | UUIDv7 | f52805e6 | 80,000 | 780, 1,283 | 1,311 |
+| | | Windows alone. The coordinator's thread was 95% busy | 121,000 | 374, 1,029 | 1,049 |
+| | | 63dc1963, with an account's limit fixed at 2,048 | 139,000 | 467, 613 | 623 |
+| | | 63dc1963, splitting round the payer and its records | All | 20, 79 | 84 |
+| | | 63dc1963 | All | 19, 157 | 47 |
+| | Random | f52805e6 | 118,000 | 655, 1,133 | 1,163 |
+| | | 63dc1963, spreading the records at once, as a hash would | All | 29, 209 | 234 |
+| | | 63dc1963 | All | 23, 89 | 51 |
+| 29 | UUIDv7 | 38c6e1e0 | All | 16, 42 | 29 |
+
+The first second has most of the tail, and varies more than the last two builds for UUIDv7 differ. The payer's node is near its limit, with its thread 86% busy, so 250,000 a second would need the records spread.
+
+My guess had been that keeping the records beside the row would be enough. It gave about 140,000 a second, until the node's thread stopped waiting for its tenures.
+
+## Two other costs of a cold start
+
+**The backfill of pointers** for [bug 201](bug-201-one-id-charged-twice.md) runs on a new cluster too, and each transfer takes a slow way in until it ends. It waited 3 s to take over from a scan that nobody had begun.
+It then waited for each range's safe time in turn, and read all that had come meanwhile. It now starts at once, and takes all its timestamps then. The first 5 s of the standard mix at 250,000 a second went from a p99 of 1,471 ms to 63.
+One later lab of two still refused 18,000 transfers, when it was offered 350,000 a second straight after its accounts were opened. A cluster that knew it had never held format 9 would need no scan.
