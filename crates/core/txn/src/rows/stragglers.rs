@@ -143,23 +143,20 @@ impl Rows {
             let readers = timeline.withdraw(Timestamp::ZERO..=*last, is_read);
             assert_eq!(readers.len(), answers.len());
             self.waiters -= readers.len();
+            // The answers come first, since a revocation lets later holds settle into the row's index.
+            let mut effects = Vec::new();
+            for (waiter, (at, head)) in readers.into_iter().zip(answers) {
+                let Work::Read(reader) = waiter.work else { unreachable!("it was a read") };
+                reached("read passed a straggler");
+                let row = (Some(&head), self.indexes.get(&key, &head));
+                effects.push(reader.answer(&key, at, row, out.redo.index_so_far(), self.horizon).1);
+            }
             for attempt in revoked {
                 reached("vote revoked");
                 self.bar(attempt, out);
                 self.resolve(guard, &key, attempt, Decision::Abort, out);
             }
-            for (waiter, (at, head)) in readers.into_iter().zip(answers) {
-                let Work::Read(reader) = waiter.work else { unreachable!("it was a read") };
-                reached("read passed a straggler");
-                let (index, durable) = (self.indexes.get(&key, &head), out.redo.index_so_far());
-                out.effects.push(reader.answer(
-                    &key,
-                    at,
-                    (Some(&head), index),
-                    durable,
-                    self.horizon,
-                ));
-            }
+            effects.into_iter().for_each(|effect| out.once_durable(effect));
         }
     }
 
