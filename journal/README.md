@@ -57,6 +57,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 
 - [the-tail.md](the-tail.md): overload, collapse, and admission control
 - [admission.md](admission.md): one admission control, with a bulkhead for each account
+- [admission-by-delay.md](admission-by-delay.md): limits that are sized by how quickly work finishes
+- [hot-payers.md](hot-payers.md): a hot payer stays in one range with its records
 - [stalls.md](stalls.md): what stopped long runs for seconds
 - [one-round-of-syncs.md](one-round-of-syncs.md): telling a torn write from damage, with no second round
 - [one-thread.md](one-thread.md): getting more from the node's thread

@@ -20,7 +20,7 @@ mod traffic;
 use std::{collections::BTreeMap, mem};
 
 use tally_storage::LogPoint;
-use tally_txn::{Effect, LeaseGuard, Referral, Tenure};
+use tally_txn::{Effect, LeaseGuard, Referral, Tenure, WarmRows};
 use tally_types::{
     Interval, NodeId, RangeId, Size, Timestamp, Uptime,
     testhooks::{Bug, planted, reached},
@@ -100,6 +100,8 @@ pub(crate) struct Leader {
     pub snapshot_receivers: Vec<SnapshotReceiver>,
     /// The members whose states have been compared with this one.
     pub comparisons: BTreeMap<NodeId, Comparison>,
+    /// Rows of the tenure that ended for a split, for the next tenure.
+    pub warm_rows: WarmRows,
     phase: Phase,
     ceiling: Ceiling,
     admin_requests: Vec<AdminRequest>,
@@ -130,6 +132,7 @@ impl Leader {
             load_failed: None,
             snapshot_receivers: Vec::new(),
             comparisons: BTreeMap::new(),
+            warm_rows: WarmRows::default(),
             phase: Phase::Closed,
             ceiling: Ceiling::default(),
             admin_requests: Vec::new(),
@@ -245,7 +248,8 @@ impl Leader {
                 let floor = if planted(Bug::ForgottenFloor) { Timestamp::ZERO } else { floor };
                 let (span, next) = (descriptor.span.clone(), ctx.group.last_index() + 1);
                 let horizon = ctx.state.oldest_valid_read();
-                let tenure = Tenure::new(&mut guard, span, floor, locks, horizon, next);
+                let mut tenure = Tenure::new(&mut guard, span, floor, locks, horizon, next);
+                tenure.warm_up(mem::take(&mut self.warm_rows));
                 let id = TenureId { range: descriptor.id, opened };
                 self.phase = Phase::Serving(id, RunningTenure::new(tenure));
                 self.traffic = Traffic::new(ctx.host.uptime);

@@ -13,6 +13,7 @@ mod strong_reads;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tally_storage::{Entry, LogPoint, StoredLog, Write};
+use tally_txn::WarmRows;
 use tally_types::{
     Descriptor, NodeId, RangeStatus, Route, Size, Timestamp, Uptime, testhooks::reached,
 };
@@ -31,6 +32,7 @@ use crate::{
     safe_time::SafeTime,
     saves::Saves,
     stall::StallDetector,
+    state::FIRST,
     timing::{CAMPAIGN_BACKOFF, LEASE_WAIT_TIMEOUT},
 };
 
@@ -45,6 +47,8 @@ pub struct Replica {
     fragments: Fragments,
     group: Group,
     leader: Option<Box<Leader>>,
+    /// Rows from the split that made the range, in case this replica is its first leader.
+    warm_rows: WarmRows,
     promises: Promises,
     allegiance: Option<Allegiance>,
     safe: SafeTime,
@@ -88,6 +92,7 @@ impl Replica {
         let mut replica = Self::new(child.state, group, child.safe_time, host);
         // The range was closed to split, so its log has every timestamp that was read.
         replica.promises.forgotten = child.confirmed.then_some(Timestamp::ZERO);
+        replica.warm_rows = child.warm_rows;
         replica.tick(host);
         replica
     }
@@ -101,6 +106,7 @@ impl Replica {
             fragments: Fragments::default(),
             group,
             leader: None,
+            warm_rows: WarmRows::default(),
             promises,
             allegiance: None,
             safe,
@@ -413,7 +419,12 @@ impl Replica {
         self.resign(host);
         if let Some(term) = term {
             tracing::debug!(node = %host.id, range = %self.state.descriptor.id, term, "elected");
-            self.leader = Some(Box::new(Leader::new(self.state.descriptor.id, term, host.uptime)));
+            let mut leader = Box::new(Leader::new(self.state.descriptor.id, term, host.uptime));
+            // If the log has only this term's first entry, no other leader has written the rows.
+            if self.group.last_index() == FIRST.index + 1 {
+                leader.warm_rows = std::mem::take(&mut self.warm_rows);
+            }
+            self.leader = Some(leader);
             self.events.push(Event::Elected);
             self.diverged_in = None;
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
 use tally_storage::{LogPoint, Write};
-use tally_txn::{Locks, Redo};
+use tally_txn::{Locks, Redo, WarmRows};
 use tally_types::{
     AdoptionStage, Contents, CursorMark, DIRECTORY_PREFIX, Descriptor, Gap, History, LOG_DISORDER,
     NodeId, Position, RangeId, Span, Timestamp, format9, versioned, wire,
@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
-const FIRST: LogPoint = LogPoint { index: 1, term: 1 };
+pub(crate) const FIRST: LogPoint = LogPoint { index: 1, term: 1 };
 
 /// What a log entry says, unless it changes the members.
 #[derive(Debug, Serialize, Deserialize)]
@@ -127,6 +127,7 @@ pub struct Child {
     pub(crate) safe_time: Timestamp,
     pub(crate) confirmed: bool,
     pub(crate) leader: Option<NodeId>,
+    pub(crate) warm_rows: WarmRows,
 }
 
 /// Everything about a range that its log decides, other than its data.

@@ -50,6 +50,7 @@ mod stuck_locks;
 mod tied_holds;
 mod transactions;
 mod unique_timestamps;
+mod warm_rows;
 
 use std::{fs, path::Path};
 

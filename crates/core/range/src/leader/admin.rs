@@ -194,9 +194,20 @@ impl Leader {
         Planner { state, group, lease: &self.lease, size, undone_merge, host }
     }
 
+    /// The tenure must do nothing more before it is closed.
+    fn keep_warm_rows(&mut self, ctx: &mut LeaderContext) {
+        self.take_back(ctx);
+        if let Phase::Serving(_, running) = &mut self.phase {
+            self.warm_rows = running.get().warm_rows();
+        }
+    }
+
     fn make(&mut self, change: RangeChange, ctx: &mut LeaderContext) {
         match change {
             RangeChange::Log(command) => {
+                if let Command::Split { .. } = command {
+                    self.keep_warm_rows(ctx);
+                }
                 self.close(ctx);
                 ctx.group.propose(&command);
             }

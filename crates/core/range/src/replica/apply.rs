@@ -92,7 +92,10 @@ impl Replica {
     fn follow(&mut self, transition: Transition, host: &mut Host) {
         let (range, applied) = (self.descriptor().id, self.state.applied.index);
         match transition {
-            Transition::Opened => self.safe.opened(applied, self.state.high),
+            Transition::Opened => {
+                mem::take(&mut self.warm_rows);
+                self.safe.opened(applied, self.state.high);
+            }
             // History has changed, so historical reads must wait for the engine to get this far.
             Transition::Advanced => self.safe = SafeTime::new(applied, Timestamp::ZERO),
             Transition::Admission => {
@@ -112,11 +115,14 @@ impl Replica {
                 host.out.engine.hurry(range);
                 host.out.engine.hurry(state.descriptor.id);
                 self.forget_size();
+                let proposer = self.leader.as_mut().filter(|it| it.term == self.state.applied.term);
+                let warm_rows = proposer.map(|it| it.warm_rows.split_off(&state.descriptor.span));
                 self.events.push(Event::Split(Box::new(Child {
                     state: *state,
                     safe_time: self.safe.reached().time,
                     confirmed: self.is_confirmed(),
                     leader: self.group.leader(),
+                    warm_rows: warm_rows.unwrap_or_default(),
                 })));
             }
             Transition::Absorbed(right) => {
