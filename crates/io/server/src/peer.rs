@@ -240,6 +240,7 @@ impl Peers {
                 let (incoming, outgoing) = connection?;
                 tracing::info!(node = %to, "connected");
                 last_error = None;
+                queue.lab_delay = outgoing.lab_delay();
                 // Frames already taken from the queue still go out, so a change of connection loses
                 // none.
                 let replaced = pin!(async { offer = offered.recv().await });

@@ -113,6 +113,12 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
+    /// Tells how long a lab delays each message, which can change at any time.
+    pub fn lab_delay(&self) -> Box<dyn Fn() -> Duration + Send> {
+        let path = self.path.clone();
+        Box::new(move || path.delay().unwrap_or_default())
+    }
+
     /// Sends messages, in order and as many to a write as are due, until `queue` ends.
     pub async fn send_all<T: Serialize>(
         mut self,

@@ -10,7 +10,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::Instant,
+    time::{Duration, Instant},
     vec,
 };
 
@@ -33,7 +33,11 @@ pub fn frame_queue(frame_bytes: usize) -> (FrameSender, FrameQueue) {
     let (frames, frame_lane) = Lane::new();
     let read_bytes = Arc::new(Semaphore::new(MAX_READ_BYTES));
     let splitter = Splitter::new(frame_bytes);
-    let queue = FrameQueue { lanes: [heartbeat_lane, frame_lane], splitter };
+    let queue = FrameQueue {
+        lanes: [heartbeat_lane, frame_lane],
+        splitter,
+        lab_delay: Box::new(Duration::default),
+    };
     (FrameSender { heartbeats, frames, read_bytes }, queue)
 }
 
@@ -68,6 +72,9 @@ pub struct FrameQueue {
     /// In order of priority.
     lanes: [Lane; 2],
     splitter: Splitter,
+    /// How long a lab holds each frame back. A heartbeat passes no frame until it is due itself, or that
+    /// frame would wait out the heartbeat's delay as well as its own.
+    pub lab_delay: Box<dyn Fn() -> Duration + Send>,
 }
 
 struct Lane {
@@ -83,11 +90,8 @@ impl Lane {
         (sender, Self { waiting, parts: vec::IntoIter::default(), at: Instant::now() })
     }
 
-    fn poll(
-        &mut self,
-        splitter: &mut Splitter,
-        context: &mut Context,
-    ) -> Poll<Option<Sent<Frame>>> {
+    /// When the next frame was queued.
+    fn peek(&mut self, splitter: &mut Splitter, context: &mut Context) -> Poll<Option<Instant>> {
         if self.parts.len() == 0 {
             let Some((Sent { at, message }, _share)) = ready!(self.waiting.poll_recv(context))
             else {
@@ -95,7 +99,15 @@ impl Lane {
             };
             (self.parts, self.at) = (splitter.split(message).into_iter(), at);
         }
-        Poll::Ready(self.parts.next().map(|message| Sent { at: self.at, message }))
+        Poll::Ready(Some(self.at))
+    }
+
+    fn poll(
+        &mut self,
+        splitter: &mut Splitter,
+        context: &mut Context,
+    ) -> Poll<Option<Sent<Frame>>> {
+        self.peek(splitter, context).map(|at| Some(Sent { at: at?, message: self.parts.next()? }))
     }
 }
 
@@ -113,10 +125,16 @@ impl Stream for FrameQueue {
     type Item = Sent<Frame>;
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        let Self { lanes: [heartbeats, frames], splitter } = self.get_mut();
-        match heartbeats.poll(splitter, context) {
-            Poll::Ready(Some(heartbeat)) => Poll::Ready(Some(heartbeat)),
-            Poll::Ready(None) | Poll::Pending => frames.poll(splitter, context),
+        let Self { lanes: [heartbeats, frames], splitter, lab_delay } = self.get_mut();
+        let Poll::Ready(Some(queued)) = heartbeats.peek(splitter, context) else {
+            return frames.poll(splitter, context);
+        };
+        let keeps_its_place = queued.elapsed() < lab_delay()
+            && matches!(frames.peek(splitter, context), Poll::Ready(Some(other)) if other < queued);
+        if keeps_its_place {
+            frames.poll(splitter, context)
+        } else {
+            heartbeats.poll(splitter, context)
         }
     }
 }
@@ -169,6 +187,19 @@ mod tests {
                 replies.last().unwrap().result,
                 Err(Rejection::Overloaded(Overload::RelayedReads))
             );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_heartbeat_that_a_lab_still_delays_holds_up_no_older_frame() {
+        let (sender, mut queue) = frame_queue(1 << 20);
+        queue.lab_delay = Box::new(|| Duration::from_secs(3600));
+        let times = [0, 1].map(|it| Instant::now() + Duration::from_millis(it));
+        for (at, has_heartbeat) in times.into_iter().zip([false, true]) {
+            sender.send(Sent { at, message: Frame::specimen(has_heartbeat, Vec::new()) });
+        }
+        for at in times {
+            assert_eq!(queue.next().await.unwrap().at, at);
         }
     }
 }
