@@ -54,6 +54,20 @@ A long wait after each fault would idle a node that has been mended. So the minu
 `TCP_RTO_MIN_US` is 5 ms on peer sockets, the gRPC port and the Rust client. Linux adds the measured round trip, so distance needs no other value. The HTTP port has 50 ms, since a client's kernel may delay
 its acknowledgement by 40, and each answer to a quiet client would be sent twice. Quiet gRPC clients in other languages can cost that one packet, which we did not measure.
 
+## Measured
+
+`tests/faults/slow_and_far.py`, at 2,000 transfers/s of the standard mix, with each fault lasting 20 s. Each row is one run, on a machine that was shared and very busy, so compare only within a row.
+Every answer was checked, no request failed, and no other node was ever called slow.
+
+| One node | Each second's commit p99 before, ms | Seconds that felt the fault | The median second from 10 s on |
+|---|---|---|---|
+| Runs for 30 ms in each 100 | 41 to 90 | The first 3 | 52 |
+| Sends 40 ms late | 20 to 38 | The first 3 | 53, and 63 once the fault had ended |
+| Loses 20% of its packets | 59 to 461 | The first 4 | 45 |
+| Is cut off for 1 s in every 5 | 42 to 134 | Those of the first two cuts | 56 |
+
+In the simulator, no request takes 25 ms from 10 s on. A loss of 2% was not measured with the socket option. With the system's setting at the same 5 ms, its p99 was 16 ms in place of 202, on 1053b3a0.
+
 ## Tests
 
 `crates/testing/sim/tests/slow_and_far.rs`, and `tests/faults/slow_and_far.py` on real nodes.
