@@ -64,7 +64,7 @@ So its p99 cannot be under 48 ms at this distance, and the aim was 50. [regions-
 | A read does not wait for the settling entry, if the intent and its decision are durable | 46 |
 | And it reads as of its arrival, so that the check overlaps the rest. The rule for batching also changed in between | 46 |
 
-With both, reads took 31 ms at first, and crept up to 42 within 130 ms, in steps of 3 ms. That looks like the nodes' time slots beginning, but we did not confirm it. The patch's own test, which asks for 40, fails.
+With both, reads took 31 ms at first, and crept up to 42 within 130 ms, in steps of 3 ms. That looks like the nodes' time slots beginning, but we did not confirm it. The patch's own test, which asks for 40, fails. The other scenarios and 500 seeds pass.
 It changes what a read may show, and has had no review, so it is not in. To answer reads from implicit commits would take away a third round.
 
 ## Wrong guesses
@@ -73,3 +73,5 @@ It changes what a read may show, and has had no review, so it is not in. To answ
   its delay as well. So each way took up to twice what was set. A heartbeat now passes only once it is due itself: `a_heartbeat_that_a_lab_still_delays_holds_up_no_older_frame`.
 - When a near region was killed, the far node was called *slow*: its links had once been quick, in the lab, and most of the survivors' links had not changed. A slow link now counts only on a node that is also far.
 - When the region came back, the home's nodes were far for 0.6 s, because one report showed 12 ms while the others still showed 60. A difference in distance must now outlast the reports' ages.
+- At 40,000/s the next home took 5 s to be chosen, and the far node was given leases meanwhile. The failover's backlog had the survivors overloaded, and we trusted no distance that such a node measured.
+  But its queues cannot make one peer seem close and the others distant, so that much is now believed. A far node also stays so for 3.6 s, by when there is a new home.

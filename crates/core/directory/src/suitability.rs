@@ -69,7 +69,8 @@ impl Margin {
 struct Record {
     verdict: Suitability,
     is_far: bool,
-    far_since: Option<Uptime>,
+    /// Since when its distance has contradicted `is_far`.
+    differs_since: Option<Uptime>,
     held_leases_at: Option<Uptime>,
     probation_until: Option<Uptime>,
     relapses: u32,
@@ -121,8 +122,11 @@ impl Verdicts {
                 record.held_leases_at = Some(now);
             }
             let seems_far = is_far(node, &matrix, record.is_far).unwrap_or(record.is_far);
-            let stays_far = has_lasted(&mut record.far_since, seems_far, REPORT_SKEW, now);
-            record.is_far = seems_far && (record.is_far || stays_far);
+            // When a region is lost, the next home is chosen before the far node stops being so.
+            let delay = if seems_far { REPORT_SKEW } else { REPORT_SKEW * 3 };
+            if has_lasted(&mut record.differs_since, seems_far != record.is_far, delay, now) {
+                (record.is_far, record.differs_since) = (seems_far, None);
+            }
             if is_slow(node, &matrix, seems_far, record.verdict == Suitability::Slow) {
                 reached("node slow");
                 record.note_slowness(now);
@@ -194,3 +198,6 @@ fn has_lasted(since: &mut Option<Uptime>, condition: bool, time: Duration, now: 
     *since = condition.then(|| since.unwrap_or(now));
     since.is_some_and(|since| now - since >= time)
 }
+
+#[cfg(test)]
+mod tests;

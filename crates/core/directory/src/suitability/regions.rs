@@ -26,7 +26,7 @@ const WIDE_AREA: Margin = Margin { factor: 1.5, slack: Duration::from_millis(6) 
 /// it has more than a third.
 const MIN_SHARE: f64 = 0.4;
 /// Leases spill once the home has been overloaded for this long, which outlasts their arrival.
-const SPILL_AFTER: Duration = Duration::from_secs(3);
+const SPILL_AFTER: Duration = Duration::from_secs(5);
 /// They come back once the cluster's load has been below this fraction of what it was then, for this long.
 const RETURN_BELOW: f64 = 0.6;
 const RETURN_AFTER: Duration = Duration::from_secs(5);
@@ -63,7 +63,7 @@ impl HomeRegion {
         let best = self.best(&sound, matrix);
         if has_lasted(&mut self.outdated_since, best != self.zones, REPORT_SKEW, now) {
             reached("home region changed");
-            (self.zones, self.outdated_since) = (best, None);
+            (self.zones, self.outdated_since, self.overloaded_since) = (best, None, None);
         }
 
         let load: f64 = matrix.iter().map(|(_, node)| node.load * f64::from(node.cores)).sum();
@@ -107,7 +107,8 @@ impl HomeRegion {
     /// The zones of a node's region, in order. There are none if it has a quorum close by.
     fn region_of(&self, node: &Observed, matrix: &Matrix) -> Vec<u16> {
         let is_home = self.zones.contains(&node.zone);
-        let Some(quorum_time) = node.quorum_time.filter(|_| node.answers_at_once) else {
+        let Some(quorum_time) = node.quorum_time.filter(|_| node.answers_at_once || !is_home)
+        else {
             return if is_home { self.zones.clone() } else { Vec::new() };
         };
         let is_close = |round_trip| WIDE_AREA.separates(quorum_time, round_trip, is_home);
@@ -116,6 +117,10 @@ impl HomeRegion {
         }
         let close = node.row.iter().filter(|it| it.round_trip.is_some_and(is_close));
         let mut region = Vec::from_iter(close.filter_map(|it| matrix.zone_of(it.peer)));
+        // A node's own queues can make all its peers seem distant, but not only some of them.
+        if region.is_empty() && !node.answers_at_once {
+            return region;
+        }
         region.push(node.zone);
         region.sort_unstable();
         region.dedup();
