@@ -90,11 +90,22 @@ var grpcStatusOf = map[string]codes.Code{
 const Aborted = http.StatusPreconditionFailed
 
 // Call makes a gRPC call such as "Keys.Get". It takes JSON, and dresses the answer as HTTP's would be.
+// The node is not told the deadline, so it has to answer in time by itself.
 func Call(address, token, name string, body any) Reply {
+	return call(context.Background(), address, token, name, body)
+}
+
+// CallWithin is Call with a deadline that the node is told. To pass it is no fault of the node's, and leaves the call in doubt.
+func CallWithin(timeout time.Duration, address, name string, body any) Reply {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return call(ctx, address, "", name, body)
+}
+
+func call(ctx context.Context, address, token, name string, body any) Reply {
 	method := describe(name)
 	request, response := requestOf(method, body), dynamicpb.NewMessage(method.Output())
-	// The node is not told the deadline, so it has to answer in time by itself.
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(Deadline, cancel).Stop()
 	var trailer metadata.MD
@@ -102,7 +113,7 @@ func Call(address, token, name string, body any) Reply {
 	switch {
 	case err == nil:
 		return answerReply(response)
-	case ctx.Err() != nil:
+	case ctx.Err() == context.Canceled:
 		return Reply{Err: context.DeadlineExceeded}
 	case len(trailer["tallydb-code"]) == 0:
 		return Reply{Err: err}

@@ -62,6 +62,21 @@ func (l *Load) Takings(over <-chan struct{}) func() []Wait {
 	return clients.Finish
 }
 
+// Haste sends transfers by gRPC with deadlines of up to 40 ms, and never retries them, until `over` is closed.
+func (l *Load) Haste(over <-chan struct{}) func() []Wait {
+	clients := l.ClientsUntil(over)
+	clients.Repeat(20, 40*time.Millisecond, l.anywhere(func(a *actor) {
+		transfer := a.payout(a.newID())
+		op, timeout := attemptAt(transfer), time.Duration(a.Int63n(int64(40*time.Millisecond)))
+		op.Node, op.Call = a.node, l.History.Now()
+		reply := api.CallWithin(timeout, l.lab.Node(a.node).GRPC, "Ledger.CreateTransfer", transfer)
+		op.Return = l.History.Now()
+		a.classify(&op, reply, op.Receipt)
+		l.History.Add(op)
+	}))
+	return clients.Finish
+}
+
 // Payouts has the mint pay up to 8,000 times a second, with ids that rise, until `over` is closed. Earlier
 // payouts are looked up, and sent again both unchanged and with another amount.
 func (l *Load) Payouts(over <-chan struct{}) func() []Wait {

@@ -65,6 +65,7 @@ var All = []Scenario{
 		crowd(100).during(isolateLeader), crowd(100).during(handOver), crowd(100).during(killAll)}},
 	{"hot-payer", 5, []fault{payouts.during(atLeaderOf(load.Mint, killOne)), payouts.during(skewed(pauseLeader)), payouts.during(mergeBack),
 		payouts.during(atLeaderOf(load.Mint, emptyOne)), payouts.during(blackout)}},
+	{"short-deadlines", 5, []fault{haste.during(atLeaderOf(load.Mint, killOne)), haste.during(atLeaderOf(load.Mint, pauseOne)), haste.during(storm)}},
 	{"unfit", 5, []fault{stutter(1), skewed(stutter(2)), flap(frozen), skewed(flap(severed)), flap(killed), slowLink}},
 	{"regions", 5, []fault{loseRegion(killed), skewed(loseRegion(severed)), loseRegion(frozen), acrossRegions(oldDisk(noCopy)),
 		acrossRegions(storm), acrossRegions(blackout)}},
