@@ -38,6 +38,10 @@ const MIN_UNSHARED_BYTES: usize = (80 << 10) + 1;
 /// Mimalloc gives a block of this size or more a page to itself.
 const OWN_PAGE_BYTES: usize = (512 << 10) + 1;
 
+/// Every block of mimalloc's is aligned to a word. Asking for that would take its slow path for any size
+/// that is not a power of two, and get a larger block.
+const LEAST_ALIGNMENT: usize = size_of::<usize>();
+
 static KEEPS_NOTHING_SPARE: AtomicBool = AtomicBool::new(false);
 
 /// Mimalloc, except that a small node's large blocks share no pages.
@@ -63,7 +67,13 @@ unsafe impl GlobalAlloc for Allocator {
             layout = padded.unwrap_or(layout);
         }
         // SAFETY: the size is not zero, as the caller has promised.
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe {
+            if layout.align() <= LEAST_ALIGNMENT {
+                libmimalloc_sys::mi_malloc(layout.size()).cast()
+            } else {
+                MiMalloc.alloc(layout)
+            }
+        }
     }
 
     #[inline]
@@ -85,6 +95,9 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller has promised that the block has `layout`, and that `size` is valid for
         // its alignment. The new block is another, and both have room for what is copied.
         unsafe {
+            if !is_unshared(size) && layout.align() <= LEAST_ALIGNMENT {
+                return libmimalloc_sys::mi_realloc(block.cast(), size).cast();
+            }
             if !is_unshared(size) {
                 return MiMalloc.realloc(block, layout, size);
             }
