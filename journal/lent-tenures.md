@@ -23,6 +23,55 @@ changed nothing: with all of their work moved off, the node's thread still took 
 | The sessions' threads find each read's range | Not built. Estimated at 0.3 µs more than the next row | They would need a copy of the layout, and the node a way to take back a list whose range has changed |
 | **Strong reads go straight onto their range's list** | Below | A read was moved by value through a dozen functions and two queues. Stalls on those copies were the hottest instructions of the thread |
 
+## What each change gave
+
+Five nodes and the generator, the standard mix without audits, 500,000 accounts, 4 or 5 s a run, an optimised build without LTO, and every answer verified. **The machine was shared, and each row
+is one run.** CPU is in µs for a transfer with its reads, over all five nodes, and repeats within about a tenth. Latency does not repeat.
+
+| At 170,000 a second, on 16 cores | The node's thread | Tenures' threads | All |
+|---|---|---|---|
+| A turn always waits, which is the join | 16.0 | 4.7 | 55 |
+| **It waits until it has lasted 1 ms** | 15.0 | 5.3 | 59, of which 4 for a flush and fresh memory |
+| It never waits | 12.9 | 8.7 | 56 |
+
+| Offered 400,000 a second, on 29 cores | Committed | Commits, reads refused | Mean turn | The node's thread | Tenures' threads |
+|---|---|---|---|---|---|
+| The join; 33 ranges | 361,000 | 116,000; 4.5 million | 8.7 ms | 9.0 | 4.0 |
+| **1 ms;** 43 ranges | 377,000 | 14,000; 1.2 million | 5.0 ms | 8.3 | 7.9 |
+| The same on a million accounts, reached by way of 300,000; 64 ranges | 396,000 | None | | 8.4 | 6.9 |
+
+The last row took 38 µs in all, but its commits took 52 ms at the median and 119 at p99. At 300,000 they took 27 and 73, and 48 µs. So **no run here held 350,000 within 50 ms.**
+
+Never waiting relieves the node's thread sooner, but wakes more threads. At 150,000 a second, sharing from 64 inputs on, it gave the same median for 67 µs against 63. Waiting while there is time
+costs nothing at a low rate, and turns into not waiting as turns grow.
+
+| Change | Gain |
+|---|---|
+| Strong reads go straight onto their list | The node's thread from 17.5 to 15.6 µs at 180,000, though with 35 ranges against 42; from 18.3 to 18.2 at 150,000. By the profile, nearer the second |
+| No alignment is asked of the allocator | Its share of all samples, from 7.9 and 8.2% to 7.1% |
+
+A light load is untouched by design: under 192 inputs, a turn runs its batches itself and wakes nobody.
+
+## The next bottleneck
+
+At 400,000 the node's thread ran for 60 to 75% of the time, and **waited for a core for another 26 to 31%**, with 21 to 23 of the 29 cores busy. At 200,000 it waited for 2 to 4%. A trace of
+context switches on 16 cores showed it preempted by the sessions', queries', tenures', engine's and log's threads while a third of the cores were idle. So the cap is now the CPU of all threads together, and how often they wake.
+
+Within that thread, at 170,000 with no waiting: Raft and applying 22%, effects and replies 19%, arrivals 14%, small or stolen batches 10%, system calls 9%.
+
+## What gained nothing
+
+| Tried | Result |
+|---|---|
+| A core of its own for each node's thread, of 16 | Its wait fell from 23% to 11%, but the others starved: the median rose from 21.5 to 27 ms |
+| A lower priority for sessions, queries and the engine | The same wait, 22% |
+| `SCHED_BATCH` for the other busy threads | A collapse, in a run that also had a flush |
+| Two threads for sessions, not three | Within the noise |
+| A short cut to the outbox for rows that need no commit wait | Replies from 0.86 to 0.74% of all samples |
+| A busy tenure frees its memory in its next batch, and not in the sweep | From 0.17 to 0.09% of all samples on the node's thread. No rows were being evicted, so try it again where they are |
+
+The last two are in [lent-tenures.patch](lent-tenures.patch).
+
 ## Why it is safe
 
 The arguments of [tenure-threads.md](tenure-threads.md#why-it-is-safe) stand. These are new:
@@ -44,7 +93,8 @@ The simulator runs batches between a turn's inputs, and has the node go on witho
 ## Wrong guesses
 
 - **That commit wait could be checked on all that a machine sends.** A relay passes on replies that waited by the leaseholder's clock, and its own may be behind. The assertion belongs where the wait ends.
+- **That the reads' way in and out was a fifth of the node's thread to be won.** Much of it is probably the first touch of a call that another core decoded, and a shorter way does not avoid that.
 
 ## Not done
 
-Moving the control plane out of `Node` and `Replica`. This design did not need it, since the replicas stay on one thread.
+Moving the control plane out of `Node` and `Replica`. This design did not need it, since the replicas stay on one thread. And replies still pass one task on their way to the sessions, which sizes them there: both were small in the profile.
