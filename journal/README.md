@@ -68,6 +68,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [one-rule-for-batching.md](one-rule-for-batching.md): batching by the load, and not by the latency
 - [leader-checks.md](leader-checks.md): confirming a leader once for each pair of nodes
 - [the-way-in.md](the-way-in.md): a streaming call for any language, and cheaper reads over HTTP
+- [cheaper-clients.md](cheaper-clients.md): where the time of the generator, the Rust client and a gateway goes
 - [client-libraries.md](client-libraries.md): four thin libraries over that call, and one list of scenarios
 - [memory-budget.md](memory-budget.md): one tree of permits for connections, bodies and answers
 - [memory-layout.md](memory-layout.md): slabs, rings and prefetching, since that thread waits for memory

@@ -3,7 +3,7 @@
 **Decision.** One bidirectional gRPC call carries tagged requests in batches, and answers each as it finishes. A strong read
 over HTTP skips the router. A read of many accounts wakes its task once.
 
-**Status.** In use. A single HTTP read costs 46 to 49 µs, which misses the target of 45.
+**Status.** In use. A single HTTP read costs 46 to 49 µs, which misses the target of 45. [cheaper-clients.md](cheaper-clients.md) has later figures.
 
 **Prior art.** Tagged pipelining in IMAP and 9P; TigerBeetle's clients, which batch without a timer.
 
