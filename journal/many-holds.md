@@ -54,3 +54,17 @@ A split drops the index with its tenure, so captures on a busy pool wait for a r
 ## Checking it
 
 A unit test runs 60,000 random changes against a plain list, with ties, lost indexes, and rebuilds that race writes. Half of the simulator's seeds list only one reservation in a row, so their ordinary holds go through summaries and rebuilds under every fault.
+
+## Attempts to break it
+
+Five real nodes had three accounts with 200 to 420 holds each in force. Twelve clients placed, voided and captured holds, in part too, and sent atomic batches, while other holds expired.
+After each step below, a model was compared with present and past balances (also a nanosecond before an expiry), the listings of holds and accounts, statements with `after`, the feed's holds, and SQL's
+`accounts`, `entries`, `holds` and `hold_legs`. Audits had to balance. After most steps it also checked a debit of all that was available, and one of a cent more.
+
+- An upgrade of 0.1.0's disks, and a freeze.
+- Eviction to the archive, and then two splits, a merge, a wiped node that took the leases, and a move to a new node.
+- A restart with the archive taken away, after which only the present was read, and a recovery after four disks were lost.
+- Restores of a backup that names the archive's files, of an incremental one to an earlier moment, and of 0.1.0's.
+
+Nothing was wrong. An account with 30 holds could not be closed until they had expired. One SQL count was 30 above the model's, which left that account out.
+No step ran during writes, and no range was large enough to split by size. Reading the code found [bug 221](bug-221-a-read-counted-later-holds.md).
