@@ -55,6 +55,7 @@ var WithFeatures = []Featured{
 		backUpDuring(oldDisk(frozenCopy)), backUpDuring(split)}}, options{1024, time.Hour, false, false}},
 	{Scenario{"busy-freeze", 5, []fault{busyShop.alone, busyShop.during(killLeader), busyShop.during(skewed(pauseLeader)),
 		busyShop.during(handOver)}}, options{1024, brief, false, false}},
+	{Scenario{"many-holds", 7, []fault{programme.during(upsetPool)}}, options{1024, time.Hour, false, false}},
 	{Scenario{"secure-directory", 10, []fault{watched(strandHolders(severed, noCopy))}}, options{512, brief, true, false}},
 	{Scenario{"split-keys", 7, []fault{watched(splitKeys), amongKeys(killOne), amongKeys(pauseOne), amongKeys(emptyOne)}}, options{1024, brief, false, false}},
 }

@@ -39,6 +39,7 @@ type Wallets struct {
 	treasurer      string // sets credit limits
 	circles        []*circle
 	shop           []api.Account // it, and then its customers; nil until a scenario asks
+	programme      programme     // has no accounts until a scenario asks
 	serial         atomic.Uint64
 }
 
@@ -66,7 +67,7 @@ func (w *Wallets) Accounts() (all []api.Account) {
 			all = append(all, api.Account{ID: id, AllowNegative: i == 0})
 		}
 	}
-	return append(all, w.shop...)
+	return append(append(all, w.shop...), w.programme.accounts...)
 }
 
 func (w *Wallets) Start() {
