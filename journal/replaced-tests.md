@@ -1,9 +1,9 @@
-# A review of the tests that were replaced with the new recovery
+# Reviews of the tests that were replaced
 
 **Decision.** A test may be replaced only by one as strict, or go with a promise that is openly withdrawn. Someone who did not write the change checks which.
 
 **Status.** A review by a language model, which wrote none of those changes. It read the diff from 1053b3a0 to d335f202, and compared the lists of Rust test functions at both ends.
-Verdicts come from reading, except under [what was run](#what-was-run).
+Verdicts come from reading, except under [what was run](#what-was-run). That was for the new recovery. [A second review](#the-redesign-of-the-hot-path) is at the end.
 
 ## What replaced what
 
@@ -64,3 +64,41 @@ No test was found that asserts nothing.
 - `crates/testing/lab`, `crates/testing/bench`, the black-box suite's `api/` (but for `wire.go`), `lab/lab.go`, `feed/check_test.go` and documents.
 - Tests that replace nothing, such as most of `boots.rs`, `lanes.rs`, the fixtures and the upgrade test's other cases.
 - Tests that did not change, apart from `identities.rs`. Others may have been emptied as the five above were, or because `kill` now leaves a boot token.
+
+## The redesign of the hot path
+
+A language model that wrote none of the product's changes read the changed lines of tests from f52805e6 to 60496bfc, and compared the lists of Rust test functions at both ends. Twelve names went.
+No fixture or specimen of format 9 changed. The verdicts come from reading.
+
+| Before | After | Verdict |
+|---|---|---|
+| `repeated_orders.py revoke` | The token is made anew under an id | As strict. Without the id, its requests were the very ones that the case `create` wants refused |
+| Three races over the table of tokens | The same races, over a transaction | As strict. One now wants the known outcome where it wanted a doubt |
+| A torn tail of the log, made by cutting or zeroing it | The same under a closed marker, and tears that leave the old sectors under an open one | As strict. Under an open marker zeros are damage, and `torn_sectors.rs` wants them noticed |
+| Tests that took a log's length, or its last byte that is not zero, for its end | They walk the batches | As strict |
+| The limit of 1,024 holds, in the simulator and in *interface* | The simulator lowers the limit to 1,024. *interface* wants the next hold placed | Weaker from outside: only a unit test reaches 250,000 |
+| Bounds on an entry of a row with many holds, and on a standing queue | A sixteenth and a half of those | Stricter |
+| Five tests of batching's modes | Tests of the one rule | Four went with their modes. None was about safety |
+| Expected failures of bugs 185 and 186 | Passing tests | Stricter. The mock of 186 now says "busy" itself, so that test does not cover the node's choice between busy and unreachable |
+| A feed whose every tenth scan is overloaded had to fail some polls | It must only be exact. Fifty refusals in a row must fail some | As strict. The number was chosen after a harsher pattern had passed the test's cap on failed polls |
+| The sum of a small node's budgets, and bug 54's expected failure | Every budget is filled, from 128 MiB up. The expected failure is `sustained_reads.py 128` | Stricter, but `make test` does not run that case |
+| The simulator's executor, which joined each turn | Batches may come back turns later | Stricter |
+| Every seed had the real limits | Half list one hold in a row, and revoke votes within a cell | They take the new paths, so a sweep has half as many seeds on the old ones |
+| A lab's delay between zones, which could be twice what was set | What is set | Milder for every lab, and right. No failure prompted it |
+
+### Tests that were emptied without being touched
+
+- **Seven cases about memory** in `tests/faults` named message format 10 in their routing sessions. Nodes of format 11 refused those, and the cases passed: one printed "0 MiB were read".
+  They now take the format from the binary, and cannot tell unless a session answers. On c3dd6f2b all seven then held, and that one read 8,333 MiB.
+- **`seeds_down.py`** grew a cluster of one, which is refused, so it could never tell. It grows one of three, and leaves only one seed in the files.
+- **The black-box suite's damage** fell on any byte of a log up to the last that is not zero. Since [one round of syncs](one-round-of-syncs.md), filler follows the batches. It now falls on a batch.
+
+The reviewer wrote those three changes, and so has not judged them.
+
+### New tests that were changed after they had failed
+
+- *stranded-credits* first asked a frozen node for a range, and could kill a node twice. Later it moved every range back before each fault, and the moves outlasted its wait, though each succeeded.
+  Neither run had a wrong answer. It now moves all ranges once, and then only the two that its fault is about. The reviewer wrote this too.
+- The simulator's test that calm traffic moves no lease counted the moves that balanced its own set-up. It now lets those end first, and still wants none.
+
+`abandoned_polls.py`, the expected failure of bug 71, held on c3dd6f2b on a busy machine. It rests on the machine's speed, and was left as it is.
