@@ -61,6 +61,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [hot-payers.md](hot-payers.md): a hot payer stays in one range with its records
 - [stalls.md](stalls.md): what stopped long runs for seconds
 - [one-round-of-syncs.md](one-round-of-syncs.md): telling a torn write from damage, with no second round
+- [packing-once.md](packing-once.md): moving entries between pages without unpacking them
+- [long-runs.md](long-runs.md): seven minutes at 350,000 transfers a second, which were not steady
 - [one-thread.md](one-thread.md): getting more from the node's thread
 - [tenure-threads.md](tenure-threads.md): sharing a node's work among threads, rather than running two nodes in each zone
 - [lent-tenures.md](lent-tenures.md): letting the loop go on while those threads work, and a short way for strong reads
