@@ -1,4 +1,4 @@
-# Bug 222: a healed cluster did not answer in time
+# Bug 223: a healed cluster did not answer in time
 
 Found by: a sweep of 38,500 new seeds on commit c3dd6f2b, of which 5,000 had faults of stores and 4,500 an archive. It was the only failure. **Open.**
 
