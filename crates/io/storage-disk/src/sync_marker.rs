@@ -81,7 +81,16 @@ impl SyncMarker {
 
     /// Makes `marked` durable.
     pub fn write(&self, marked: &Marked) -> io::Result<()> {
-        self.0.iter().try_for_each(|file| file.write_all_at(&marked.encode(), 0))?;
+        let bytes = marked.encode();
+        for file in &self.0 {
+            // A power cut can keep a file's new sector with its old length, which would part a
+            // count from its sequel. So the length goes first.
+            if marked.sequel.is_some() && file.metadata()?.len() != bytes.len() as u64 {
+                file.set_len(bytes.len() as u64)?;
+                sync(file)?;
+            }
+            file.write_all_at(&bytes, 0)?;
+        }
         let (first, second) = sync_during(&self.0[0], || sync(&self.0[1]));
         first.and(second)
     }

@@ -167,6 +167,20 @@ fn no_choice_of_torn_sectors_is_taken_for_damage() {
     }
 }
 
+/// A file's length is kept apart from its sectors, and reaches the disk after them.
+#[test]
+fn no_file_that_has_its_new_sectors_and_its_old_length_is_taken_for_damage() {
+    let (watched, rng) = (Watched::new(), &mut SmallRng::seed_from_u64(5));
+    let first_start = std::mem::take(&mut watched.platter.borrow_mut().moments);
+    let writes = (1..=WRITES).map(|index| (index - 1, watched.append(index, rng)));
+    for (acknowledged, moments) in [(0, first_start)].into_iter().chain(writes) {
+        for (synced, mut image) in moments {
+            image.iter_mut().for_each(|(name, bytes)| bytes.truncate(synced[name].len()));
+            assert!(start(&image, false).unwrap() >= Some(acknowledged));
+        }
+    }
+}
+
 #[test]
 fn no_damage_to_an_acknowledged_batch_is_taken_for_a_torn_write() {
     let (watched, rng) = (Watched::new(), &mut SmallRng::seed_from_u64(2));
