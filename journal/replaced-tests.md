@@ -93,7 +93,7 @@ No fixture or specimen of format 9 changed. The verdicts come from reading.
 - **`seeds_down.py`** grew a cluster of one, which is refused, so it could never tell. It grows one of three, and leaves only one seed in the files.
 - **The black-box suite's damage** fell on any byte of a log up to the last that is not zero. Since [one round of syncs](one-round-of-syncs.md), filler follows the batches. It now falls on a batch.
 
-The reviewer wrote those three changes, and so has not judged them.
+The reviewer wrote those three changes, so someone else read them. The first two are stricter. The third leaves other ranges where they are after its first round, and still stages its fault.
 
 ### New tests that were changed after they had failed
 
