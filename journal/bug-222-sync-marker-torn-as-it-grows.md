@@ -23,3 +23,9 @@ A marker's file is lengthened, and synced, before it first takes a sequel. To pa
 ## Test
 
 `no_file_that_has_its_new_sectors_and_its_old_length_is_taken_for_damage` does that to every file, at every sync of the first start and of 200 writes. It fails without the fix.
+
+## Attempts to break it
+
+With the fix, 22 more clusters of five were upgraded, after 0.1.0 had been stopped, killed, or had lost power. All five then lost power in their first start. Four were cut as above, at each of the marker's four syncs.
+Fifteen were cut with random dirty pages written, and between them their nodes were stopped at each of the first 75 calls that sync, rename, truncate, delete or make a folder. In the other three, 0.1.0 was started again after the cut:
+it refused 14 of the 15 disks, and opened the one that had been stopped earliest. Every cluster came back on the new release with all its transfers, and set no store aside.

@@ -72,3 +72,19 @@ do nothing, and wants to see balances go wrong. That call still wrote parts of t
 A disk with a slow flush would also have two flushes in a row.
 
 **The end mark as plain filler.** No checksum covers a batch's length. One bad bit there leads into the filler, and the batch then passes for a torn one.
+
+## Attempts to break it
+
+Real nodes ran on loop-mounted ext4, in the rig of `tests/faults`. Under load, nodes were stopped just before a chosen call. Then all were killed, or lost power, often after a random part of their dirty pages
+had been written. Up to two more such faults came during the recovery. After each round, all nodes had to become ready unaided, with every acknowledged transfer, and with no log taken for damaged.
+
+| Three nodes, stopped at | Rounds | More faults, in recovery | Result |
+|---|---|---|---|
+| Syncs of the marker and the spare, in new files | 12 | 13 | All held |
+| Rotations, and one batch, once files were reused | 10 | 10 | All held |
+| All of those, the saving of hashes, and purges, in a build with files of 1 MiB, so that a run went through hundreds | 88 | 84 | No loss. In two rounds a node salvaged its log |
+
+Both salvages were on volumes mounted with `data=writeback,discard`, and in both the log's oldest files were all zeros. With those two options, ext4 discards a deleted file's blocks before the deletion is durable.
+With no node running, a file that was deleted just before a cut came back as zeros five times of five, and came back whole with either option alone, or neither.
+
+Cuts during the first start after an upgrade found [bug 222](bug-222-sync-marker-torn-as-it-grows.md). The rig tears by pages, not sectors, and no other file system was tried.
