@@ -6,7 +6,7 @@
 
 **Prior art.** Open-loop load, with latency counted from when a request was due, avoids what Gil Tene calls coordinated omission.
 
-The newest comparison with the targets is [at the end](#targets-at-21e73ea). The record begins earlier, with 5293004.
+The newest comparison with the targets is [of 21e73ea](#targets-at-21e73ea), and the newest runs are [of 60496bf](#60496bf-against-1053b3a). The record begins earlier, with 5293004.
 
 **Five nodes on one machine commit 100,000 transfers a second for ten minutes at a p99 of 23 ms,** beside 467,000 reads a second and an audit every ten.
 That is one run, of 5293004. The main target is 75,000. The aim of 150,000 is not shown: it holds for 15 s in a new lab, but missed in two runs of three
@@ -288,3 +288,163 @@ Every answer was checked and right, and no request failed. The median CPU rose b
 **At 100,000 a second, every run of the new commit has a worse p99 than any run of the old.** The cause was not looked for. The p50 did not move, and the p99 at twice the rate is lower, so it looks
 like a few stalls and not a cost of each commit. That is a guess. The lower p99 at 200,000 is no gain: the cores waited for the host for 26, 3 and 42 s in the old commit's runs, and for 3 to 5 s in the new one's.
 The changes were timed only together.
+
+## What the fixes of bugs cost at eb0a907
+
+This describes eb0a907, whose log took two rounds of syncs. [The second has since gone](one-round-of-syncs.md).
+
+**Five nodes still commit 200,000 transfers a second, but at a p99 of 62 ms in place of 29, which misses the target of 50.** The median strong read
+takes 2.2 to 3.4 times as long. A transfer takes 6 to 23% more CPU under heavy load, and 2.2 times as much at 5,000 a second.
+No transfer or read was refused or failed in any run, and the generator's checks found no wrong answer.
+
+Commit 4ba760e is from before the fixes, and eb0a907 has all but the last few. The two were built without SQL and timed
+alternately, three times each, on 32 AMD EPYC cores. Each run had a new lab, and 20 s of the standard mix at each rate.
+The labs shared one ext4 volume on a virtual disk, where a synced write of 4 KiB took 0.2 to 0.3 ms with no load.
+
+    SEED=1 DURATION=20 DETAIL=threads benchmarks/run.sh standard:5000 standard:100000 standard:200000
+
+| Offered/s | Commit | CPU for a transfer with its reads, µs | p50, ms | p99, ms | Reads' p50, ms | Reads' p99, ms | Written, bytes |
+|---|---|---|---|---|---|---|---|
+| 5,000 | 4ba760e | 612, 745, 655 | 11.2, 11.6, 11.3 | 15.0, 16.1, 15.4 | 2.1, 2.2, 2.1 | 18.7, 20.3, 19.5 | 2,789, 3,108, 2,939 |
+| | eb0a907 | 1,432, 1,401, 1,441 | 11.5, 11.5, 11.5 | 16.2, 16.4, 16.1 | 4.6, 4.6, 4.6 | 25.9, 26.4, 26.8 | 5,017, 5,252, 4,935 |
+| 100,000 | 4ba760e | 117.2, 124.8, 110.1 | 12.0, 13.5, 12.0 | 17.1, 27.6, 17.6 | 2.2, 2.7, 2.2 | 27.1, 36.9, 27.5 | 491, 489, 488 |
+| | eb0a907 | 144.5, 145.0, 143.5 | 16.4, 15.9, 16.4 | 44.3, 44.2, 56.2 | 6.9, 6.7, 6.8 | 60.1, 54.0, 59.8 | 648, 648, 645 |
+| 200,000 | 4ba760e | 71.4, 69.4, 73.6 | 19.4, 26.3, 19.7 | 28.6, 47.7, 28.7 | 3.7, 6.6, 3.8 | 41.2, 71.2, 43.2 | 304, 298, 300 |
+| | eb0a907 | 75.9, 79.4, 75.8 | 25.3, 28.5, 26.9 | 59.2, 65.2, 61.8 | 12.2, 13.8, 13.1 | 99.4, 150.5, 110.7 | 460, 475, 459 |
+
+The host was busy in the second run of 4ba760e: the cores waited for it for 1, 159 and 5 s in that commit's runs, and for 13, 14 and 15 s in the runs of eb0a907.
+These comparisons are between the medians of the three runs, so they may overstate the cost a little. But at the two higher rates, every run of eb0a907 had a higher p99 than even that busy run.
+
+- **Commits'** p50 rose by 0.2, 4.4 and 7.2 ms at the three rates, and their p99 by 0.8, 27 and 33 ms. Only the busy run overlaps with those of eb0a907.
+- **Reads'** p50 rose by 2.5, 4.6 and 9.3 ms, and their p99 by 7, 32 and 68 ms.
+- **CPU** rose by 119%, 23% and 6%. At 5,000 a second, the five nodes take 7.2 cores in place of 3.3. The new `sync` threads take 154, 5.7 and 2.2 µs for a transfer.
+- **Each replica writes** 159 and 160 more bytes for a transfer at the two higher rates, which is 33% and 53% more.
+
+The same comparison was made three times before, with fewer of the fixes. Commit d05cb23 has ReadIndex and the log's mirror, but syncs once for each write,
+and lacks the byte budgets for answers on their way. Its host was quieter. Commit 63b4100 has the second round of syncs and the budgets. Its host was busy, and more so for 4ba760e.
+Commit 786ab3d came next. Its host was busy at times, and more so for 786ab3d.
+These are their medians, with those of 4ba760e on the same host in brackets:
+
+| Offered/s | Commit | CPU for a transfer with its reads, µs | p50, ms | p99, ms | Reads' p50, ms | Reads' p99, ms |
+|---|---|---|---|---|---|---|
+| 5,000 | d05cb23 | 670 (585) | 11.4 (11.2) | 15.5 (15.6) | 5.4 (2.1) | 23.1 (18.8) |
+| | 63b4100 | 1,462 (657) | 11.7 (11.3) | 17.9 (17.2) | 4.6 (2.1) | 27.0 (19.6) |
+| | 786ab3d | 1,452 (734) | 11.6 (11.5) | 16.0 (15.8) | 4.6 (2.1) | 26.2 (20.0) |
+| 100,000 | d05cb23 | 133.6 (109.6) | 12.3 (12.0) | 17.5 (17.6) | 5.8 (2.2) | 31.5 (27.4) |
+| | 63b4100 | 137.4 (117.4) | 16.9 (13.3) | 43.8 (25.5) | 6.8 (2.6) | 57.2 (35.3) |
+| | 786ab3d | 143.7 (118.5) | 17.4 (12.0) | 44.9 (17.5) | 7.2 (2.2) | 75.8 (27.3) |
+| 200,000 | d05cb23 | 73.3 (72.4) | 20.0 (19.6) | 32.1 (27.9) | 10.1 (3.8) | 53.4 (43.0) |
+| | 63b4100 | 72.8 (70.9) | 25.0 (19.8) | 55.9 (38.1) | 11.8 (3.9) | 115.3 (50.3) |
+| | 786ab3d | 76.7 (73.0) | 28.6 (20.0) | 64.9 (31.8) | 14.0 (3.9) | 119.9 (46.1) |
+
+The figures of eb0a907 are close to those of 786ab3d. But no two of these four commits were timed side by side, so a small cost of the later fixes would not show.
+
+The fixes were not measured apart, so these causes are only likely:
+
+- The slower median read comes from [ReadIndex](bug-29-suspended-leader.md), which adds a round trip to each.
+- The bytes come from [the log's mirror](bug-102-damaged-framing-costs-a-store.md).
+- The slower commits, and the reads that wait for them, are new since d05cb23. A write to the log now makes
+  [four syncs in two rounds](bug-102-damaged-framing-costs-a-store.md#the-last-batch-after-a-power-cut), in place of one.
+- The CPU at 5,000 a second is new too, and the `sync` threads are about a fifth of the rise. A node at that load takes its turns in [time slots](cadence.md)
+  only while its commits are durable within 11 ms, and the second round of syncs may use up that slack. Whether the nodes left their slots was not recorded.
+
+## One round of syncs, and leadership checked by pairs
+
+Commit c80d911 has admission by delay. Commit e0b5326 adds [one round of syncs](one-round-of-syncs.md), the check of leadership by pairs of nodes, and the memory tree, which were not timed apart.
+The two ran alternately, three times each, on 32 quiet cores. Each run was one lab of 5 million accounts, with 10 s of the standard mix at each rate in order, after 3 s of warm-up.
+
+| Offered/s | Commit | p50, ms | p99, ms | Reads' p50, ms | CPU | Written for a transfer by a replica, bytes |
+|---|---|---|---|---|---|---|
+| 5,000 | c80d911 | 11.4, 11.4, 11.6 | 15.6, 15.2, 16.6 | 4.6 | 6.2, 6.7, 6.6 cores | |
+| | e0b5326 | 11.2, 11.2, 11.1 | 14.4, 15.9, 14.5 | 5.2 | 3.0, 3.4, 3.1 cores | |
+| 100,000 | c80d911 | 15, 14.8, 15.6 | 89, 62, 122 | 6.2 | 134, 133, 139 µs | 670 |
+| | e0b5326 | 12.3, 12.4, 12.3 | 18.4, 19.7, 17.6 | 5.7 | 124, 136, 129 µs | 930 |
+| 200,000 | c80d911 | 21.9, 23.8, 24.7 | 82, 157, 90 | 11.6 | 71, 74, 76 µs | 555 |
+| | e0b5326 | 20.4, 20.7, 20.2 | 35, 34, 80 | 10.4 | 71, 73, 70 µs | 740 |
+| 300,000 | c80d911 | 32, 35, 40 | 159, 87, 111 | 19 | 58, 59, 60 µs | 405 |
+| | e0b5326 | 29, 31, 27 | 65, 1391, 62 | 17 | 59, 66, 60 µs | 430 |
+
+At 300,000, the first run of c80d911 refused 371,000 reads. **The second of e0b5326 collapsed** from its seventh second: each second's p99 was 40, 55, 41, 44, 49, 48, 406, 991, 1794, 1884 and 2671 ms.
+It committed 262,000 a second, refused 230,000 transfers and failed 1.15 million reads, and its use of cores did not rise.
+
+The reads of e0b5326 had a p99 of 22, 32, 58 and 110 ms at the four rates. Its busiest threads, in µs for a transfer:
+
+| Offered/s | Threads |
+|---|---|
+| 5,000 | node 165, frames 152, calls 116, log 89, sync 34, engine 15 |
+| 100,000 | node 38, calls 27, frames 26, log 11, engine 7, query 6 |
+| 200,000 | node 18, calls 13, tenures 8, frames 7, engine 6.8, log 6, flush 6, query 2 |
+| 300,000 | node 15, calls 11, tenures 7.3, engine 7, flush 5.4, log 4.8, frames 4.7 |
+
+## 60496bf against 1053b3a
+
+[The benchmarks page](../docs/measurements/benchmarks.md#against-010) has the method and the table. No run of 60496bf collapsed at 300,000, but the collapse above began in a seventh second,
+and these runs had only eight: they do not show that it has gone. The hot payer, which at 21e73ea had a p99 of 1,067 ms with 2.1% refused, had 42 to 51 ms with none, though with fewer accounts and other ids.
+
+These are the lines of all six runs, in order, with some fields left out. `vcpu_wait_s` is how long the cores waited for their host, and `epsilon:250` applies to the next line only.
+
+```text
+1053b3a, run 1: vcpu_wait_s=76.94
+standard:5000 tps=4992 failed=0+0 commit=8.7/11.4/15.4 read=4.5/24.7 us=1346.8 cores=6.7+0.4 mib=1799 ok
+standard:100000 tps=99816 failed=0+0 commit=8.9/17.5/42.5 read=7.6/64.6 us=140.4 cores=14+2.7 mib=1802 ok
+standard:200000 tps=199291 failed=0+0 commit=12.2/27.4/46.8 read=13.3/140.7 us=74.3 cores=14.8+4.8 mib=1934 ok
+standard:300000 tps=291016 failed=0+1336223 commit=16.2/52.8/493.3 read=302.3/949.8 us=57.2 cores=16.7+6.4 mib=2097 ok
+standard:350000 tps=308337 failed=225334+5311231 overloaded=225334 commit=21.5/87.8/1078.3 read=588.3/1004 us=55.8 cores=17.2+6.5 kept=-37 mib=2463 ok
+hostile:37500 tps=31126 failed=0+0 commit=9/22.4/149.6 read=30.7/140.4 us=422.8 cores=14.7+3.6 mib=1282 ok
+debit:150000 tps=80420 failed=551930+0 overloaded=551930 commit=47.9/66.4/1028.1 read=0/0 us=86.8 cores=7+0.6 mib=1301 ok
+60496bf, run 1: vcpu_wait_s=15.08
+standard:5000 tps=4992 failed=0+0 commit=9.3/11.6/16 read=5.6/24.7 us=702.3 cores=3.5+0.3 mib=1967 ok
+standard:100000 tps=99841 failed=0+0 commit=8.9/13.1/24.6 read=6.3/37.2 us=129.5 cores=12.9+2.1 mib=1975 ok
+standard:200000 tps=199609 failed=0+0 commit=8.9/15.5/48.7 read=7.9/53.9 us=82.7 cores=16.5+4 mib=2009 ok
+standard:300000 tps=299285 failed=0+0 commit=9.3/20.4/57.1 read=11.5/161.2 us=58 cores=17.4+5.7 mib=2012 ok
+standard:350000 tps=348957 failed=0+0 commit=9.4/28.4/80.1 read=17.5/109.8 us=57 cores=19.9+5.9 mib=2242 ok
+standard:400000 tps=398407 failed=0+0 commit=10/29/64 read=17.9/93.2 us=46.6 cores=18.6+6.8 mib=2345 ok
+transfers:350000 tps=344397 failed=0+0 commit=9.1/17.3/161.5 read=0/0 us=46.3 cores=15.9+1.7 mib=2378 ok
+hostile:37500 tps=31486 failed=0+0 commit=8.8/14.9/116.2 read=19.4/108 us=436.8 cores=15.3+3.1 mib=1394 ok
+epsilon:250
+standard:200000 tps=187672 failed=0+0 commit=500.7/504.8/725.5 read=363.8/662 us=82.6 cores=15.5+4.1 mib=1543 ok
+debit:150000 tps=149662 failed=0+0 commit=9.3/17.8/42.1 read=0/0 us=48.4 cores=7.2+0.5 mib=1622 ok
+standard:210000 tps=209502 failed=0+0 commit=9.4/21.2/39.8 read=14/64.3 us=96.3 cores=20.2+3.6 mib=1558 ok
+1053b3a, run 2: vcpu_wait_s=2.88
+standard:5000 tps=4992 failed=0+0 commit=8.6/11.5/15.6 read=4.7/26 us=1211 cores=6+0.4 mib=1794 ok
+standard:100000 tps=99842 failed=0+0 commit=8.8/15.8/51.5 read=6.6/54 us=140.5 cores=14+2.7 mib=1796 ok
+standard:200000 tps=199130 failed=0+0 commit=10.5/22.4/77.6 read=10.7/96.2 us=75.3 cores=15+5 mib=1860 ok
+standard:300000 tps=298691 failed=0+3397 commit=14.4/37.3/87 read=48.1/397.8 us=58.8 cores=17.6+6.7 mib=2035 ok
+standard:350000 tps=337521 failed=0+3243958 commit=18/65.2/608.3 read=244.1/864.3 us=56.2 cores=19+6.8 mib=2259 ok
+hostile:37500 tps=31374 failed=0+0 commit=8.7/17.1/120.5 read=25.7/107.1 us=474.9 cores=16.6+3.9 mib=1284 ok
+debit:150000 tps=83574 failed=526635+0 overloaded=526635 commit=48.4/63.8/86.4 read=0/0 us=81.2 cores=6.8+0.6 mib=1346 ok
+60496bf, run 2: vcpu_wait_s=158.5
+standard:5000 tps=4992 failed=0+0 commit=9.5/12.1/16.6 read=6.1/26.4 us=758.8 cores=3.8+0.3 mib=2322 ok
+standard:100000 tps=99793 failed=0+0 commit=8.8/17.9/40.3 read=9.3/60.2 us=132.8 cores=13.3+2.3 mib=2325 ok
+standard:200000 tps=199603 failed=0+0 commit=9.3/21.4/45 read=11.8/65.8 us=77.5 cores=15.5+3.9 mib=2329 ok
+standard:300000 tps=298662 failed=0+0 commit=10.5/33.5/64.4 read=20/99.5 us=55.4 cores=16.5+5.6 mib=2331 ok
+standard:350000 tps=347654 failed=0+0 commit=11.3/50.9/146.7 read=37.8/207.6 us=53.2 cores=18.5+5.9 kept=-28 mib=2403 ok
+standard:400000 tps=395696 failed=0+167921 commit=11.4/46.8/196.5 read=33.2/224.4 us=45.2 cores=17.9+6.6 mib=2436 ok
+transfers:350000 tps=345840 failed=0+0 commit=9.1/18.6/207 read=0/0 us=46.8 cores=16.2+1.8 mib=2437 ok
+hostile:37500 tps=31583 failed=0+0 commit=8.9/16.3/119.5 read=21.3/96 us=444.6 cores=15.6+3 mib=1405 ok
+epsilon:250
+standard:200000 tps=188003 failed=0+0 commit=501/508.2/567.8 read=364/550.4 us=75.7 cores=14.2+4 mib=1475 ok
+debit:150000 tps=149629 failed=0+0 commit=9.3/18/43.1 read=0/0 us=47.6 cores=7.1+0.5 mib=1628 ok
+standard:210000 tps=209337 failed=0+0 commit=9.6/29.1/113.9 read=21.2/150 us=88.1 cores=18.4+3.5 mib=1646 ok
+1053b3a, run 3: vcpu_wait_s=284.12
+standard:5000 tps=4993 failed=0+0 commit=8.7/11.6/16.7 read=4.6/26.4 us=1416.3 cores=7.1+0.4 mib=1794 ok
+standard:100000 tps=99752 failed=0+0 commit=9.3/21.4/49.6 read=9.1/74.4 us=143.1 cores=14.3+2.9 mib=1798 ok
+standard:200000 tps=199097 failed=0+0 commit=12.5/40.4/76.7 read=23/158.3 us=72.3 cores=14.4+4.9 mib=1935 ok
+standard:300000 tps=218905 failed=589313+3925141 overloaded=589313 commit=29.3/194.6/1111 read=527.4/1156.1 us=60.4 cores=13.2+6.3 mib=2081 ok
+standard:350000 tps=186313 failed=1193454+5092504 overloaded=1193454 commit=49.7/292.9/740.9 read=581.1/1225.7 us=72.3 cores=13.5+6.4 mib=2439 ok
+hostile:37500 tps=30907 failed=0+0 commit=9.2/32/197.9 read=41.8/129.2 us=406.5 cores=14.1+3.5 mib=1357 ok
+debit:150000 tps=84963 failed=515089+0 overloaded=515089 commit=47.7/65.5/83.1 read=0/0 us=84.9 cores=7.2+0.6 mib=1306 ok
+60496bf, run 3: vcpu_wait_s=212.71
+standard:5000 tps=4992 failed=0+0 commit=9.5/12/16.4 read=6/25.9 us=761.5 cores=3.8+0.3 mib=2050 ok
+standard:100000 tps=99573 failed=0+0 commit=9.3/43.4/147.3 read=26.3/195.8 us=106.5 cores=10.6+2.1 mib=2132 ok
+standard:200000 tps=199441 failed=0+0 commit=9.2/19/42 read=10.4/59 us=78.6 cores=15.7+3.9 mib=2236 ok
+standard:300000 tps=298919 failed=0+0 commit=11.6/40.3/86.7 read=26.9/120.9 us=54 cores=16.1+5.3 mib=2271 ok
+standard:350000 tps=343452 failed=0+174695 commit=14.8/69.1/200.2 read=52.7/293.6 us=51.2 cores=17.6+5.9 mib=2542 ok
+standard:400000 tps=396659 failed=0+1773859 commit=19.7/127.3/519.4 read=122.2/478.2 us=43.6 cores=17.3+7 kept=-34 mib=2748 ok
+transfers:350000 tps=349342 failed=0+0 commit=9.1/16.8/71.1 read=0/0 us=47.3 cores=16.5+1.8 mib=2749 ok
+hostile:37500 tps=31380 failed=0+0 commit=8.9/16.3/142 read=21.7/104 us=416.9 cores=14.6+3 mib=1451 ok
+epsilon:250
+standard:200000 tps=188041 failed=0+0 commit=500.7/505.3/561.7 read=358.4/540.7 us=81.4 cores=15.3+4.1 mib=1516 ok
+debit:150000 tps=149663 failed=0+0 commit=9.3/21.3/51.3 read=0/0 us=47.9 cores=7.2+0.5 mib=1771 ok
+standard:210000 tps=209279 failed=0+0 commit=9.7/24.6/47.4 read=16.8/73.3 us=93.4 cores=19.5+3.5 mib=1606 ok
+```
