@@ -165,6 +165,20 @@ The check that asked too much wanted a rival for every conflict. The five confli
 
 Bug 218 first showed in *archive-restore*, and that failure was overlooked until *thirty-nodes* had shown it again.
 
+### After the redesign of the hot path
+
+Seven scenarios were added: *deposed-leader*, *stranded-credits*, *many-holds*, *hot-payer*, *unfit*, *regions* and *short-deadlines*. Unlike the rest, they were written by a reader of the code.
+
+| Commit | Seed | Scenarios | Faults | Requests | Failed |
+|---|---|---|---|---|---|
+| 60496bfc for 41 scenarios, and then c94ab552, both debug builds | 20270311 | 145 of 146 | 440 | 32.8 million | None |
+
+The scenarios that damage a log were among the first 41, so they ran without the fix of bug 222. Before the redesign, the 42 cases of `tests/faults` that are not about disks ran on c3dd6f2b,
+and [eight turned out to test nothing](replaced-tests.md#tests-that-were-emptied-without-being-touched).
+
+The suite found none of the redesign's bugs. Bug 220 came from comparing a diff with the documents, and was then shown on real nodes. The same reading missed bugs 221 and 222, which a second reader found,
+and *many-holds* passed on a build that had 221. No scenario yet has many holds and stranded credits on one account.
+
 ## The long runs
 
 | | Commit | Result |
