@@ -171,7 +171,7 @@ Seven scenarios were added: *deposed-leader*, *stranded-credits*, *many-holds*, 
 
 | Commit | Seed | Scenarios | Faults | Requests | Failed |
 |---|---|---|---|---|---|
-| 60496bfc for 41 scenarios, and then c94ab552, both debug builds | 20270311 | 145 of 146 | 440 | 32.8 million | None |
+| 60496bfc for 41 scenarios, and then c94ab552, both debug builds | 20270311 | All 146 | 445 | 33.0 million | None |
 
 The scenarios that damage a log were among the first 41, so they ran without the fix of bug 222. Before the redesign, the 42 cases of `tests/faults` that are not about disks ran on c3dd6f2b,
 and [eight turned out to test nothing](replaced-tests.md#tests-that-were-emptied-without-being-touched).
