@@ -89,6 +89,17 @@ pub(crate) struct Extras {
     /// the capture's own memo.
     #[serde(skip)]
     pub hold: Option<(TransferId, Leg)>,
+    /// Format 9 has fixed the encoding of the rest, so a memo has these apart.
+    #[serde(skip)]
+    pub options: Options,
+}
+
+/// The extras that format 9 did not have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Options {
+    pub tags: Vec<String>,
+    /// The first account of the tenant whose reference and tags these are.
+    pub tenant: Option<AccountId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

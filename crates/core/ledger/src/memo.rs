@@ -5,7 +5,8 @@
 //! twice the number of legs plus one if they name their currencies; the legs, as variable-length
 //! integers; and then the metadata, to the end or to [`END_OF_METADATA`]. If the legs name no
 //! currencies, the last leg has no amount, since they sum to zero. A transfer that has [`Extras`]
-//! has a one and those in front. Any other record starts with a zero, and is [`Special`].
+//! has a one and those in front, or a two if their [options](Extras::options) follow them. Any other
+//! record starts with a zero, and is [`Special`].
 
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ use smallvec::SmallVec;
 use tally_types::{Timestamp, Value, wire};
 
 use crate::{
-    AccountId, Change, Currency, Invalid, Leg, Legs, MAX_LEGS, TransferId, extras::Extras,
+    AccountId, Change, Currency, Invalid, Leg, Legs, MAX_LEGS, TransferId,
+    extras::{Extras, Options},
 };
 
 /// Never a byte of text. What follows it in a memo is not the ledger's, but belongs to the general
@@ -83,10 +85,14 @@ fn decode_currency(bytes: &mut &[u8]) -> Option<Currency> {
 }
 
 const HAS_EXTRAS: u8 = 1;
+const HAS_OPTIONS: u8 = 2;
 
 /// Puts `extras` in front of the memo of a plain transfer.
 pub(crate) fn extend(extras: &Extras, plain: &[u8]) -> Value {
-    Value::concat(&[&[HAS_EXTRAS], &wire::encode(extras), plain])
+    if extras.options == Options::default() {
+        return Value::concat(&[&[HAS_EXTRAS], &wire::encode(extras), plain]);
+    }
+    Value::concat(&[&[HAS_OPTIONS], &wire::encode(&(extras, &extras.options)), plain])
 }
 
 /// Takes the extras off the front of a transfer's memo, if it has any.
@@ -94,12 +100,16 @@ pub(crate) fn take_extras(memo: &mut &[u8]) -> Result<Option<Box<Extras>>, Inval
     if !has_extras(memo) {
         return Ok(None);
     }
-    *memo = &memo[1..];
-    wire::take(memo).map(Some).map_err(|_| malformed())
+    let has_options = memo.split_off_first() == Some(&HAS_OPTIONS);
+    let mut extras: Box<Extras> = wire::take(memo).map_err(|_| malformed())?;
+    if has_options {
+        extras.options = wire::take(memo).map_err(|_| malformed())?;
+    }
+    Ok(Some(extras))
 }
 
 pub(crate) fn has_extras(memo: &[u8]) -> bool {
-    memo.first() == Some(&HAS_EXTRAS)
+    matches!(memo.first(), Some(&(HAS_EXTRAS | HAS_OPTIONS)))
 }
 
 /// The memo of anything but a transfer. Each `transfer` is the memo of the transfer that is held. A
@@ -151,5 +161,6 @@ mod tests {
     fn specimens() {
         tally_specimens::stored::<Special>("special-memo");
         tally_specimens::stored::<Extras>("transfer-extras");
+        tally_specimens::newly_stored::<Options>("transfer-options");
     }
 }
