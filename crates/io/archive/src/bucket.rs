@@ -1,22 +1,27 @@
 //! A place for files, which is named by a URL. Backups are kept in one too.
 
 use std::{
-    fs,
+    env, fs,
     io::{self, Write},
     path::PathBuf,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutPayload,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
 
 use crate::{Error, Result};
+
+/// How long one request may take, such as the upload of a whole file.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_BACKOFF: Duration = Duration::from_secs(5);
 
 /// A directory, or a prefix in an S3 bucket.
 #[derive(Clone)]
@@ -30,17 +35,26 @@ pub struct Bucket {
 impl Bucket {
     /// Takes a path, `file:///path` or `s3://bucket/prefix`. S3's settings come from the usual
     /// `AWS_` variables. A directory need not exist until something is written.
+    ///
+    /// A request that fails is retried for a few seconds.
     pub fn open(url: &str) -> Result<Self> {
+        Self::open_with(url, RetryConfig::default())
+    }
+
+    /// The same, but a request is retried for this long. It is signed only once, and S3 honours a
+    /// signature for 15 minutes.
+    pub fn open_retrying(url: &str, retry_timeout: Duration) -> Result<Self> {
+        let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
+        Self::open_with(url, RetryConfig { backoff, max_retries: 10_000, retry_timeout })
+    }
+
+    fn open_with(url: &str, retries: RetryConfig) -> Result<Self> {
         let path = match url.split_once("://") {
             None => url,
             Some(("file", path)) => path,
             Some(("s3", place)) => {
                 let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-                let mut s3 = AmazonS3Builder::from_env().with_bucket_name(bucket);
-                let endpoint = s3.get_config_value(&AmazonS3ConfigKey::Endpoint);
-                if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
-                    s3 = s3.with_allow_http(true);
-                }
+                let s3 = s3_from_env().with_bucket_name(bucket).with_retry(retries);
                 let store = Arc::new(PrefixStore::new(s3.build()?, prefix));
                 return Ok(Self { store, directory: None });
             }
@@ -102,6 +116,26 @@ impl Bucket {
         };
         Ok(tokio::task::spawn_blocking(sync).await.map_err(io::Error::from)??)
     }
+}
+
+/// S3's settings: those of the `AWS_` variables, and our own defaults for the rest.
+fn s3_from_env() -> AmazonS3Builder {
+    use AmazonS3ConfigKey::{Client, Endpoint, S3Endpoint};
+    let mut s3 = AmazonS3Builder::from_env();
+    let endpoint = s3.get_config_value(&S3Endpoint).or(s3.get_config_value(&Endpoint));
+    if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
+        s3 = s3.with_allow_http(true);
+    }
+    // Object Lock refuses an upload that has no checksum. The way out is that of Amazon's own tools.
+    let checksums = env::var("AWS_REQUEST_CHECKSUM_CALCULATION").unwrap_or_default();
+    if !checksums.eq_ignore_ascii_case("when_required") {
+        s3 = s3.with_checksum_algorithm(Checksum::SHA256);
+    }
+    if env::var_os("AWS_TIMEOUT").is_none() {
+        let seconds = REQUEST_TIMEOUT.as_secs();
+        s3 = s3.with_config(Client(ClientConfigKey::Timeout), format!("{seconds}s"));
+    }
+    s3
 }
 
 /// Gives a file its name only once its bytes are on disk, so that a loss of power leaves all of it or

@@ -28,7 +28,9 @@ use crate::{
 /// A caller is waiting, and should hear what is wrong before its own deadline.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// For work on a whole file.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+const WRITE_TIMEOUT: Duration = crate::bucket::REQUEST_TIMEOUT;
+/// A deletion only makes room, so it is not worth a long wait.
+const DELETE_TIMEOUT: Duration = Duration::from_secs(2);
 const WARN_EVERY: Duration = Duration::from_secs(1);
 const GONE: Error = Error::Damaged("it has gone");
 /// A file is large once it has this many bytes or pages. A page takes memory in the footer too.
@@ -178,16 +180,17 @@ impl ParquetArchive {
     /// Both halves of a split may do this at once, on different nodes. Only a copy of the staged
     /// file is ever published, so whoever finds neither, in that order, knows that it is lost.
     fn try_to_publish(&self, file: &ArchiveFile) -> Result<bool> {
-        let (staged, published, store) =
-            (self.staged(file), self.published(file), &self.bucket.store);
+        let (staged, published) = (self.staged(file), self.published(file));
         match self.check(&staged, &file.digest) {
             // In a directory the copy is a hard link, so it never replaces a synced file with one
             // that is not.
-            Ok(true) => self.unless_gone(self.bucket.install(&staged, &published))?,
+            Ok(true) => {
+                self.unless_gone(WRITE_TIMEOUT, self.bucket.install(&staged, &published))?
+            }
             Ok(false) => {}
             Err(Error::Damaged(problem)) => {
                 tracing::warn!(file = %staged, problem, "discarding a damaged upload");
-                self.unless_gone(store.delete(&staged))?;
+                self.discard(&staged);
             }
             Err(error) => return Err(error),
         }
@@ -196,13 +199,23 @@ impl ParquetArchive {
             return Ok(false);
         }
         self.wait(WRITE_TIMEOUT, self.bucket.sync(&published))?;
-        self.unless_gone(store.delete(&staged))?;
+        self.discard(&staged);
         Ok(true)
     }
 
+    /// Deletes a staged file, if the store allows that. One that stays is only wasted room.
+    fn discard(&self, staged: &Path) {
+        let _ = self
+            .judged(staged, || self.unless_gone(DELETE_TIMEOUT, self.bucket.store.delete(staged)));
+    }
+
     /// Does something with a file that another node may have deleted.
-    fn unless_gone(&self, work: impl Future<Output = object_store::Result<()>>) -> Result<()> {
-        match self.wait(WRITE_TIMEOUT, async { Ok(work.await?) }) {
+    fn unless_gone(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = object_store::Result<()>>,
+    ) -> Result<()> {
+        match self.wait(limit, async { Ok(work.await?) }) {
             Err(Error::Store(object_store::Error::NotFound { .. })) => Ok(()),
             result => result,
         }
@@ -283,7 +296,7 @@ impl FileWriter for Writer<'_> {
                 // A crash must leave no partial file among those that other programs read.
                 let copy = Path::from(format!("{}.again", archive.staged(file)));
                 archive.wait(WRITE_TIMEOUT, bucket.put(&copy, contents))?;
-                archive.unless_gone(bucket.store.rename(&copy, &place))?;
+                archive.unless_gone(WRITE_TIMEOUT, bucket.store.rename(&copy, &place))?;
                 archive.wait(WRITE_TIMEOUT, bucket.sync(&place))?;
             }
             tracing::warn!(file = %name, "uploaded a missing or damaged file again");

@@ -34,6 +34,7 @@ pub async fn backup(
     incremental: bool,
     progress: &dyn Progress,
 ) -> Result<Summary> {
+    repository.reach().await?;
     let cut = with_retries(|| client.cut()).await?;
     let client = if cut.is_some() { &client.salvaging() } else { client };
     for contents in with_retries(|| client.begin_backup()).await? {

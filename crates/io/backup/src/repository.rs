@@ -1,9 +1,9 @@
 //! The place where backups are kept.
 
-use std::{fs, future, io};
+use std::{error::Error as _, fs, future, io, iter, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ObjectStore, ObjectStoreExt, client::HttpError, path::Path};
 use tally_archive::{Bucket, Error as BucketError, locate};
 use tally_types::{Item, Timestamp};
 
@@ -14,10 +14,16 @@ use crate::{
 
 /// How the name of a claim begins.
 const CLAIM: &str = "claim-";
+/// How long a request is retried while the store fails.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same for a request that the work can do without.
+const BRIEF_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A directory, or a prefix in an S3 bucket, with one folder for each backup.
 pub struct Repository {
     bucket: Bucket,
+    /// The same place, for deletions. A store may refuse those, and nothing rests on them.
+    brief: Bucket,
     /// The URL of the cluster's archive, if one was given.
     pub(crate) archive: Option<String>,
 }
@@ -28,7 +34,16 @@ pub(crate) struct Claim(Path);
 impl Repository {
     /// Takes a URL, as [`Bucket::open`] does.
     pub fn open(url: &str) -> Result<Self> {
-        Ok(Self { bucket: Bucket::open(url)?, archive: None })
+        let bucket = Bucket::open_retrying(url, OUTAGE_TIMEOUT)?;
+        Ok(Self { bucket, brief: Bucket::open_retrying(url, BRIEF_TIMEOUT)?, archive: None })
+    }
+
+    /// Fails soon if nothing answers at the store's address, which is more often a mistake than an
+    /// outage. Any answer will do, an error too.
+    pub(crate) async fn reach(&self) -> Result<()> {
+        let Err(error) = self.brief.store.head(&Path::from("0")).await else { return Ok(()) };
+        let mut causes = iter::successors(error.source(), |&cause| cause.source());
+        if causes.any(|cause| cause.is::<HttpError>()) { Err(error.into()) } else { Ok(()) }
     }
 
     /// Backups then name the files of the archive at this URL, and copy only the rest. Parts that
@@ -45,7 +60,8 @@ impl Repository {
     async fn place_of(&self, part: &Part) -> Result<(Bucket, Path)> {
         let name = Path::from(&*part.name);
         let Some(archived) = &part.archived else { return Ok((self.bucket.clone(), name)) };
-        let bucket = Bucket::open(self.archive.as_ref().unwrap_or(&archived.url))?;
+        let bucket =
+            Bucket::open_retrying(self.archive.as_ref().unwrap_or(&archived.url), OUTAGE_TIMEOUT)?;
         let name = locate(&bucket, &name).await?;
         Ok((bucket, name))
     }
@@ -141,17 +157,16 @@ impl Repository {
 
     /// A claim that cannot be deleted is only an empty file, which nothing reads.
     pub(crate) async fn release(&self, claim: Claim) {
-        let _ = self.bucket.store.delete(&claim.0).await;
+        let _ = self.brief.store.delete(&claim.0).await;
     }
 
     /// Deletes what this job has written, and its claim last, since the folder may then be another's.
     pub(crate) async fn discard(&self, backup: Timestamp, claim: Claim) -> Result<()> {
         let folder = backup.to_string();
-        let files =
-            self.bucket.store.list(Some(&Path::from(&*folder))).map_ok(|file| file.location);
+        let files = self.brief.store.list(Some(&Path::from(&*folder))).map_ok(|file| file.location);
         let is_claim = |file: &Path| file.filename().is_some_and(|it| it.starts_with(CLAIM));
         let parts = files.try_filter(move |file| future::ready(!is_claim(file)));
-        self.bucket.store.delete_stream(parts.boxed()).try_for_each(async |_| Ok(())).await?;
+        self.brief.store.delete_stream(parts.boxed()).try_for_each(async |_| Ok(())).await?;
         self.release(claim).await;
         Ok(self.bucket.directory.as_ref().map_or(Ok(()), |it| fs::remove_dir(it.join(folder)))?)
     }

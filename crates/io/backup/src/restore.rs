@@ -31,6 +31,7 @@ pub async fn restore(
     target: Target,
     progress: &dyn Progress,
 ) -> Result<Summary> {
+    repository.reach().await?;
     let manifests = covering(repository, target.at).await?;
     let top = manifests.last().ok_or(Error::NoBackup)?;
     let at = target.at.unwrap_or(top.timestamp);
