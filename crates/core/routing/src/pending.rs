@@ -100,6 +100,8 @@ pub(crate) struct Pending<T> {
     pub doubts: Doubts,
     /// A node has refused because of its clock.
     pub clock_uncertain: bool,
+    /// A coordinator has given up on it because of its rivals.
+    pub was_contended: bool,
 }
 
 impl<T> Pending<T> {

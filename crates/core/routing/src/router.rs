@@ -349,6 +349,7 @@ impl<T> Router<T> {
             via: None,
             doubts: Doubts::default(),
             clock_uncertain: false,
+            was_contended: false,
         };
         self.pending.insert(serial, pending);
         serial
@@ -424,10 +425,12 @@ impl<T> Router<T> {
         let serial = id.serial();
         let Some(pending) = self.pending.get_mut(&serial) else { return };
         pending.doubts.note_rejected(id.copy(), &rejection);
+        pending.was_contended |= rejection == Rejection::Contended;
+        let invites_retry = matches!(rejection, Rejection::Unavailable | Rejection::Contended);
         let RequestState::Sent { to, at, version, .. } = pending.state else {
             if matches!(rejection, Rejection::Overloaded(_)) && pending.is_unwritten() {
                 self.finish(now, serial, Err(Failure::Overloaded));
-            } else if rejection == Rejection::Unavailable && pending.is_too_late_to_repeat(now) {
+            } else if invites_retry && pending.is_too_late_to_repeat(now) {
                 self.expire(now, serial);
             }
             return;
@@ -463,9 +466,8 @@ impl<T> Router<T> {
             Rejection::Archive(fault) => self.finish(now, serial, Err(Failure::Archive(fault))),
             Rejection::Denied(denial) => self.deny(now, serial, Failure::Denied(denial)),
             Rejection::OtherCluster => self.deny(now, serial, Failure::OtherCluster),
-            Rejection::Unavailable if is_too_late && pending.is_unwritten() => {
-                self.expire(now, serial)
-            }
+            _ if invites_retry && is_too_late && pending.is_unwritten() => self.expire(now, serial),
+            Rejection::Contended => self.sleep(now, serial),
             // An earlier copy may yet be answered.
             Rejection::Overloaded(_) if is_too_late && pending.may_have_written() => {}
             // Only a leaseholder says this. Another copy would go ahead of those that wait there.
@@ -592,7 +594,13 @@ impl<T> Router<T> {
         if let Owner::Probe(target) = pending.owner {
             return self.probe_failed(now, target, serial, None);
         }
-        let failure = if clock { Failure::ClockUncertain } else { Failure::Unavailable };
+        let failure = if clock {
+            Failure::ClockUncertain
+        } else if pending.was_contended {
+            Failure::Overloaded
+        } else {
+            Failure::Unavailable
+        };
         self.deliver(now, pending, Err(failure));
     }
 

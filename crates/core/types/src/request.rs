@@ -526,6 +526,8 @@ pub enum Rejection {
     Archive(ArchiveFault),
     /// Another cluster has taken over the caller's addresses. Only the caller's own transport says this.
     OtherCluster,
+    /// Several attempts at this commit aborted rather than wait for rivals. Try again after a pause.
+    Contended,
 }
 
 /// Why the archive was of no use. The log of the node that found out has the details.

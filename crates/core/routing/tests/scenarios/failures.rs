@@ -90,6 +90,7 @@ fn each_rejection_becomes_its_failure_unless_an_earlier_copy_was_interrupted() {
         (Rejection::Redirect(Vec::new()), Failure::Unavailable),
         (Rejection::ClockUncertain, Failure::ClockUncertain),
         (Rejection::Overloaded(Overload::NodeQueue), Failure::Overloaded),
+        (Rejection::Contended, Failure::Overloaded),
         (Rejection::Invalid("no".into()), Failure::Invalid("no".into())),
         (Rejection::TooFarAhead, Failure::TooFarAhead),
         (Rejection::Denied(Denial::Forbidden), Failure::Denied(Denial::Forbidden)),
