@@ -76,6 +76,12 @@ pub(crate) fn assert_is_over(reply: &Reply, clock: Option<Interval>) {
         Ok(Response::Row { head, .. }) => head.written,
         _ => return,
     };
+    assert_has_passed(told, clock);
+}
+
+/// Checks that a client may be told of a write at `told`.
+#[inline]
+pub(crate) fn assert_has_passed(told: Timestamp, clock: Option<Interval>) {
     // The checker of histories must find these bugs by itself.
     let is_planted = || planted(Bug::NoCommitWait) || planted(Bug::ReadSkipsCommitWait);
     let is_early = must_wait(Reveals::up_to(told), clock);

@@ -1,14 +1,14 @@
 //! The node's contract with whatever drives it: the server, or the simulator.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
 use tally_types::{
-    Call, Membership, NodeId, OverloadCounts, PeerTiming, Position, Reply, Suitability, Uptime,
+    Call, Membership, NodeId, OverloadCounts, PeerTiming, Position, Suitability, Uptime,
 };
 
-use crate::{Frame, Timings};
+use crate::{ClientReplies, Frame, Layout, ReadList, Timings};
 
 /// Names a connection of a client or a gateway. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +41,8 @@ pub enum Input {
     Frame(Frame),
     /// Calls from a client. Give them after the turn's other inputs, which finish older work.
     Calls(Arrival),
+    /// Calls that a [`ReadSorter`](crate::ReadSorter) has taken out of arrivals.
+    Reads(ReadList),
     /// Every [`LogBatch`] up to this number is written, and synced if it asked to be.
     Logged(u64),
     /// Every [`EngineBatch`] up to this number is visible to queries.
@@ -85,8 +87,8 @@ pub struct Output {
     /// node cannot be reached or its queue is full.
     pub frames: Vec<(NodeId, Frame)>,
     /// Replies for clients.
-    pub replies: Vec<(ClientId, Vec<Reply>)>,
-    /// The bytes that those replies have [read](Reply::bytes_read).
+    pub replies: ClientReplies,
+    /// The bytes that those replies have [read](tally_types::Reply::bytes_read).
     pub reply_bytes: usize,
     /// The same for the replies that wait for a later send round. They leave within milliseconds,
     /// whatever the engine does. The driver must hold queries back while these two are too large.
@@ -102,6 +104,8 @@ pub struct Output {
     pub queries: Vec<(u64, Query)>,
     /// The cluster's members, when they have changed.
     pub members: Option<Membership>,
+    /// For the [`ReadSorter`](crate::ReadSorter), when it has changed. An old one costs only speed.
+    pub layout: Option<Arc<Layout>>,
     /// The calls that the node has refused as overloaded since the last poll.
     pub overloads: OverloadCounts,
     /// When to poll again if nothing happens first.

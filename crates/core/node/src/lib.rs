@@ -99,6 +99,7 @@ mod rejoin;
 mod renewals;
 mod replicas;
 mod reporter;
+mod sorting;
 mod store;
 mod timers;
 
@@ -115,3 +116,5 @@ pub use rejoin::{
     identity::{ClusterId, STORE_RECORD},
     survey::Survey,
 };
+pub use replicas::table::Layout;
+pub use sorting::{ClientReplies, ReadList, ReadSorter};

@@ -236,6 +236,7 @@ impl Node {
         match input {
             Input::Frame(frame) => self.receive(frame),
             Input::Calls(arrival) => self.take_arrival(arrival),
+            Input::Reads(list) => self.take_reads(list),
             Input::SessionOpened(client, requester) => {
                 self.admission.sessions.open(client, requester);
             }
@@ -330,6 +331,7 @@ impl Node {
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
             members: self.reporter.members.take(),
+            layout: self.replicas.take_new_layout(),
             overloads: mem::take(&mut self.outbox.overloads),
             wake_at: self.wake_at(),
             gather_until: if self.has_work() { now.uptime } else { self.cadence.next_turn() },

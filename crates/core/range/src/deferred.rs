@@ -68,6 +68,13 @@ fn interrupt(effects: Vec<RangeEffect>, out: &mut Actions) {
                 | Effect::Refer(caller, _),
             ) => (tenure.range, caller),
             RangeEffect::Tenure(..) => continue,
+            RangeEffect::Rows(range, rows) => {
+                reached("reply lost its entry");
+                for answer in rows.into_answers() {
+                    out.refer(range, answer.caller(), Referral::Interrupted);
+                }
+                continue;
+            }
         };
         reached("reply lost its entry");
         out.refer(range, caller, Referral::Interrupted);

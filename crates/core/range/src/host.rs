@@ -10,7 +10,9 @@ use tally_types::{
     Timestamp, TimestampLane, Uptime, limits::Sizes,
 };
 
-use crate::{Child, Fetch, LeaderChecks, Meetings, RaftMessage, StoreId, Writes, timing};
+use crate::{
+    Child, Fetch, LeaderChecks, Meetings, RaftMessage, RowAnswers, StoreId, Writes, timing,
+};
 
 /// The node, as a replica sees it: the time, the progress of its stores, the state that its ranges
 /// share, and the outbox in which replicas leave work for the node.
@@ -224,6 +226,8 @@ pub struct TenureId {
 pub enum RangeEffect {
     /// An effect of the transaction layer. Its result, if it has one, goes back to this tenure.
     Tenure(TenureId, Effect),
+    /// Many of a tenure's replies at once.
+    Rows(RangeId, RowAnswers),
     /// The replica's own reply to a call. It reveals no write, so it needs no commit wait.
     Reply(RangeId, Caller, Result<Response, Rejection>),
     /// The replica's own referral: a reply to which the node adds the routes that it knows.

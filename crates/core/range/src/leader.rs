@@ -36,7 +36,7 @@ use self::{
     ceiling::Ceiling, lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic,
 };
 use crate::{
-    Command, Event, Host, RangeEffect, RangeState, TenureId,
+    Command, Event, Host, RangeEffect, RangeState, RowAnswers, TenureId,
     deferred::Deferred,
     group::Group,
     quorum::Electorate,
@@ -57,6 +57,18 @@ pub(crate) struct LeaderContext<'a> {
     pub deferred: &'a mut Deferred,
     pub events: &'a mut Vec<Event>,
     pub host: &'a mut Host,
+}
+
+impl LeaderContext<'_> {
+    /// Passes an effect on to the node, now or once `entry` is applied.
+    #[inline]
+    fn once_applied(&mut self, entry: LogPoint, effect: RangeEffect) {
+        if entry.index <= self.state.applied.index {
+            self.host.out.effects.push(effect);
+        } else {
+            self.deferred.push(entry, effect);
+        }
+    }
 }
 
 enum Phase {
@@ -307,9 +319,9 @@ impl Leader {
                     reached("deposed while the tenure was lent");
                     self.ceiling.forgo(running.bring_home(id.range, ctx.host));
                 }
-                let mut tenure = running.into_inner();
-                ctx.host.out.retries.extend(tenure.withdraw_calls());
-                let (effects, high) = tenure.end();
+                running.withdraw_calls(ctx.host);
+                release_or_defer_rows(self.term, self.ceiling, id, running.take_rows(), ctx);
+                let (effects, high) = running.into_inner().end();
                 release_or_defer(self.term, self.ceiling, id, effects.into_iter(), ctx);
                 Some(high)
             }
@@ -361,6 +373,7 @@ impl Leader {
         if let Phase::Serving(id, running) = &mut self.phase
             && !running.is_lent()
         {
+            release_or_defer_rows(self.term, self.ceiling, *id, running.take_rows(), ctx);
             release_or_defer(self.term, self.ceiling, *id, running.get().take_effects(), ctx);
         }
     }
@@ -386,11 +399,19 @@ fn release_or_defer(
 ) {
     for (index, effect) in effects {
         let index = index.max(ceiling.awaited_by(&effect, ctx.state.covered()));
-        let effect = RangeEffect::Tenure(id, effect);
-        if index <= ctx.state.applied.index {
-            ctx.host.out.effects.push(effect);
-        } else {
-            ctx.deferred.push(LogPoint { index, term }, effect);
-        }
+        ctx.once_applied(LogPoint { index, term }, RangeEffect::Tenure(id, effect));
+    }
+}
+
+fn release_or_defer_rows(
+    term: u64,
+    ceiling: Ceiling,
+    id: TenureId,
+    lists: impl Iterator<Item = (u64, RowAnswers)>,
+    ctx: &mut LeaderContext,
+) {
+    for (index, rows) in lists {
+        let index = index.max(ceiling.awaited_by_read(rows.highest_read(), ctx.state.covered()));
+        ctx.once_applied(LogPoint { index, term }, RangeEffect::Rows(id.range, rows));
     }
 }

@@ -14,7 +14,7 @@ use std::{io, mem, sync::Arc, thread, time::Duration};
 
 use tally_client::Client;
 use tally_clock::Clock;
-use tally_node::{Arrival, ClientId, Halt, Input, Node, Output};
+use tally_node::{Arrival, ClientReplies, Halt, Input, Node, Output};
 use tally_storage::{Engine, Error};
 use tally_types::{Now, Rejection, Reply, Uptime};
 use tokio::{
@@ -56,7 +56,7 @@ fn is_bad_sector(error: &Error) -> bool {
 
 /// One turn's replies, with what is held until they have reached their sessions.
 pub struct TurnsReplies {
-    pub replies: Vec<(ClientId, Vec<Reply>)>,
+    pub replies: ClientReplies,
     _bytes: Option<InTransit>,
     _calls: Option<OwnedSemaphorePermit>,
 }
@@ -192,7 +192,7 @@ impl Driver {
                     Input::Calls(Arrival { client, calls, .. }) => {
                         let replies = calls.iter().map(|call| refuse(call.id)).collect();
                         let (replies, _calls) =
-                            (vec![(client, replies)], batch.call_permits.take());
+                            (ClientReplies::to(client, replies), batch.call_permits.take());
                         let _ = self.replies.send(TurnsReplies { replies, _bytes: None, _calls });
                     }
                     Input::Drain => self.inbox.post(input),
@@ -276,6 +276,7 @@ impl Driver {
                 engine,
                 queries,
                 members,
+                layout,
                 overloads,
                 wake_at,
                 gather_until,
@@ -296,6 +297,9 @@ impl Driver {
             }
             if let Some(members) = members {
                 self.peers.list(members);
+            }
+            if let Some(layout) = layout {
+                self.inbox.set_layout(layout);
             }
             if !frames.is_empty() {
                 self.peers.send(frames);

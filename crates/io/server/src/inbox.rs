@@ -15,7 +15,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use tally_node::{Arrival, ClientId, Frame, Input, Requester, Status};
+use tally_node::{Arrival, ClientId, Frame, Input, Layout, ReadSorter, Requester, Status};
 use tally_storage::Answer;
 use tally_types::{Call, limits::weight_of};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -36,6 +36,8 @@ pub struct Inbox {
     frames: Semaphore,
     calls: Arc<Semaphore>,
     max_calls: usize,
+    /// The strong reads among the calls. They have a lock of their own, which no frame waits for.
+    reads: Mutex<ReadSorter>,
     /// The sessions that have begun or ended, of which the node has yet to hear.
     session_changes: Mutex<BTreeMap<ClientId, Input>>,
 }
@@ -58,7 +60,7 @@ pub struct Batch {
 struct Waiting {
     next: Batch,
     calls: Vec<Arrival>,
-    /// The node has something to do that is not an input.
+    /// The node has something to do that is not among those.
     is_woken: bool,
 }
 
@@ -76,6 +78,7 @@ impl Inbox {
             frames: Semaphore::new(MAX_WAITING_FRAMES),
             calls: Arc::new(Semaphore::new(max_calls)),
             max_calls,
+            reads: Mutex::default(),
             session_changes: Mutex::default(),
         }
     }
@@ -124,16 +127,23 @@ impl Inbox {
     /// Queues calls, once there are permits for them.
     pub async fn post_calls(&self, client: ClientId, calls: Vec<Call>) {
         let permits = weight_of(&calls).clamp(1, self.max_calls);
-        let arrival = Arrival { client, calls, at: tally_clock::uptime() };
+        let mut arrival = Arrival { client, calls, at: tally_clock::uptime() };
         let permits = self.calls.clone().acquire_many_owned(permits as u32).await;
         let permits = permits.expect("never closed");
-        self.add(|Waiting { next, calls, .. }| {
-            calls.push(arrival);
+        self.reads.lock().sort(&mut arrival);
+        let arrival = Some(arrival).filter(|it| !it.calls.is_empty());
+        self.add(|Waiting { next, calls, is_woken }| {
+            calls.extend(arrival);
+            *is_woken = true;
             match &mut next.call_permits {
                 Some(all) => all.merge(permits),
                 None => next.call_permits = Some(permits),
             }
         });
+    }
+
+    pub fn set_layout(&self, layout: Arc<Layout>) {
+        self.reads.lock().set_layout(layout);
     }
 
     pub fn note_opened(&self, client: ClientId, requester: Requester) {
@@ -172,8 +182,7 @@ impl Inbox {
     pub fn take(&self, batch: &mut Batch, timeout: Duration) {
         batch.call_permits = None;
         let mut waiting = self.waiting.lock();
-        let Waiting { next, calls, .. } = &*waiting;
-        let idle = next.inputs.is_empty() && next.status_requests.is_empty() && calls.is_empty();
+        let idle = waiting.next.inputs.is_empty() && waiting.next.status_requests.is_empty();
         if idle && !waiting.is_woken && !timeout.is_zero() {
             self.arrived.wait_for(&mut waiting, timeout);
         }
@@ -181,6 +190,7 @@ impl Inbox {
         mem::swap(&mut waiting.next, batch);
         batch.inputs.extend(waiting.calls.drain(..).map(Input::Calls));
         drop(waiting);
+        batch.inputs.extend(self.reads.lock().take().map(Input::Reads));
         batch.first_frame_at = None;
         self.frames.add_permits(mem::take(&mut batch.frames));
     }

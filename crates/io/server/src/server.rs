@@ -265,7 +265,7 @@ fn deliver_replies(sessions: Arc<Sessions>) -> mpsc::UnboundedSender<TurnsReplie
     let (replies, mut turns) = mpsc::unbounded_channel::<TurnsReplies>();
     tokio::spawn(async move {
         while let Some(turn) = turns.recv().await {
-            sessions.deliver(turn.replies);
+            sessions.deliver(turn.replies.by_client());
         }
     });
     replies

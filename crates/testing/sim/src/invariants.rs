@@ -4,9 +4,9 @@ mod lanes;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tally_node::Output;
+use tally_node::ClientId;
 use tally_range::{Replica, TenureId};
-use tally_types::{AdoptionStage, Descriptor, Map, NodeId, RangeId, Response, Timestamp};
+use tally_types::{AdoptionStage, Descriptor, Map, NodeId, RangeId, Reply, Response, Timestamp};
 
 use self::lanes::LaneInvariants;
 use crate::{World, world::index};
@@ -65,7 +65,7 @@ impl World {
         self.invariants.disabled = true;
     }
 
-    pub(crate) fn check_invariants(&mut self, id: NodeId, output: &Output) {
+    pub(crate) fn check_invariants(&mut self, id: NodeId, replies: &[(ClientId, Vec<Reply>)]) {
         let (time, machine) = (self.time(), &self.machines[index(id)]);
         let (invariants, mut news) = (&mut self.invariants, Vec::new());
         let node = machine.node().expect("it has just taken a step");
@@ -76,7 +76,7 @@ impl World {
         if invariants.disabled {
             return;
         }
-        let replies = output.replies.iter().flat_map(|(_, replies)| replies);
+        let replies = replies.iter().flat_map(|(_, replies)| replies);
         for response in replies.filter_map(|reply| reply.result.as_ref().ok()) {
             let has_passed = revealed(response) < time || !invariants.trusts_clocks;
             assert!(has_passed, "node {id} revealed the future: {response:?}");

@@ -16,6 +16,7 @@ use tally_types::{Call, Overload, Uptime};
 use super::limits::{
     OVERLOADED_AFTER, QUEUE_TIMEOUT, STANDING_QUEUE_MEMORY, STANDING_QUEUE_TIMEOUT,
 };
+use crate::ReadList;
 
 /// An empty queue keeps room for this many calls.
 const KEPT_ROOM: usize = 4096;
@@ -45,10 +46,70 @@ impl Applicant {
     pub fn is_in_doubt(&self) -> bool {
         self.is_repeat() && self.call.id.is_in_doubt()
     }
+}
+
+/// What can wait in a lane: one call, or several that are taken or refused together.
+pub(super) trait Queueable {
+    fn arrived(&self) -> Uptime;
+    fn weight(&self) -> usize;
+    fn calls(&self) -> usize;
+    fn is_repeat(&self) -> bool;
+    fn refuse(&self, reason: Overload, refusals: &mut Refusals);
+}
+
+impl Queueable for Applicant {
+    fn arrived(&self) -> Uptime {
+        self.arrived
+    }
+
+    fn weight(&self) -> usize {
+        self.weight
+    }
+
+    fn calls(&self) -> usize {
+        1
+    }
 
     /// A relay gives calls ids of its own, which do not tell.
     fn is_repeat(&self) -> bool {
         matches!(self.origin, Origin::Client(_)) && self.call.id.is_repeat()
+    }
+
+    fn refuse(&self, reason: Overload, refusals: &mut Refusals) {
+        refusals.push((self.caller(), reason));
+    }
+}
+
+/// What waits for the node's thread.
+#[derive(Debug)]
+pub(crate) enum Queued {
+    Call(Applicant),
+    Reads(ReadList),
+}
+
+impl Queueable for Queued {
+    fn arrived(&self) -> Uptime {
+        let (Self::Call(Applicant { arrived, .. }) | Self::Reads(ReadList { arrived, .. })) = self;
+        *arrived
+    }
+
+    fn weight(&self) -> usize {
+        if let Self::Call(applicant) = self { applicant.weight } else { self.calls() }
+    }
+
+    fn calls(&self) -> usize {
+        if let Self::Reads(list) = self { list.reads.len() } else { 1 }
+    }
+
+    fn is_repeat(&self) -> bool {
+        matches!(self, Self::Call(applicant) if applicant.is_repeat())
+    }
+
+    fn refuse(&self, reason: Overload, refusals: &mut Refusals) {
+        match self {
+            Self::Call(applicant) => applicant.refuse(reason, refusals),
+            Self::Reads(list) => refusals.extend(list.reads.iter().map(|it| (it.caller(), reason))),
+        }
     }
 }
 
@@ -56,10 +117,11 @@ impl Applicant {
 pub(crate) type Refusals = Vec<(Caller, Overload)>;
 
 #[derive(Debug)]
-pub(super) struct Lane {
-    repeated: VecDeque<Applicant>,
-    fresh: VecDeque<Applicant>,
+pub(super) struct Lane<T = Applicant> {
+    repeated: VecDeque<T>,
+    fresh: VecDeque<T>,
     weight: usize,
+    calls: usize,
     max_weight: usize,
     max_calls: usize,
     /// The queue stands until the first turn after this that refuses nothing. Time alone does not end
@@ -69,11 +131,11 @@ pub(super) struct Lane {
     reason: Overload,
 }
 
-impl Lane {
+impl<T: Queueable> Lane<T> {
     pub fn new(reason: Overload, max_weight: usize) -> Self {
         let (repeated, fresh) = Default::default();
         let (max_calls, standing_until) = (usize::MAX, None);
-        Self { repeated, fresh, weight: 0, max_weight, max_calls, standing_until, reason }
+        Self { repeated, fresh, weight: 0, calls: 0, max_weight, max_calls, standing_until, reason }
     }
 
     /// The same lane, with a limit on the number of its calls too.
@@ -96,29 +158,33 @@ impl Lane {
     /// Whether its calls wait for longer than a short burst would explain.
     pub fn is_slow(&self, now: Uptime) -> bool {
         let limit = if self.is_standing() { STANDING_QUEUE_TIMEOUT } else { OVERLOADED_AFTER };
-        self.fresh.front().is_some_and(|oldest| now - oldest.arrived >= limit)
+        self.fresh.front().is_some_and(|oldest| now - oldest.arrived() >= limit)
     }
 
     /// Queues a call, or refuses it if there is no room.
-    pub fn push(&mut self, now: Uptime, applicant: Applicant, refusals: &mut Refusals) {
-        if self.weight >= self.max_weight
-            || self.repeated.len() + self.fresh.len() >= self.max_calls
-        {
+    pub fn push(&mut self, now: Uptime, applicant: T, refusals: &mut Refusals) {
+        if self.weight >= self.max_weight || self.calls >= self.max_calls {
             // A lane that fills in less than its timeout would otherwise never count as standing.
             if self.is_slow(now) {
                 self.standing_until = Some(now + STANDING_QUEUE_MEMORY);
             }
-            return refusals.push((applicant.caller(), self.reason));
+            return applicant.refuse(self.reason, refusals);
         }
-        self.weight += applicant.weight;
+        self.weight += applicant.weight();
+        self.calls += applicant.calls();
         let calls = if applicant.is_repeat() { &mut self.repeated } else { &mut self.fresh };
         calls.push_back(applicant);
     }
 
-    pub fn pop(&mut self) -> Option<Applicant> {
+    pub fn pop(&mut self) -> Option<T> {
         let applicant = self.repeated.pop_front().or_else(|| self.fresh.pop_front())?;
-        self.weight -= applicant.weight;
+        self.count_out(&applicant);
         Some(applicant)
+    }
+
+    fn count_out(&mut self, leaver: &T) {
+        self.weight -= leaver.weight();
+        self.calls -= leaver.calls();
     }
 
     /// Keeps a standing queue short. Call it after the turn has taken its calls, so that a node whose
@@ -126,23 +192,26 @@ impl Lane {
     pub fn shed(&mut self, now: Uptime, refusals: &mut Refusals) {
         while self.is_standing()
             && let Some(late) =
-                self.fresh.pop_front_if(|it| now - it.arrived >= STANDING_QUEUE_TIMEOUT)
+                self.fresh.pop_front_if(|it| now - it.arrived() >= STANDING_QUEUE_TIMEOUT)
         {
-            self.weight -= late.weight;
+            self.count_out(&late);
             self.standing_until = Some(now + STANDING_QUEUE_MEMORY);
-            refusals.push((late.caller(), self.reason));
+            late.refuse(self.reason, refusals);
         }
         self.standing_until.take_if(|until| now >= *until);
     }
 
     /// Refuses the calls that have waited too long.
     pub fn expire(&mut self, now: Uptime, refusals: &mut Refusals) {
+        let is_late = |it: &mut T| now - it.arrived() >= QUEUE_TIMEOUT;
+        while let Some(late) =
+            self.repeated.pop_front_if(is_late).or_else(|| self.fresh.pop_front_if(is_late))
+        {
+            self.count_out(&late);
+            self.standing_until = Some(now + STANDING_QUEUE_MEMORY);
+            late.refuse(self.reason, refusals);
+        }
         for calls in [&mut self.repeated, &mut self.fresh] {
-            while let Some(late) = calls.pop_front_if(|it| now - it.arrived >= QUEUE_TIMEOUT) {
-                self.weight -= late.weight;
-                self.standing_until = Some(now + STANDING_QUEUE_MEMORY);
-                refusals.push((late.caller(), self.reason));
-            }
             if calls.is_empty() {
                 calls.shrink_to(KEPT_ROOM);
             }

@@ -9,17 +9,17 @@ use std::{mem, time::Duration};
 use tally_txn::Caller;
 use tally_types::{DataRequest, Overload, Request, Uptime};
 
-pub(crate) use super::lane::Applicant;
+pub(crate) use super::lane::{Applicant, Queued};
 use super::{
     bulkheads::Bulkheads,
-    lane::{Lane, Refusals},
+    lane::{Lane, Queueable, Refusals},
     limits::{
         MAX_QUEUED, MAX_WEIGHT_PER_TURN, MAX_WINDOW_GROWTH, OVERLOAD_MEMORY,
         ROUND_TRIPS_PER_COMMIT, TARGET_COMMIT_TIME, TARGET_TURN_TIME,
     },
     window::{Period, Window},
 };
-use crate::Limits;
+use crate::{Limits, ReadList};
 
 /// Calls that wait for the same things.
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +71,7 @@ impl Backpressure {
 pub(crate) struct AdmissionQueue {
     bulkheads: Bulkheads,
     /// By class.
-    lanes: [Lane; CLASSES.len()],
+    lanes: [Lane<Queued>; CLASSES.len()],
     /// The weight that this turn has taken, by class.
     taken: [usize; CLASSES.len()],
     /// The class that wins a tie. It rotates, since one heavy call can fill a turn.
@@ -118,14 +118,17 @@ impl AdmissionQueue {
         if self.admit(class, applicant.weight) {
             return Some(applicant);
         }
-        self.lanes[class as usize].push(now, applicant, &mut self.refusals);
+        self.lanes[class as usize].push(now, Queued::Call(applicant), &mut self.refusals);
         None
     }
 
-    /// Admits a read of one row if [`Self::offer`] would. Otherwise it must be offered.
-    #[inline]
-    pub fn admit_read(&mut self) -> bool {
-        self.admit(Class::Read, 1)
+    /// The same for a list of reads.
+    pub fn offer_reads(&mut self, now: Uptime, list: ReadList) -> Option<ReadList> {
+        if self.admit(Class::Read, list.reads.len()) {
+            return Some(list);
+        }
+        self.lanes[Class::Read as usize].push(now, Queued::Reads(list), &mut self.refusals);
+        None
     }
 
     /// Takes room in this turn for a call that has just arrived, unless that call must wait.
@@ -176,20 +179,24 @@ impl AdmissionQueue {
             self.bulkheads.roll_windows(periods);
         }
         for applicant in self.bulkheads.release(now, &mut self.refusals) {
-            self.lanes[Class::Write as usize].push(now, applicant, &mut self.refusals);
+            self.lanes[Class::Write as usize].push(
+                now,
+                Queued::Call(applicant),
+                &mut self.refusals,
+            );
         }
         self.lanes.iter_mut().for_each(|lane| lane.expire(now, &mut self.refusals));
     }
 
-    /// The next waiting call that this turn has time for.
-    pub fn pop(&mut self) -> Option<Applicant> {
+    /// The next waiting call, or list of reads, that this turn has time for.
+    pub fn pop(&mut self) -> Option<Queued> {
         if !self.has_time() {
             return None;
         }
         let class = self.ready_classes().min_by_key(|class| self.taken[*class as usize])?;
-        let applicant = self.lanes[class as usize].pop()?;
-        self.taken[class as usize] += applicant.weight;
-        Some(applicant)
+        let queued = self.lanes[class as usize].pop()?;
+        self.taken[class as usize] += queued.weight();
+        Some(queued)
     }
 
     /// The calls that have been refused. Each must be answered. Call it after [`Self::pop`].

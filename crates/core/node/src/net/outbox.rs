@@ -3,19 +3,19 @@
 //! Messages leave in send rounds, as the [`Pacer`] allows. A frame names the incarnation that it is
 //! from and the incarnation that it is for, so that both ends notice a restart.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
-use tally_range::RaftMessage;
+use tally_range::{RaftMessage, RowAnswers};
 use tally_txn::Origin;
 use tally_types::{Call, Map, NodeId, Overload, OverloadCounts, Reply, Uptime, prefetch_spare};
 
-use crate::{ClientId, Frame, net::pacing::Pacer};
+use crate::{ClientId, ClientReplies, Frame, net::pacing::Pacer};
 
 /// What leaves in one send round.
 #[derive(Debug, Default)]
 pub(crate) struct Outgoing {
     pub frames: Vec<(NodeId, Frame)>,
-    pub replies: Vec<(ClientId, Vec<Reply>)>,
+    pub replies: ClientReplies,
     /// The bytes that those replies have read.
     pub bytes_read: usize,
 }
@@ -63,6 +63,8 @@ pub(crate) struct Outbox {
     frames: BTreeMap<NodeId, Frame>,
     /// Each client's replies, and the bytes that they have read.
     replies: BTreeMap<ClientId, (Vec<Reply>, usize)>,
+    /// More replies for clients, which the driver sorts.
+    rows: Vec<RowAnswers>,
     rooms: Rooms,
     pub pacer: Pacer,
     /// Large replies beyond this, in one frame, are shed. Entries and votes would wait behind them.
@@ -85,6 +87,7 @@ impl Outbox {
             incarnations,
             frames,
             replies,
+            rows: Vec::new(),
             rooms: Rooms::default(),
             pacer: Pacer::new(send_every),
             max_read_bytes,
@@ -130,6 +133,15 @@ impl Outbox {
         rooms.peers_replies.push(&mut frame.replies, reply);
     }
 
+    pub fn rows(&mut self, rows: RowAnswers) {
+        if self.pacer.paces_links_alike() {
+            return self.rows.push(rows);
+        }
+        for answer in rows.into_answers() {
+            self.reply(Origin::Client(answer.client), answer.into_reply());
+        }
+    }
+
     /// Notes which incarnation of its sender `frame` is from. Returns whether the previous frame
     /// was from another.
     pub fn note_incarnation(&mut self, frame: &Frame) -> bool {
@@ -164,7 +176,8 @@ impl Outbox {
 
     /// When the next send round is, if there is anything to send.
     pub fn due(&self) -> Option<Uptime> {
-        (!self.frames.is_empty() || !self.replies.is_empty()).then(|| self.pacer.next_round())
+        let is_empty = self.frames.is_empty() && self.replies.is_empty() && self.rows.is_empty();
+        (!is_empty).then(|| self.pacer.next_round())
     }
 
     /// What may leave now, or would be allowed to by `horizon`.
@@ -180,17 +193,19 @@ impl Outbox {
         let mut try_send = |link| self.pacer.try_send(link, now);
         let frames = self.frames.extract_if(.., |peer, _| try_send(Origin::Node(*peer))).collect();
         let replies = self.replies.extract_if(.., |client, _| try_send(Origin::Client(client.0)));
-        let mut bytes_read = 0;
-        let replies = Vec::from_iter(replies.map(|(client, (replies, bytes))| {
+        let rows = mem::take(&mut self.rows);
+        let mut bytes_read = rows.iter().map(RowAnswers::bytes_read).sum();
+        let sorted = Vec::from_iter(replies.map(|(client, (replies, bytes))| {
             bytes_read += bytes;
             (client, replies)
         }));
-        Outgoing { frames, replies, bytes_read }
+        Outgoing { frames, replies: ClientReplies { sorted, rows }, bytes_read }
     }
 
     /// The bytes that have been read by the clients' replies that are still here.
     pub fn bytes_read(&self) -> usize {
-        self.replies.values().map(|(_, bytes)| bytes).sum()
+        let sorted = self.replies.values().map(|(_, bytes)| *bytes);
+        sorted.chain(self.rows.iter().map(RowAnswers::bytes_read)).sum()
     }
 }
 

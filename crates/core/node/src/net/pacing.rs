@@ -75,9 +75,14 @@ impl Pacer {
         self.next_send.retain(|_, until| horizon < *until);
     }
 
+    /// Whether every link may send in every round.
+    pub fn paces_links_alike(&self) -> bool {
+        self.round_interval == self.link_interval
+    }
+
     /// Whether a link may send in this round. If so, it counts as having sent.
     pub fn try_send(&mut self, link: Origin, now: Uptime) -> bool {
-        if self.round_interval == self.link_interval {
+        if self.paces_links_alike() {
             return true;
         }
         let link_interval = match link {

@@ -5,7 +5,7 @@
 //! *saturated*, and refuses other nodes' prepares too. It never refuses a transaction's decision,
 //! which frees locks.
 
-use std::{iter, slice};
+use std::slice;
 
 use tally_range::Replica;
 use tally_txn::{Caller, Origin};
@@ -21,7 +21,7 @@ use crate::{
             BACKLOG_STOPS_CALLS, BACKLOG_STOPS_COMMITS, MAX_IN_COMMIT_WAIT, MAX_QUERIES,
             MAX_VALUE_RATE, SATURATED_AFTER,
         },
-        queue::{AdmissionQueue, Applicant, Backpressure},
+        queue::{AdmissionQueue, Applicant, Backpressure, Queued},
         quota::Quota,
         scans::{ScanQueue, Sessions},
     },
@@ -67,11 +67,7 @@ impl Node {
             }
         };
         let (origin, mut served) = (Origin::Client(client.0), 0);
-        self.take_in_groups(&mut calls, prefetch, |node, mut call| {
-            if node.take_strong_read(origin, &mut call) {
-                served += 1;
-                return;
-            }
+        self.take_in_groups(&mut calls, prefetch, |node, call| {
             let applicant = Applicant::new(origin, call, at);
             if let Some(admitted) = node.admission.queue.offer(now, applicant) {
                 node.take_call(admitted.origin, admitted.call);
@@ -99,8 +95,14 @@ impl Node {
     pub(super) fn admit_queued_calls(&mut self) {
         let (now, queue) = (self.host.uptime, &mut self.admission.queue);
         queue.advance(now);
-        let mut admitted = Vec::from_iter(iter::from_fn(|| queue.pop()));
-        if !admitted.is_empty() || queue.waiting() > 0 {
+        let (mut admitted, mut lists) = (Vec::new(), Vec::new());
+        while let Some(queued) = queue.pop() {
+            match queued {
+                Queued::Call(applicant) => admitted.push(applicant),
+                Queued::Reads(list) => lists.push(list),
+            }
+        }
+        if !admitted.is_empty() || !lists.is_empty() || queue.waiting() > 0 {
             self.timers.note_activity(now);
         }
         for (caller, reason) in queue.take_refusals(now) {
@@ -113,6 +115,7 @@ impl Node {
             node.stopwatch.stage(Stage::Queue).add(now - admitted.arrived, 1);
             node.take_call(admitted.origin, admitted.call);
         });
+        lists.into_iter().for_each(|list| self.serve_reads(list));
     }
 
     /// Takes the room that a request needs, or says which limit it met.

@@ -1,35 +1,48 @@
-//! A short way through the node for the commonest call, a strong read of one row.
+//! The way of clients' strong reads through the node, in lists that it does not open.
 //!
-//! There are several such reads for each commit, and all that the node's thread need do for one is to
-//! put it on its range's list. A read that meets anything unusual takes the way of every other call.
+//! A list that meets anything unusual is taken apart, and its reads or answers go the way of every
+//! other call.
 
-use std::mem;
-
-use tally_txn::{Caller, Origin};
-use tally_types::{Call, DataRequest, Forward, Request, Timestamp, When};
+use tally_range::{RowAnswers, StrongRead};
+use tally_types::Stage;
 
 use super::Node;
+use crate::{ReadList, commit_wait};
 
 impl Node {
-    /// Serves `call`, if it is such a read and admission control has room for it. Returns whether it has.
-    #[inline]
-    pub(super) fn take_strong_read(&mut self, origin: Origin, call: &mut Call) -> bool {
-        let (Request::Data(DataRequest::Read { key, when: When::Now }), Forward::No) =
-            (&mut call.request, call.forward)
-        else {
-            return false;
-        };
-        if !self.admission.queue.admit_read() {
-            return false;
+    /// Serves a list that has just arrived, or queues it.
+    pub(super) fn take_reads(&mut self, list: ReadList) {
+        self.timers.note_activity(self.host.uptime);
+        if let Some(admitted) = self.admission.queue.offer_reads(self.host.uptime, list) {
+            self.serve_reads(admitted);
         }
-        let caller = Caller { origin, id: call.id };
-        let range = self.replicas.layout().find(key, Timestamp::MAX);
-        let replica = range.and_then(|range| self.replicas.touch(range));
-        if replica.is_some_and(|replica| replica.try_strong_read(caller, key, &mut self.host)) {
-            self.counters.reads += 1;
-        } else {
-            self.serve(caller, DataRequest::Read { key: mem::take(key), when: When::Now }.into());
+    }
+
+    pub(super) fn serve_reads(&mut self, list: ReadList) {
+        let ReadList { range, layout_version, mut reads, arrived } = list;
+        let count = reads.len() as u32;
+        self.stopwatch.stage(Stage::Queue).add(self.host.uptime - arrived, count);
+        if layout_version == self.replicas.layout().version()
+            && let Some(replica) = self.replicas.touch(range)
+            && replica.try_strong_reads(&mut reads, &mut self.host)
+        {
+            self.counters.reads += u64::from(count);
         }
-        true
+        for (caller, request) in reads.into_iter().map(StrongRead::into_call) {
+            self.serve(caller, request);
+        }
+    }
+
+    /// As [`Self::reply`] for each answer.
+    pub(super) fn reply_with_rows(&mut self, rows: RowAnswers) {
+        let clock = self.monitor.believed();
+        if !commit_wait::must_wait(rows.reveals(), clock) {
+            commit_wait::assert_has_passed(rows.newest_written(), clock);
+            return self.outbox.rows(rows);
+        }
+        for answer in rows.into_answers() {
+            let (caller, reveals) = (answer.caller(), answer.reveals());
+            self.reply(caller, answer.into_reply().result, reveals);
+        }
     }
 }

@@ -31,9 +31,11 @@ impl Hosted {
     }
 }
 
-/// The replicas' spans, in order. They never overlap.
-#[derive(Default)]
-pub(crate) struct Layout {
+/// The spans of a node's replicas at one moment, in order. They never overlap.
+#[derive(Debug, Default)]
+pub struct Layout {
+    /// Counts the layouts of one incarnation of the node.
+    version: u64,
     ranges: Vec<Arc<Descriptor>>,
     /// The rank of each span's end key, which makes the search fast.
     ends: Vec<u128>,
@@ -47,14 +49,28 @@ impl Layout {
         count_through(&self.ranges, &self.ends, |range| &range.span.end, key, at)
     }
 
-    pub fn find(&self, key: &[u8], at: Timestamp) -> Option<RangeId> {
+    pub(crate) fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.ranges.len()
+    }
+
+    pub(crate) fn find(&self, key: &[u8], at: Timestamp) -> Option<RangeId> {
+        self.locate(key, at).map(|(_, range)| range)
+    }
+
+    /// As [`Self::find`], with the range's place in the order.
+    #[inline]
+    pub(crate) fn locate(&self, key: &[u8], at: Timestamp) -> Option<(usize, RangeId)> {
         let index = self.index(key, at);
         let (start, range) = *self.starts.get(index)?;
         let is_inside = start < rank(key) || self.ranges[index].span.start.cmp_to(key, at).is_le();
-        is_inside.then_some(range)
+        is_inside.then_some((index, range))
     }
 
-    pub fn overlapping<'a>(
+    pub(crate) fn overlapping<'a>(
         &'a self,
         other: &'a Descriptor,
     ) -> impl Iterator<Item = &'a Arc<Descriptor>> {
@@ -66,7 +82,8 @@ impl Layout {
 #[derive(Default)]
 pub(crate) struct ReplicaTable {
     hosted: Map<RangeId, Hosted>,
-    layout: Layout,
+    layout: Arc<Layout>,
+    is_layout_new: bool,
     /// The replicas that may have something to do.
     touched: Vec<RangeId>,
     serials: u64,
@@ -79,6 +96,11 @@ impl ReplicaTable {
 
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// The layout, if it has changed since the last call.
+    pub fn take_new_layout(&mut self) -> Option<Arc<Layout>> {
+        std::mem::take(&mut self.is_layout_new).then(|| self.layout.clone())
     }
 
     pub fn ids(&self) -> Vec<RangeId> {
@@ -171,7 +193,8 @@ impl ReplicaTable {
         }
         let ends = ranges.iter().map(|range| range.span.end.key.rank()).collect();
         let starts = ranges.iter().map(|range| (range.span.start.key.rank(), range.id)).collect();
-        self.layout = Layout { ranges, ends, starts };
+        self.layout = Arc::new(Layout { version: self.layout.version + 1, ranges, ends, starts });
+        self.is_layout_new = true;
     }
 
     /// The routes of a replica and those next to it here, which are what a split or merge made.

@@ -24,15 +24,32 @@ use tally_types::{
 };
 
 use super::{Leader, LeaderContext, Phase};
-use crate::Host;
+use crate::{Host, RowAnswer, RowAnswers, StrongRead, read_lists::AnswerSorter};
 
 /// Backpressure: once this many inputs wait for a lent tenure, the node waits for the tenure too.
 const MAX_WAITING_INPUTS: usize = 4096;
+
+/// Lists of strong reads whose leader has been confirmed. They are inputs like any other.
+#[derive(Default)]
+struct ReadLists {
+    lists: Vec<Vec<StrongRead>>,
+    /// The reads in all lists.
+    count: usize,
+}
+
+impl ReadLists {
+    fn push(&mut self, list: Vec<StrongRead>) {
+        self.count += list.len();
+        self.lists.push(list);
+    }
+}
 
 /// A tenure with its queued inputs, and the proof that its lease covers a reading of the clock that
 /// was taken after they arrived.
 struct Loan {
     tenure: Box<Tenure>,
+    reads: ReadLists,
+    answers: AnswerSorter,
     uptime: Uptime,
     clock: Interval,
     lease_end: Timestamp,
@@ -72,14 +89,23 @@ impl Batch {
     /// Runs them, unless the batch has been cancelled. `records` must be the filter of the node's engine.
     pub fn run(&mut self, records: &dyn RecordFilter) {
         let mut loan = self.loan.lock();
-        let Some(Loan { tenure, uptime, clock, lease_end, timestamps, has_run }) = &mut *loan
+        let Some(Loan { tenure, reads, answers, uptime, clock, lease_end, timestamps, has_run }) =
+            &mut *loan
         else {
             return;
         };
         let (uptime, clock, lease_end) = (*uptime, *clock, *lease_end);
         assert!(!mem::replace(has_run, true), "a batch runs once");
         assert!(clock.latest < lease_end || planted(Bug::ServePastLease), "the lease has ended");
-        tenure.run(&mut LeaseGuard { uptime, clock, lease_end, timestamps }, records);
+        let guard = &mut LeaseGuard { uptime, clock, lease_end, timestamps };
+        tenure.run(guard, records);
+        let ReadLists { lists, count } = mem::take(reads);
+        for list in lists {
+            tenure.serve_reads(guard, &list, |read| (read.caller(), &read.key));
+        }
+        for (index, effect) in tenure.take_effects_if(RowAnswer::can_be) {
+            answers.add(index, effect, count);
+        }
     }
 }
 
@@ -111,6 +137,10 @@ pub struct RunningTenure {
     whereabouts: Whereabouts,
     /// The inputs that have come since it was lent.
     waiting: Vec<TenureInput>,
+    /// The reads for its next batch.
+    reads: ReadLists,
+    /// The answers from its last batch, each list with the index that must commit first.
+    rows: Vec<(u64, RowAnswers)>,
     /// The uptime of the last reading of the clock at which it was let act.
     acted_at: Uptime,
     pub(crate) missed: Missed,
@@ -118,8 +148,9 @@ pub struct RunningTenure {
 
 impl RunningTenure {
     pub(super) fn new(tenure: Tenure) -> Self {
-        let (waiting, acted_at, missed) = Default::default();
-        Self { whereabouts: Whereabouts::Home(Box::new(tenure)), waiting, acted_at, missed }
+        let (waiting, reads, rows, acted_at, missed) = Default::default();
+        let whereabouts = Whereabouts::Home(Box::new(tenure));
+        Self { whereabouts, waiting, reads, rows, acted_at, missed }
     }
 
     /// See [`Tenure::served`].
@@ -144,7 +175,7 @@ impl RunningTenure {
 
     /// How many inputs wait for it to come home.
     pub fn waiting(&self) -> usize {
-        self.waiting.len()
+        self.gauge(|_| 0, |_| self.waiting.len() + self.reads.count)
     }
 
     /// Whether it may have done work that is not yet in the log.
@@ -163,7 +194,7 @@ impl RunningTenure {
 
     /// Whether it is at home, with inputs to run.
     pub(crate) fn is_runnable(&self) -> bool {
-        self.gauge(|tenure| tenure.queued() > 0, |_| false)
+        self.gauge(|tenure| tenure.queued() + self.reads.count > 0, |_| false)
     }
 
     #[inline]
@@ -192,9 +223,23 @@ impl RunningTenure {
         tenure
     }
 
-    fn lend(&mut self, range: RangeId, guard: LeaseGuard) -> Batch {
+    /// Has the node dispatch the queued calls afresh. The tenure must be at home.
+    pub(super) fn withdraw_calls(&mut self, host: &mut Host) {
+        host.out.retries.extend(self.get().withdraw_calls());
+        let reads = mem::take(&mut self.reads).lists.into_iter().flatten();
+        host.out.retries.extend(reads.map(StrongRead::into_call));
+    }
+
+    pub(super) fn take_rows(&mut self) -> impl Iterator<Item = (u64, RowAnswers)> {
+        self.rows.drain(..)
+    }
+
+    /// The log is `applied` up to this index.
+    fn lend(&mut self, range: RangeId, applied: u64, guard: LeaseGuard) -> Batch {
+        let reads = mem::take(&mut self.reads);
         let tenure = self.get_for(&guard);
-        let batch = Batch { range, inputs: tenure.queued(), loan: SharedLoan::default() };
+        let batch =
+            Batch { range, inputs: tenure.queued() + reads.count, loan: SharedLoan::default() };
         let gauges = Gauges {
             served: tenure.served(),
             cached_rows: tenure.cached_rows(),
@@ -207,15 +252,25 @@ impl RunningTenure {
         };
         let LeaseGuard { uptime, clock, lease_end, timestamps } = guard;
         let timestamps = timestamps.clone();
-        *batch.loan.lock() =
-            Some(Loan { tenure, uptime, clock, lease_end, timestamps, has_run: false });
+        let answers = AnswerSorter::new(applied, clock.earliest);
+        *batch.loan.lock() = Some(Loan {
+            tenure,
+            reads,
+            answers,
+            uptime,
+            clock,
+            lease_end,
+            timestamps,
+            has_run: false,
+        });
         batch
     }
 
     /// Brings the tenure home, and returns the highest timestamp at which its batch began a read.
     pub(super) fn bring_home(&mut self, range: RangeId, host: &mut Host) -> Timestamp {
         let Whereabouts::Lent(loan, _) = &self.whereabouts else { return Timestamp::ZERO };
-        let Loan { mut tenure, has_run, .. } = loan.lock().take().expect("only this takes it");
+        let Loan { mut tenure, reads, answers, has_run, .. } =
+            loan.lock().take().expect("only this takes it");
         if has_run {
             // These were ahead of the clock.
             host.out.retries.extend(tenure.withdraw_calls());
@@ -223,7 +278,9 @@ impl RunningTenure {
             reached("batch cancelled");
         }
         tenure.enqueue_all(&mut self.waiting);
-        if tenure.queued() > 0 {
+        reads.lists.into_iter().for_each(|list| self.reads.push(list));
+        self.rows.extend(answers.into_lists());
+        if tenure.queued() + self.reads.count > 0 {
             host.out.runnable.push(range);
         }
         let read = tenure.take_highest_read();
@@ -246,7 +303,7 @@ impl Leader {
             }
             Whereabouts::Lent(..) => {
                 running.waiting.push(input);
-                running.waiting.len() == MAX_WAITING_INPUTS
+                running.waiting() == MAX_WAITING_INPUTS
             }
         };
         if needs_node {
@@ -254,13 +311,10 @@ impl Leader {
         }
     }
 
-    /// Queues all of `inputs`, and leaves that list empty.
-    pub fn enqueue_all(&mut self, inputs: &mut Vec<TenureInput>, host: &mut Host) {
+    /// The same for a list of strong reads.
+    pub fn enqueue_reads(&mut self, reads: Vec<StrongRead>, host: &mut Host) {
         let Phase::Serving(id, running) = &mut self.phase else { panic!("no tenure is running") };
-        match &mut running.whereabouts {
-            Whereabouts::Home(tenure) => tenure.enqueue_all(inputs),
-            Whereabouts::Lent(..) => running.waiting.append(inputs),
-        }
+        running.reads.push(reads);
         host.out.runnable.push(id.range);
     }
 
@@ -277,10 +331,10 @@ impl Leader {
         }
         let Some(guard) = Self::lease_guard(self.range, &self.lease, ctx.host) else {
             reached("inputs held for a suspended tenure");
-            ctx.host.out.retries.extend(running.get().withdraw_calls());
+            running.withdraw_calls(ctx.host);
             return None;
         };
-        Some(running.lend(self.range, guard))
+        Some(running.lend(self.range, ctx.state.applied.index, guard))
     }
 
     /// Takes the tenure back from a batch that has run, unless it has been taken back already.

@@ -39,6 +39,11 @@ impl Ceiling {
             Effect::ReadHistorical(_, HistoricalRead::Row(row)) => row.at,
             _ => return 0,
         };
+        self.awaited_by_read(at, covered)
+    }
+
+    /// The same for the answer to a read at `at`.
+    pub fn awaited_by_read(self, at: Timestamp, covered: Timestamp) -> u64 {
         if at <= covered || planted(Bug::ServePastLease) {
             return 0;
         }

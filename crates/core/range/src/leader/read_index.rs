@@ -4,23 +4,21 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tally_txn::{Caller, TenureInput};
+use tally_txn::Caller;
 use tally_types::{
-    DataRequest, Request, Uptime, prefetch_spare,
+    Request, Uptime,
     testhooks::{Bug, planted},
 };
 
-/// How many emptied lists are kept for later reads, and the most that each may hold.
-const SPARE_LISTS: usize = 8;
-const MAX_SPARE_CAPACITY: usize = 512;
+use crate::StrongRead;
 
 /// Reads that arrived together.
 #[derive(Debug)]
 pub(crate) struct HeldReads {
-    /// The reads of rows, as the tenure takes them.
-    pub rows: Vec<TenureInput>,
-    /// The reads of the clock.
-    pub clocks: Vec<(Caller, Request)>,
+    /// The reads that came as a list.
+    pub listed: Vec<StrongRead>,
+    /// The others, which are of rows, of their histories, or of the clock.
+    pub single: Vec<(Caller, Request)>,
     since: Uptime,
     /// The first round of leader checks that began after they arrived.
     round: u64,
@@ -28,11 +26,7 @@ pub(crate) struct HeldReads {
 
 impl HeldReads {
     pub fn into_calls(self) -> impl Iterator<Item = (Caller, Request)> {
-        let into_call = |input| match input {
-            TenureInput::Data(caller, read) => (caller, read.into()),
-            _ => unreachable!("only reads are held"),
-        };
-        self.rows.into_iter().map(into_call).chain(self.clocks)
+        self.listed.into_iter().map(StrongRead::into_call).chain(self.single)
     }
 }
 
@@ -42,7 +36,6 @@ pub(crate) struct ReadIndex {
     lists: VecDeque<HeldReads>,
     /// How many reads those lists have.
     held: usize,
-    spare: Vec<Vec<TenureInput>>,
 }
 
 impl ReadIndex {
@@ -50,28 +43,19 @@ impl ReadIndex {
         self.held
     }
 
-    /// Holds a read of a row until `round` is confirmed.
-    #[inline(always)]
-    pub fn hold_row(&mut self, caller: Caller, read: DataRequest, round: u64, now: Uptime) {
-        let rows = &mut self.make_room(round, now).rows;
-        rows.push(TenureInput::Data(caller, read));
-        prefetch_spare(rows);
+    /// Holds a list of reads until `round` is confirmed.
+    pub fn hold_list(&mut self, listed: Vec<StrongRead>, round: u64, since: Uptime) {
+        self.held += listed.len();
+        self.lists.push_back(HeldReads { listed, single: Vec::new(), since, round });
     }
 
-    /// The same for a read of the clock.
-    pub fn hold_clock(&mut self, caller: Caller, request: Request, round: u64, now: Uptime) {
-        self.make_room(round, now).clocks.push((caller, request));
-    }
-
-    /// Counts one more read, and returns the list for it.
-    #[inline]
-    fn make_room(&mut self, round: u64, since: Uptime) -> &mut HeldReads {
-        self.held += 1;
+    /// The same for one read.
+    pub fn hold(&mut self, caller: Caller, request: Request, round: u64, since: Uptime) {
         if self.lists.back().is_none_or(|last| (last.round, last.since) != (round, since)) {
-            let (rows, clocks) = (self.spare.pop().unwrap_or_default(), Vec::new());
-            self.lists.push_back(HeldReads { rows, clocks, since, round });
+            self.hold_list(Vec::new(), round, since);
         }
-        self.lists.back_mut().expect("there is one by now")
+        self.held += 1;
+        self.lists.back_mut().expect("there is one by now").single.push((caller, request));
     }
 
     /// The round that would release every read.
@@ -91,16 +75,8 @@ impl ReadIndex {
 
     fn pop_if(&mut self, test: impl FnOnce(&mut HeldReads) -> bool) -> Option<HeldReads> {
         let list = self.lists.pop_front_if(test)?;
-        self.held -= list.rows.len() + list.clocks.len();
+        self.held -= list.listed.len() + list.single.len();
         Some(list)
-    }
-
-    /// Keeps an emptied list's memory, unless a flood has made it large.
-    pub fn recycle(&mut self, rows: Vec<TenureInput>) {
-        assert!(rows.is_empty());
-        if self.spare.len() < SPARE_LISTS && rows.capacity() <= MAX_SPARE_CAPACITY {
-            self.spare.push(rows);
-        }
     }
 
     /// Takes every read, to be dispatched afresh.

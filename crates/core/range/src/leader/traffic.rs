@@ -5,6 +5,8 @@ use std::time::Duration;
 use rand::{RngExt, rngs::SmallRng};
 use tally_types::{DataRequest, Key, Load, Span, Transaction, Uptime};
 
+use crate::StrongRead;
+
 const MIN_WINDOW: Duration = Duration::from_secs(1);
 const MAX_SAMPLES: usize = 256;
 /// A write costs about this many reads.
@@ -66,6 +68,10 @@ impl Traffic {
         }
     }
 
+    pub fn note_reads(&mut self, reads: &[StrongRead], rng: &mut SmallRng) {
+        self.count_each(reads.len() as u64, |place| &reads[place as usize].key, rng);
+    }
+
     pub fn note_write(&mut self, key: &Key, rng: &mut SmallRng) {
         self.count(key, WRITE_COST, rng);
     }
@@ -79,9 +85,16 @@ impl Traffic {
     }
 
     fn count(&mut self, key: &Key, units: u64, rng: &mut SmallRng) {
+        self.count_each(units, |_| key, rng);
+    }
+
+    /// Counts units of work, and asks only for the keys of those that it samples.
+    #[inline]
+    fn count_each<'a>(&mut self, units: u64, key_of: impl Fn(u64) -> &'a Key, rng: &mut SmallRng) {
+        let first = self.units;
         self.units += units;
         while self.next_sample < self.units {
-            self.samples.push(key.clone());
+            self.samples.push(key_of(self.next_sample - first).clone());
             if self.samples.len() == MAX_SAMPLES {
                 let either = |pair: &[Key]| pair[rng.random_range(0..2)].clone();
                 self.samples = self.samples.chunks(2).map(either).collect();

@@ -3,14 +3,12 @@
 
 use std::mem;
 
-use tally_txn::Caller;
-use tally_types::{
-    DataRequest, Key, NodeId, Overload, Rejection, Request, Response, When, testhooks::reached,
-};
+use tally_txn::{Caller, TenureInput};
+use tally_types::{NodeId, Overload, Rejection, Request, Response, testhooks::reached};
 
 use super::{Replica, serve::MAX_QUEUED};
 use crate::{
-    Host,
+    Host, StrongRead,
     leader::HeldReads,
     quorum::{self, Electorate, VoteTrust},
     timing::MAX_LEASE_DURATION,
@@ -32,26 +30,20 @@ impl Replica {
         if leader.read_index.held() >= MAX_QUEUED {
             return self.reply(caller, Err(Rejection::Overloaded(Overload::RangeWaiters)), host);
         }
-        let (round, now) = (host.checks.next_round(), host.uptime);
-        match request {
-            Request::Data(read) => leader.read_index.hold_row(caller, read, round, now),
-            request => leader.read_index.hold_clock(caller, request, round, now),
-        }
+        leader.read_index.hold(caller, request, host.checks.next_round(), host.uptime);
     }
 
-    /// A short cut through [`Self::serve_data`] for a strong read of one row. Takes `key` and returns
-    /// true, unless the read might have to be refused or sent elsewhere. It leaves no events.
-    #[inline]
-    pub fn try_strong_read(&mut self, caller: Caller, key: &mut Key, host: &mut Host) -> bool {
+    /// As [`Self::serve_data`] for each of `reads`, which must all be of this range. Takes them and
+    /// returns true, unless they might have to be refused or sent elsewhere. It leaves no events.
+    pub fn try_strong_reads(&mut self, reads: &mut Vec<StrongRead>, host: &mut Host) -> bool {
         let Some(leader) = &mut self.leader else { return false };
         let is_open = !self.state.contents.is_shut() && !self.state.descriptor.is_unverified();
-        let has_room = !leader.congested && leader.read_index.held() < MAX_QUEUED;
+        let has_room = !leader.congested && leader.read_index.held() + reads.len() <= MAX_QUEUED;
         if !is_open || !has_room || leader.leased_clock(host).is_none() {
             return false;
         }
-        let read = DataRequest::Read { key: mem::take(key), when: When::Now };
-        leader.traffic.note(&read, &self.state.descriptor.span, &mut host.rng);
-        leader.read_index.hold_row(caller, read, host.checks.next_round(), host.uptime);
+        leader.traffic.note_reads(reads, &mut host.rng);
+        leader.read_index.hold_list(mem::take(reads), host.checks.next_round(), host.uptime);
         true
     }
 
@@ -77,13 +69,17 @@ impl Replica {
         }
         // What earlier tenures acknowledged is at or below the floor.
         while floor <= clock.latest
-            && let Some(HeldReads { mut rows, clocks, .. }) =
+            && let Some(HeldReads { listed, single, .. }) =
                 leader.read_index.pop_confirmed(confirmed)
         {
-            leader.enqueue_all(&mut rows, host);
-            leader.read_index.recycle(rows);
-            for (caller, _) in clocks {
-                host.out.reply(range, caller, Ok(Response::Clock(clock)));
+            if !listed.is_empty() {
+                leader.enqueue_reads(listed, host);
+            }
+            for (caller, request) in single {
+                match request {
+                    Request::Data(read) => leader.enqueue(TenureInput::Data(caller, read), host),
+                    _ => host.out.reply(range, caller, Ok(Response::Clock(clock))),
+                }
             }
         }
         while let Some(reads) = leader.read_index.pop_expired(MAX_LEASE_DURATION, host.uptime) {

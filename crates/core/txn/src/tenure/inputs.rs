@@ -11,12 +11,12 @@ use std::mem;
 use smallvec::SmallVec;
 use tally_storage::{Answer, RecordFilter};
 use tally_types::{
-    DataRequest, Failure, Key, ProtocolRequest, Request, Response, prefetch_spare,
-    testhooks::reached,
+    DataRequest, Failure, Key, ProtocolRequest, Request, Response, Timestamp, prefetch,
+    prefetch_spare, testhooks::reached,
 };
 
 use super::{KEPT_ROOM, LeaseGuard, PREFETCH_GROUP, Tenure};
-use crate::{Caller, Effect, RequestTag};
+use crate::{Caller, Effect, RequestTag, rows::Reader};
 
 /// Something for a tenure to act on.
 #[derive(Debug)]
@@ -67,6 +67,31 @@ impl Tenure {
         drop(rest);
         inputs.append(&mut self.inputs);
         self.inputs = inputs;
+    }
+
+    /// Serves strong reads of rows, each as [`Self::serve_data`] would.
+    pub fn serve_reads<T>(
+        &mut self,
+        guard: &mut LeaseGuard,
+        reads: &[T],
+        parts: impl Fn(&T) -> (Caller, &Key),
+    ) {
+        for group in reads.chunks(PREFETCH_GROUP) {
+            prefetch(group);
+            self.prefetch_rows(group.iter().map(|read| parts(read).1));
+            for (caller, key) in group.iter().map(&parts) {
+                let reader = Reader { caller, limit: None, after: Timestamp::ZERO };
+                self.rows.read(guard, key, None, reader, &mut self.out);
+            }
+        }
+    }
+
+    /// As [`Self::take_effects`], for the effects that pass `test`.
+    pub fn take_effects_if(
+        &mut self,
+        test: impl Fn(&Effect) -> bool,
+    ) -> impl Iterator<Item = (u64, Effect)> {
+        self.out.effects.extract_if(.., move |(_, effect)| test(effect))
     }
 
     /// Takes the calls out of the queue, so that they can be served later or elsewhere. Answers stay,

@@ -74,6 +74,13 @@ impl Tenure {
             .for_each(|(transaction, attempt)| lookups.add_transaction(transaction, *attempt));
         lookups.run();
     }
+
+    /// The same for reads of these rows.
+    pub(super) fn prefetch_rows<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        let mut lookups = Lookups::new(self);
+        keys.for_each(|key| lookups.add_row(key, None));
+        lookups.run();
+    }
 }
 
 fn first_ops(transaction: &Transaction) -> &[Op] {

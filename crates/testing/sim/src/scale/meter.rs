@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use tally_node::Output;
+use tally_node::{ClientId, Output};
 use tally_types::{Call, NodeId, RangeRequest, Rejection, Reply, Request, Response};
 
 use super::Second;
@@ -33,7 +33,12 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub(crate) fn sent_by_node(&mut self, output: &Output, is_up: impl Fn(NodeId) -> bool) {
+    pub(crate) fn sent_by_node(
+        &mut self,
+        output: &Output,
+        replies: &[(ClientId, Vec<Reply>)],
+        is_up: impl Fn(NodeId) -> bool,
+    ) {
         self.syncs += u64::from(output.log.as_ref().is_some_and(|batch| batch.sync));
         for (to, frame) in output.frames.iter().filter(|(to, _)| is_up(*to)) {
             let (raft, calls, replies) = frame.contents();
@@ -43,7 +48,7 @@ impl Meter {
             self.calls(*to, calls);
             self.replies(replies);
         }
-        output.replies.iter().for_each(|(_, replies)| self.replies(replies));
+        replies.iter().for_each(|(_, replies)| self.replies(replies));
     }
 
     pub(crate) fn sent_by_client(&mut self, to: NodeId, calls: &[Call]) {

@@ -65,7 +65,12 @@ impl Rig {
     /// Ends the turn, and returns the calls that it took.
     fn turn(&mut self, then_wait: Duration, backpressure: Backpressure) -> Vec<u64> {
         self.queue.advance(self.now);
-        self.taken.extend(iter::from_fn(|| self.queue.pop()).map(|it| it.call.id.0 >> 8));
+        for queued in iter::from_fn(|| self.queue.pop()) {
+            match queued {
+                Queued::Call(applicant) => self.taken.push(applicant.call.id.0 >> 8),
+                Queued::Reads(list) => self.taken.extend(list.reads.iter().map(|it| it.id.0 >> 8)),
+            }
+        }
         self.refused.extend(self.queue.take_refusals(self.now).iter().map(|(it, _)| it.id.0 >> 8));
         self.queue.end_turn(backpressure);
         self.now = self.now + then_wait;
