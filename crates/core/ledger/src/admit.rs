@@ -7,7 +7,7 @@ use tally_types::{
 
 use crate::{
     Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount,
-    Transfer, TransferId, actions, batch, keys,
+    Sequence, Transfer, TransferId, actions, batch, keys,
     memo::{self, Special},
     parse_row_value,
 };
@@ -44,6 +44,9 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
     match request {
         DataRequest::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
+        }
+        DataRequest::Commit(transaction) if transaction.first_lead().is_some() => {
+            Sequence::admit(transaction)
         }
         DataRequest::Commit(transaction) if is_batch(transaction) => {
             let honest = AtomicBatch::from_transaction(transaction)?;

@@ -42,6 +42,7 @@
 //! | [`Reference`] | A row that the transfer makes, and that must not exist before |
 //! | A [reversal](Transfer::reversing) | A transfer that also spends from its original's allowances |
 //! | [`AtomicBatch`] | One transaction, which gives its outcome to the ids of all its transfers |
+//! | [`Sequence`] | One transaction, whose transfers each get a timestamp of their own |
 //! | [`Amendment`] | A transaction that sets an account's state, minimum or metadata |
 //! | [`actions`] | A row for each, which names its caller |
 //! | [`Statement`] | A row's versions |
@@ -116,6 +117,7 @@ pub mod pointer;
 mod premise;
 mod receipt;
 mod retry;
+mod sequence;
 mod statement;
 mod transfer;
 pub mod user_keys;
@@ -131,5 +133,6 @@ pub use hold::*;
 pub use memo::END_OF_METADATA;
 pub use premise::*;
 pub use receipt::*;
+pub use sequence::{Sequence, Sequenced};
 pub use statement::*;
 pub use transfer::*;

@@ -15,8 +15,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use tally_types::{
-    ArchiveFault, Attempt, Decision, Failure, Key, Outcome, Overload, ProtocolRequest, Record,
-    Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap, Span, Timestamp,
+    ArchiveFault, Attempt, Decision, Failure, Key, Lead, Outcome, Overload, ProtocolRequest,
+    Record, Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap, Span, Timestamp,
     Transaction, Uptime, Value, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
@@ -344,9 +344,33 @@ impl Coordinator {
                 reached("claim passed a deadline");
                 self.retry_above(vote_id.open, at, context);
             }
-            Some((at, outcome)) => self.record(vote_id.open, at, outcome, context),
+            Some((at, outcome)) => match round.first_lead() {
+                None => self.record(vote_id.open, at, outcome, context),
+                Some(lead) => self.end_sequence(vote_id.open, lead, (at, outcome), context),
+            },
             None => {}
         }
+    }
+
+    /// Every row of a sequence has voted. If all are prepared, its members get their timestamps, above the
+    /// votes. A refusal is not recorded.
+    #[cold]
+    fn end_sequence(
+        &mut self,
+        handle: SlabHandle,
+        first: Lead,
+        (at, outcome): (Timestamp, Outcome),
+        context: &mut CoordinatorContext,
+    ) {
+        let Outcome::Refused { op, why } = &outcome else {
+            reached("sequence committed");
+            let guard = &mut *context.guard;
+            let last = guard.timestamps.stamp_sequence(guard.clock.latest, at, first);
+            return self.record(handle, last, outcome, context);
+        };
+        let round = self.open[handle].round.as_ref().expect("a voted id has a round");
+        let stopped = refusals::lead_at_fault(&round.transaction().ops[*op as usize], why);
+        self.conflict(handle, at, &Response::Stopped(stopped.unwrap_or(first)), context);
     }
 
     /// Takes a vote for an attempt that ended without it, and so did not commit.
@@ -421,15 +445,23 @@ impl Coordinator {
             // no intent there, and abort.
             let is_row = matches!(want, Want::Decision(_) | Want::Refusal(_));
             let index = if is_row { None } else { certain_at };
-            let reply = answer(*caller, want, Some(&record));
+            let reply = match want {
+                Want::Commit(copy)
+                    if round.first_lead().is_some() && **copy == *round.transaction() =>
+                {
+                    let sequenced = Ok(Response::Sequenced(timestamp));
+                    Effect::Reply(*caller, sequenced, Reveals::up_to(timestamp))
+                }
+                _ => answer(*caller, want, Some(&record)),
+            };
             context.out.effects.push((index.unwrap_or(recorded_in), reply));
         }
         round.end(decision(attempt, Some(&record)), context);
         self.recent_order.push_back((recorded_in, self.recent.insert(id, (record, recorded_in))));
     }
 
-    /// Aborts an attempt whose reads were stale at `at`, or whose claim met a record. Neither can mend, so
-    /// every caller that sent the same transaction gets the `response`. The id's other callers get another
+    /// Aborts an attempt whose reads were stale at `at`, whose claim met a record, or that is a refused sequence.
+    /// Every caller that sent the same transaction gets the `response`. The id's other callers get another
     /// attempt.
     fn conflict(
         &mut self,

@@ -86,6 +86,11 @@ fn bounds(action: &Action, committed: bool) -> (i128, i128) {
         Action::Reserve { amount, .. } => (-i128::from(*amount), 0),
         Action::Release { reservation, .. } => (delta, reservation.amount.into()),
         Action::Take { .. } => (delta, 0),
+        // Any number of the turns may be in the row already.
+        Action::InTurn(turns) => {
+            let additions = turns.iter().filter_map(|turn| turn.action.addition()).map(i128::from);
+            additions.fold((0, 0), |(down, up), delta| (down + delta.min(0), up + delta.max(0)))
+        }
         _ if committed => (delta, delta),
         // Another intent may commit first, and must leave room for every one of these.
         Action::AddEach(additions) => {

@@ -108,7 +108,12 @@ fn judge_given(
         (Action::Add(delta) | Action::AddBefore { delta, .. }, Some(row)) => {
             judge_addition((*delta).into(), held, row, escrow)
         }
-        (Action::AddEach(additions), Some(row)) => judge_each(additions, held, row, escrow),
+        (Action::AddEach(additions), Some(row)) => {
+            judge_each(additions.iter().map(|(delta, _)| *delta), held, row, escrow)
+        }
+        (action @ Action::InTurn(turns), Some(row)) if !action.is_exclusive() => {
+            judge_each(turns.iter().filter_map(|turn| turn.action.addition()), held, row, escrow)
+        }
         (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, held, row, escrow),
         (
             Action::Release { reservation, taking, .. } | Action::Take { reservation, taking, .. },
@@ -132,6 +137,7 @@ fn judge_given(
         }
         (Action::Check | Action::Put { .. } | Action::Delete | Action::ClaimId(_), _)
         | (_, Some(_)) => Judgement::Admit,
+        (action @ Action::InTurn(_), None) if action.is_exclusive() => Judgement::Admit,
         (_, None) => Judgement::Refuse(Refusal::Absent),
     }
 }
@@ -158,11 +164,16 @@ fn judge_rise(delta: i128, row: &Row, escrow: &Escrow) -> Judgement {
     )
 }
 
-fn judge_each(additions: &[(i64, Key)], held: Held, row: &Row, escrow: &Escrow) -> Judgement {
+fn judge_each(
+    additions: impl Iterator<Item = i64>,
+    held: Held,
+    row: &Row,
+    escrow: &Escrow,
+) -> Judgement {
     let mut sum = 0;
-    judge_steps(additions.iter().map(|(delta, _)| {
-        sum += i128::from(*delta);
-        match (*delta, sum) {
+    judge_steps(additions.map(|delta| {
+        sum += i128::from(delta);
+        match (delta, sum) {
             (..0, _) => judge_fall(sum, held, row, escrow),
             (_, 1..) => judge_rise(sum, row, escrow),
             _ => Judgement::Admit,
@@ -292,7 +303,9 @@ fn change(
         Action::Take { reservation, taking, .. } => note = Some(Note::Taken(reservation, taking)),
         Action::Put { value, minimum } => (row.value, row.minimum) = (value, minimum),
         Action::Relabel { value, .. } => row.value = value,
-        Action::AddEach(_) | Action::ClaimId(_) => unreachable!("neither is one change to a row"),
+        Action::AddEach(_) | Action::InTurn(_) | Action::ClaimId(_) => {
+            unreachable!("it is not one change to a row")
+        }
         Action::Limit(minimum) => row.minimum = minimum,
         Action::Spend { .. } | Action::SpendEach { .. } | Action::Check | Action::Delete => {}
     }

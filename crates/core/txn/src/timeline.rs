@@ -130,6 +130,11 @@ impl<W> Timeline<W> {
         }
     }
 
+    /// Puts back a committed intent that [`Self::pop`] gave out, and that has another turn at `at`.
+    pub fn resume_at(&mut self, at: Timestamp, intent: SlabHandle) {
+        self.insert(at, COMMITTED, intent);
+    }
+
     pub fn abort(&mut self, prepared: Timestamp, intent: SlabHandle, action: &Action) {
         self.remove_pending(prepared, intent);
         self.escrow.remove_intent(action, false);

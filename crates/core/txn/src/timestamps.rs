@@ -5,7 +5,7 @@ mod blocks;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tally_types::{Attempt, LaneGrant, Timestamp, TimestampLane};
+use tally_types::{Attempt, LaneGrant, Lead, Timestamp, TimestampLane};
 
 pub use self::blocks::TimestampBlocks;
 
@@ -109,25 +109,37 @@ impl TimestampAllocator {
     }
 
     /// The lowest unused timestamp above both the clock's `latest` and `floor`.
-    pub fn stamp(&mut self, latest: Timestamp, mut floor: Timestamp) -> Timestamp {
+    pub fn stamp(&mut self, latest: Timestamp, floor: Timestamp) -> Timestamp {
+        self.stamp_sequence(latest, floor, Lead(0))
+    }
+
+    /// The same for a sequence whose first member has this lead. It takes a timestamp for each member, with
+    /// no other between them, and returns the last.
+    #[inline]
+    pub fn stamp_sequence(
+        &mut self,
+        latest: Timestamp,
+        mut floor: Timestamp,
+        lead: Lead,
+    ) -> Timestamp {
         let lane = u64::from(self.lane.expect("a node with no lane takes no writes").0);
         let slot_above = |timestamp: Timestamp| (timestamp.0 + SLOT - lane) / SLOT;
         let mut slots = self.slots.lock();
-        let stamp = loop {
-            let slot = slots.take(slot_above(latest), slot_above(floor));
-            let stamp = Timestamp(slot * SLOT + lane);
-            match slots.earlier.end_of(stamp) {
-                Some(end) => floor = end,
-                None => break stamp,
+        let (first, last) = loop {
+            let slot = slots.take(slot_above(latest), slot_above(floor), u64::from(lead.0) + 1);
+            let last = Timestamp(slot * SLOT + lane);
+            match slots.earlier.last_that_meets(lead.before(last), last) {
+                Some((_, end)) => floor = end,
+                None => break (lead.before(last), last),
             }
         };
-        if !slots.synced.contains(stamp) {
+        if !slots.synced.covers(first, last) {
             slots.is_overdrawn = true;
-            if !slots.claimed.contains(stamp) {
-                slots.claimed.add(stamp, stamp + BLOCK_LENGTH);
+            if !slots.claimed.covers(first, last) {
+                slots.claimed.add(first, last + BLOCK_LENGTH);
             }
         }
-        stamp
+        last
     }
 
     /// Whether it has given out no timestamp yet.
@@ -137,25 +149,32 @@ impl TimestampAllocator {
 }
 
 impl Slots {
-    /// Takes the lowest free slot that is at least `present` and `wanted`.
-    fn take(&mut self, present: u64, wanted: u64) -> u64 {
+    /// Takes the lowest `count` free slots in a row that are at least `present` and `wanted`. Returns the last.
+    #[inline]
+    fn take(&mut self, present: u64, wanted: u64, count: u64) -> u64 {
         self.is_unused = false;
         self.lowest = self.lowest.max(present);
         while let Some(run) = self.taken.first_entry().filter(|run| *run.key() <= self.lowest) {
             self.lowest = self.lowest.max(run.remove());
         }
 
-        if wanted <= self.lowest {
+        if wanted <= self.lowest && count == 1 {
             self.lowest += 1;
             return self.lowest - 1;
         }
-        let (first, slot) = match self.taken.range(..=wanted).next_back() {
-            Some((&first, &end)) if end >= wanted => (first, end),
-            _ => (wanted, wanted),
-        };
-        let end = self.taken.remove(&(slot + 1)).unwrap_or(slot + 1);
+        // `first` is the start of the interval that the new slots extend.
+        let (mut first, mut start) = (wanted.max(self.lowest), wanted.max(self.lowest));
+        while let Some((&before, &end)) = self.taken.range(..start + count).next_back()
+            && end >= start
+        {
+            first = before;
+            if mem::replace(&mut start, end) == end {
+                break;
+            }
+        }
+        let end = self.taken.remove(&(start + count)).unwrap_or(start + count);
         self.taken.insert(first, end);
-        slot
+        start + count - 1
     }
 }
 
@@ -179,6 +198,23 @@ mod tests {
                     let stamp = timestamps.stamp(Timestamp(latest), Timestamp(floor));
                     prop_assert!(stamp.0 > latest.max(floor));
                     prop_assert!(seen.insert(stamp));
+                }
+            }
+        }
+
+        #[test]
+        fn so_are_those_of_sequences_and_none_lies_in_an_earlier_block(
+            asks in prop::collection::vec((0..9000u64, 0..300_000u64, 0..9u16), 1..99),
+        ) {
+            let (mut earlier, mut seen) = (TimestampBlocks::default(), Set::default());
+            earlier.add(Timestamp(100_000), Timestamp(103_000));
+            let mut timestamps = TimestampAllocator::new(Some(TimestampLane(1)), 0, Timestamp::ZERO);
+            timestamps.inherit(&earlier);
+            for (latest, floor, lead) in asks {
+                let last = timestamps.stamp_sequence(Timestamp(latest), Timestamp(floor), Lead(lead));
+                for stamp in (0..=lead).map(|lead| Lead(lead).before(last)) {
+                    prop_assert!(stamp.0 > latest.max(floor) && seen.insert(stamp));
+                    prop_assert!(timestamps.claimed().contains(stamp) && !earlier.contains(stamp));
                 }
             }
         }

@@ -68,6 +68,7 @@ pub mod testhooks;
 mod time;
 mod timings;
 mod transaction;
+mod turn;
 pub mod versioned;
 pub mod wire;
 
@@ -93,6 +94,7 @@ pub use slab_map::*;
 pub use time::*;
 pub use timings::*;
 pub use transaction::*;
+pub use turn::*;
 
 /// A hash map whose iteration order is the same in every run, so that simulations replay.
 pub type Map<K, V> = std::collections::HashMap<K, V, FixedState>;

@@ -88,7 +88,8 @@ impl Transaction {
         // quickly as a plain transfer.
         let after_legs = self.ops.iter().rev().take_while(|op| op.action.delta() == 0);
         let values: usize = after_legs.map(value_bytes).sum();
-        transaction_weight(self.ops.len(), self.memo.len() + values)
+        let members = self.first_lead().map_or(0, |lead| usize::from(lead.0) + 1);
+        transaction_weight(self.ops.len().max(members * OPS_PER_WEIGHT), self.memo.len() + values)
     }
 }
 
@@ -127,6 +128,6 @@ fn value_bytes(op: &Op) -> usize {
         Action::Put { value, .. } | Action::Relabel { value, .. } | Action::ClaimId(value) => {
             value.len()
         }
-        _ => 0,
+        action => action.turns().first().map_or(0, |turn| turn.action.value().len()),
     }
 }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Head, History, Interval, Key,
-    NodeId, NodeStatus, Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal, Report,
-    ReportResponse, Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value, Version,
-    Vote, is_collected, limits::ITEM_BYTES, testhooks::reached,
+    Lead, NodeId, NodeStatus, Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal,
+    Report, ReportResponse, Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value,
+    Version, Vote, is_collected, limits::ITEM_BYTES, testhooks::reached,
 };
 
 /// A request, numbered by its sender.
@@ -498,6 +498,10 @@ pub enum Response {
     /// This id, which a transaction claims, has another's record. So no copy of the transaction will
     /// ever have an effect, and its other ids are still free.
     IdTaken(Key),
+    /// This very [sequence](crate::Turn) has just committed, at this timestamp. A later copy finds only a `Record`.
+    Sequenced(Timestamp),
+    /// This member of a sequence would have been refused. Nothing was recorded, so another copy may commit.
+    Stopped(Lead),
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

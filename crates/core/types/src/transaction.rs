@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Reservation, Span, Timestamp, Value};
+use crate::{Key, Lead, Reservation, Span, Timestamp, Turn, TurnAction, Value};
 
 /// Operations that take effect together at one timestamp, or not at all. A transaction is
 /// idempotent: however often it is sent, its id gets one outcome.
@@ -32,7 +32,7 @@ impl Transaction {
     /// checks that read itself, but no other row's. That its reservation is gone is true whatever they hold.
     pub fn refusal_needs_other_rows(&self, op: u32, why: &Refusal) -> bool {
         if !self.ops.get(op as usize).is_some_and(|op| op.action.takes_rest()) {
-            let has_steps = |op: &Op| matches!(op.action, Action::AddEach(_));
+            let has_steps = |op: &Op| matches!(op.action, Action::AddEach(_) | Action::InTurn(_));
             return self.has_reads() || self.has_claims() && self.ops.iter().any(has_steps);
         }
         let is_gone = matches!(why, Refusal::TooLate | Refusal::NotReserved);
@@ -42,6 +42,11 @@ impl Transaction {
     /// Whether it gives its outcome to other ids too.
     pub fn has_claims(&self) -> bool {
         self.ops.last().is_some_and(|op| op.action.is_claim())
+    }
+
+    /// If it is a [sequence](Turn), the lead of its first member, whose claim is its last operation.
+    pub fn first_lead(&self) -> Option<Lead> {
+        Some(self.ops.last()?.action.turns().first()?.lead)
     }
 
     /// The deadline that its coordinator must keep. Each row keeps its own operation's, but a claim has
@@ -183,6 +188,9 @@ pub enum Action {
         /// The most that all uses together may take. No more than 64 bits can subtract.
         allowance: u64,
     },
+    /// The turns of a sequence's members on this row, in order: any number of additions, or one of
+    /// another kind. Each is a version or a record of its own, at its member's timestamp.
+    InTurn(Box<[Turn]>),
 }
 
 /// How far a series of additions takes a counter on the way.
@@ -218,7 +226,19 @@ impl Action {
                 | Self::Relabel { .. }
                 | Self::Limit(_)
                 | Self::ClaimId(_)
-        )
+        ) || self.turns().first().is_some_and(|turn| turn.action.addition().is_none())
+    }
+
+    /// Its turns, if it is part of a sequence.
+    #[inline]
+    pub fn turns(&self) -> &[Turn] {
+        if let Self::InTurn(turns) = self { turns } else { &[] }
+    }
+
+    /// When it first takes effect, if its transaction commits at `commit`.
+    #[inline]
+    pub fn begins(&self, commit: Timestamp) -> Timestamp {
+        self.turns().first().map_or(commit, |turn| turn.lead.before(commit))
     }
 
     /// What the action adds to the counter. A `Release` cannot take more than 64 bits can subtract.
@@ -229,7 +249,8 @@ impl Action {
             Self::Release { taking, .. }
             | Self::Take { taking, .. }
             | Self::Spend { amount: taking, .. } => 0i64.saturating_sub_unsigned(*taking),
-            Self::AddEach(additions) => sum(additions),
+            Self::AddEach(additions) => sum(additions.iter().map(|(delta, _)| *delta)),
+            Self::InTurn(turns) => sum(turns.iter().filter_map(|turn| turn.action.addition())),
             Self::SpendEach { amounts, .. } => {
                 amounts.iter().fold(0, |sum, amount| sum.saturating_sub_unsigned(*amount))
             }
@@ -244,7 +265,18 @@ impl Action {
 
     /// Whether the operation's key is an id, and not a row.
     pub fn is_claim(&self) -> bool {
-        matches!(self, Self::ClaimId(_))
+        self.claimed_memo().is_some()
+    }
+
+    /// The memo of the record that it leaves, if it is a claim.
+    #[inline]
+    pub fn claimed_memo(&self) -> Option<&Value> {
+        match (self, self.turns()) {
+            (Self::ClaimId(memo), _) | (_, [Turn { action: TurnAction::ClaimId(memo), .. }]) => {
+                Some(memo)
+            }
+            _ => None,
+        }
     }
 
     /// The timestamp from which the action is refused.
@@ -265,8 +297,8 @@ impl Action {
 }
 
 #[cold]
-fn sum(additions: &[(i64, Key)]) -> i64 {
-    additions.iter().fold(0, |sum, (delta, _)| sum.wrapping_add(*delta))
+fn sum(additions: impl Iterator<Item = i64>) -> i64 {
+    additions.fold(0, i64::wrapping_add)
 }
 
 /// Why an operation could not be done. A refusal is true of the row at the timestamp that comes
@@ -298,7 +330,7 @@ pub enum Refusal {
     /// The row has changed since it was read, or may have, or a claimed id has a record. This refusal
     /// is a conflict, and is never recorded.
     Changed,
-    /// The steps of an [`Action::AddEach`] or an [`Action::SpendEach`] could be done up to this one,
+    /// The steps of an [`Action::AddEach`], `SpendEach` or `InTurn` could be done up to this one,
     /// which could not, for this reason.
     AtStep(u32, Box<Refusal>),
 }

@@ -33,11 +33,6 @@ impl<C: Cluster> Client<C> {
         commits.buffered(WINDOW).collect().await
     }
 
-    /// Sends transfers [one after another](in_order).
-    pub async fn transfers_in_order(&self, transfers: &[Transfer]) -> Vec<Result<Receipt, Error>> {
-        in_order((0..transfers.len()).map(|i| self.transfer(&transfers[i]))).await
-    }
-
     /// Commits all of a batch at one timestamp, or declines all of it. The receipts are in order.
     pub async fn transfer_atomically(&self, batch: &AtomicBatch) -> Result<Vec<Receipt>, Error> {
         if let Some(receipts) = batch.receipts(self.call(batch.request()).await?)? {
@@ -208,20 +203,4 @@ impl<C: Cluster> Client<C> {
         }
         Ok(oldest)
     }
-}
-
-/// Runs writes one after another, each once the one before has its answer. A decline is an answer, and
-/// so is an error that a retry would only repeat. After any other error the rest are not run, and are
-/// [`Error::Unavailable`], so that sending all of them again keeps the order.
-pub async fn in_order<T>(
-    writes: impl Iterator<Item = impl Future<Output = Result<T, Error>>>,
-) -> Vec<Result<T, Error>> {
-    let (mut results, mut is_stopped) = (Vec::new(), false);
-    for write in writes {
-        let result = if is_stopped { Err(Error::Unavailable) } else { write.await };
-        is_stopped =
-            result.as_ref().is_err_and(|it| it.is_passing() || *it == Error::Unintelligible);
-        results.push(result);
-    }
-    results
 }

@@ -9,6 +9,7 @@ mod holds;
 mod keys;
 mod ledger;
 mod metered;
+mod ordered;
 mod problem;
 mod stream;
 mod tokens;

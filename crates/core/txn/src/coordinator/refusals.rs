@@ -4,7 +4,9 @@
 //! claim's intent. If a claim was stamped above the refusal, the refusing row is therefore asked again,
 //! above all the claims. If it no longer refuses, the attempt aborts, and another begins.
 
-use tally_types::{Action, Expect, Map, Op, Refusal, Timestamp};
+use std::cmp::Reverse;
+
+use tally_types::{Action, Expect, Lead, Map, Op, Refusal, Timestamp};
 
 use super::contention::is_precondition;
 
@@ -17,7 +19,7 @@ pub(super) struct Refused {
 }
 
 /// The refusal that tells the client most, whichever vote came first: a key that is taken, then an
-/// allowance that is used up, and then whatever stops the earliest of the ids.
+/// allowance that is used up, and then whatever stops the earliest of the ids. In a sequence, only the last counts.
 #[cold]
 pub(super) fn choose(refusals: Vec<Refused>, ops: &[Op]) -> Option<Refused> {
     let claims = ops.iter().filter(|op| op.action.is_claim());
@@ -29,6 +31,12 @@ pub(super) fn choose(refusals: Vec<Refused>, ops: &[Op]) -> Option<Refused> {
             _ => None,
         };
         let place = cause.and_then(|(_, id)| places.get(id));
-        (op.expect != Expect::Absent, !is_precondition(op), place, refused.op)
+        let turn = Reverse(lead_at_fault(op, &refused.why).unwrap_or(Lead(u16::MAX)));
+        (turn, op.expect != Expect::Absent, !is_precondition(op), place, refused.op)
     })
+}
+
+/// The member of a sequence that a refusal of `op` stops, if the operation has turns.
+pub(super) fn lead_at_fault(op: &Op, why: &Refusal) -> Option<Lead> {
+    Some(op.action.turns().get(why.step().0 as usize)?.lead)
 }

@@ -7,15 +7,15 @@
 //!                 ├─▶ Remote ─▶ (record)        parallel commit
 //!                 ├─▶ Declining ─▶ (record)     a row has refused, and the claims are still to vote
 //!                 ├─▶ ... ─▶ Confirming ─▶ Rechecking ─▶ (record)     a claim lies above the refusal
-//!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, or has claims and a deadline
+//!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, has claims and a deadline, or is a sequence
 //! Recovery ─▶ (record)
 //! ```
 
 use std::{mem, sync::Arc};
 
 use tally_types::{
-    Attempt, Decision, Key, Op, Outcome, ProtocolRequest, RankedOp, SlabHandle, Span, Timestamp,
-    Transaction, Uptime, Value, testhooks::reached,
+    Attempt, Decision, Key, Lead, Op, Outcome, ProtocolRequest, RankedOp, SlabHandle, Span,
+    Timestamp, Transaction, Uptime, Value, testhooks::reached,
 };
 
 use super::{
@@ -40,7 +40,7 @@ enum Phase {
     /// The staging record is in this log entry, and the rows of other ranges have been asked.
     Remote(u64),
     /// The rows of other ranges have been asked, with no staging record, since intents alone cannot
-    /// commit a transaction that scanned, or one whose claims may pass its deadline.
+    /// commit a transaction that scanned, one whose claims may pass its deadline, or a sequence, which is stamped last.
     Unstaged,
     /// Every row has voted, and the scanned spans are being read again.
     Rechecking,
@@ -194,6 +194,14 @@ impl Round {
         })
     }
 
+    /// See [`Transaction::first_lead`]. A sequence has no staging record, and so no recovery.
+    pub fn first_lead(&self) -> Option<Lead> {
+        match &self.subject {
+            Subject::Transaction(transaction) => transaction.first_lead(),
+            Subject::Recovered(_) => None,
+        }
+    }
+
     pub fn is_recovery(&self) -> bool {
         self.phase == Phase::Recovery
     }
@@ -244,7 +252,7 @@ impl Round {
         let all = mem::take(&mut self.refusals);
         let Refused { op, at, why } =
             refusals::choose(all, &self.transaction().ops).expect("there is one");
-        if at >= self.claimed {
+        if at >= self.claimed || self.first_lead().is_some() {
             return Some((at, Outcome::Refused { op, why }));
         }
         reached("refusal confirmed");
@@ -352,7 +360,10 @@ impl Round {
     fn ask_others(&mut self, context: &mut CoordinatorContext) {
         (self.locked, self.missing) = (context.guard.uptime, self.ask_rest(false, context));
         let transaction @ Transaction { id, scanned, .. } = self.transaction();
-        if scanned.is_some() || transaction.deadline_of_claims().is_some() {
+        if scanned.is_some()
+            || transaction.deadline_of_claims().is_some()
+            || transaction.first_lead().is_some()
+        {
             self.phase = Phase::Unstaged;
         } else if self.missing > 0 {
             self.lock = Some(self.stage(id, &mut context.out.redo.locks));

@@ -4,7 +4,7 @@
 //! it is logged, recovered and kept above reads as any intent is, and it holds the safe time back. It
 //! differs only in how it ends: it leaves a record, and not a version.
 
-use tally_types::{Action, Attempt, Decision, Key, Outcome, Record, Rejection, Timestamp};
+use tally_types::{Attempt, Decision, Key, Outcome, Record, Rejection, Timestamp};
 
 use super::Rows;
 use crate::{LeaseGuard, outbox::Outbox, timeline::ALWAYS};
@@ -70,8 +70,9 @@ impl Rows {
         out.redo.locks.remove(state.lock);
 
         // A claim above its own outcome is a copy whose vote was not counted, as in `Self::resolve`.
+        let ending = ending.map(|(at, outcome)| (state.intent.action.begins(at), outcome));
         if let Some((at, outcome)) = ending.filter(|(at, _)| *at >= prepared) {
-            let Action::ClaimId(memo) = state.intent.action else { unreachable!("it is a claim") };
+            let memo = state.intent.action.claimed_memo().expect("it is a claim").clone();
             let record = Record { timestamp: at, attempt, outcome, memo };
             out.claimed.push(out.redo.record(id.clone(), record));
 

@@ -5,8 +5,8 @@ use std::{mem, time::Duration};
 
 use tally_storage::Change;
 use tally_types::{
-    Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, Uptime, Value, Version,
-    is_collected, testhooks::reached,
+    Action, Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, SlabHandle, SlabMap,
+    Timestamp, Uptime, Value, Version, is_collected, testhooks::reached,
 };
 
 use super::{
@@ -23,7 +23,7 @@ use crate::{
     locks::{Intent, LockNumber},
     outbox::{Asked, Outbox},
     row::{Judgement, judge},
-    timeline::{ALWAYS, Slot},
+    timeline::{ALWAYS, Slot, Timeline},
 };
 
 /// An intent that has had no decision for this long asks its coordinator.
@@ -104,7 +104,9 @@ impl Rows {
         match decision {
             // An intent above its own commit timestamp is a late copy of a prepare that has already
             // settled. It is dropped below, as if it had aborted.
-            Decision::Commit(at) | Decision::ImplicitCommit(at) if at >= *prepared => {
+            Decision::Commit(at) | Decision::ImplicitCommit(at)
+                if action.begins(at) >= *prepared =>
+            {
                 if !mem::replace(&mut state.is_certain, true) {
                     row.timeline().escrow.commit(action);
                 }
@@ -114,8 +116,8 @@ impl Rows {
                     state.firmness = Firmness::Committed(at);
                     return self.serve_closed_queue(guard, key, out);
                 }
-                row.timeline().commit(*prepared, handle, at);
-                state.status = Status::Committed;
+                row.timeline().commit(*prepared, handle, action.begins(at));
+                (state.status, state.firmness) = (Status::Committed, Firmness::Committed(at));
             }
             _ => {
                 assert!(!state.is_certain, "an attempt that had committed ended as {decision:?}");
@@ -209,15 +211,19 @@ impl Rows {
                     let (before, mut version) = (head.clone(), None::<Version>);
                     let mut next = Some(first);
                     while let Some(handle) = next {
-                        let (_, IntentState { intent, lock, .. }) = self.intents.remove(handle);
-                        let Intent { id, action, .. } = intent;
-                        timeline.settled(&action);
-                        let later = self.indexes.perform(key, head, action, at, Some(id));
+                        let is_turn = !self.intents[handle].intent.action.turns().is_empty();
+                        let (action, id) = take_due(&mut self.intents, handle, at, timeline, out);
+                        // An earlier tenure may have settled the first turns of a sequence.
+                        let later = if is_turn && at <= before.written {
+                            reached("turn settled before");
+                            None
+                        } else {
+                            self.indexes.perform(key, head, action, at, Some(id))
+                        };
                         version = match (version, later) {
                             (Some(earlier), Some(later)) => Some(earlier.tied_with(later)),
                             (earlier, later) => earlier.or(later),
                         };
-                        out.redo.locks.remove(lock);
                         next = timeline.pop_tied(at);
                     }
                     if let Some(version) = version {
@@ -307,4 +313,32 @@ impl Rows {
             self.serve_closed_queue(guard, &write.op.key, out);
         }
     }
+}
+
+/// What a committed intent does at `at`, and the id that causes it. The intent ends with that, unless it is part of a
+/// sequence and has a later turn.
+#[inline]
+fn take_due(
+    intents: &mut SlabMap<(Attempt, Key), IntentState>,
+    handle: SlabHandle,
+    at: Timestamp,
+    timeline: &mut Timeline<Waiter>,
+    out: &mut Outbox,
+) -> (Action, Key) {
+    let (state, mut turn) = (&intents[handle], None);
+    if let (Action::InTurn(turns), Firmness::Committed(commit)) =
+        (&state.intent.action, state.firmness)
+    {
+        let due = turns.partition_point(|turn| turn.lead.before(commit) < at);
+        let taken = (turns[due].action.clone().into(), turns[due].cause.clone());
+        if let Some(next) = turns.get(due + 1) {
+            timeline.resume_at(next.lead.before(commit), handle);
+            return taken;
+        }
+        turn = Some(taken);
+    }
+    let (_, IntentState { intent, lock, .. }) = intents.remove(handle);
+    timeline.settled(&intent.action);
+    out.redo.locks.remove(lock);
+    turn.unwrap_or((intent.action, intent.id))
 }

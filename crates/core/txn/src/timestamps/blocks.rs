@@ -31,8 +31,21 @@ impl TimestampBlocks {
 
     /// The end of the block that has `timestamp`, if one does.
     pub fn end_of(&self, timestamp: Timestamp) -> Option<Timestamp> {
-        let (_, last) = self.blocks.iter().rfind(|block| block.0 <= timestamp)?;
-        (timestamp <= *last).then_some(*last)
+        Some(self.last_that_meets(timestamp, timestamp)?.1)
+    }
+
+    /// The last block that has any timestamp from `first` to `last`.
+    pub fn last_that_meets(
+        &self,
+        first: Timestamp,
+        last: Timestamp,
+    ) -> Option<(Timestamp, Timestamp)> {
+        self.blocks.iter().rfind(|block| block.0 <= last).filter(|block| first <= block.1).copied()
+    }
+
+    /// Whether one block has every timestamp from `first` to `last`.
+    pub fn covers(&self, first: Timestamp, last: Timestamp) -> bool {
+        self.end_of(first).is_some_and(|end| last <= end)
     }
 
     /// Whether some block has `timestamp`.

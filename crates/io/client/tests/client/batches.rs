@@ -59,3 +59,30 @@ fn a_retry_that_needs_a_damaged_file_says_so() {
     assert!(error.to_string().contains("archive"), "the error does not name the archive");
     assert_eq!(error.code(), "outcome_unknown");
 }
+
+/// Says that every sequence would stop at its last transfer, and has no leaseholder for any other request.
+struct Stopping;
+
+impl Cluster for Stopping {
+    async fn call(&self, request: Request, _: Via) -> Result<Response, Failure> {
+        tally_ledger::admit(&request).unwrap();
+        match request {
+            Request::Data(DataRequest::Commit(sent)) if sent.first_lead().is_some() => {
+                let mut forged = tally_types::Transaction::clone(&sent);
+                forged.ops.remove(0);
+                assert!(tally_ledger::admit(&DataRequest::Commit(forged.into()).into()).is_err());
+                Ok(Response::Stopped(Lead(0)))
+            }
+            _ => Err(Failure::Unavailable),
+        }
+    }
+}
+
+#[test]
+fn what_a_lost_copy_of_a_sequence_could_commit_is_never_called_unavailable() {
+    let mut transfers: Vec<_> = (0..20).map(|id| pay(&id.to_string())).collect();
+    transfers[15] = pay("0");
+    let results = block_on(Client::over(Stopping).transfers_in_order(&transfers));
+    let codes: Vec<_> = results.into_iter().map(|it| it.unwrap_err().code()).collect();
+    assert_eq!(codes, [&["outcome_unknown"; 15][..], &["unavailable"; 5]].concat());
+}

@@ -3,9 +3,7 @@
 use std::time::Instant;
 
 use futures::future::try_join_all;
-use tally_client::{
-    AccountId, AtomicBatch, Client, Error, Reference, Timestamp, TransferId, in_order,
-};
+use tally_client::{AccountId, AtomicBatch, Client, Error, Reference, Timestamp, TransferId};
 use tally_ledger::MAX_BATCH_TRANSFERS;
 
 use super::{Api, DEFAULT_PAGE, Result, batch, convert::when};
@@ -17,7 +15,7 @@ use crate::{
 
 /// The most items in one request.
 pub const MAX_BATCH: usize = 1 << 16;
-/// The most in an ordered batch, each of which waits for the commit before it.
+/// The most in an ordered batch, each of which may have to wait for the commit before it.
 const MAX_ORDERED: usize = 1000;
 /// An audit scans 64 ranges at once. At this count, one token's audits cannot fill a node's queue.
 const AUDIT_SCANS: usize = 8;
@@ -99,7 +97,10 @@ impl Api {
         let batch = async {
             match mode.as_deref() {
                 None | Some("independent") => self.create_independently(caller, transfers).await,
-                Some("ordered") => self.create_in_order(caller, transfers).await,
+                Some("ordered") => {
+                    limit("transfers", transfers.len(), MAX_ORDERED)?;
+                    Ok(self.create_in_order(caller, transfers).await)
+                }
                 Some("atomic") => self.create_atomically(transfers).await,
                 Some(_) => Err(Problem::invalid("mode", "must be independent, ordered or atomic")),
             }
@@ -126,25 +127,6 @@ impl Api {
             Ok(self.commit(&self.client_until(deadline), transfer).await?)
         };
         Ok(batch::each(weighed, &self.batches, self.timeout, run).await)
-    }
-
-    /// Each transfer has a timeout of its own.
-    async fn create_in_order(
-        &self,
-        caller: &Caller,
-        transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
-    ) -> Result<Vec<Result<Receipt>>> {
-        limit("transfers", transfers.len(), MAX_ORDERED)?;
-        let commits: Vec<_> = transfers
-            .map(|transfer| async move {
-                self.may_go_on(caller)?;
-                match transfer {
-                    Ok(transfer) => self.commit(&self.client(), transfer).await.map(Ok),
-                    Err(malformed) => Ok(Err(malformed)),
-                }
-            })
-            .collect();
-        Ok(in_order(commits.into_iter()).await.into_iter().map(|result| result?).collect())
     }
 
     /// Whatever is wrong with one transfer fails them all.

@@ -1,0 +1,184 @@
+//! Sequences: many transfers in one transaction, each at a timestamp of its own.
+//!
+//! A sequence is how an ordered batch avoids a round of replication for each transfer. It is a bet that every
+//! transfer is new and will commit. If that holds, it leaves just what the transfers would have left one by one, so
+//! nothing that reads the books can tell. If not, it leaves nothing, not even a decline.
+
+use std::{collections::hash_map::Entry, sync::Arc};
+
+use tally_types::{
+    Action, DataRequest, Expect, Key, Lead, Map, Op, Request, Response, Transaction, Turn,
+    TurnAction, Value,
+};
+
+use crate::{
+    Error, Invalid, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSFERS, MAX_LEGS, Receipt, Status,
+    Transfer, keys, memo, pointer,
+};
+
+/// Two or more transfers that commit in order, or else leave no trace.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sequence<'a> {
+    transfers: Vec<&'a Transfer>,
+    transaction: Arc<Transaction>,
+}
+
+/// What became of one copy of a [`Sequence`]. Unless it committed, another copy may have, or may yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Sequenced {
+    /// Every transfer committed.
+    Committed(Vec<Receipt>),
+    /// The transfer at this place would have been declined.
+    StoppedAt(usize),
+    /// One of the ids has a record.
+    IdInUse,
+}
+
+impl<'a> Sequence<'a> {
+    /// The longest sequence that `transfers` begin with, within an atomic batch's limits. It ends before a
+    /// transfer that must go alone, such as a reversal, and before one that repeats an id or a reference.
+    pub fn longest(transfers: impl IntoIterator<Item = &'a Transfer>) -> Option<Self> {
+        let (mut rows, mut members) = (Rows::default(), Vec::new());
+        let (mut legs, mut metadata) = (0, 0);
+        for transfer in transfers.into_iter().take(MAX_BATCH_TRANSFERS) {
+            legs += transfer.legs().len();
+            metadata += transfer.metadata().len();
+            if legs > MAX_LEGS || metadata > MAX_BATCH_METADATA_BYTES {
+                break;
+            }
+            let Some(member) = Member::of(transfer).filter(|it| rows.have_room_for(it)) else {
+                break;
+            };
+            members.push(member);
+        }
+        let count = u16::try_from(members.len()).ok().filter(|count| *count >= 2)?;
+        let transfers = members.iter().map(|member| member.transfer).collect();
+        Some(Self { transfers, transaction: Arc::new(join(members, count)) })
+    }
+
+    /// Checks that `transaction` is, byte for byte, the sequence of the transfers in its memos.
+    pub(crate) fn admit(transaction: &Transaction) -> Result<(), Invalid> {
+        let read = |(key, memo): (&Key, &[u8])| {
+            let (_, id) = keys::parse_transfer(key).ok_or_else(memo::malformed)?;
+            Transfer::from_memo(id, memo)
+        };
+        let claims = transaction.ops.iter().rev().filter_map(|op| {
+            let memo = op.action.claimed_memo().filter(|memo| pointer::target(memo).is_none());
+            Some((&op.key, &memo?[..]))
+        });
+        let records = claims.chain([(&transaction.id, &transaction.memo[..])]);
+        let transfers: Vec<_> = records.map(read).collect::<Result<_, _>>()?;
+        match Sequence::longest(&transfers) {
+            Some(honest) if *honest.transaction == *transaction => Ok(()),
+            _ => Err(Invalid::new("ops", "are not what the memos say")),
+        }
+    }
+
+    /// Its transfers, in order.
+    pub fn transfers(&self) -> &[&'a Transfer] {
+        &self.transfers
+    }
+
+    /// The request that commits it.
+    pub fn request(&self) -> Request {
+        DataRequest::Commit(self.transaction.clone()).into()
+    }
+
+    /// Reads the answer to [`Self::request`].
+    pub fn outcome(&self, response: &Response) -> Result<Sequenced, Error> {
+        let last = self.transfers.len() - 1;
+        match *response {
+            Response::Sequenced(commit) => {
+                let leads = (0..=last as u16).rev().map(Lead);
+                let receipts = self.transfers.iter().zip(leads).map(|(transfer, lead)| Receipt {
+                    payer: transfer.payer(),
+                    timestamp: lead.before(commit),
+                    status: Status::Committed,
+                });
+                Ok(Sequenced::Committed(receipts.collect()))
+            }
+            Response::Stopped(Lead(lead)) => {
+                last.checked_sub(lead.into()).map(Sequenced::StoppedAt).ok_or(Error::Unintelligible)
+            }
+            Response::Record(Some(_)) | Response::IdTaken(_) => Ok(Sequenced::IdInUse),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+}
+
+/// A transfer's own transaction, in the terms of a sequence.
+struct Member<'a> {
+    transfer: &'a Transfer,
+    id: Key,
+    /// Its operations, and last the claim of its own id. A check has no action.
+    ops: Vec<(Key, Expect, Option<TurnAction>)>,
+}
+
+impl<'a> Member<'a> {
+    fn of(transfer: &'a Transfer) -> Option<Self> {
+        transfer.fitness().ok()?;
+        let Transaction { id, memo, mut ops, .. } = transfer.transaction();
+        ops.push(Op { key: id.clone(), expect: Expect::Anything, action: Action::ClaimId(memo) });
+        let ops = ops.into_iter().map(|Op { key, expect, action }| match action {
+            Action::Check => Some((key, expect, None)),
+            action => Some((key, expect, Some(TurnAction::of(action)?))),
+        });
+        Some(Self { transfer, id, ops: ops.collect::<Option<_>>()? })
+    }
+}
+
+/// How the members so far use each row.
+#[derive(Default)]
+struct Rows(Map<Key, (Expect, Use)>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    Checks,
+    Additions,
+    Exclusive,
+}
+
+impl Rows {
+    /// Whether `member` uses every row as the earlier members do, and none that one needs to itself.
+    fn have_room_for(&mut self, member: &Member) -> bool {
+        member.ops.iter().all(|(key, expect, action)| {
+            let wanted = match action {
+                None => Use::Checks,
+                Some(action) if action.addition().is_some() => Use::Additions,
+                Some(_) => Use::Exclusive,
+            };
+            let earlier = self.0.insert(key.clone(), (expect.clone(), wanted));
+            earlier.is_none_or(|it| wanted != Use::Exclusive && (&it.0, it.1) == (expect, wanted))
+        })
+    }
+}
+
+/// Makes one operation for each row. The claims follow, with the first member's last of all.
+fn join(members: Vec<Member>, count: u16) -> Transaction {
+    let (mut rows, mut places) = (Vec::<(Key, Expect, Vec<Turn>)>::new(), Map::default());
+    let mut claims = Vec::new();
+    for (Member { id, ops, .. }, lead) in members.into_iter().zip((0..count).rev().map(Lead)) {
+        for (key, expect, action) in ops {
+            let is_claim = matches!(action, Some(TurnAction::ClaimId(_)));
+            let turn = action.map(|action| Turn { lead, cause: id.clone(), action });
+            if is_claim {
+                claims.push((key, expect, Vec::from_iter(turn)));
+                continue;
+            }
+            match places.entry(key.clone()) {
+                Entry::Vacant(place) => {
+                    place.insert(rows.len());
+                    rows.push((key, expect, Vec::from_iter(turn)));
+                }
+                Entry::Occupied(place) => rows[*place.get()].2.extend(turn),
+            }
+        }
+    }
+    let (id, _, own) = claims.pop().expect("every member claims its id");
+    let ops = rows.into_iter().chain(claims.into_iter().rev()).map(|(key, expect, turns)| {
+        let action = if turns.is_empty() { Action::Check } else { Action::InTurn(turns.into()) };
+        Op { key, expect, action }
+    });
+    let memo = Value::new(own[0].action.value());
+    Transaction { id, memo, ops: ops.collect(), scanned: None }
+}

@@ -1,0 +1,164 @@
+//! Ordered batches: transfers that end as if each were sent once the one before had its outcome.
+//!
+//! A long batch goes optimistically, as [`Sequence`]s. A sequence that would have a decline leaves nothing, and
+//! says where. The transfers before that place then go as a shorter sequence, and the one at fault goes alone, so only
+//! the ordinary path ever records a decline. See `journal/ordered-batches.md`.
+
+use tally_ledger::{Error, MAX_BATCH_TRANSFERS, Receipt, Sequence, Sequenced, Transfer};
+use tally_types::Response;
+
+use crate::{Client, Cluster};
+
+/// A batch of at most this many goes one by one, so that at most one outcome is ever unknown.
+const SHORT_BATCH: usize = 8;
+/// After a success, the next sequence may be this many times as long.
+const GROWTH: usize = 4;
+
+impl<C: Cluster> Client<C> {
+    /// Sends transfers as if [one after another](in_order), so their timestamps rise. After a failure in a
+    /// batch of more than eight, several outcomes may be unknown.
+    pub async fn transfers_in_order(&self, transfers: &[Transfer]) -> Vec<Result<Receipt, Error>> {
+        if transfers.len() > SHORT_BATCH {
+            return self.transfers_in_sequences(transfers).await;
+        }
+        in_order((0..transfers.len()).map(|i| self.transfer(&transfers[i]))).await
+    }
+
+    /// As [`Self::transfers_in_order`], but even a short batch goes as a long one does.
+    pub async fn transfers_in_sequences(
+        &self,
+        transfers: &[Transfer],
+    ) -> Vec<Result<Receipt, Error>> {
+        let mut batch = OrderedBatch {
+            client: self,
+            transfers,
+            results: vec![None; transfers.len()],
+            length: MAX_BATCH_TRANSFERS,
+            max_length: MAX_BATCH_TRANSFERS,
+            suspect: None,
+            doubt_below: 0,
+        };
+        for place in 0..transfers.len() {
+            while batch.results[place].is_none() {
+                batch.send_from(place).await;
+            }
+            if batch.results[place].as_ref().is_some_and(stops_an_ordered_batch) {
+                batch.give_up_after(place);
+                break;
+            }
+        }
+        batch.results.into_iter().flatten().collect()
+    }
+}
+
+/// An ordered batch that is under way.
+struct OrderedBatch<'a, C> {
+    client: &'a Client<C>,
+    transfers: &'a [Transfer],
+    results: Vec<Option<Result<Receipt, Error>>>,
+    /// How long the next sequence may be, and how long any may be.
+    length: usize,
+    max_length: usize,
+    /// The place of the transfer that stopped the last sequence.
+    suspect: Option<usize>,
+    /// A lost copy of an earlier sequence may commit the transfers before this place.
+    doubt_below: usize,
+}
+
+impl<C: Cluster> OrderedBatch<'_, C> {
+    /// Sends one request, which begins with the first transfer that has no result.
+    async fn send_from(&mut self, first: usize) {
+        let transfers = self.transfers;
+        let end = self.suspect.filter(|it| *it >= first).unwrap_or(transfers.len());
+        let unanswered = (first..end).filter(|place| self.results[*place].is_none());
+        let mut places: Vec<_> = unanswered.take(self.length).collect();
+        let Some(sequence) = Sequence::longest(places.iter().map(|it| &transfers[*it])) else {
+            return self.send_alone(first).await;
+        };
+        places.truncate(sequence.transfers().len());
+        let answer = self.client.call(sequence.request()).await;
+        let outcome = answer.and_then(|response| sequence.outcome(&response));
+        if !outcome.as_ref().is_err_and(|error| !error.is_in_doubt()) {
+            self.doubt_below = self.doubt_below.max(places[places.len() - 1] + 1);
+        }
+        match outcome {
+            Ok(Sequenced::Committed(receipts)) => {
+                for (place, receipt) in places.into_iter().zip(receipts) {
+                    self.results[place] = Some(Ok(receipt));
+                }
+                // Every sequence that was in doubt needs the id at `first`, which this one has taken.
+                self.doubt_below = 0;
+                self.grow();
+            }
+            Ok(Sequenced::StoppedAt(at)) => {
+                (self.suspect, self.length) = (Some(places[at]), at.max(1));
+            }
+            Ok(Sequenced::IdInUse) => {
+                if !self.look_up(&places).await {
+                    self.length = places.len() / 2;
+                }
+            }
+            Err(error) if error.is_in_doubt() => self.results[first] = Some(Err(error)),
+            // The sequence may be too wide to find all its accounts free, or need a range that is down.
+            Err(error) if error.is_passing() => (self.length, self.max_length) = (1, 1),
+            Err(_) => self.length = places.len() / 2,
+        }
+    }
+
+    async fn send_alone(&mut self, place: usize) {
+        let result = self.client.transfer(&self.transfers[place]).await;
+        if self.suspect != Some(place) && result.is_ok() {
+            self.grow();
+        }
+        self.results[place] = Some(result.map_err(|error| match error {
+            Error::IdConflict(_) => error,
+            _ if place < self.doubt_below => Error::OutcomeUnknown,
+            _ => error,
+        }));
+    }
+
+    fn grow(&mut self) {
+        self.length = self.max_length.min(GROWTH * self.length);
+    }
+
+    /// Gives their results to the transfers whose ids have records. Returns whether there were any.
+    async fn look_up(&mut self, places: &[usize]) -> bool {
+        let transfers = self.transfers;
+        let find = |it: &Transfer| Transfer::find_request(it.payer(), it.id());
+        let requests = (0..places.len()).map(|i| find(&transfers[places[i]]));
+        for (&place, found) in places.iter().zip(self.client.cluster.call_all(requests).await) {
+            if let Ok(record @ Response::Record(Some(_))) = found {
+                self.results[place] = Some(transfers[place].receipt(record));
+            }
+        }
+        places.iter().any(|place| self.results[*place].is_some())
+    }
+
+    fn give_up_after(&mut self, last: usize) {
+        for (place, result) in self.results.iter_mut().enumerate().skip(last + 1) {
+            let is_in_doubt = place < self.doubt_below;
+            *result =
+                Some(Err(if is_in_doubt { Error::OutcomeUnknown } else { Error::Unavailable }));
+        }
+    }
+}
+
+/// Runs writes one after another, each once the one before has its answer. A decline is an answer, and
+/// so is an error that a retry would only repeat. After any other error the rest are not run, and are
+/// [`Error::Unavailable`], so that sending all of them again keeps the order.
+pub async fn in_order<T>(
+    writes: impl Iterator<Item = impl Future<Output = Result<T, Error>>>,
+) -> Vec<Result<T, Error>> {
+    let (mut results, mut is_stopped) = (Vec::new(), false);
+    for write in writes {
+        let result = if is_stopped { Err(Error::Unavailable) } else { write.await };
+        is_stopped = stops_an_ordered_batch(&result);
+        results.push(result);
+    }
+    results
+}
+
+/// Whether a write with this result may need a retry, so that no later write may be sent before then.
+pub fn stops_an_ordered_batch<T>(result: &Result<T, Error>) -> bool {
+    result.as_ref().is_err_and(|error| error.is_passing() || error.is_in_doubt())
+}

@@ -1,0 +1,94 @@
+//! Ordered batches at the gateway.
+
+use std::time::Instant;
+
+use futures::future::join_all;
+use tally_client::{self as client, Client, Cluster, Error, Via, stops_an_ordered_batch};
+use tally_types::{Failure, Request, Response};
+
+use super::{Api, Result};
+use crate::{access::Caller, proto::*, request_context::RequestContext};
+
+/// An item's result. The inner error is that of an item which could not be read.
+type Item<T> = std::result::Result<Result<T>, Error>;
+
+impl Api {
+    /// A reversal must look up its original, which may be earlier in the batch. So each begins a new stretch.
+    pub(super) async fn create_in_order(
+        &self,
+        caller: &Caller,
+        transfers: impl Iterator<Item = Result<Transfer>>,
+    ) -> Vec<Result<Receipt>> {
+        let mut stretches = Vec::<Vec<_>>::new();
+        for transfer in transfers {
+            match stretches.last_mut() {
+                Some(last) if !transfer.as_ref().is_ok_and(|it| it.reverses.is_some()) => {
+                    last.push(transfer);
+                }
+                _ => stretches.push(vec![transfer]),
+            }
+        }
+        let mut results = Vec::new();
+        for stretch in stretches {
+            let end = results.len() + stretch.len();
+            if !results.last().is_some_and(stops_an_ordered_batch) {
+                results.extend(self.send_stretch(caller, stretch).await);
+            }
+            results.resize(end, Err(Error::Unavailable));
+        }
+        results.into_iter().map(|result| Ok(Receipt::new("committed", result??))).collect()
+    }
+
+    /// The results may end early, with one that stops the batch. After one such, all are such.
+    async fn send_stretch(
+        &self,
+        caller: &Caller,
+        stretch: Vec<Result<Transfer>>,
+    ) -> Vec<Item<client::Receipt>> {
+        let (client, start) = (&self.client(), Instant::now());
+        let resolving = stretch.into_iter().map(|transfer| async move {
+            match transfer {
+                Ok(transfer) => transfer.resolve(client).await.map(Ok),
+                Err(malformed) => Ok(Err(malformed)),
+            }
+        });
+        let mut resolved = join_all(resolving).await;
+        if let Some(last) = resolved.iter().position(stops_an_ordered_batch) {
+            resolved.truncate(last + 1);
+        }
+        let valid: Vec<_> = resolved.iter().flatten().flatten().cloned().collect();
+        let receipts =
+            Client::over(Stepwise { api: self, caller }).transfers_in_order(&valid).await;
+        if let Some((first, receipt)) = valid.first().zip(receipts.first()) {
+            self.slow.note(first, receipt.as_ref(), start, RequestContext::current);
+        }
+        let (mut receipts, mut results) = (receipts.into_iter(), Vec::new());
+        for item in resolved {
+            results.push(match item {
+                Ok(Ok(_)) => receipts.next().expect("each has a result").map(Ok),
+                _ if results.last().is_some_and(stops_an_ordered_batch) => Err(Error::Unavailable),
+                Ok(Err(malformed)) => Ok(Err(malformed)),
+                Err(error) => Err(error),
+            });
+        }
+        results
+    }
+}
+
+/// The gateway, for a batch in which each request has a timeout of its own.
+struct Stepwise<'a> {
+    api: &'a Api,
+    caller: &'a Caller,
+}
+
+impl Cluster for Stepwise<'_> {
+    async fn call(&self, request: Request, via: Via) -> std::result::Result<Response, Failure> {
+        match self.api.may_go_on(self.caller) {
+            Ok(()) => {
+                self.caller.acting_through(self.api.client()).cluster().call(request, via).await
+            }
+            Err(Error::Denied(denial)) => Err(Failure::Denied(denial)),
+            Err(_) => Err(Failure::Unavailable),
+        }
+    }
+}
