@@ -23,7 +23,7 @@ pub struct Sequence<'a> {
     transaction: Arc<Transaction>,
 }
 
-/// What became of one copy of a [`Sequence`]. Unless it committed, another copy may have, or may yet.
+/// What became of one copy of a [`Sequence`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Sequenced {
     /// Every transfer committed.
@@ -84,6 +84,15 @@ impl<'a> Sequence<'a> {
         DataRequest::Commit(self.transaction.clone()).into()
     }
 
+    /// Whether a sequence with this answer may have committed without saying so, or may yet.
+    pub fn is_in_doubt(answer: &Result<Response, Error>) -> bool {
+        match answer {
+            Ok(Response::Stopped { has_lost_copy, .. }) => *has_lost_copy,
+            Ok(response) => !matches!(response, Response::Sequenced(_) | Response::IdTaken(_)),
+            Err(error) => error.is_in_doubt(),
+        }
+    }
+
     /// Reads the answer to [`Self::request`].
     pub fn outcome(&self, response: &Response) -> Result<Sequenced, Error> {
         let last = self.transfers.len() - 1;
@@ -97,10 +106,10 @@ impl<'a> Sequence<'a> {
                 });
                 Ok(Sequenced::Committed(receipts.collect()))
             }
-            Response::Stopped(Lead(lead)) => {
+            Response::Stopped { at: Some(Lead(lead)), .. } => {
                 last.checked_sub(lead.into()).map(Sequenced::StoppedAt).ok_or(Error::Unintelligible)
             }
-            Response::Record(Some(_)) | Response::IdTaken(_) => Ok(Sequenced::IdInUse),
+            Response::Stopped { at: None, .. } | Response::IdTaken(_) => Ok(Sequenced::IdInUse),
             _ => Err(Error::Unintelligible),
         }
     }

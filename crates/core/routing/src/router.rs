@@ -186,9 +186,14 @@ impl<T> Router<T> {
         let serial = reply.id.serial();
         match reply.result {
             // An answer is good whichever copy earned it, and however late.
-            Ok(response) => {
+            Ok(mut response) => {
                 self.learn_from(&response);
-                if let Some(pending) = self.withdraw(serial) {
+                if let Some(mut pending) = self.withdraw(serial) {
+                    // Like a rejection, this answer speaks only for one copy.
+                    if let Response::Stopped { has_lost_copy, .. } = &mut response {
+                        pending.doubts.note_rejected(reply.id.copy(), &Rejection::Unavailable);
+                        *has_lost_copy |= pending.may_have_written();
+                    }
                     if let RequestState::Sent { to, at, number, .. } = pending.state {
                         if pending.is_clients_write() {
                             self.write_time = now - at;

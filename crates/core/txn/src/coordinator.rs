@@ -370,7 +370,8 @@ impl Coordinator {
         };
         let round = self.open[handle].round.as_ref().expect("a voted id has a round");
         let stopped = refusals::lead_at_fault(&round.transaction().ops[*op as usize], why);
-        self.conflict(handle, at, &Response::Stopped(stopped.unwrap_or(first)), context);
+        let response = Response::Stopped { at: stopped.or(Some(first)), has_lost_copy: false };
+        self.conflict(handle, at, &response, context);
     }
 
     /// Takes a vote for an attempt that ended without it, and so did not commit.
@@ -625,6 +626,9 @@ fn answer(caller: Caller, want: &Want, record: Option<&Record>) -> Effect {
         Want::ClaimId(_) => {
             let taken = |record: &Record| Vote::Refused(record.timestamp, Refusal::Changed);
             (Response::Vote(record.map_or(Vote::Unprepared, taken)), None)
+        }
+        Want::Commit(transaction) if transaction.first_lead().is_some() => {
+            (Response::Stopped { at: None, has_lost_copy: false }, record.map(|it| it.timestamp))
         }
         _ => (Response::Record(record.cloned()), record.map(|record| record.timestamp)),
     };

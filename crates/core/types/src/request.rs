@@ -498,10 +498,11 @@ pub enum Response {
     /// This id, which a transaction claims, has another's record. So no copy of the transaction will
     /// ever have an effect, and its other ids are still free.
     IdTaken(Key),
-    /// This very [sequence](crate::Turn) has just committed, at this timestamp. A later copy finds only a `Record`.
+    /// This very [sequence](crate::Turn) has just committed, at this timestamp.
     Sequenced(Timestamp),
-    /// This member of a sequence would have been refused. Nothing was recorded, so another copy may commit.
-    Stopped(Lead),
+    /// This copy of a sequence left nothing: the member `at` would have been refused, or else the sequence's id has
+    /// a record. A router adds whether it has lost another copy, which may have committed, or may yet.
+    Stopped { at: Option<Lead>, has_lost_copy: bool },
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

@@ -77,11 +77,10 @@ impl<C: Cluster> OrderedBatch<'_, C> {
         };
         places.truncate(sequence.transfers().len());
         let answer = self.client.call(sequence.request()).await;
-        let outcome = answer.and_then(|response| sequence.outcome(&response));
-        if !outcome.as_ref().is_err_and(|error| !error.is_in_doubt()) {
+        if Sequence::is_in_doubt(&answer) {
             self.doubt_below = self.doubt_below.max(places[places.len() - 1] + 1);
         }
-        match outcome {
+        match answer.and_then(|response| sequence.outcome(&response)) {
             Ok(Sequenced::Committed(receipts)) => {
                 for (place, receipt) in places.into_iter().zip(receipts) {
                     self.results[place] = Some(Ok(receipt));

@@ -1,5 +1,6 @@
 //! The races of atomic batches, one at a time, and of other claims in `shared_ids`. All times here are simulated.
 
+mod sequences;
 mod shared_ids;
 
 use std::time::Duration;

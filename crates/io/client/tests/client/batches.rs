@@ -60,7 +60,7 @@ fn a_retry_that_needs_a_damaged_file_says_so() {
     assert_eq!(error.code(), "outcome_unknown");
 }
 
-/// Says that every sequence would stop at its last transfer, and has no leaseholder for any other request.
+/// Loses a copy of every sequence, and stops another at its last transfer. Other requests are unavailable.
 struct Stopping;
 
 impl Cluster for Stopping {
@@ -71,7 +71,7 @@ impl Cluster for Stopping {
                 let mut forged = tally_types::Transaction::clone(&sent);
                 forged.ops.remove(0);
                 assert!(tally_ledger::admit(&DataRequest::Commit(forged.into()).into()).is_err());
-                Ok(Response::Stopped(Lead(0)))
+                Ok(Response::Stopped { at: Some(Lead(0)), has_lost_copy: true })
             }
             _ => Err(Failure::Unavailable),
         }

@@ -191,7 +191,12 @@ fn seen(timestamp: u64, fact: Fact) -> Op {
 }
 
 async fn send_in_order<C: Cluster>(drafts: &[Draft], client: &Client<C>) -> AccountOpResult {
-    let results = in_order((0..drafts.len()).map(|i| drafts[i].send(client))).await;
+    let results = if drafts.iter().any(|draft| draft.reverses.is_some()) {
+        in_order((0..drafts.len()).map(|i| drafts[i].send(client))).await
+    } else {
+        let transfers: Vec<_> = drafts.iter().map(|draft| draft.transfer.clone()).collect();
+        client.transfers_in_sequences(&transfers).await
+    };
     let (mut ops, mut timestamps) = (Vec::new(), Vec::new());
     for (draft, result) in drafts.iter().zip(&results) {
         // A reversal that was invalid may be valid when the batch is sent again, and so come last.
