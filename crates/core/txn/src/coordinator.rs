@@ -332,7 +332,10 @@ impl Coordinator {
             Err(Failure::Archive(fault)) => {
                 self.abort(vote_id.open, Some(Rejection::Archive(fault)), context)
             }
-            Err(_) => self.abort(vote_id.open, Some(Rejection::Unavailable), context),
+            Err(_) => {
+                let reason = self.open[vote_id.open].contention.explain_missing_vote();
+                self.abort(vote_id.open, Some(reason), context)
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use futures::future::{RemoteHandle, join_all};
 use tally_client::{AccountId, Error, Leg, Receipt, Status, Transfer, TransferId};
 use tally_sim::{BANK, Latencies, Layout, Scene, Shape, Traffic, ms};
 use tally_types::NodeId;
+use tally_workload::recorder::{AccountOp, PaymentOp};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -144,5 +145,31 @@ fn a_waiting_attempt_ends_with_its_coordinators_tenure() {
     let start = scene.time();
     assert_eq!(scene.finish(shared).unwrap().status, Status::Committed);
     assert!(scene.time() - start < ms(100), "{:?}", scene.time() - start);
+    scene.verify();
+}
+
+/// Bug 223. Each batch needs most of the money of all four accounts, and has so many claims that its
+/// coordinator gives up after three attempts.
+#[test]
+fn a_batch_that_meets_contention_until_its_deadline_is_overloaded() {
+    let accounts = [(ALICE, 2), (BOB, 3), (CAROL, 4), (40, 5)];
+    let mut scene = Scene::new(&Layout { latency: ms(10), ..Layout::plain(5) }, &accounts);
+    let begin_ring = |batch: usize| {
+        let pay = |step: usize| {
+            let [from, to] = [0, 1].map(|next| AccountId(accounts[(batch + step + next) % 4].0));
+            let amount = ALL / 2 + 1;
+            let id = TransferId::new(&format!("{batch}/{step}")).unwrap();
+            Transfer::new(id, [Leg::new(from, -amount), Leg::new(to, amount)]).unwrap().into()
+        };
+        let ring = AccountOp::Payment(PaymentOp::Atomic((0..4).rev().map(pay).collect(), true));
+        let client = scene.client.clone();
+        scene.client.runtime().spawn(async move { client.run_account_op(&ring).await })
+    };
+    let rings: Vec<_> = (0..100).map(begin_ring).collect();
+    let ends = scene.finish(join_all(rings));
+    let errors: Vec<_> = ends.into_iter().filter_map(Result::err).collect();
+    let count = |code| errors.iter().filter(|error| error.code() == code).count();
+    assert_eq!(count("unavailable"), 0, "no node has failed");
+    assert!(count("overloaded") > 0, "the crowd is too small");
     scene.verify();
 }

@@ -105,7 +105,13 @@ impl Contention {
             return Some(Rejection::Overloaded(Overload::CrowdedAccount));
         }
         let max_aborts = (MAX_WASTED_PREPARES / row_count).max(MIN_RETRIES);
-        (self.aborts as usize > max_aborts).then_some(Rejection::Unavailable)
+        (self.aborts as usize > max_aborts).then_some(Rejection::Contended)
+    }
+
+    /// What to tell the caller when a row gives no vote in time. An id that has met rivals has most
+    /// likely been queueing behind them. The caller tries again in either case.
+    pub fn explain_missing_vote(&self) -> Rejection {
+        if self.aborts > 0 { Rejection::Contended } else { Rejection::Unavailable }
     }
 
     /// Takes a refusal that came after its attempt had ended. That row will most likely refuse the
