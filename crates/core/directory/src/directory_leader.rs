@@ -3,6 +3,7 @@
 mod answers;
 mod changes;
 mod leavers;
+mod rounds;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,11 +14,14 @@ use tally_types::{
 
 use crate::{
     Policy,
+    absences::Absences,
+    change_queue::ChangeQueue,
     ids::Ids,
     node_table::{NodeTable, REPORT_TTL},
     orders::Orders,
     placement::ChangeKind,
     range_table::RangeTable,
+    round::{News, PlacementRound},
     store::{Fact, Loader, Slot, Store},
     suitability::Verdicts,
 };
@@ -47,6 +51,8 @@ enum Purpose {
 #[derive(Debug)]
 struct Job {
     kind: ChangeKind,
+    /// The range's leaseholder when the change began.
+    sender: Option<NodeId>,
     /// The operator's order that asked for the change, or `None` if placement did.
     order: Option<Order>,
 }
@@ -56,6 +62,7 @@ struct Job {
 /// Feed it with [`handle`](Self::handle), [`finished`](Self::finished) and [`tick`](Self::tick).
 /// After any of them, route its [requests](Self::take_requests) and deliver its
 /// [replies](Self::take_replies). Every request must be finished in the end, if only by a failure.
+/// Likewise run its [rounds of placement](Self::take_round).
 #[derive(Debug)]
 pub struct DirectoryLeader<C> {
     policy: Policy,
@@ -83,9 +90,21 @@ pub struct DirectoryLeader<C> {
     jobs: BTreeMap<RangeId, Job>,
     /// The ranges whose last change failed, and until when placement backs off from each.
     backoffs: BTreeMap<RangeId, Uptime>,
+
+    /// Placement's own range table, unless a round has it.
+    placed_ranges: Option<RangeTable>,
+    /// What that table lacks.
+    news: Vec<(Uptime, News)>,
+    /// A round that has yet to be taken.
+    round: Option<Box<PlacementRound>>,
+    queue: ChangeQueue,
+    absences: Absences,
+    /// See [`View::anchor_zone`](crate::placement::View::anchor_zone).
+    anchor_zone: Option<u16>,
     planned_at: Uptime,
     /// When placement last had something to do, or a node had news of its leases.
     active_at: Uptime,
+
     /// When the silent nodes are next greeted.
     greet_at: Uptime,
     review_leavers_at: Uptime,
@@ -119,6 +138,12 @@ impl<C: Copy> DirectoryLeader<C> {
             orders: Orders::new(),
             jobs: BTreeMap::new(),
             backoffs: BTreeMap::new(),
+            placed_ranges: Some(RangeTable::default()),
+            news: Vec::new(),
+            round: None,
+            queue: ChangeQueue::default(),
+            absences: Absences::new(now),
+            anchor_zone: None,
             planned_at: now,
             active_at: now,
             greet_at: now + REPORT_TTL,
@@ -186,7 +211,8 @@ impl<C: Copy> DirectoryLeader<C> {
         self.run_orders(now);
         self.review_leavers(now);
         self.judge_nodes(now);
-        self.place(now);
+        self.start_queued(now);
+        self.begin_round(now);
         self.sync_rows(now);
         for (caller, query, asked) in std::mem::take(&mut self.queries) {
             self.ask(now, caller, query, asked);
@@ -210,9 +236,7 @@ impl<C: Copy> DirectoryLeader<C> {
             return Vec::new();
         }
         self.greet_at = now + GREETING_INTERVAL;
-        let has_replica = |id| {
-            self.range_table.iter().any(|entry| entry.descriptor().members().any(|it| it == id))
-        };
+        let has_replica = |id| self.range_table.holding(id).replicas > 0;
         let silent = self.node_table.iter().filter(|(_, node)| node.health(now).is_none());
         let needed = silent.filter(|(id, node)| node.duty == Duty::Serve || has_replica(*id));
         needed.map(|(id, _)| id).collect()
@@ -242,6 +266,9 @@ impl<C: Copy> DirectoryLeader<C> {
             }
             // Uptimes mean nothing on another node, so the period starts over.
             Fact::ManualPlacement(range) => self.mark_manual(now, range),
+            Fact::AnchorZone(zone) => self.anchor_zone = Some(zone),
+            Fact::Lost(node) => self.absences.restore_lost(node),
+            Fact::Outage(zone, length) => self.absences.restore_outage(now, zone, length),
             Fact::Member(member) => {
                 if self.node_table.get_or_insert(member.id).member.is_none() {
                     self.node_table.describe(&member);
@@ -249,8 +276,7 @@ impl<C: Copy> DirectoryLeader<C> {
             }
             Fact::Route(descriptor) => {
                 let id = descriptor.id;
-                self.range_table
-                    .learn(now, &Route { descriptor: descriptor.into(), term: 0, leader: None });
+                self.learn(now, Route { descriptor: descriptor.into(), term: 0, leader: None });
                 if self.range_table.get(id).is_none() {
                     self.store.remove(Slot::Route(id));
                 }

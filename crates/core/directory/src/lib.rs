@@ -34,7 +34,8 @@
 //! **The directory stores no plans.** Every change is one idempotent request that names an end
 //! state, and [`placement`] works out the next changes afresh from the reports. A directory leader
 //! that dies in the middle of a move leaves a range half moved, and its successor finishes the
-//! move.
+//! move. Only the choices that reports cannot show are stored: which zone anchors the cells, which
+//! nodes were given up, and how long a zone has been waited for.
 //!
 //! **Two directory leaders may overlap,** since the requests of a deposed leader can arrive late.
 //! Rows are therefore written by compare-and-set, and range ids are reserved in blocks the same
@@ -44,9 +45,8 @@
 //!
 //! 1. The leaseholder of range 7 reports a size of 600 MiB, and the range's middle key
 //!    ([`DirectoryLeader::take_report`]).
-//! 2. That is over [`Policy::split_bytes`], so on a later [tick](DirectoryLeader::tick)
-//!    [`placement::plan`] returns a [`PlannedChange`](placement::PlannedChange): split range 7
-//!    there.
+//! 2. That is over [`Policy::split_bytes`], so the next [`PlacementRound`], which another thread
+//!    runs, proposes a [`PlannedChange`](placement::PlannedChange): split range 7 there.
 //! 3. The directory leader takes an unused range id, 12, and sends a `Reshape::Split` request.
 //! 4. The leaseholder (in `tally_range`) queues the request as an `AdminRequest`, closes the range
 //!    and logs `Command::Split`. Each replica that applies the command creates range 12.
@@ -74,7 +74,10 @@
 //! [spanner]: https://www.usenix.org/conference/osdi12/technical-sessions/presentation/corbett
 //! [copysets]: https://www.usenix.org/conference/atc13/technical-sessions/presentation/cidon
 
+mod absences;
+mod change_queue;
 mod directory_leader;
+mod holdings;
 mod ids;
 mod leaderless;
 mod node_table;
@@ -82,8 +85,10 @@ mod orders;
 pub mod placement;
 mod policy;
 mod range_table;
+mod round;
 mod store;
 mod suitability;
 
 pub use directory_leader::{DirectoryLeader, Task};
 pub use policy::Policy;
+pub use round::{Placed, PlacementRound};

@@ -61,6 +61,11 @@ impl NodeTable {
         self.nodes.get(&id)
     }
 
+    /// Whether a node is working, and is not leaving.
+    pub fn takes_replicas(&self, now: Uptime, id: NodeId) -> bool {
+        self.get(id).is_some_and(|it| it.duty == Duty::Serve && it.health_if_working(now).is_some())
+    }
+
     /// A node, which is added if it is new.
     pub fn get_or_insert(&mut self, id: NodeId) -> &mut Node {
         self.nodes.entry(id).or_default()

@@ -328,12 +328,8 @@ fn step_to_merge(
     let zone = |node: NodeId| Some(node_table.get(node)?.member.as_ref()?.zone);
     let sources = own.iter().copied().filter(|node| !others.contains(node));
     let source_for = |to| sources.clone().min_by_key(|&from| zone(from) != zone(to));
-    let is_open = |to: &NodeId| {
-        let node = node_table.get(*to);
-        node.is_some_and(|it| it.duty == Duty::Serve && it.health_if_working(now).is_some())
-    };
     let missing = others.iter().copied().filter(|node| !own.contains(node));
-    let targets = missing.clone().filter(is_open);
+    let targets = missing.clone().filter(|to| node_table.takes_replicas(now, *to));
     let Some(to) = targets.min_by_key(|&to| source_for(to).map(zone) != Some(zone(to))) else {
         return Ok((2 * missing.count() < others.len()).then_some(ChangeKind::Merge));
     };

@@ -2,14 +2,15 @@
 //!
 //! [`plan`] makes a *projection* of the cluster as it will be once the changes under way are done,
 //! and lets each rule in turn propose more. A range takes one change at a time and a node only a
-//! few, so the order of the rules is their priority.
+//! few, so the order of the rules is their priority. The rules that move replicas then run again,
+//! to give each node a queue of moves for when those have ended.
 //!
 //! # Cells
 //!
 //! Nodes batch their traffic by peer, and a range loses its quorum with any three of its five
 //! nodes. Both facts call for few distinct replica sets, or *copysets* (the crate's documentation
 //! cites the paper). So nodes form *cells*, one node from each zone, and every range lives on a
-//! cell. Nothing records the cells: they are inferred from the replicas each time.
+//! cell. The cells are inferred from the replicas each time.
 //!
 //! ```text
 //!            zone 1   zone 2   zone 3   zone 4   zone 5
@@ -21,7 +22,8 @@
 //! The largest zone holds the *anchors*, one node for each cell, and a range's *home* is the cell
 //! of the anchor that has its replica. To change cells a range moves just that replica. Its other
 //! replicas are then found to be away from home, and follow. Where a cell has a hole, its ranges
-//! have *guest* replicas on nodes outside the cell, chosen so as to keep the zones even.
+//! have *guest* replicas on nodes outside the cell, chosen so as to keep the zones even. Which zone has
+//! the anchors is the one choice that is carried from each plan to the next.
 //!
 //! # Why it converges
 //!
@@ -51,10 +53,18 @@ use crate::Policy;
 use cells::Cells;
 use projection::Projection;
 
-/// The changes to start now: at most one for each range, and none once the cluster is in shape.
-pub fn plan(policy: &Policy, view: &View) -> Vec<PlannedChange> {
+/// How many moves are planned for a node beyond those that it can make at once. They keep it busy
+/// until the next round.
+const MAX_QUEUED_MOVES: u32 = 32;
+/// Moves that repair nothing are better chosen from fresh reports. So a node has only one of those queued
+/// for this many ranges in the cluster, since it is their number that sets rounds apart.
+const RANGES_PER_QUEUED_MOVE: usize = 100;
+
+/// Decides the next changes.
+pub fn plan(policy: &Policy, view: &View) -> Plan {
     let mut cluster = Projection::new(policy, view);
-    let mut cells = Cells::find(&cluster);
+    let mut cells = Cells::find(&cluster, view.anchor_zone);
+    let anchor_zone = cells.all.iter().find_map(|cell| cluster.nodes[cell.anchor()].zone_number);
 
     replicas::finish_moves(&mut cluster, &cells);
     replicas::repair(&mut cluster, &mut cells);
@@ -68,6 +78,26 @@ pub fn plan(policy: &Policy, view: &View) -> Vec<PlannedChange> {
     balance::guests(&mut cluster, &mut cells);
     leases::balance(&mut cluster, &cells);
     bounds::merge(&mut cluster, &cells);
+    if cluster.has_moves() {
+        queue_moves(&mut cluster, anchor_zone);
+    }
+    Plan { changes: cluster.into_changes(), anchor_zone }
+}
 
-    cluster.into_changes()
+/// Plans the moves that are to follow. This comes last, so that a move which has to wait keeps its range
+/// from no split or lease transfer.
+fn queue_moves(cluster: &mut Projection, anchor_zone: Option<u16>) {
+    let (at_once, mut cells) = (cluster.moves_per_node, Cells::find(cluster, anchor_zone));
+    cluster.moves_per_node = at_once.saturating_add(MAX_QUEUED_MOVES);
+    replicas::repair(cluster, &mut cells);
+
+    let queued = MAX_QUEUED_MOVES.min((cluster.ranges.len() / RANGES_PER_QUEUED_MOVE) as u32);
+    if queued == 0 {
+        return;
+    }
+    cluster.moves_per_node = at_once.saturating_add(queued);
+    replicas::follow_anchors(cluster, &cells);
+    replicas::spread(cluster, &mut cells);
+    balance::distant_cells(cluster, &cells);
+    balance::guests(cluster, &mut cells);
 }

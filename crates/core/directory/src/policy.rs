@@ -20,6 +20,9 @@ pub struct Policy {
     /// A node that has been silent for this long has its replicas rebuilt elsewhere.
     #[serde(with = "humantime_serde")]
     pub repair_after: Duration,
+    /// The same while more than two thirds of the node's zone, and at least two nodes, are silent.
+    #[serde(with = "humantime_serde")]
+    pub zone_repair_after: Duration,
     /// How long placement leaves a range alone after an operator moved it or its lease.
     #[serde(with = "humantime_serde")]
     pub hold: Duration,
@@ -53,6 +56,7 @@ impl Default for Policy {
             period: Duration::from_millis(200),
             warm_up: Duration::from_secs(2),
             repair_after: Duration::from_secs(30),
+            zone_repair_after: Duration::from_secs(15 * 60),
             hold: Duration::from_secs(60),
             rest: Duration::from_secs(5),
             merge_after: Duration::from_secs(120),

@@ -10,9 +10,14 @@ use std::{
     time::Duration,
 };
 
-use tally_types::{Descriptor, Key, Map, Position, RangeId, RangeStatus, Route, Timestamp, Uptime};
+use tally_types::{
+    Descriptor, Key, Map, NodeId, Position, RangeId, RangeStatus, Route, Timestamp, Uptime,
+};
 
-use crate::placement::Usage;
+use crate::{
+    holdings::{Holding, Holdings},
+    placement::Usage,
+};
 
 /// What is known of one range.
 #[derive(Debug)]
@@ -73,15 +78,18 @@ impl RangeEntry {
         (self.usage.split_off(without), None)
     }
 
+    fn has_older_leader_than(&self, new: &Route) -> bool {
+        let old = &self.status.route;
+        (old.term, old.leader.is_some()) < (new.term, new.leader.is_some())
+    }
+
     fn set_leader(&mut self, now: Uptime, new: &Route) {
         let old = &mut self.status.route;
-        if (new.term, new.leader.is_some()) > (old.term, old.leader.is_some()) {
-            if old.leader.is_some() && old.leader != new.leader {
-                self.lease_moved_at = Some(now);
-            }
-            (old.term, old.leader) = (new.term, new.leader);
-            self.reported = None;
+        if old.leader.is_some() && old.leader != new.leader {
+            self.lease_moved_at = Some(now);
         }
+        (old.term, old.leader) = (new.term, new.leader);
+        self.reported = None;
     }
 }
 
@@ -95,6 +103,7 @@ pub struct RangeTable {
     changed: BTreeSet<RangeId>,
     /// The highest id that any route has had.
     highest_id: u64,
+    holdings: Holdings,
 }
 
 impl RangeTable {
@@ -104,6 +113,10 @@ impl RangeTable {
 
     pub fn highest_id(&self) -> RangeId {
         RangeId(self.highest_id)
+    }
+
+    pub fn holding(&self, node: NodeId) -> Holding {
+        self.holdings.of(node)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &RangeEntry> {
@@ -128,16 +141,32 @@ impl RangeTable {
 
     /// Up to `limit` routes, from the one that holds `position` on.
     pub fn routes(&self, position: &Position, limit: usize) -> Option<Vec<Route>> {
-        let entries = self.entries.range(&self.find(position)?.descriptor().span.start..);
-        Some(entries.take(limit).map(|(_, entry)| entry.status.route.clone()).collect())
+        self.find(position)?;
+        Some(self.iter_from(position).take(limit).map(|entry| entry.status.route.clone()).collect())
+    }
+
+    /// The ranges from the one that holds `position` on, or from the next if none is known to.
+    pub fn iter_from(&self, position: &Position) -> impl Iterator<Item = &RangeEntry> {
+        let start = self.find(position).map_or(position, |entry| &entry.descriptor().span.start);
+        self.entries.range(start..).map(|(_, entry)| entry)
     }
 
     /// Whether the ranges cover the key space, with no gap and no overlap.
     pub fn is_whole(&self) -> bool {
-        let first = Position::first();
-        let mut spans = self.iter().map(|entry| &entry.descriptor().span);
-        spans.try_fold(&first, |end, span| (span.start == *end).then_some(&span.end))
-            == Some(&Position::last())
+        self.is_whole_from(&Position::first(), usize::MAX)
+    }
+
+    /// The same for the key space from `position` on, as far as `limit` ranges reach.
+    pub fn is_whole_from(&self, position: &Position, limit: usize) -> bool {
+        let Some(first) = self.find(position) else { return false };
+        let (mut end, mut count) = (&first.descriptor().span.start, 0);
+        for entry in self.iter_from(position).take(limit) {
+            if entry.descriptor().span.start != *end {
+                return false;
+            }
+            (end, count) = (&entry.descriptor().span.end, count + 1);
+        }
+        count == limit || *end == Position::last()
     }
 
     /// Whether every key's descriptor was the newest at some time after this roll call began.
@@ -166,8 +195,12 @@ impl RangeTable {
             }
         }
         let entry = self.entries.get_mut(&span.start);
-        if let Some(entry) = entry.filter(|entry| entry.descriptor().id == *id) {
+        if let Some(entry) =
+            entry.filter(|entry| entry.descriptor().id == *id && entry.has_older_leader_than(route))
+        {
+            self.holdings.remove(entry);
             entry.set_leader(now, route);
+            self.holdings.add(entry);
         }
     }
 
@@ -176,6 +209,7 @@ impl RangeTable {
         self.learn(now, &status.route);
         let Some(entry) = self.entries.get_mut(&status.route.descriptor.span.start) else { return };
         if entry.status.route == status.route {
+            self.holdings.remove(entry);
             entry.usage.measure(&status);
             if let Some(load) = &status.load {
                 entry.hot_key = load.hottest.as_ref().filter(|(_, share)| *share >= 0.5).cloned();
@@ -184,6 +218,7 @@ impl RangeTable {
             entry.roll_call = entry.roll_call.max(roll_call);
             let lease_expires = status.lease_expires.max(entry.status.lease_expires);
             entry.status = RangeStatus { lease_expires, ..status };
+            self.holdings.add(entry);
         }
     }
 
@@ -199,6 +234,7 @@ impl RangeTable {
         let mut kept = None;
         let mut absorbed = Usage::default();
         for (_, entry) in self.entries.extract_if(&span.start..&span.end, |_, _| true) {
+            self.holdings.remove(&entry);
             let old = entry.descriptor().id;
             if old == *id {
                 kept = Some(entry);
@@ -211,6 +247,7 @@ impl RangeTable {
         let mut entry = kept.unwrap_or_else(|| self.new_entry(now, descriptor));
         entry.set_descriptor(now, descriptor.clone());
         entry.usage.absorb(&absorbed);
+        self.holdings.add(&entry);
         self.entries.insert(span.start.clone(), entry);
         self.starts.insert(*id, span.start.clone());
         self.changed.insert(*id);
@@ -223,8 +260,13 @@ impl RangeTable {
             let has_just_split = left.split_at == now && !left.usage.is_measured();
             has_just_split || left.descriptor().span.contains(&descriptor.span.start)
         });
-        let (usage, hot_key) =
-            parent.map(|parent| parent.split_usage(descriptor)).unwrap_or_default();
+        let share = parent.map(|parent| {
+            self.holdings.remove(parent);
+            let share = parent.split_usage(descriptor);
+            self.holdings.add(parent);
+            share
+        });
+        let (usage, hot_key) = share.unwrap_or_default();
         let route = Route { descriptor: descriptor.clone(), term: 0, leader: None };
         let status = RangeStatus {
             route,

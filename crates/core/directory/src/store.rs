@@ -4,7 +4,10 @@
 //! Every write is a compare-and-set, and every value carries a revision. A late write, from this
 //! directory leader or an earlier one, therefore cannot undo a newer write.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
@@ -28,6 +31,9 @@ pub enum Slot {
     ManualPlacement(RangeId),
     Member(NodeId),
     Route(RangeId),
+    AnchorZone,
+    Lost(NodeId),
+    Outage(u16),
 }
 
 impl Slot {
@@ -38,6 +44,9 @@ impl Slot {
             Self::ManualPlacement(range) => (b'h', range.0),
             Self::Member(node) => (b'm', node.0.into()),
             Self::Route(range) => (b'r', range.0),
+            Self::AnchorZone => (b'a', 0),
+            Self::Lost(node) => (b'l', node.0.into()),
+            Self::Outage(zone) => (b'o', zone.into()),
         };
         Self::key_of(kind, number)
     }
@@ -57,6 +66,12 @@ pub enum Fact {
     Route(Descriptor),
     /// The node was told to leave, and no range has it. This takes the place of its duty.
     Left(NodeId, DutyHistory),
+    /// This zone's nodes anchor the cells.
+    AnchorZone(u16),
+    /// The node was silent for too long, so its replicas are rebuilt elsewhere.
+    Lost(NodeId),
+    /// The zone has been out for at least this long.
+    Outage(u16, Duration),
 }
 
 impl Fact {
@@ -66,6 +81,9 @@ impl Fact {
             Self::ManualPlacement(range) => Slot::ManualPlacement(*range),
             Self::Member(member) => Slot::Member(member.id),
             Self::Route(descriptor) => Slot::Route(descriptor.id),
+            Self::AnchorZone(_) => Slot::AnchorZone,
+            Self::Lost(node) => Slot::Lost(*node),
+            Self::Outage(zone, _) => Slot::Outage(*zone),
         }
     }
 }

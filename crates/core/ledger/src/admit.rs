@@ -218,7 +218,8 @@ fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {
         DirectoryRequest::Lookup { from, limit } => {
             admit_limit(*limit, MAX_PAGE).and_then(|()| admit_position(from))
         }
-        DirectoryRequest::Ranges | DirectoryRequest::Nodes => Ok(()),
+        DirectoryRequest::Ranges { limit, .. } => admit_limit(*limit, MAX_PAGE),
+        DirectoryRequest::Nodes => Ok(()),
         DirectoryRequest::Order(Order::Split(position), None) => {
             let start = keys::owner(&position.key).map(|(account, _)| keys::start_of(account));
             require(start.as_ref() == Some(position), "position", "is not the start of an account")

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+pub use tally_directory::{Placed, PlacementRound};
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
 use tally_types::{
@@ -53,6 +54,8 @@ pub enum Input {
     Answers(Vec<(u64, Answer)>),
     /// What [`Fetch::read`] returned.
     Fetched(Fetch, Vec<Entry>),
+    /// What [`PlacementRound::run`] returned.
+    Placed(Box<Placed>),
     /// The connection to a node broke or was refused. Only a hint.
     Disconnected(NodeId),
     /// Transfer every lease away and take no more, so that the process can stop gracefully.
@@ -102,6 +105,8 @@ pub struct Output {
     /// Queries for the engine, by number. If one is answered with [`Answer::NeedsArchive`], pass
     /// that on, and then what [`query_archive`](tally_storage::Engine::query_archive) answers.
     pub queries: Vec<(u64, Query)>,
+    /// To be run on another thread, and answered with [`Input::Placed`].
+    pub placement: Option<Box<PlacementRound>>,
     /// The cluster's members, when they have changed.
     pub members: Option<Membership>,
     /// For the [`ReadSorter`](crate::ReadSorter), when it has changed. An old one costs only speed.

@@ -264,6 +264,7 @@ impl Node {
             Input::Fetched(fetch, entries) => {
                 self.with(fetch.range, |replica, _| replica.fetched(fetch, entries));
             }
+            Input::Placed(placed) => self.placed(*placed),
             Input::Disconnected(peer) => {
                 self.router.disconnected(now.uptime, peer);
                 self.give_up_on(peer);
@@ -330,6 +331,7 @@ impl Node {
             fetches: mem::take(&mut self.host.out.fetches),
             engine: mem::take(&mut self.engine.ready),
             queries: self.queries.take(),
+            placement: self.directory_leader.as_mut().and_then(|(_, leader)| leader.take_round()),
             members: self.reporter.members.take(),
             layout: self.replicas.take_new_layout(),
             overloads: mem::take(&mut self.outbox.overloads),

@@ -260,8 +260,14 @@ pub enum DirectoryRequest {
         /// How many routes at most.
         limit: u32,
     },
-    /// Answered with `Ranges`: every range, as last reported.
-    Ranges,
+    /// Answered with `Ranges`: ranges as last reported, in key order. A page with fewer than `limit` is
+    /// the last.
+    Ranges {
+        /// A position in the first range wanted.
+        from: Position,
+        /// How many ranges at most.
+        limit: u32,
+    },
     /// Answered with `Nodes`.
     Nodes,
     /// An operator's order. Answered with `Routes`, once done. [`Order::Assign`] has an id, and no

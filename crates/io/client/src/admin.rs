@@ -11,6 +11,8 @@ use tally_types::{
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
 
+/// How many ranges the directory is asked for at once. It answers on its node's own thread.
+const REPORTS_PER_CALL: usize = 4096;
 /// How many ranges have their replicas compared at once.
 const PARALLEL_COMPARISONS: usize = 8;
 /// How often one of them is followed through a change. Moving to other nodes takes five.
@@ -95,7 +97,7 @@ impl<C: Cluster> Client<C> {
         let position = Position::of(keys::account(account));
         match self.describe(position.clone(), Via::RouteBriefly).await {
             Ok(range) => Ok(range),
-            Err(_) => match last_report(&self.reports().await, &position) {
+            Err(_) => match last_report(&self.reports_if_quick(&position, 1).await, &position) {
                 Some(range) => Ok(range),
                 None => self.describe(position, Via::Route).await,
             },
@@ -104,7 +106,13 @@ impl<C: Cluster> Client<C> {
 
     /// Every range, in key order and with no gaps, as its leaseholder describes it if it has one.
     pub async fn ranges(&self) -> Result<Vec<RangeInfo>, Error> {
-        let reports = self.reports().await;
+        self.ranges_from(Position::first(), usize::MAX).await
+    }
+
+    /// The same for up to `limit` ranges, from the one that holds `from` on. The next page is from the end
+    /// of the last, and starts with an earlier range if the two have merged since.
+    pub async fn ranges_from(&self, from: Position, limit: usize) -> Result<Vec<RangeInfo>, Error> {
+        let reports = self.reports_if_quick(&from, limit).await;
         let asked = stream::iter(0..reports.len()).map(|i| {
             let start = reports[i].route.descriptor.span.start.clone();
             async move { (start.clone(), self.describe(start, Via::RouteBriefly).await) }
@@ -112,8 +120,8 @@ impl<C: Cluster> Client<C> {
         let mut described: BTreeMap<_, _> = asked.buffer_unordered(WINDOW).collect().await;
 
         // The directory may be behind, or down, so the ranges' own bounds lead the way.
-        let (mut ranges, mut position) = (Vec::<RangeInfo>::new(), Position::first());
-        while position < Position::last() {
+        let (mut ranges, mut position) = (Vec::<RangeInfo>::new(), from);
+        while position < Position::last() && ranges.len() < limit {
             let report = last_report(&reports, &position);
             let via = if report.is_some() { Via::RouteBriefly } else { Via::Route };
             let answer = match described.remove(&position) {
@@ -128,13 +136,9 @@ impl<C: Cluster> Client<C> {
         Ok(ranges)
     }
 
-    /// Every range as the directory last heard of it, which costs one call however many there are.
+    /// Every range as the directory last heard of it, which costs one call for each few thousand.
     pub async fn reported_ranges(&self) -> Result<Vec<RangeInfo>, Error> {
-        let Response::Ranges(reports) =
-            self.call(Request::Directory(DirectoryRequest::Ranges.into())).await?
-        else {
-            return Err(Error::Unintelligible);
-        };
+        let reports = self.reports(Position::first(), usize::MAX, Via::Route).await?;
         Ok(reports.into_iter().map(|report| RangeInfo::new(report, false)).collect())
     }
 
@@ -298,13 +302,40 @@ impl<C: Cluster> Client<C> {
         Ok(RangeInfo::new(status.ok_or(Error::Unintelligible)?, true))
     }
 
-    /// The directory's last report of each range; none if it does not answer soon.
-    async fn reports(&self) -> Vec<RangeStatus> {
-        let request = Request::Directory(DirectoryRequest::Ranges.into());
-        match self.cluster.call(request, Via::RouteBriefly).await {
-            Ok(Response::Ranges(reports)) => reports,
-            _ => Vec::new(),
+    /// The directory's last reports of up to `count` ranges, from the one that holds `from` on.
+    async fn reports(
+        &self,
+        mut from: Position,
+        count: usize,
+        via: Via,
+    ) -> Result<Vec<RangeStatus>, Error> {
+        let mut reports = Vec::<RangeStatus>::new();
+        while from < Position::last() && reports.len() < count {
+            let limit = (count - reports.len()).min(REPORTS_PER_CALL);
+            let request = DirectoryRequest::Ranges { from: from.clone(), limit: limit as u32 };
+            let Response::Ranges(page) =
+                self.cluster.call(Request::Directory(request.into()), via).await?
+            else {
+                return Err(Error::Unintelligible);
+            };
+            let is_last = page.len() < limit;
+            for report in page {
+                // Ranges may have merged since the page before.
+                let span = &report.route.descriptor.span;
+                while reports.pop_if(|it| it.route.descriptor.span.start >= span.start).is_some() {}
+                from = span.end.clone();
+                reports.push(report);
+            }
+            if is_last {
+                break;
+            }
         }
+        Ok(reports)
+    }
+
+    /// The same, but none if the directory does not answer soon.
+    async fn reports_if_quick(&self, from: &Position, count: usize) -> Vec<RangeStatus> {
+        self.reports(from.clone(), count, Via::RouteBriefly).await.unwrap_or_default()
     }
 }
 

@@ -275,6 +275,7 @@ impl Driver {
                 fetches,
                 engine,
                 queries,
+                placement,
                 members,
                 layout,
                 overloads,
@@ -306,6 +307,9 @@ impl Driver {
             }
             // Frames went first, since they have to reach the other nodes before the next time slot.
             workers.submit(log.map(|batch| (batch, node.boot_token())), fetches, engine, queries);
+            if let Some(round) = placement {
+                workers.place(round);
+            }
             if !replies.is_empty() || batch.call_permits.is_some() {
                 let (_bytes, _calls) =
                     (Some(transit.charge(reply_bytes)), batch.call_permits.take());

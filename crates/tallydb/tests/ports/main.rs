@@ -23,6 +23,7 @@ mod outages;
 mod overloads;
 mod payments;
 mod process;
+mod ranges;
 mod request_context;
 mod security;
 mod shared_ids;

@@ -38,7 +38,7 @@ impl Manifest {
                 nodes.iter().filter(move |it| it.zone == u32::from(zone) && it.duty == "serve")
             };
             let voters = voters_for((1..=self.zones).map(|zone| staying(zone).count()));
-            let Ranges { ranges } = gateway.get("/v1/ranges")?;
+            let Ranges { ranges, .. } = gateway.get("/v1/ranges")?;
             let whole = |range: &Range| range.leader.is_some() && range.replicas.len() >= voters;
             ensure!(!ranges.is_empty() && ranges.iter().all(whole), "a range is not whole");
             Ok(())

@@ -98,6 +98,7 @@ impl Layout {
             automatic: rng.chance(0.85),
             warm_up: ms(rng.pick(&[300, 1200])),
             repair_after: ms(rng.pick(&[1500, 4000, 30_000])),
+            zone_repair_after: ms(rng.pick(&[1500, 8000, 900_000])),
             hold: ms(rng.pick(&[100, 2000])),
             rest: ms(rng.pick(&[300, 2000])),
             merge_after: ms(rng.pick(&[300, 1500, 120_000])),

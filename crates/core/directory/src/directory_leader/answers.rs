@@ -1,14 +1,14 @@
 //! Nodes' reports, and the queries that are answered from them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use tally_types::{
-    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, RangeStatus, Rejection, Report,
-    ReportResponse, Response, Timestamp, Uptime,
+    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, Rejection, Report, ReportResponse,
+    Response, Timestamp, Uptime,
 };
 
 use super::DirectoryLeader;
-use crate::{leaderless, node_table::REPORT_TTL};
+use crate::{holdings::Holding, leaderless, node_table::REPORT_TTL, round::News};
 
 /// How long a query waits for a report that would complete its answer.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -62,13 +62,10 @@ impl<C: Copy> DirectoryLeader<C> {
         let answered = roll_call
             .filter(|it| it.directory_leader == self.roll_call.directory_leader)
             .map_or(0, |it| it.number);
-        for status in leases {
-            let lease_expires = renewed.unwrap_or(status.lease_expires);
-            self.range_table.record_status(
-                now,
-                answered,
-                RangeStatus { lease_expires, ..status.clone() },
-            );
+        for mut status in leases.clone() {
+            status.lease_expires = renewed.unwrap_or(status.lease_expires);
+            self.range_table.record_status(now, answered, status.clone());
+            self.tell_placement(now, News::Status(status));
         }
 
         let awaited = recovering.map(|incarnation| self.roll_call_for(node, incarnation));
@@ -138,11 +135,12 @@ impl<C: Copy> DirectoryLeader<C> {
             _ if !self.is_informed(now) => None,
             DirectoryRequest::Nodes => Some(Response::Nodes(self.nodes(now))),
             // Between the reports of a split's two halves, the list would have a hole in it.
-            _ => (is_overdue || self.range_table.is_whole()).then(|| {
-                Response::Ranges(
-                    self.range_table.iter().map(|entry| entry.status.clone()).collect(),
-                )
-            }),
+            DirectoryRequest::Ranges { from, limit } => {
+                let page = self.range_table.iter_from(from).take(*limit as usize);
+                (is_overdue || self.range_table.is_whole_from(from, *limit as usize))
+                    .then(|| Response::Ranges(page.map(|entry| entry.status.clone()).collect()))
+            }
+            DirectoryRequest::Order(..) => unreachable!("an order is no query"),
         };
         match answer {
             Some(response) => self.replies.push((caller, Ok(response))),
@@ -155,37 +153,23 @@ impl<C: Copy> DirectoryLeader<C> {
     }
 
     fn nodes(&self, now: Uptime) -> Vec<NodeStatus> {
-        let described = self.node_table.iter().filter_map(|(id, node)| {
+        let mut nodes = Vec::from_iter(self.node_table.iter().filter_map(|(id, node)| {
             let (member, duty, health) =
                 (node.member.clone()?, node.duty, node.health(now).cloned());
-            let (replicas, leases, bytes, load) = Default::default();
-            Some((id, NodeStatus { member, duty, health, replicas, leases, bytes, load }))
-        });
-        let mut nodes: BTreeMap<_, _> = described.collect();
-        for entry in self.range_table.iter() {
-            for id in entry.descriptor().members() {
-                let Some(node) = nodes.get_mut(&id) else { continue };
-                node.replicas += 1;
-                node.bytes += entry.usage.bytes;
-                if entry.status.route.leader == Some(id) {
-                    node.leases += 1;
-                    if node.health.is_some() {
-                        node.load += entry.usage.latest;
-                    }
-                }
+            let holding @ Holding { mut replicas, leases, bytes, .. } =
+                self.range_table.holding(id);
+            // An operator removes a leaving node once it has no replicas, so that count errs high.
+            if duty == Duty::Decommission && replicas == 0 {
+                replicas = u32::from(!self.has_left(id));
             }
-        }
-        // An operator removes a leaving node once it has no replicas, so that count errs high.
-        for (id, node) in &mut nodes {
-            if node.duty == Duty::Decommission && node.replicas == 0 {
-                node.replicas = u32::from(!self.has_left(*id));
-            }
-        }
-        let mut reporting = nodes.values_mut().filter_map(|node| node.health.as_mut());
+            let load = if health.is_some() { holding.load() } else { 0.0 };
+            Some(NodeStatus { member, duty, health, replicas, leases, bytes, load })
+        }));
+        let mut reporting = nodes.iter_mut().filter_map(|node| node.health.as_mut());
         if let Some(health) = reporting.find(|health| health.hazard.is_none()) {
             health.hazard = self.hazard(now);
         }
-        nodes.into_values().collect()
+        nodes
     }
 
     /// What is wrong that no leader of a range reports.

@@ -1,24 +1,12 @@
 //! Asks ranges for the changes that operators and placement want: one change to a range at a time.
 
-use std::time::Duration;
-
-use tally_types::{Duty, Failure, NodeId, Order, RangeId, Request, Reshape, Response, Uptime};
+use tally_types::{Failure, NodeId, Order, RangeId, Request, Reshape, Response, Uptime};
 
 use super::{DirectoryLeader, Job, Purpose};
 use crate::{
-    node_table::REPORT_TTL,
-    placement::{self, ChangeKind, Freedom, NodeState, NodeView, PlannedChange, RangeView, View},
-    range_table::RangeEntry,
+    placement::{ChangeKind, PlannedChange},
     store::Slot,
 };
-
-/// Placement runs on the node's one thread, so the more ranges there are, the less often it runs.
-const PERIOD_PER_RANGE: Duration = Duration::from_micros(50);
-/// Once nothing has happened for this many periods, placement runs only once in as many.
-const IDLE_PERIODS: u32 = 10;
-/// A node whose last report is older than this counts as unfit. A node that has just died loses its
-/// leases, and so looks like the best place for more. One missed report is therefore enough.
-const MAX_REPORT_DELAY: Duration = Duration::from_millis(1250);
 
 impl<C: Copy> DirectoryLeader<C> {
     pub(super) fn run_orders(&mut self, now: Uptime) {
@@ -65,26 +53,8 @@ impl<C: Copy> DirectoryLeader<C> {
         }
     }
 
-    pub(super) fn place(&mut self, now: Uptime) {
-        let elapsed = now - self.planned_at;
-        let idle = self.policy.period * IDLE_PERIODS;
-        let period = if now - self.active_at > idle { idle } else { self.policy.period };
-        if elapsed < period.max(PERIOD_PER_RANGE * self.range_table.len() as u32) {
-            return;
-        }
-        self.planned_at = now;
-        self.range_table.age(elapsed, self.policy.merge_after);
-        let is_warm = self.loader.is_done() && now >= self.began + self.policy.warm_up;
-        if self.policy.automatic && is_warm {
-            for change in placement::plan(&self.policy, &self.view(now)) {
-                self.active_at = now;
-                self.start(now, change, None);
-            }
-        }
-    }
-
     /// Asks a range for a change, unless it is busy with another or no range id is at hand.
-    fn start(
+    pub(super) fn start(
         &mut self,
         now: Uptime,
         PlannedChange { range, kind }: PlannedChange,
@@ -94,7 +64,7 @@ impl<C: Copy> DirectoryLeader<C> {
             return;
         }
         let Some(entry) = self.range_table.get(range) else { return };
-        let start = entry.descriptor().span.start.clone();
+        let (start, sender) = (entry.descriptor().span.start.clone(), entry.status.route.leader);
         let (position, change) = match kind.clone() {
             // Each try has its own id, since an earlier one may have used its id after all.
             ChangeKind::Split { at, pinned } => {
@@ -116,11 +86,12 @@ impl<C: Copy> DirectoryLeader<C> {
                 self.mark_manual(now, range);
             }
         }
-        self.jobs.insert(range, Job { kind, order });
+        self.jobs.insert(range, Job { kind, sender, order });
     }
 
     pub(super) fn reshaped(&mut self, now: Uptime, id: RangeId, result: Result<Response, Failure>) {
         let Some(job) = self.jobs.remove(&id) else { return };
+        self.queue.note_change_ended();
         if result == Err(Failure::OutcomeUnknown)
             && job.order.is_none()
             && self.is_sending_snapshot(now, id, &job.kind)
@@ -131,7 +102,7 @@ impl<C: Copy> DirectoryLeader<C> {
         }
         match &result {
             Ok(Response::Routes(routes)) => {
-                routes.iter().for_each(|route| self.range_table.learn(now, route));
+                routes.iter().for_each(|route| self.learn(now, route.clone()));
             }
             Ok(_) => {}
             Err(failure) => {
@@ -154,55 +125,8 @@ impl<C: Copy> DirectoryLeader<C> {
     fn is_sending_snapshot(&self, now: Uptime, range: RangeId, kind: &ChangeKind) -> bool {
         let is_learning = |to: &NodeId| {
             self.range_table.get(range).is_some_and(|it| it.descriptor().learners.contains(to))
-                && self.node_table.get(*to).is_some_and(|node| {
-                    node.health_if_working(now).is_some() && node.duty == Duty::Serve
-                })
+                && self.node_table.takes_replicas(now, *to)
         };
         !kind.targets().is_empty() && kind.targets().iter().all(is_learning)
-    }
-
-    fn view(&self, now: Uptime) -> View<'_> {
-        let nodes = self.node_table.iter().map(|(id, node)| {
-            let silence = now - node.worked_at.unwrap_or(self.began);
-            let state = match node.health_if_working(now) {
-                None if silence >= self.policy.repair_after => NodeState::Lost,
-                _ if node.duty == Duty::Decommission => NodeState::Leaving,
-                None => NodeState::Silent,
-                Some(health) if !health.broken_links.is_empty() => NodeState::Unfit,
-                Some(_) if silence > MAX_REPORT_DELAY => NodeState::Unfit,
-                Some(health) if health.is_overloaded => NodeState::Overloaded,
-                Some(health) if health.fit => NodeState::Fit,
-                Some(_) => NodeState::Unfit,
-            };
-            let zone = node.member.as_ref().map(|member| member.zone);
-            let cores = node.member.as_ref().map_or(1, |member| member.cores);
-            let suitability = self.verdicts.of(id).unwrap_or_default();
-            NodeView { id, zone, cores, state, suitability }
-        });
-        let ranges = self.range_table.iter().map(|entry| RangeView {
-            status: &entry.status,
-            usage: entry.usage,
-            hot_key: entry.hot_key.as_ref().map(|(key, _)| key),
-            pending: self.jobs.get(&entry.descriptor().id).map(|job| &job.kind),
-            freedom: self.freedom(now, entry),
-            age: now - entry.split_at,
-        });
-        View { nodes: nodes.collect(), ranges: ranges.collect() }
-    }
-
-    fn freedom(&self, now: Uptime, entry: &RangeEntry) -> Freedom {
-        let id = &entry.descriptor().id;
-        let is_recent = |at: Option<Uptime>| at.is_some_and(|at| now < at + self.policy.rest);
-        if entry.reported.is_none_or(|at| now - at > REPORT_TTL) || self.backoffs.contains_key(id) {
-            Freedom::Stuck
-        } else if self.manual_until.contains_key(id) {
-            Freedom::Manual
-        } else if is_recent(entry.moved_at) {
-            Freedom::JustMoved
-        } else if is_recent(entry.lease_moved_at) {
-            Freedom::LeaseJustMoved
-        } else {
-            Freedom::Free
-        }
     }
 }

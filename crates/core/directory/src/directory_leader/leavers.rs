@@ -16,7 +16,7 @@ use crate::{
     store::{Fact, Slot},
 };
 
-/// Each review reads the whole range table, once for each node that was ever told to leave.
+/// A review reads the whole range table, if some node has just given up its last replica.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
 impl<C: Copy> DirectoryLeader<C> {
@@ -56,7 +56,7 @@ impl<C: Copy> DirectoryLeader<C> {
     }
 
     fn is_needed(&self, id: NodeId) -> bool {
-        self.range_table.iter().any(|entry| entry.descriptor().members().any(|it| it == id))
+        self.range_table.holding(id).replicas > 0
             || self.jobs.values().any(|job| job.kind.targets().contains(&id))
     }
 

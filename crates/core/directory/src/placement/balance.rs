@@ -12,6 +12,8 @@ use super::{
 const MAX_TARGETS: usize = 4;
 /// Cells get this part of the tolerance for load, since their nodes need the rest.
 const CELLS_PART: f64 = 0.6;
+/// Cells that differ by this many times the tolerance exchange many ranges in one round.
+const DISTANT: f64 = 3.0;
 /// An imbalance of load weighs this much more than the same imbalance of bytes.
 const LOAD_WEIGHT: f64 = 4.0;
 /// Bytes that are further from even than this fraction cost extra.
@@ -57,26 +59,49 @@ pub fn cells(cluster: &mut Projection, cells: &Cells) {
     let tolerance = cluster.policy.tolerance;
     let load_tolerance = cluster.load_tolerance - tolerance * (1.0 - CELLS_PART);
     for (measure, tolerance) in [(LOAD, load_tolerance), (BYTES, tolerance)] {
-        let mut order: Vec<CellIndex> = (0..cells.all.len()).collect();
-        let level = |cell: &CellIndex| cell_shares.shares[*cell][measure].level();
-        order.sort_by(|a, b| level(a).total_cmp(&level(b)));
-        for &from in order.iter().rev() {
-            if cells.all[from].members.iter().any(|&node| cluster.nodes[node].is_isolating) {
-                continue;
-            }
-            let shares = &cell_shares.shares;
-            let emptier = order.iter().copied().filter(|&to| {
-                shares[from][measure].exceeds(shares[to][measure], tolerance)
-                    && cluster.can_receive(cells.all[to].anchor())
-            });
-            let best = |to| Some((cell_shares.best_move(cluster, cells, from, to, measure)?, to));
-            if let Some((range, to)) = emptier.take(MAX_TARGETS).find_map(best) {
-                cell_shares.shift(cluster, range, from, to);
-                let [from, to] = [from, to].map(|cell| Some(cells.all[cell].anchor()));
-                cluster.propose_move(range, from, to);
-            }
+        move_one_from_each(cluster, cells, &mut cell_shares, measure, tolerance);
+    }
+}
+
+/// Goes on evening out the bytes of cells that are far apart, for as long as their nodes have room. Load
+/// is too unsteady to plan far ahead on.
+pub fn distant_cells(cluster: &mut Projection, cells: &Cells) {
+    let mut cell_shares = CellShares::new(cluster, cells);
+    let tolerance = cluster.policy.tolerance * DISTANT;
+    while move_one_from_each(cluster, cells, &mut cell_shares, BYTES, tolerance) {}
+}
+
+/// Moves a range from each cell that has more of `measure` than another, by `tolerance`. Returns whether
+/// any moved.
+fn move_one_from_each(
+    cluster: &mut Projection,
+    cells: &Cells,
+    cell_shares: &mut CellShares,
+    measure: usize,
+    tolerance: f64,
+) -> bool {
+    let mut order: Vec<CellIndex> = (0..cells.all.len()).collect();
+    let level = |cell: &CellIndex| cell_shares.shares[*cell][measure].level();
+    order.sort_by(|a, b| level(a).total_cmp(&level(b)));
+    let mut has_moved = false;
+    for &from in order.iter().rev() {
+        if cells.all[from].members.iter().any(|&node| cluster.nodes[node].is_isolating) {
+            continue;
+        }
+        let shares = &cell_shares.shares;
+        let emptier = order.iter().copied().filter(|&to| {
+            shares[from][measure].exceeds(shares[to][measure], tolerance)
+                && cluster.can_receive(cells.all[to].anchor())
+        });
+        let best = |to| Some((cell_shares.best_move(cluster, cells, from, to, measure)?, to));
+        if let Some((range, to)) = emptier.take(MAX_TARGETS).find_map(best) {
+            cell_shares.shift(cluster, range, from, to);
+            let [from, to] = [from, to].map(|cell| Some(cells.all[cell].anchor()));
+            cluster.propose_move(range, from, to);
+            has_moved = true;
         }
     }
+    has_moved
 }
 
 /// Evens out the nodes' bytes by moving guests, once no range is on its way to a cell.

@@ -8,6 +8,10 @@ use super::projection::{NodeIndex, Projection, RangeIndex, VOTERS};
 /// A node that already has guests from a cell is preferred until it is this much fuller.
 const EXISTING_HOST_BIAS: f64 = 1.1;
 
+/// A zone can have the anchors if it has a voter of this many ranges, as a fraction of those in the zone
+/// that has most.
+const MIN_ANCHOR_COVERAGE: f64 = 0.95;
+
 /// An index into [`Cells::all`].
 pub type CellIndex = usize;
 
@@ -37,7 +41,8 @@ pub struct Cells {
 }
 
 impl Cells {
-    pub fn find(cluster: &Projection) -> Self {
+    /// `incumbent` is the number of the zone that has had the anchors so far.
+    pub fn find(cluster: &Projection, incumbent: Option<u16>) -> Self {
         let mut zones: [Vec<NodeIndex>; VOTERS] = Default::default();
         for (index, node) in cluster.nodes.iter().enumerate().filter(|(_, node)| node.is_staying())
         {
@@ -47,7 +52,7 @@ impl Cells {
         if zones.iter().filter(|zone| !zone.is_empty()).count() < 3 {
             return cells;
         }
-        cells.anchor_zone = (0..VOTERS).min_by_key(|&zone| Reverse(zones[zone].len())).unwrap_or(0);
+        cells.anchor_zone = choose_anchor_zone(cluster, &zones, incumbent);
         let mut anchored = vec![None; cluster.nodes.len()];
         for anchor in std::mem::take(&mut zones[cells.anchor_zone]) {
             anchored[anchor] = Some(cells.all.len());
@@ -109,10 +114,12 @@ impl Cells {
         };
         let voters_by_zone = cluster.voters_by_zone(range, from);
         // A voter that could stay is not moved to a more crowded zone.
-        let could_stay = from.map(|from| &cluster.nodes[from]).filter(|from| from.is_staying());
+        let could_stay = from.filter(|&from| !cluster.must_go(range, from));
         let zones = (0..VOTERS).filter(|&zone| cluster.zones[zone].iter().any(is_new));
-        let least =
-            zones.chain(could_stay.map(|from| from.zone)).map(|zone| voters_by_zone[zone]).min()?;
+        let least = zones
+            .chain(could_stay.map(|from| cluster.nodes[from].zone))
+            .map(|zone| voters_by_zone[zone])
+            .min()?;
         let is_apart = |node: &NodeIndex| voters_by_zone[cluster.nodes[*node].zone] == least;
         let is_open = |node: &NodeIndex| is_new(node) && cluster.can_receive(*node);
 
@@ -181,4 +188,29 @@ impl Cells {
             voters.iter().for_each(|&voter| self.add_host(range, voter));
         }
     }
+}
+
+/// The largest of the zones that have nearly every range, and of several the incumbent.
+///
+/// A range that gets its first voter in the anchors' zone takes that node's cell for its home, and its
+/// other replicas follow. So a zone that is being filled must not have the anchors. Nor may they change
+/// zones for no reason, since each guest in the new zone would become its range's anchor.
+fn choose_anchor_zone(
+    cluster: &Projection,
+    zones: &[Vec<NodeIndex>; VOTERS],
+    incumbent: Option<u16>,
+) -> usize {
+    let mut coverage = [0.0; VOTERS];
+    for range in 0..cluster.ranges.len() {
+        for (ranges, voters) in coverage.iter_mut().zip(cluster.voters_by_zone(range, None)) {
+            *ranges += f64::from(voters > 0);
+        }
+    }
+    let enough = coverage.into_iter().fold(0.0, f64::max) * MIN_ANCHOR_COVERAGE;
+    let rank = |&zone: &usize| {
+        let mut numbers = zones[zone].iter().filter_map(|&node| cluster.nodes[node].zone_number);
+        let is_incumbent = numbers.any(|number| Some(number) == incumbent);
+        Reverse((coverage[zone] >= enough, zones[zone].len(), is_incumbent))
+    };
+    (0..VOTERS).min_by_key(rank).unwrap_or(0)
 }

@@ -29,7 +29,7 @@ pub struct Node {
     /// It means nothing if the zone has no such node.
     pub zone: usize,
     /// The zone's own number.
-    zone_number: Option<u16>,
+    pub zone_number: Option<u16>,
     pub cores: f64,
     pub state: NodeState,
     pub suitability: Suitability,
@@ -49,7 +49,7 @@ pub struct Node {
 impl Node {
     /// Whether the node's replicas are to stay on it.
     pub fn is_staying(&self) -> bool {
-        self.state <= NodeState::Silent
+        self.state <= NodeState::Away
     }
 
     /// Whether the node can be given a replica, now or when it is less busy.
@@ -106,6 +106,8 @@ pub struct Projection<'a> {
     pub fair_per_core: f64,
     /// The policy's tolerance, widened while the cluster's load is light, or changing.
     pub load_tolerance: f64,
+    /// How many replicas a node may be planned to send, and how many to receive.
+    pub moves_per_node: u32,
     /// By node id.
     indices: Vec<Option<NodeIndex>>,
     changes: Vec<PlannedChange>,
@@ -126,6 +128,7 @@ impl<'a> Projection<'a> {
             total_rate: latest.max(smooth),
             fair_per_core: 0.0,
             load_tolerance: policy.tolerance.max(noise) + (latest - smooth).abs() / (smooth + idle),
+            moves_per_node: policy.moves_per_node,
             indices: vec![None; view.nodes.last().map_or(0, |node| usize::from(node.id.0) + 1)],
             changes: Vec::new(),
         };
@@ -159,8 +162,26 @@ impl<'a> Projection<'a> {
     /// Whether every voter of a range is reporting. Only then is the range moved merely for
     /// balance.
     pub fn is_healthy(&self, range: RangeIndex) -> bool {
-        let is_down = |node: &Node| matches!(node.state, NodeState::Silent | NodeState::Lost);
+        let is_down = |node: &Node| {
+            matches!(node.state, NodeState::Silent | NodeState::Away | NodeState::Lost)
+        };
         !self.ranges[range].voters.iter().any(|&voter| is_down(&self.nodes[voter]))
+    }
+
+    /// Whether a range's replica on `voter` is to be rebuilt elsewhere. A range waits for a zone that is
+    /// out only while it could lose one more voter.
+    pub fn must_go(&self, range: RangeIndex, voter: NodeIndex) -> bool {
+        let voters = &self.ranges[range].voters;
+        let present = voters.iter().filter(|&&it| self.nodes[it].state != NodeState::Away);
+        match self.nodes[voter].state {
+            NodeState::Away => present.count() <= voters.len() / 2 + 1,
+            _ => !self.nodes[voter].is_staying(),
+        }
+    }
+
+    /// Whether any replica is being copied, or is planned to be.
+    pub fn has_moves(&self) -> bool {
+        self.nodes.iter().any(|node| node.receiving > 0)
     }
 
     /// The learners of the range that could become voters.
@@ -172,11 +193,11 @@ impl<'a> Projection<'a> {
     /// Whether a range's leaseholder has room to send one more replica.
     pub fn can_send(&self, range: RangeIndex) -> bool {
         let leader = self.ranges[range].leader;
-        leader.is_some_and(|leader| self.nodes[leader].sending < self.policy.moves_per_node)
+        leader.is_some_and(|leader| self.nodes[leader].sending < self.moves_per_node)
     }
 
     pub fn can_receive(&self, node: NodeIndex) -> bool {
-        self.nodes[node].is_serving() && self.nodes[node].receiving < self.policy.moves_per_node
+        self.nodes[node].is_serving() && self.nodes[node].receiving < self.moves_per_node
     }
 
     /// How many of a range's voters each zone has, not counting `without`, nor voters on nodes that
@@ -339,7 +360,7 @@ impl<'a> Projection<'a> {
 }
 
 fn nodes(view: &View) -> Vec<Node> {
-    let staying = view.nodes.iter().filter(|node| node.state <= NodeState::Silent);
+    let staying = view.nodes.iter().filter(|node| node.state <= NodeState::Away);
     let zones: BTreeSet<u16> = staying.filter_map(|node| node.zone).collect();
     let nodes = view.nodes.iter().map(|node| Node {
         id: node.id,

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::{
-    Freedom,
+    Freedom, NodeState,
     cells::Cells,
     projection::{NodeIndex, Projection, RangeIndex, VOTERS},
 };
@@ -24,9 +24,9 @@ pub fn finish_moves(cluster: &mut Projection, cells: &Cells) {
             None
         };
         let voters_by_zone = cluster.voters_by_zone(index, from);
-        let keeps_spread = from.map(|from| &cluster.nodes[from]).is_none_or(|from| {
-            !from.is_staying()
-                || voters_by_zone[cluster.nodes[to].zone] <= voters_by_zone[from.zone]
+        let voters_beside = |node: NodeIndex| voters_by_zone[cluster.nodes[node].zone];
+        let keeps_spread = from.is_none_or(|from| {
+            cluster.must_go(index, from) || voters_beside(to) <= voters_beside(from)
         });
         if keeps_spread && cluster.has_room(index, from, to) {
             give_replica(cluster, cells, index, from, to);
@@ -41,7 +41,7 @@ pub fn repair(cluster: &mut Projection, cells: &mut Cells) {
     let mut needs = Vec::new();
     for (index, range) in cluster.ranges.iter().enumerate() {
         let mut going = range.voters.clone();
-        going.retain(|voter| !cluster.nodes[*voter].is_staying());
+        going.retain(|voter| cluster.must_go(index, *voter));
         // The last goes first. That is the anchor, since it decides where the others go.
         going.sort_by_key(|&voter| {
             (cluster.nodes[voter].state, cluster.nodes[voter].zone == cells.anchor_zone)
@@ -50,7 +50,8 @@ pub fn repair(cluster: &mut Projection, cells: &mut Cells) {
         let is_free = range.allows_beside_learners(Freedom::Manual)
             && cluster.useful_learners(index).next().is_none();
         if is_free && (!going.is_empty() || range.voters.len() != wanted) {
-            let staying: usize = cluster.voters_by_zone(index, None).iter().sum();
+            let is_staying = |voter: &&NodeIndex| cluster.nodes[**voter].state <= NodeState::Silent;
+            let staying = range.voters.iter().filter(is_staying).count();
             needs.push((cluster.is_healthy(index), staying, index, going));
         }
     }
@@ -153,7 +154,8 @@ fn least_needed(
         let node = &cluster.nodes[voter];
         let is_guest = cells.guests(cluster, range).any(|guest| guest == voter);
         let is_doubled = voters_by_zone[node.zone] > 1;
-        (!node.is_staying(), is_doubled, is_guest, voters_by_zone[node.zone], Reverse(voter))
+        let must_go = cluster.must_go(range, voter);
+        (must_go, is_doubled, is_guest, voters_by_zone[node.zone], Reverse(voter))
     })
 }
 

@@ -13,6 +13,8 @@ pub struct View<'a> {
     pub nodes: Vec<NodeView>,
     /// In order of key.
     pub ranges: Vec<RangeView<'a>>,
+    /// The zone whose nodes have anchored the cells so far.
+    pub anchor_zone: Option<u16>,
 }
 
 /// A node, as placement sees it.
@@ -42,6 +44,9 @@ pub enum NodeState {
     Unfit,
     /// The node has stopped reporting, or its disk hangs, but it may well be back.
     Silent,
+    /// The node would be lost by now, but its zone is out. Only a range that is down to a bare
+    /// majority rebuilds the replica that it has there.
+    Away,
     /// The node is being decommissioned.
     Leaving,
     /// The node has been silent for so long that its replicas are rebuilt elsewhere.
@@ -78,6 +83,16 @@ pub enum Freedom {
     LeaseJustMoved,
     /// Anything.
     Free,
+}
+
+/// What placement has decided.
+#[derive(Debug)]
+pub struct Plan {
+    /// At most one change for each range, the most urgent first, and none once the cluster is in shape.
+    /// A node may be named in more moves than it should make at once.
+    pub changes: Vec<PlannedChange>,
+    /// For the next [`View`]. `None` if there are too few zones for cells.
+    pub anchor_zone: Option<u16>,
 }
 
 /// One thing for one range to do.

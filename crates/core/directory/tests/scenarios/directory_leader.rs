@@ -21,7 +21,8 @@ fn manual(nodes: u16) -> Toy {
 }
 
 fn listed(toy: &mut Toy) -> Vec<Route> {
-    let Ok(Response::Ranges(ranges)) = toy.ask(DirectoryRequest::Ranges) else { panic!() };
+    let all = DirectoryRequest::Ranges { from: Position::first(), limit: u32::MAX };
+    let Ok(Response::Ranges(ranges)) = toy.ask(all) else { panic!() };
     ranges.into_iter().map(|status| status.route).collect()
 }
 

@@ -2,7 +2,9 @@
 
 mod cells;
 mod directory_leader;
+mod outages;
 mod placement;
+mod queues;
 mod rest;
 mod splits;
 mod toy;

@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tally_directory::Policy;
-use tally_types::{Descriptor, Duty, NodeId, Order, Position, RangeId, Reshape};
+use tally_types::{Descriptor, Duty, NodeId, Order, Reshape};
 
-use crate::toy::{Heat, KEYS, Range, Toy, at, number, seconds};
+use crate::toy::{Heat, KEYS, Range, Toy, at, fill, number, seconds};
 
 pub const MERCHANT: u64 = 12_345_678;
 
@@ -20,19 +20,10 @@ pub fn busy(nodes: u16, zones: u16) -> Toy {
     toy
 }
 
-/// Replaces the first data range with `count` equal ones, on voters chosen by their number.
-pub fn fill(toy: &mut Toy, count: u64, voters: impl Fn(u64) -> Vec<NodeId>) {
-    let mut start = toy.range(RangeId::FIRST_DATA).descriptor().span.start.clone();
-    for index in 0..count {
-        let end = if index + 1 < count { at((index + 1) * KEYS / count) } else { Position::last() };
-        let start = std::mem::replace(&mut start, end.clone());
-        toy.ranges.create(RangeId(1_000_000 + index), start, end, voters(index));
-    }
-}
-
 pub fn settle(toy: &mut Toy, what: &str) {
     let before = toy.asked.len();
     let took = toy.settle();
+    toy.assert_nodes_are_listed_right();
     let count = |kind: fn(&Reshape) -> bool| toy.asked[before..].iter().filter(|c| kind(c)).count();
     println!(
         "{what}: {took:.1?}, {} splits, {} merges, {} moves, {} lease transfers; \
@@ -48,7 +39,7 @@ pub fn settle(toy: &mut Toy, what: &str) {
     );
 }
 
-fn sets(toy: &Toy) -> usize {
+pub fn sets(toy: &Toy) -> usize {
     toy.ranges.iter().map(|range| &range.descriptor().voters).collect::<BTreeSet<_>>().len()
 }
 
@@ -92,7 +83,7 @@ fn assert_even(values: BTreeMap<NodeId, f64>, nodes: usize) {
 
 /// Every range has this many voters in its fullest zone, this many in its next, and so on.
 #[track_caller]
-fn assert_spread(toy: &Toy, expected: &[usize]) {
+pub fn assert_spread(toy: &Toy, expected: &[usize]) {
     for descriptor in toy.ranges.iter().map(Range::descriptor) {
         let mut zones = BTreeMap::new();
         for voter in &descriptor.voters {
@@ -639,6 +630,7 @@ fn lose_a_node_and_then_a_zone(nodes: u16) {
     assert!(sets(&toy) < 2 * count / 5);
 
     toy.nodes.values_mut().for_each(|node| node.up &= node.member.zone != 3);
+    toy.run(Policy::default().zone_repair_after);
     settle(&mut toy, &format!("{nodes} nodes, a zone dead"));
     assert_spread(&toy, &[2, 1, 1, 1]);
     assert_even(bytes(&toy), count / 5 * 4);

@@ -6,8 +6,8 @@ use tally_directory::Policy;
 use tally_types::{NodeId, Reshape};
 
 use crate::{
-    placement::{MERCHANT, busy, fill, settle},
-    toy::{Heat, KEYS, Toy, at, number, seconds},
+    placement::{MERCHANT, busy, settle},
+    toy::{Heat, KEYS, Toy, at, fill, number, seconds},
 };
 
 /// Bug 195. The nodes that are still fit have as much to do as the one that is not.

@@ -5,12 +5,15 @@ mod ranges;
 mod rows;
 mod traffic;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
-use tally_directory::{DirectoryLeader, Policy, Task};
+use tally_directory::{DirectoryLeader, Placed, Policy, Task};
 use tally_types::{
-    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, RangeId, RangeStatus,
-    Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp, Uptime,
+    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, Position, RangeId,
+    RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp, Uptime,
 };
 
 pub use ranges::{Range, Ranges};
@@ -42,6 +45,20 @@ pub enum Writes {
     Delay,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct Spent {
+    pub in_directory_leader: Duration,
+    pub in_round: Duration,
+}
+
+/// Does `work`, and adds the time that it took to `total`.
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = work();
+    *total += began.elapsed();
+    result
+}
+
 pub struct Toy {
     pub now: Uptime,
     pub nodes: BTreeMap<NodeId, Node>,
@@ -53,13 +70,28 @@ pub struct Toy {
     /// Every change that the directory leader has asked for.
     pub asked: Vec<Reshape>,
     pub directory_leader: DirectoryLeader<usize>,
+    /// How long a round of placement takes in the toy's time.
+    pub round_takes: Duration,
+    /// How long the last step really spent in the directory leader, and in a round of placement.
+    pub spent: Spent,
     policy: Policy,
+    placed: Vec<(Uptime, Placed)>,
     in_flight: Vec<(Uptime, Task, Request)>,
     answers: Vec<Option<Result<Response, Rejection>>>,
 }
 
 pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
+}
+
+/// Replaces the first data range with `count` equal ones, on voters chosen by their number.
+pub fn fill(toy: &mut Toy, count: u64, voters: impl Fn(u64) -> Vec<NodeId>) {
+    let mut start = toy.range(RangeId::FIRST_DATA).descriptor().span.start.clone();
+    for index in 0..count {
+        let end = if index + 1 < count { at((index + 1) * KEYS / count) } else { Position::last() };
+        let start = std::mem::replace(&mut start, end.clone());
+        toy.ranges.create(RangeId(1_000_000 + index), start, end, voters(index));
+    }
 }
 
 impl Toy {
@@ -80,12 +112,34 @@ impl Toy {
                 Timestamp::ZERO,
                 Uptime::ZERO,
             ),
+            round_takes: Duration::ZERO,
+            spent: Spent::default(),
             policy,
+            placed: Vec::new(),
             in_flight: Vec::new(),
             answers: Vec::new(),
         };
         (0..nodes).for_each(|index| toy.join(index % zones + 1));
         toy
+    }
+
+    /// A cluster in five zones, with ranges of 300 MiB and their leases spread evenly over its cells. Each
+    /// node has 1,600 operations a second.
+    pub fn laid_out(policy: Policy, nodes: u16, ranges: u64) -> Self {
+        let (mut toy, cells) = (Self::new(policy, nodes, 5), u64::from(nodes / 5));
+        toy.traffic.bytes_per_key = (300 << 20) * ranges / KEYS;
+        toy.traffic.heats = vec![Heat(0..KEYS, 1600.0 * f64::from(nodes))];
+        fill(&mut toy, ranges, |index| {
+            let (cell, leader) = (index % cells, index / cells);
+            (0..5).map(|place| NodeId((cell * 5 + (leader + place) % 5 + 1) as u16)).collect()
+        });
+        toy
+    }
+
+    /// How many voters the chosen nodes have, over all ranges.
+    pub fn voters_on(&self, is_chosen: impl Fn(NodeId) -> bool) -> usize {
+        let voters = self.ranges.iter().flat_map(|range| &range.descriptor().voters);
+        voters.filter(|voter| is_chosen(**voter)).count()
     }
 
     pub fn join(&mut self, zone: u16) {
@@ -162,6 +216,25 @@ impl Toy {
         self.wait(self.answers.len() - 1)
     }
 
+    /// Checks the directory leader's totals for each node against its own list of ranges.
+    pub fn assert_nodes_are_listed_right(&mut self) {
+        self.send(DirectoryRequest::Nodes);
+        self.send(DirectoryRequest::Ranges { from: Position::first(), limit: u32::MAX });
+        let replies = self.directory_leader.take_replies();
+        let [(_, Ok(Response::Nodes(nodes))), (_, Ok(Response::Ranges(ranges)))] = &replies[..]
+        else {
+            panic!("{replies:?}")
+        };
+        for node in nodes {
+            let id = node.member.id;
+            let held = ranges.iter().filter(|it| it.route.descriptor.members().any(|it| it == id));
+            let bytes: u64 = held.clone().flat_map(|it| &it.size).map(|size| size.bytes).sum();
+            let leases = ranges.iter().filter(|it| it.route.leader == Some(id)).count();
+            let listed = (node.replicas as usize, node.leases as usize, node.bytes);
+            assert_eq!(listed, (held.count(), leases, bytes), "node {id}");
+        }
+    }
+
     pub fn order(&mut self, order: Order) -> Result<Response, Rejection> {
         self.ask(DirectoryRequest::Order(order, None))
     }
@@ -169,15 +242,17 @@ impl Toy {
     pub fn step(&mut self) {
         self.now = self.now + TICK;
         let now = self.now;
+        self.spent = Spent::default();
         let due: Vec<_> = self.in_flight.extract_if(.., |(due, ..)| *due <= now).collect();
         for (_, task, request) in due {
             match self.execute(&request) {
-                Some(result) => self.directory_leader.finished(now, task, result),
+                Some(result) => self.with_leader(|leader| leader.finished(now, task, result)),
                 None => self.in_flight.push((now + LATENCY, task, request)),
             }
         }
         self.report();
-        self.directory_leader.tick(now);
+        self.with_leader(|leader| leader.tick(now));
+        self.run_placement();
         for (task, request) in self.directory_leader.take_requests() {
             if let Request::Reshape { change, .. } = &request {
                 self.asked.push((**change).clone());
@@ -188,6 +263,21 @@ impl Toy {
             if caller != NOBODY {
                 assert!(self.answers[caller].replace(result).is_none(), "answered twice");
             }
+        }
+    }
+
+    fn with_leader(&mut self, call: impl FnOnce(&mut DirectoryLeader<usize>)) {
+        timed(&mut self.spent.in_directory_leader, || call(&mut self.directory_leader));
+    }
+
+    fn run_placement(&mut self) {
+        let now = self.now;
+        if let Some(round) = self.directory_leader.take_round() {
+            let placed = timed(&mut self.spent.in_round, || round.run());
+            self.placed.push((now + self.round_takes, placed));
+        }
+        for (_, placed) in Vec::from_iter(self.placed.extract_if(.., |(due, _)| *due <= now)) {
+            self.with_leader(|leader| leader.placed(now, placed));
         }
     }
 
@@ -250,7 +340,9 @@ impl Toy {
                 highest_logged: Timestamp::ZERO,
                 lane: None,
             };
-            self.directory_leader.take_report(self.now, NOBODY, report, ReportResponse::default());
+            timed(&mut self.spent.in_directory_leader, || {
+                self.directory_leader.take_report(self.now, NOBODY, report, Default::default())
+            });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_directory::{DirectoryLeader, Task};
+use tally_directory::{DirectoryLeader, Placed, Task};
 use tally_txn::{Caller, Referral, Reveals};
 use tally_types::{DirectoryRequest, Failure, RangeId, Report, ReportResponse, Request, Response};
 
@@ -71,6 +71,13 @@ impl Node {
         let now = self.host.uptime;
         if let Some(directory_leader) = self.directory_leader() {
             directory_leader.finished(now, task, result);
+        }
+    }
+
+    pub(super) fn placed(&mut self, placed: Placed) {
+        let now = self.host.uptime;
+        if let Some(directory_leader) = self.directory_leader() {
+            directory_leader.placed(now, placed);
         }
     }
 

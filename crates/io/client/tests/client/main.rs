@@ -4,4 +4,5 @@ mod batches;
 mod nodes;
 mod operations;
 mod pool;
+mod ranges;
 mod streams;

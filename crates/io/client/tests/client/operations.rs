@@ -75,7 +75,7 @@ impl Cluster for Shifting {
         let query = |query| self.engine.query(&query).unwrap();
         Ok(match request {
             Request::Directory(_) if self.directory_down => return Err(Failure::Unavailable),
-            Request::Directory(request) if *request == DirectoryRequest::Ranges => {
+            Request::Directory(request) if matches!(*request, DirectoryRequest::Ranges { .. }) => {
                 Response::Ranges(layout.into_iter().map(status).collect())
             }
             Request::Directory(_) => Response::Routes(layout),

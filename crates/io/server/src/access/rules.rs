@@ -153,7 +153,7 @@ pub fn of_request(request: &Request) -> Permission {
         Request::Salvage(read) => of_request(&Request::Data((**read).clone())),
         Request::Directory(request) => match **request {
             DirectoryRequest::Lookup { .. }
-            | DirectoryRequest::Ranges
+            | DirectoryRequest::Ranges { .. }
             | DirectoryRequest::Nodes => Observe,
             DirectoryRequest::Order(..) => Administer,
         },

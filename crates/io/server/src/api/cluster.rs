@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tally_client::{AccountId, Cluster, Error, Invalid, NodeId, RangeId, RangeInfo, Via};
-use tally_ledger::actions::Operation;
-use tally_types::{Duty, NodeStatus, Request, Timestamp};
+use tally_ledger::{MAX_PAGE, actions::Operation};
+use tally_types::{Duty, NodeStatus, Position, Request, Timestamp, wire};
 
 use super::{Api, LONG_TIMEOUT_FACTOR, Result};
 use crate::{access::Caller, advice, proto::*};
@@ -21,11 +21,23 @@ impl Api {
     }
 
     pub async fn list_ranges(&self, request: ListRangesRequest) -> Result<Ranges> {
-        let ranges = match request.account {
-            Some(account) => vec![self.client().range_of(AccountId(account)).await?],
-            None => self.client().ranges().await?,
-        };
-        Ok(Ranges { ranges: ranges.into_iter().map(range).collect() })
+        let ListRangesRequest { account, limit, cursor } = request;
+        if let Some(account) = account {
+            if limit.is_some() || cursor.is_some() {
+                return Err(Problem::invalid("account", "cannot go with `limit` or `cursor`"));
+            }
+            let holder = self.client().range_of(AccountId(account)).await?;
+            return Ok(Ranges { ranges: vec![range(holder)], next: None });
+        }
+        if limit.is_some_and(|limit| !(1..=MAX_PAGE).contains(&limit)) {
+            return Err(Problem::invalid("limit", format!("must be from 1 to {MAX_PAGE}")));
+        }
+        let from = cursor.map_or(Ok(Position::first()), |cursor| decode_cursor(&cursor))?;
+        let limit = limit.map_or(usize::MAX, |limit| limit as usize);
+        let ranges = self.client().ranges_from(from, limit).await?;
+        let end = ranges.last().map(|last| &last.span().end).filter(|end| **end < Position::last());
+        let next = end.map(|end| hex::encode(wire::encode(end)));
+        Ok(Ranges { ranges: ranges.into_iter().map(range).collect(), next })
     }
 
     pub async fn list_nodes(&self, _: ListNodesRequest) -> Result<Nodes> {
@@ -138,6 +150,13 @@ fn logged(order: impl std::fmt::Debug, result: std::result::Result<(), Error>) -
 fn node_id(field: &str, id: u32) -> Result<NodeId> {
     let id = u16::try_from(id).ok().filter(|id| (1..NodeId::LIMIT).contains(id));
     id.map(NodeId).ok_or_else(|| Problem::invalid(field, "is not a node's id"))
+}
+
+/// A cursor in the list of ranges is the position at which the page before ended.
+fn decode_cursor(cursor: &str) -> Result<Position> {
+    let position = hex::decode(cursor).ok().and_then(|bytes| wire::decode(&bytes).ok());
+    let position = position.filter(|position| *position < Position::last());
+    position.ok_or_else(|| Problem::invalid("cursor", "is not the `next` of a page of ranges"))
 }
 
 fn range(range: RangeInfo) -> Range {

@@ -1,4 +1,4 @@
-//! The threads that touch the disk for the node.
+//! The threads that touch the disk for the node, or do what would hold it up.
 //!
 //! | Threads | Work |
 //! |---|---|
@@ -9,6 +9,7 @@
 //! | `past` | Historical reads |
 //! | `bulk`, `scan`, `audit` | Large queries, at a low priority: the cluster's own, clients' scans, and sums |
 //! | `archive`, `upload` | Whichever queries turn out to need the [archive](super::archive) |
+//! | `placement` | Rounds of placement, while the node leads the directory |
 //!
 //! Their queues have no bound of their own, because the node must never block on a queue. The
 //! node's admission control bounds them, by taking no more work when the disk falls behind. The
@@ -17,7 +18,7 @@
 use std::{iter, mem, sync::Arc};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch};
+use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch, PlacementRound};
 use tally_storage::{Answer, Engine, Error, Log, Query, Urgency};
 
 use super::{archive::ArchiveQueues, timed};
@@ -40,6 +41,7 @@ pub struct Workers {
     fetches: Sender<Fetch>,
     engine: Sender<Vec<EngineBatch>>,
     queries: Sender<Queries>,
+    placement: Sender<Box<PlacementRound>>,
 }
 
 /// Where queries go that commits do not wait for.
@@ -73,6 +75,7 @@ impl Workers {
         let (fetches, fetch_queue) = unbounded();
         let (engine, engine_queue) = unbounded();
         let (flush, flush_queue) = unbounded();
+        let (placement, rounds) = unbounded();
         let [look_ups, historical, bulk, scans, audits] = [64, 8, 1, 1, 1].map(Pool::new);
 
         let background = BackgroundQueues {
@@ -87,6 +90,7 @@ impl Workers {
         worker.spawn("log", move |worker| worker.write_log(&log_queue, boot_token.as_ref()));
         worker.spawn("engine", move |worker| worker.write_engine(&engine_queue, &flush));
         worker.spawn("flush", move |worker| worker.flush_engine(&flush_queue));
+        worker.spawn("placement", move |worker| worker.run_placement(&rounds));
         for _ in 0..(cores / 4).clamp(1, 4) {
             let queue = fetch_queue.clone();
             worker.spawn("fetch", move |worker| worker.read_log(&queue));
@@ -108,7 +112,11 @@ impl Workers {
             worker.spawn("bulk", move |worker| worker.answer_bulk(&bulk));
             worker.spawn("scan", move |worker| worker.answer_bulk(&scans));
         }
-        Self { log, fetches, engine, queries: look_ups.sender }
+        Self { log, fetches, engine, queries: look_ups.sender, placement }
+    }
+
+    pub fn place(&self, round: Box<PlacementRound>) {
+        send(&self.placement, round);
     }
 
     /// Queues the work of one turn, without looking inside it.
@@ -187,6 +195,12 @@ impl Worker {
             let number = iter::once(first).chain(queue.try_iter()).fold(0, u64::max);
             self.store.or_stop(self.store.flush_engine());
             self.inbox.post(Input::Flushed(number));
+        }
+    }
+
+    fn run_placement(&self, rounds: &Receiver<Box<PlacementRound>>) {
+        for round in rounds {
+            self.inbox.post(Input::Placed(Box::new(round.run())));
         }
     }
 

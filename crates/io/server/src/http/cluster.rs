@@ -10,7 +10,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{Payload, parameter},
+    extract::{Payload, parameter, text},
 };
 use crate::{access::Caller, api::Api, proto::*};
 
@@ -36,11 +36,16 @@ async fn get_clock(State(api): State<Arc<Api>>) -> Answer<ClockInterval> {
     api.get_clock(ClockRequest {}).await.map(Json)
 }
 
-/// Lists all ranges, or the one that holds an account.
-#[utoipa::path(get, path = "/v1/ranges", params(("account" = Option<String>, Query)),
+/// Lists all ranges, a page of them, or the one that holds an account.
+#[utoipa::path(get, path = "/v1/ranges",
+    params(("account" = Option<String>, Query),
+        ("limit" = Option<u32>, Query, description = "1 to 10,000; all by default."),
+        ("cursor" = Option<String>, Query, format = "hex", description = "The `next` of the previous page.")),
     responses((status = 200, body = Ranges, description = "Done.")))]
 async fn list_ranges(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Answer<Ranges> {
-    api.list_ranges(ListRangesRequest { account: parameter(&query, "account")? }).await.map(Json)
+    let (account, limit) = (parameter(&query, "account")?, parameter(&query, "limit")?);
+    let request = ListRangesRequest { account, limit, cursor: text(&query, "cursor") };
+    api.list_ranges(request).await.map(Json)
 }
 
 /// Lists the nodes, as the directory sees them.
