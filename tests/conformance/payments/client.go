@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand"
-	"net/http"
 	"net/url"
 
 	"tallydb/conformance/api"
 	"tallydb/conformance/history"
 	"tallydb/conformance/lab"
+	"tallydb/conformance/load"
 )
 
 // A client makes single attempts at one node, and records each.
@@ -21,35 +21,10 @@ type client struct {
 
 type body = map[string]any
 
-// A call is one request, in the terms of each way in.
-type call struct {
-	path         string
-	post         any // nil for a GET
-	method, name string
-	message      body
-}
-
 var ways = []string{"HTTP", "gRPC", "stream"}
 
-func (c client) try(via string, what call, answer any) (attempt history.Attempt) {
-	var reply api.Reply
-	attempt = c.load.History.Try(c.node.ID, answer, func() api.Reply {
-		switch {
-		case via == "gRPC":
-			reply = api.Call(c.node.GRPC, c.token, "Ledger."+what.method, what.message)
-		case via == "stream":
-			reply = api.Exchange(c.node.GRPC, c.token, what.name, what.message)
-		case what.post == nil:
-			reply = c.node.HTTP.GetAs(c.token, what.path)
-		default:
-			reply = c.node.HTTP.PostAs(c.token, what.path, what.post)
-		}
-		return reply
-	})
-	if _, err := reply.Problem(); err == nil && reply.Status == http.StatusBadRequest {
-		attempt.Result = history.Invalid
-	}
-	return attempt
+func (c client) try(via string, what load.Call, answer any) history.Attempt {
+	return c.load.Try(c.node, c.token, via, what, answer)
 }
 
 // fields is a transfer or a hold. Over gRPC its metadata is text.
@@ -75,23 +50,23 @@ func (w Write) fields(text bool) body {
 	return fields
 }
 
-func (r *Request) call() call {
+func (r *Request) call() load.Call {
 	if r.Mode != "" {
 		var posted, sent []body
 		for _, w := range r.Writes {
 			posted, sent = append(posted, w.fields(false)), append(sent, w.fields(true))
 		}
-		return call{"/v1/transfers/batch", body{"transfers": posted, "mode": r.Mode}, "CreateTransfers", "create_transfers", body{"transfers": sent, "mode": r.Mode}}
+		return load.Post("/v1/transfers/batch", body{"transfers": posted, "mode": r.Mode}, "CreateTransfers", "create_transfers", body{"transfers": sent, "mode": r.Mode})
 	}
 	w := r.Writes[0]
 	path, post, message := fmt.Sprintf("/v1/accounts/%d/holds/%s/%s", w.Payer, w.Hold, w.Verb), body{}, body{"payer": w.Payer, "id": w.Hold}
 	switch w.Verb {
 	case Pay:
-		return call{"/v1/transfers", w.fields(false), "CreateTransfer", "create_transfer", w.fields(true)}
+		return load.Post("/v1/transfers", w.fields(false), "CreateTransfer", "create_transfer", w.fields(true))
 	case Hold:
-		return call{"/v1/holds", w.fields(false), "PlaceHold", "place_hold", w.fields(true)}
+		return load.Post("/v1/holds", w.fields(false), "PlaceHold", "place_hold", w.fields(true))
 	case Void:
-		return call{path, post, "VoidHold", "void_hold", message}
+		return load.Post(path, post, "VoidHold", "void_hold", message)
 	}
 	if w.ID != w.Hold {
 		post["id"], message["capture_id"] = w.ID, w.ID
@@ -102,7 +77,7 @@ func (r *Request) call() call {
 	if w.Legs != nil {
 		post["legs"], message["legs"] = api.Shuffled(w.Legs), api.Shuffled(w.Legs)
 	}
-	return call{path, post, "CaptureHold", "capture_hold", message}
+	return load.Post(path, post, "CaptureHold", "capture_hold", message)
 }
 
 func (c client) send(r *Request) Op {
@@ -127,12 +102,9 @@ func (c client) send(r *Request) Op {
 	return c.Log.Add(op)
 }
 
-// outcomeOf reads one result of a batch. Over gRPC it is wrapped.
+// outcomeOf reads one result of a batch.
 func outcomeOf(item json.RawMessage) Outcome {
-	var wrapped struct{ Receipt, Problem json.RawMessage }
-	if json.Unmarshal(item, &wrapped) == nil && len(wrapped.Receipt)+len(wrapped.Problem) > 0 {
-		item = append(wrapped.Receipt, wrapped.Problem...)
-	}
+	item = load.Unwrap(item)
 	var receipt Receipt
 	if json.Unmarshal(item, &receipt) == nil {
 		return Outcome{Result: history.Answered, Receipt: receipt}
@@ -142,7 +114,7 @@ func outcomeOf(item json.RawMessage) Outcome {
 	return Outcome{Result: history.OfProblem(item), Code: problem.Code}
 }
 
-func (r Read) call(cursor string) call {
+func (r Read) call(cursor string) load.Call {
 	query, message := url.Values{}, body{}
 	set := func(name string, value any, given bool) {
 		if given {
@@ -150,11 +122,11 @@ func (r Read) call(cursor string) call {
 			message[name] = value
 		}
 	}
-	finish := func(path, method, name string) call {
+	finish := func(path, method, name string) load.Call {
 		if len(query) > 0 {
 			path += "?" + query.Encode()
 		}
-		return call{path, nil, method, name, message}
+		return load.Post(path, nil, method, name, message)
 	}
 	account := fmt.Sprint("/v1/accounts/", r.Account)
 	set("at", r.At, r.At != 0 && r.Subject != OfStatement)

@@ -103,7 +103,7 @@ func (c *composed) finish(r *run) {
 
 // restoreMoments restores to the very timestamp of one commit, and to a nanosecond before another's.
 func (c *composed) restoreMoments(r *run) {
-	backups := r.features.backups
+	backups := r.taken
 	if len(backups) == 0 {
 		return
 	}

@@ -66,7 +66,6 @@ type features struct {
 	keys       *keys.Keys
 	tokens     *tokens.Tokens // idle unless it is secure
 	firstFault time.Duration
-	backups    []backup
 	complaints history.Log[string] // of bench
 	composed   *composed           // nil unless the scenario is Composed
 }
@@ -79,6 +78,7 @@ func (s Featured) prepare(cluster *lab.Lab, seed int64) *run {
 	r := newRun(cluster, seed, load.New(cluster, seed, remote))
 	f := &features{options: s.options, wallets: wallet.New(cluster, r.load)}
 	f.keys, f.tokens, r.features = keys.New(cluster, r.load, f.wallets), tokens.New(cluster, r.load, f.wallets), f
+	r.others = f
 	return r
 }
 
@@ -129,6 +129,14 @@ func (f *features) finish(r *run) {
 	}
 }
 
+func (f *features) readRestored(cluster *lab.Lab, at int64) {
+	f.wallets.ReadRestored(cluster, at)
+	f.keys.ReadRestored(cluster, at)
+	if f.composed != nil {
+		f.composed.readRestored(cluster, at)
+	}
+}
+
 func (f *features) judge(r *run, ops []history.Op) {
 	inWallets, moments := wallet.Check(f.wallets.Accounts(), f.wallets.Log.Ops())
 	inKeys, more := keys.Check(f.keys.Log.Ops(), f.retention)
@@ -136,9 +144,7 @@ func (f *features) judge(r *run, ops []history.Op) {
 	if f.composed != nil {
 		moments = append(moments, f.composed.judge(r, ops)...)
 	}
-	for _, b := range f.backups {
-		moments = append(moments, check.Read(b.Attempt, 0, b.Timestamp, true, b))
-	}
+	moments = append(moments, r.backupMoments()...)
 	for _, found := range []check.Violations{inWallets, inKeys, inTokens, check.Order(append(moments, more...), ops)} {
 		r.found = append(r.found, found...)
 	}

@@ -114,7 +114,18 @@ type run struct {
 	evicted  bool                 // whether all replicas have had time to drop some history
 	lied     bool                 // whether every clock told one lie, which may cost real-time order
 	pairs    int                  // how many openPair has opened
-	features *features            // nil if there is only the load
+	taken    []backup             // the backups that were finished, oldest first
+	others   workloads            // nil if there is only the load
+	features *features            // the same, in a Featured scenario
+}
+
+// The workloads are the clients that run beside the load, and their checks.
+type workloads interface {
+	burst(node int)
+	finish(*run)
+	readRestored(cluster *lab.Lab, at int64)
+	judge(r *run, ops []history.Op)
+	save(dir string) error
 }
 
 func newRun(cluster *lab.Lab, seed int64, l *load.Load) *run {
@@ -167,8 +178,8 @@ func (r *run) judge(failure error) {
 			r.lab.Run("up")
 		}
 		r.load.Finish()
-		if r.features != nil {
-			r.features.finish(r)
+		if r.others != nil {
+			r.others.finish(r)
 		}
 	})
 	ops := r.load.History.Ops()
@@ -178,8 +189,8 @@ func (r *run) judge(failure error) {
 		fmt.Printf("  Porcupine was given %d operations in %d groups\n", count, len(r.load.Groups))
 		r.found = append(append(r.found, check.Replay(ops)...), found...)
 		r.found = append(append(r.found, check.Listings(ops)...), check.Unexercised(ops, r.swamped)...)
-		if r.features != nil {
-			r.features.judge(r, ops)
+		if r.others != nil {
+			r.others.judge(r, ops)
 		}
 		if r.lied {
 			r.found = butForOrder(r.found)
@@ -197,8 +208,8 @@ func (r *run) judge(failure error) {
 		if err == nil {
 			err = history.Save(filepath.Join(r.lab.Dir, "history.jsonl"), ops)
 		}
-		if err == nil && r.features != nil {
-			err = r.features.save(r.lab.Dir)
+		if err == nil && r.others != nil {
+			err = r.others.save(r.lab.Dir)
 		}
 		if err != nil {
 			fmt.Println("  the evidence was not saved:", err)
@@ -253,8 +264,8 @@ func (r *run) outage(why string) {
 func (r *run) burst(nodes ...int) {
 	for _, node := range nodes {
 		r.load.Burst(node)
-		if r.features != nil {
-			r.features.burst(node)
+		if r.others != nil {
+			r.others.burst(node)
 		}
 	}
 }

@@ -85,6 +85,7 @@ var WithStage = []Staged{
 	{"currencies", withCurrencies, exchangeThroughFaults},
 	{"spoiled-backups", plain(5), restoreSpoiled},
 	{"listed-as-gone", plain(7), watchDecommission},
+	{"quiet-feed", plain(7), followQuietRange},
 }
 
 func (s Staged) Run(cluster *lab.Lab, seed int64) check.Violations {

@@ -60,13 +60,21 @@ type backup struct {
 	Timestamp int64 `json:"timestamp,string"`
 }
 
+// backupMoments has each backup as a strong read.
+func (r *run) backupMoments() (moments []check.Moment) {
+	for _, b := range r.taken {
+		moments = append(moments, check.Read(b.Attempt, 0, b.Timestamp, true, b))
+	}
+	return moments
+}
+
 func (r *run) archive() string { return filepath.Join(r.lab.Dir, "archive") }
 
 // backUpDuring takes a backup while a fault strikes. All but the first are incremental.
 func backUpDuring(inner fault) fault {
 	return func(r *run) {
 		flags := []any{"--to", r.archive()}
-		if len(r.features.backups) > 0 {
+		if len(r.taken) > 0 {
 			flags = append(flags, "--incremental")
 		}
 		r.note("backup %v", flags)
@@ -83,7 +91,7 @@ func backUpDuring(inner fault) fault {
 		if err := <-done; err != nil {
 			r.found.Add(check.Backups, "it did not ride out the fault: %v", err)
 		} else {
-			r.features.backups = append(r.features.backups, taken)
+			r.taken = append(r.taken, taken)
 		}
 	}
 }
@@ -91,7 +99,7 @@ func backUpDuring(inner fault) fault {
 // restoreBackups restores the last backup and an earlier one into clusters of other sizes, each of which
 // loses a node meanwhile and is then killed whole. Their answers join the history, and have to fit it.
 func (r *run) restoreBackups() {
-	backups := r.features.backups
+	backups := r.taken
 	if len(backups) == 0 {
 		return
 	}
@@ -121,11 +129,7 @@ func (r *run) restore(b backup, size int) {
 	killAll(target)
 	target.lab.AwaitReady()
 	r.load.ReadRestored(target.lab, b.Timestamp)
-	r.features.wallets.ReadRestored(target.lab, b.Timestamp)
-	r.features.keys.ReadRestored(target.lab, b.Timestamp)
-	if c := r.features.composed; c != nil {
-		c.readRestored(target.lab, b.Timestamp)
-	}
+	r.others.readRestored(target.lab, b.Timestamp)
 	if r.lab.Tool(toolTimeout, new(any), "restore", "--from", r.archive()) == nil {
 		r.found.Add(check.Backups, "a restore went into a cluster that was not empty")
 	}
