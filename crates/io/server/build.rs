@@ -65,6 +65,12 @@ fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
         // `http::json` implements the traits, by way of the functions that this derives.
         builder = builder.message_attribute(&name, r#"#[serde(remote = "Self")]"#);
     }
+    if message.name() == "Leg" {
+        // It needs an account or a name, and account 0 is not the same as none.
+        builder = builder
+            .message_attribute(&name, r#"#[serde(try_from = "crate::http::json::LegFields")]"#)
+            .field_attribute(format!("{name}.account"), "#[serde(default)]");
+    }
     for field in &message.field {
         let attributes = attributes(field, message.name() == SPARSE_MESSAGE);
         builder = builder.field_attribute(format!("{name}.{}", field.name()), attributes);
@@ -113,9 +119,9 @@ fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
         }
         _ => {}
     }
-    // A number that is absent is null, unless it is an account or a date. The rest are left out.
+    // A number or a cursor that is absent is null, unless it is an account or a date. The rest are left out.
     let is_left_out = is_date
-        || matches!(field.r#type(), Type::String | Type::Message)
+        || (matches!(field.r#type(), Type::String | Type::Message) && field.name() != "next")
         || ["payer", "account"].contains(&field.name());
     if optional && (is_left_out || is_sparse) {
         serde.push(r#"skip_serializing_if = "Option::is_none""#);

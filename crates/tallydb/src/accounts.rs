@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use tally_client::{
-    Account, AccountId, Change, Client, Currency, NewAccount, State, Timestamp, TransferId, When,
+    Account, AccountId, AccountName, AccountSpec, Change, Client, Currency, Error, Invalid,
+    NewAccount, Opened, State, Timestamp, TransferId, When,
 };
 use tally_server::proto;
 
@@ -26,8 +27,11 @@ pub struct Accounts {
 enum AccountCommand {
     /// Open accounts with a balance of zero. Repeating this unchanged does no harm
     Open {
-        #[arg(required = true)]
+        #[arg(required_unless_present = "name")]
         accounts: Vec<u64>,
+        /// A unique name for one account. If no id is given, one is picked
+        #[arg(long)]
+        name: Option<AccountName>,
         #[arg(long, default_value = "USD")]
         currency: Currency,
         /// Let the balance fall below zero. Money enters the books from such accounts
@@ -45,9 +49,13 @@ enum AccountCommand {
         #[arg(long, value_parser = parse_time)]
         at: Option<Timestamp>,
     },
-    /// Show an account's balance, state, credit limit and metadata
+    /// Show an account's name, balance, state, credit limit and metadata
     Show {
-        account: u64,
+        #[arg(required_unless_present = "name")]
+        account: Option<u64>,
+        /// Its name, in place of its id
+        #[arg(long, conflicts_with = "account")]
+        name: Option<AccountName>,
         /// As of this timestamp or RFC 3339 time [default: now]
         #[arg(long, value_parser = parse_time)]
         at: Option<Timestamp>,
@@ -86,9 +94,20 @@ impl Verb for Accounts {
         use AccountCommand::*;
         let change = |target, how| change(client, target, how, output);
         match self.command {
-            Open { accounts, currency, allow_negative } => {
+            Open { accounts, name: Some(name), currency, allow_negative } => {
+                if accounts.len() > 1 {
+                    return Err(Error::from(Invalid::new("--name", "is for one account")).into());
+                }
+                let id = accounts.first().copied().map(AccountId);
+                let spec = AccountSpec { id, currency, allow_negative, ..AccountSpec::named(name) };
+                let (id, opened) = client.open(&spec).await?;
+                show_openings([id].into_iter(), vec![Ok(opened)], output)
+            }
+            Open { accounts, name: None, currency, allow_negative } => {
                 let new = |id| NewAccount { id: AccountId(id), currency, allow_negative };
-                open(client, &accounts.into_iter().map(new).collect::<Vec<_>>(), output).await
+                let accounts: Vec<_> = accounts.into_iter().map(new).collect();
+                let outcomes = client.open_accounts(&accounts).await;
+                show_openings(accounts.iter().map(|it| it.id), outcomes, output)
             }
             List { from, limit, at } => {
                 let user_supplied = at.is_some();
@@ -103,7 +122,14 @@ impl Verb for Accounts {
                     output,
                 )
             }
-            Show { account, at } => show(client, AccountId(account), at, output).await,
+            Show { account, name, at } => {
+                let id = match name {
+                    Some(name) => (client.account_named(&name).await?)
+                        .ok_or_else(|| No(format!("no account is named {name}")))?,
+                    None => AccountId(account.expect("clap requires one of the two")),
+                };
+                show(client, id, at, output).await
+            }
             Freeze(target) => change(target, Change::Freeze).await,
             Unfreeze(target) => change(target, Change::Unfreeze).await,
             Close(target) => change(target, Change::Close).await,
@@ -115,18 +141,21 @@ impl Verb for Accounts {
     }
 }
 
-async fn open(client: &Client, accounts: &[NewAccount], output: Output) -> anyhow::Result<()> {
-    let outcomes = client.open_accounts(accounts).await;
+fn show_openings(
+    accounts: impl Iterator<Item = AccountId>,
+    outcomes: Vec<Result<Opened, Error>>,
+    output: Output,
+) -> anyhow::Result<()> {
     let (mut rows, mut results) = (table(["account", "result"]), Vec::new());
-    for (account, outcome) in accounts.iter().zip(&outcomes) {
+    for (account, outcome) in accounts.zip(&outcomes) {
         let result = match outcome {
             Ok(opened) if opened.created => "opened",
             Ok(opened) if opened.state == State::Closed => "closed",
             Ok(_) => "already_open",
             Err(error) => error.code(),
         };
-        rows.add_row([account.id.to_string(), result.into()]);
-        results.push(json!({ "id": account.id.to_string(), "result": result }));
+        rows.add_row([account.to_string(), result.into()]);
+        results.push(json!({ "id": account.to_string(), "result": result }));
     }
     output.print(rows, json!({ "results": results }))?;
     exit::all_of(outcomes).map(drop)
@@ -153,12 +182,15 @@ async fn show(
 ) -> anyhow::Result<()> {
     let metadata = client.metadata(id, at.map_or(When::Now, When::At)).await?;
     let (at, metadata) = (metadata.timestamp, metadata.value.unwrap_or_default());
-    let account =
-        client.balance(id, When::At(at)).await.map_err(tally_client::Error::at_picked_timestamp)?;
+    let account = client.balance(id, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
     let account = account.value.ok_or(missing(id))?;
     let mut json = json!(proto::Account::new(&account, at));
     json["metadata"] = metadata.into();
     let mut rows = table(["account", &id.to_string()]);
+    if let Some(name) = client.name_of(id).await? {
+        rows.add_row(["name", name.as_str()]);
+        json["name"] = name.as_str().into();
+    }
     for name in
         ["state", "currency", "balance", "available", "credit_limit", "allow_negative", "metadata"]
     {

@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! 05 | account, big-endian | 00 | id      a change to the account, written by that same transaction
+//! 05 | account, big-endian | 00           its opening, with credit, written by that same transaction
 //! 05 | account, big-endian | 01 | name    a request to open the account with `allow_negative`
 //! 00 | u | nonce | name                   a request about the cluster or its tokens
 //! ```
@@ -20,7 +21,7 @@ use tally_types::{
     Op, Order, Position, RangeRequest, Request, Span, Timestamp, Value, Version, wire,
 };
 
-use crate::{AccountId, Amendment, Change, Error, keys};
+use crate::{AccountId, Amendment, Change, Error, Opening, keys};
 
 /// The first byte of the keys of actions on accounts.
 const PREFIX: u8 = 5;
@@ -67,6 +68,8 @@ pub enum Operation {
     Restore(Timestamp),
     /// Opening the ranges that a restore had shut.
     CallOffRestore,
+    /// An [`Opening`] that grants this much credit, or else credit without limit.
+    Open { account: AccountId, credit_limit: Option<i64> },
 }
 
 impl Operation {
@@ -76,7 +79,8 @@ impl Operation {
     pub fn of(request: &Request) -> Option<Self> {
         match request {
             Request::Data(DataRequest::Commit(transaction)) => {
-                Amendment::of(transaction).map(|amendment| amendment.operation())
+                let change = Amendment::of(transaction).map(|amendment| amendment.operation());
+                change.or_else(|| Opening::of(&transaction.id, &transaction.memo)?.operation())
             }
             Request::Data(DataRequest::Write(op)) => match op.action {
                 Action::Put { minimum: ..0, .. } => {
@@ -113,14 +117,16 @@ impl Operation {
     pub fn grants_credit(&self) -> bool {
         matches!(
             self,
-            Self::OpenUnlimited(_) | Self::Change { change: Change::CreditLimit(1..), .. }
+            Self::OpenUnlimited(_)
+                | Self::Open { .. }
+                | Self::Change { change: Change::CreditLimit(1..), .. }
         )
     }
 
     /// Whether it is logged by the transaction that does it, and so is in the log if and only if it
     /// was done. Any other operation is logged first, and may then fail.
     pub fn is_atomic(&self) -> bool {
-        matches!(self, Self::Change { .. })
+        matches!(self, Self::Change { .. } | Self::Open { .. })
     }
 
     /// What the interfaces say of an operation that is in the log.
@@ -131,7 +137,9 @@ impl Operation {
     /// The account that it is on, if any.
     pub fn account(&self) -> Option<AccountId> {
         match self {
-            Self::Change { account, .. } | Self::OpenUnlimited(account) => Some(*account),
+            Self::Change { account, .. }
+            | Self::Open { account, .. }
+            | Self::OpenUnlimited(account) => Some(*account),
             _ => None,
         }
     }
@@ -146,7 +154,12 @@ impl Operation {
                 Change::CreditLimit(limit) => ("set_credit_limit", format!("to {limit}, id {id}")),
                 Change::Metadata(_) => ("set_metadata", format!("id {id}")),
             },
-            Self::OpenUnlimited(_) => ("open_account", "with allow_negative".into()),
+            Self::OpenUnlimited(_) | Self::Open { credit_limit: None, .. } => {
+                ("open_account", "with allow_negative".into())
+            }
+            Self::Open { credit_limit: Some(limit), .. } => {
+                ("open_account", format!("with a credit limit of {limit}"))
+            }
             Self::Order(order) => describe_order(order),
             Self::Drain(node) => ("drain", format!("node {node}")),
             Self::CreateToken { name, role } => ("create_token", format!("{name}, as {role}")),
@@ -165,6 +178,7 @@ impl Operation {
         let name = actor.name.as_deref().unwrap_or_default();
         match self {
             Self::Change { account, id, .. } => on_account(account, 0, id),
+            Self::Open { account, .. } => on_account(account, 0, ""),
             // Applications open their accounts again at every start.
             Self::OpenUnlimited(account) => on_account(account, 1, name),
             _ => Key::concat(&[&CLUSTER_PREFIX, &nonce.to_be_bytes(), name.as_bytes()]),

@@ -3,13 +3,14 @@
 use tally_types::{
     Action, COLLECTED_PREFIX, Contents, DataRequest, DirectoryRequest, Gap, NodeId, Op, Order,
     OrderId, Position, RangeRequest, Request, Restore, ScanKind, Span, Timestamp, Transaction,
+    is_index,
 };
 
 use crate::{
     Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount,
-    Sequence, Transfer, TransferId, actions, batch, keys,
+    Opening, Sequence, Transfer, TransferId, actions, batch, keys,
     memo::{self, Special},
-    parse_row_value,
+    metadata, parse_row_value,
 };
 
 /// The most rows or routes that one request may ask for.
@@ -61,7 +62,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Find(key) => {
             require(keys::parse_record(key).is_some(), "key", "does not name a record")
         }
-        DataRequest::Read { key, .. } if keys::parse_metadata(key).is_some() => Ok(()),
+        DataRequest::Read { key, .. } if is_about_account(key) => Ok(()),
         DataRequest::Read { key, .. } => admit_row(key),
         DataRequest::History { key, limit, .. } | DataRequest::HistoryAfter { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.
@@ -147,6 +148,11 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
         Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
         Special::Ending(ending) => HoldEnding::from_memo(id, ending)?.transaction(),
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
+        Special::Opening(opening) => {
+            let opening = Opening::from_memo(account, opening)?;
+            metadata::check(&opening.metadata)?;
+            opening.transaction(&id)
+        }
         Special::Pointer { .. } => return Err(nodes_only()),
     };
     require(honest == *transaction, "ops", "are not what the memo says")
@@ -159,6 +165,12 @@ fn is_opening(op: &Op) -> bool {
         return false;
     };
     NewAccount { id, currency, allow_negative: *minimum < 0 }.op() == *op
+}
+
+/// Whether this is the key of a name, or of an account's metadata or terms.
+fn is_about_account(key: &[u8]) -> bool {
+    keys::parse_metadata(key).or(keys::parse_terms(key)).is_some()
+        || keys::parse_name(key).is_some()
 }
 
 /// Passes the key of an account, a reference or an allowance.
@@ -186,7 +198,9 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         // A checksum shows nothing, so the directory's replicas can be compared too.
         ScanKind::Checksum => return Ok(()),
         ScanKind::LastChange(_) => return Err(nodes_only()),
-        ScanKind::Rows(limit) if is_among_actions(span) => return admit_limit(limit, MAX_PAGE),
+        ScanKind::Rows(limit) if is_among_actions(span) || is_in_one_index(span) => {
+            return admit_limit(limit, MAX_PAGE);
+        }
         ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
         ScanKind::Versions(_) if actions::cluster_span().within(span).as_ref() == Some(span) => {
             return Ok(());
@@ -204,6 +218,10 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
     }
     let ledger = keys::span();
     require(ledger.start <= span.start && span.end <= ledger.end, "span", "is outside the ledger")
+}
+
+fn is_in_one_index(span: &Span) -> bool {
+    is_index(&span.start.key) && span.end <= Span::of_prefix(span.start.key[0]).end
 }
 
 fn is_among_actions(span: &Span) -> bool {

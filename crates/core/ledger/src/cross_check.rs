@@ -22,13 +22,13 @@ mod unlisted;
 
 use std::collections::BTreeMap;
 
-use tally_types::{Action, Head, Key, Op, Outcome, Record, Timestamp, Version};
+use tally_types::{Action, COLLECTED_PREFIX, Head, Key, Op, Outcome, Record, Timestamp, Version};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 pub use self::unlisted::Exposure;
 use self::unlisted::Traces;
 use crate::{
-    Amendment, Error, Hold, HoldEnding, Invalid, Transfer, actions, batch, keys,
+    Amendment, Error, Hold, HoldEnding, Invalid, Opening, Transfer, actions, batch, keys,
     memo::{self, Special},
     pointer,
     user_keys::{self, KeysWritten},
@@ -189,7 +189,8 @@ impl CrossCheck {
             return self.add_decline(key, record);
         }
         let written = user_keys::keys_written(key, record);
-        let is_change = matches!(keys::parse_record(key), Some((_, _, Some(keys::Step::Change))));
+        let is_change = matches!(keys::parse_record(key), Some((_, _, Some(keys::Step::Change))))
+            || Opening::of(key, &record.memo).is_some_and(|it| it.operation().is_some());
         let (ops, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
         self.change(record.timestamp, |parts| {
             for op in ops.iter().filter(|op| op.action != Action::Check && !op.action.is_claim()) {
@@ -222,9 +223,8 @@ impl CrossCheck {
 
     /// Takes a version of a row. Each must come once in its window.
     pub fn add_version(&mut self, key: &Key, version: &Version) {
-        let is_in_memos = key
-            .first()
-            .is_some_and(|first| (keys::PREFIX..=keys::ALLOWANCE_PREFIX).contains(first));
+        let is_in_memos = !actions::is_on_account(key)
+            && key.first().is_some_and(|first| (keys::PREFIX..COLLECTED_PREFIX).contains(first));
         let is_users = user_keys::keys::parse_row(key).is_some();
         for (delta, cause) in version.writes() {
             // A lone write has no record, and no other part.
@@ -326,6 +326,7 @@ fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), In
         Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
         Special::Ending(ending) => HoldEnding::from_memo(id, ending)?.transaction(),
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
+        Special::Opening(opening) => Opening::from_memo(account, opening)?.transaction(&id),
         Special::Pointer { .. } => return Err(memo::malformed()),
     };
     Ok((transaction.ops, None))

@@ -41,6 +41,12 @@ pub enum Difference {
     Currency,
     #[error("by an account with another `allow_negative`")]
     AllowNegative,
+    #[error("by an account that was opened with another `credit_limit`")]
+    CreditLimit,
+    #[error("by an account whose `name` differs")]
+    Name,
+    #[error("or rather the name is, by account {0}")]
+    NameTaken(AccountId),
     #[error("by another change to this account")]
     Change,
     #[error("by a capture of other amounts, or of another hold, or with another `final`")]

@@ -6,6 +6,7 @@
 //! 01 | account, big-endian | 00 | id | ff 00    that of the hold's capture that has no id
 //! 01 | account, big-endian | 00 | id | ff 01    that of the hold's void
 //! 01 | account, big-endian | 00 | id | ff 02    that of a change to the account
+//! 01 | account, big-endian | 00 | id | ff 03    that of its opening, unless that was a lone write
 //! 01 | account, big-endian | 01                 the account's row, and behind it its history
 //! 02 | account, big-endian                      a row with its metadata
 //! 03                                            a row that says how far the backfill of pointers has got
@@ -13,15 +14,20 @@
 //! 04 | payer, big-endian | 00 | id | ff | leg   an allowance: what is reversed of a transfer's leg
 //! 04 | payer, big-endian | 01 | id | ff | leg   what is captured of a hold's credit
 //! 04 | payer, big-endian | 02 | id              how many named captures a hold has had
+//! 06 | name                                     a row with the number of the account that has the name
+//! 06 | name | 00 | namespace                    the same, for a tenant's name
+//! 07 | account, big-endian                      a row with its name, and its first credit limit
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
 //! the payer's leg as well. An id is text, and so never holds `ff`. A leg is named by its account.
 //! The other rows lie apart, so that an audit meets no rows but accounts.
 
+use std::ops::RangeInclusive;
+
 use tally_types::{Key, Position, Span};
 
-use crate::{AccountId, Reference, TransferId};
+use crate::{AccountId, AccountName, Reference, TransferId};
 
 /// The first byte of the keys of accounts and records.
 pub const PREFIX: u8 = 1;
@@ -31,6 +37,10 @@ pub const METADATA_PREFIX: u8 = 2;
 pub const REFERENCE_PREFIX: u8 = 3;
 /// The first byte of the keys of allowances.
 pub const ALLOWANCE_PREFIX: u8 = 4;
+/// The first byte of the keys of names.
+pub const NAME_PREFIX: u8 = 6;
+/// The first byte of the keys of [`OpeningTerms`](crate::OpeningTerms).
+pub const TERMS_PREFIX: u8 = 7;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
@@ -42,6 +52,7 @@ pub(crate) enum Step {
     Capture = 0,
     Void = 1,
     Change = 2,
+    Open = 3,
 }
 
 /// What an allowance bounds.
@@ -85,6 +96,53 @@ pub fn metadata(account: AccountId) -> Key {
     Key::concat(&[&[METADATA_PREFIX], &account.0.to_be_bytes()])
 }
 
+/// The key of an account's [`OpeningTerms`](crate::OpeningTerms).
+pub fn terms(account: AccountId) -> Key {
+    Key::concat(&[&[TERMS_PREFIX], &account.0.to_be_bytes()])
+}
+
+/// The rows that some accounts have under `key`, which is [`metadata`] or [`terms`].
+pub fn rows_of(key: fn(AccountId) -> Key, accounts: RangeInclusive<AccountId>) -> Span {
+    let end = Key::concat(&[&key(*accounts.end()), &[0]]);
+    Span { start: Position::of(key(*accounts.start())), end: Position::of(end) }
+}
+
+/// The key of a name. A tenant's names are unique only within its *namespace*, which is the first
+/// account of its span. All other names are in the namespace `None`.
+pub fn name(name: &str, namespace: Option<AccountId>) -> Key {
+    match namespace {
+        None => Key::concat(&[&[NAME_PREFIX], name.as_bytes()]),
+        Some(first) => {
+            Key::concat(&[&[NAME_PREFIX], name.as_bytes(), &[0], &first.0.to_be_bytes()])
+        }
+    }
+}
+
+/// The inverse of [`name`].
+pub fn parse_name(key: &[u8]) -> Option<(AccountName, Option<AccountId>)> {
+    let mut parts = key.strip_prefix(&[NAME_PREFIX])?.splitn(2, |byte| *byte == 0);
+    let name = str::from_utf8(parts.next()?).ok()?.parse().ok()?;
+    match parts.next() {
+        None => Some((name, None)),
+        Some(namespace) => Some((name, Some(parse_number(namespace)?))),
+    }
+}
+
+/// The names that start with `prefix`, in all namespaces.
+pub fn names_starting(prefix: &str) -> Span {
+    continuations(name(prefix, None), 0xff)
+}
+
+/// One name, in all namespaces.
+pub fn namesakes(text: &AccountName) -> Span {
+    continuations(name(text.as_str(), None), 1)
+}
+
+/// `key`, and the keys that go on from it with a byte below `limit`.
+fn continuations(key: Key, limit: u8) -> Span {
+    Span { end: Position::of(Key::concat(&[&key, &[limit]])), start: Position::of(key) }
+}
+
 /// No reference is empty, so this is the key of none.
 pub(crate) fn backfill() -> Key {
     Key::new(&[REFERENCE_PREFIX])
@@ -107,8 +165,21 @@ pub(crate) fn allowance(payer: AccountId, id: &TransferId, allowance: Allowance)
 
 /// The account, if `key` is that of its metadata.
 pub fn parse_metadata(key: &[u8]) -> Option<AccountId> {
-    let id = key.strip_prefix(&[METADATA_PREFIX])?.try_into().ok()?;
-    Some(AccountId(u64::from_be_bytes(id)))
+    parse_number(key.strip_prefix(&[METADATA_PREFIX])?)
+}
+
+/// The account, if `key` is that of its [`terms`].
+pub fn parse_terms(key: &[u8]) -> Option<AccountId> {
+    parse_number(key.strip_prefix(&[TERMS_PREFIX])?)
+}
+
+fn parse_number(bytes: &[u8]) -> Option<AccountId> {
+    Some(AccountId(u64::from_be_bytes(bytes.try_into().ok()?)))
+}
+
+/// Whether a version of an account's row that has this `cause` is the account's first.
+pub fn is_opening(cause: Option<&Key>) -> bool {
+    cause.is_none_or(|cause| cause.ends_with(&[STEP, Step::Open as u8]))
 }
 
 /// Where to split so that a range starts with everything of this account's.
@@ -144,7 +215,7 @@ pub fn parse_transfer(key: &[u8]) -> Option<(AccountId, TransferId)> {
 pub(crate) fn parse_record(key: &[u8]) -> Option<(AccountId, TransferId, Option<Step>)> {
     let (key, step) = match key.split_last_chunk() {
         Some((rest, [STEP, step])) if rest.len() > 10 => {
-            let steps = [Step::Capture, Step::Void, Step::Change];
+            let steps = [Step::Capture, Step::Void, Step::Change, Step::Open];
             (rest, Some(*steps.get(usize::from(*step))?))
         }
         _ => (key, None),

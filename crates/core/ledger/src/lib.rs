@@ -35,6 +35,7 @@
 //! | Ledger | Core |
 //! |---|---|
 //! | [`Account`] | A row. Its counter is the balance, and its value is the currency and [`State`] |
+//! | [`AccountName`] | A row that the account's [`Opening`] makes, and that must not exist before |
 //! | [`Transfer`] | A transaction with one bounded addition for each leg |
 //! | [`Receipt`] | The transaction's record, which lies next to the payer's row |
 //! | A [`pointer`](mod@pointer) | The record of an id that the transaction claims under another debited account |
@@ -113,6 +114,8 @@ mod hold;
 pub mod keys;
 mod memo;
 pub mod metadata;
+mod name;
+mod opening;
 pub mod pointer;
 mod premise;
 mod receipt;
@@ -131,6 +134,8 @@ pub use error::*;
 pub use extras::{Reference, TransferKey, wrong_unit};
 pub use hold::*;
 pub use memo::END_OF_METADATA;
+pub use name::{AccountName, NameEntry};
+pub use opening::{AccountSpec, Opening, OpeningTerms, PICKED_IDS};
 pub use premise::*;
 pub use receipt::*;
 pub use sequence::{Sequence, Sequenced};

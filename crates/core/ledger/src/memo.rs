@@ -18,6 +18,7 @@ use tally_types::{Timestamp, Value, wire};
 use crate::{
     AccountId, Change, Currency, Invalid, Leg, Legs, MAX_LEGS, TransferId,
     extras::{Extras, Options},
+    opening::OpeningMemo,
 };
 
 /// Never a byte of text. What follows it in a memo is not the ledger's, but belongs to the general
@@ -120,6 +121,7 @@ pub(crate) enum Special {
     Ending(EndingMemo),
     Change { currency: String, change: Change },
     Pointer { payer: u64, is_backfilled: bool },
+    Opening(OpeningMemo),
 }
 
 /// The memo of a capture or a void.

@@ -44,7 +44,9 @@ impl Premise {
         const ADMITTED: &str = "it was admitted";
         let (account, id, _) = keys::parse_record(key)?;
         Some(Self(match Special::decode(memo) {
-            Some(Special::Hold { .. } | Special::Pointer { .. }) => return None,
+            Some(Special::Hold { .. } | Special::Pointer { .. } | Special::Opening(_)) => {
+                return None;
+            }
             Some(Special::Ending(it)) => {
                 Write::Ending(HoldEnding::from_memo(id, it).expect(ADMITTED))
             }

@@ -284,7 +284,7 @@ impl Transfer {
         match keys::parse_record(key).ok_or(Error::Unintelligible)? {
             (_, id, None) => Self::under_own_id(id, record),
             (_, id, Some(Step::Capture)) => Self::captured(id, record),
-            (_, _, Some(Step::Void | Step::Change)) => Ok(None),
+            (_, _, Some(Step::Void | Step::Change | Step::Open)) => Ok(None),
         }
     }
 

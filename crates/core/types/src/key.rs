@@ -29,6 +29,12 @@ pub fn is_collected(key: &[u8]) -> bool {
     key.first() == Some(&COLLECTED_PREFIX)
 }
 
+/// Whether the row at `key` is an entry of one of the ledger's indexes. Every write to such a row
+/// [is exclusive](crate::Action::is_exclusive), so a leaseholder can scan them above the safe time.
+pub fn is_index(key: &[u8]) -> bool {
+    matches!(key.first(), Some(2 | 3 | 6 | 7))
+}
+
 /// A place in the key space: a key, and a moment in its history.
 ///
 /// Positions sort by key and then *newest first*. A range can therefore end in the middle of one

@@ -10,7 +10,7 @@ use crate::{
     Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Head, History, Interval, Key,
     Lead, NodeId, NodeStatus, Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal,
     Report, ReportResponse, Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value,
-    Version, Vote, is_collected, limits::ITEM_BYTES, testhooks::reached,
+    Version, Vote, is_collected, is_index, limits::ITEM_BYTES, testhooks::reached,
 };
 
 /// A request, numbered by its sender.
@@ -335,11 +335,14 @@ impl DataRequest {
     }
 
     /// Whether it is a scan that waits for the safe time. A transaction's scans cannot wait that
-    /// long, so above the safe time the leaseholder serves them.
+    /// long, nor can look-ups in an index, so above the safe time the leaseholder serves them.
     pub fn awaits_safe_time(&self) -> bool {
         let Self::Scan { span, kind, .. } = self else { return false };
-        !(is_collected(&span.start.key)
-            && matches!(kind, ScanKind::Rows(_) | ScanKind::LastChange(_)))
+        match kind {
+            ScanKind::Rows(_) => !is_collected(&span.start.key) && !is_index(&span.start.key),
+            ScanKind::LastChange(_) => !is_collected(&span.start.key),
+            _ => true,
+        }
     }
 
     /// Whether it is a scan that should wait for the safe time at the leader, where that comes a

@@ -187,7 +187,7 @@ impl Backfill {
             self.write_pointers(&Vec::from_iter(pointers)).await?;
             seen += versions.len();
             // Only an account's opening has no cause, and nothing comes before that.
-            match next.filter(|_| versions.iter().all(|version| version.cause.is_some())) {
+            match next.filter(|_| !versions.iter().any(|it| keys::is_opening(it.cause.as_ref()))) {
                 Some(next) => when = When::At(next),
                 None if seen == 0 => return Ok(Filled::Absent),
                 None if seen <= MAX_ENTRIES as usize => return Ok(Filled::Short),

@@ -10,7 +10,7 @@ use tally_ledger::Error;
 use tally_types::{Failure, History, NodeId, Request, Response};
 use tokio::sync::Semaphore;
 
-use crate::{Expected, Session};
+use crate::{Expected, NameCache, Session};
 
 /// How many requests one operation keeps under way at once.
 pub(crate) const WINDOW: usize = 1024;
@@ -60,6 +60,11 @@ pub trait Cluster {
 
     /// The history that its user expects, if any.
     fn expected_history(&self) -> Option<&Expected> {
+        None
+    }
+
+    /// Where to remember accounts' names, if this can lead to no other cluster.
+    fn names(&self) -> Option<&NameCache> {
         None
     }
 

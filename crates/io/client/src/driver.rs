@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Backfill, Credentials, Settings};
+use crate::{Backfill, Credentials, NameCache, Settings};
 
 const TICK: Duration = Duration::from_millis(10);
 /// A request has left the processor's cache by the time of its reply, so this many are fetched together.
@@ -147,6 +147,8 @@ struct Shared {
     on_overload: fn(),
     history: OnceLock<Arc<History>>,
     backfill: OnceLock<Backfill>,
+    names: OnceLock<NameCache>,
+    max_name_bytes: usize,
     runtime: Handle,
     credentials: Option<Credentials>,
 }
@@ -188,6 +190,10 @@ impl Lane {
 
     pub fn credentials(&self) -> Option<&Credentials> {
         self.shared.credentials.as_ref()
+    }
+
+    pub fn names(&self) -> &NameCache {
+        self.shared.names.get_or_init(|| NameCache::new(self.shared.max_name_bytes))
     }
 
     pub fn final_history(&self) -> &OnceLock<Arc<History>> {
@@ -254,6 +260,8 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         max_in_flight,
         on_overload: settings.on_overload,
         history: OnceLock::new(),
+        names: OnceLock::new(),
+        max_name_bytes: settings.max_name_bytes,
         backfill: OnceLock::new(),
         runtime: Handle::current(),
         credentials,

@@ -55,7 +55,9 @@ mod history;
 mod holds;
 mod keys;
 mod moments;
+mod names;
 mod open_holds;
+mod openings;
 mod ordered;
 mod payments;
 mod recovery;
@@ -75,6 +77,7 @@ pub use driver::{Inbox, Transport};
 pub use history::Expected;
 pub use keys::Page;
 pub use moments::{parse_date, parse_moment, refuse_before};
+pub use names::{AccountPage, NameCache};
 pub use open_holds::HoldPage;
 pub use ordered::{in_order, stops_an_ordered_batch};
 pub use recovery::Verification;
@@ -83,10 +86,10 @@ pub use session::{Session, Settings};
 pub use tally_ledger::cross_check::{Findings, Torn};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
-    Account, AccountId, AsOf, AtomicBatch, Audit, Capture, Change, Currency, Difference, Entry,
-    Error, FoundHold, Hold, HoldEnding, HoldState, Invalid, Leg, NewAccount, Opened, Placed,
-    Portion, Reason, Receipt, Reference, State, Statement, Status, Transfer, TransferId,
-    TransferKey,
+    Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, Capture, Change,
+    Currency, Difference, Entry, Error, FoundHold, Hold, HoldEnding, HoldState, Invalid, Leg,
+    NewAccount, Opened, Opening, Placed, Portion, Reason, Receipt, Reference, State, Statement,
+    Status, Transfer, TransferId, TransferKey,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

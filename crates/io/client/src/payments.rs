@@ -1,26 +1,15 @@
-//! Accounts, transfers and balances.
+//! Transfers and balances.
 
 use futures::{StreamExt, stream};
 use tally_ledger::{
-    Account, AccountId, AsOf, AtomicBatch, Error, Invalid, NewAccount, Opened, Receipt, Reference,
-    Status, Transfer, TransferId, TransferKey, keys, pointer,
+    Account, AccountId, AsOf, AtomicBatch, Error, Invalid, Receipt, Reference, Status, Transfer,
+    TransferId, TransferKey, keys, pointer,
 };
 use tally_types::{Position, Response, Timestamp, When};
 
 use crate::{Client, Cluster, cluster::WINDOW};
 
 impl<C: Cluster> Client<C> {
-    /// Opens an account, unless it is open already with the same settings.
-    pub async fn open_account(&self, account: NewAccount) -> Result<Opened, Error> {
-        account.opened(self.call(account.request()).await?)
-    }
-
-    /// Opens many accounts, each independently. The results are in the same order.
-    pub async fn open_accounts(&self, accounts: &[NewAccount]) -> Vec<Result<Opened, Error>> {
-        let openings = stream::iter(0..accounts.len()).map(|i| self.open_account(accounts[i]));
-        openings.buffered(WINDOW).collect().await
-    }
-
     /// Commits or declines a transfer, and returns its outcome. Idempotent: a transfer that already
     /// has an outcome keeps it.
     pub async fn transfer(&self, transfer: &Transfer) -> Result<Receipt, Error> {

@@ -13,7 +13,7 @@ use tally_types::{Failure, History, NodeId, Request, Response, When};
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    Backfill, Client, Cluster, Credentials, Expected, Inbox, Transport, Via,
+    Backfill, Client, Cluster, Credentials, Expected, Inbox, NameCache, Transport, Via,
     driver::{self, Completion, Lane, Submission},
 };
 
@@ -38,6 +38,8 @@ pub struct Settings {
     pub max_untaken_bytes: usize,
     /// Called for each request that fails for either reason, so that it can be counted.
     pub on_overload: fn(),
+    /// The most memory for accounts' names. Each takes 80 bytes more than its text.
+    pub max_name_bytes: usize,
     /// For a secure cluster.
     // TLS gains encryption, and lets a token be sent. It is off because a cluster has none until it
     // is given certificates; turn it on for every cluster that has them. Neither its gain nor its
@@ -54,6 +56,7 @@ impl Default for Settings {
             max_in_flight: 1 << 18,
             max_untaken_bytes: usize::MAX,
             on_overload: || {},
+            max_name_bytes: 64 << 20,
             credentials: None,
         }
     }
@@ -149,6 +152,10 @@ impl Cluster for Session {
 
     fn expected_history(&self) -> Option<&Expected> {
         self.expected.as_ref()
+    }
+
+    fn names(&self) -> Option<&NameCache> {
+        Some(self.lane.names())
     }
 
     fn large_reads(&self) -> Option<&Semaphore> {
@@ -254,8 +261,17 @@ impl Client {
         account: NewAccount,
         done: impl FnOnce(Result<Opened, Error>) + Send + 'static,
     ) {
+        let client = self.clone();
         self.submit(account.request(), move |result| {
-            done(result.map_err(Error::from).and_then(|response| account.opened(response)));
+            match result.map_err(Error::from).and_then(|response| account.opened(response)) {
+                Ok(opened) if !opened.created => {
+                    let runtime = client.cluster.lane.runtime().clone();
+                    runtime.spawn(
+                        async move { done(client.refuse_if_named(account.id, opened).await) },
+                    );
+                }
+                result => done(result),
+            }
         });
     }
 

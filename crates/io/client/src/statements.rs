@@ -253,8 +253,9 @@ impl<C: Cluster> Client<C> {
                 entries.extend(Entry::from_version(version)?);
             }
             sparse_reads += usize::from(entries.len() - before < versions.len());
-            // Only an account's opening has no cause. A cursor from before it would find no account.
-            let is_opening = versions.last().is_some_and(|oldest| oldest.cause.is_none());
+            // A cursor from before an account's opening would find no account.
+            let is_opening =
+                versions.last().is_some_and(|oldest| keys::is_opening(oldest.cause.as_ref()));
             from = next.filter(|next| *next > after && !is_opening);
         }
         let exists = seen > 0

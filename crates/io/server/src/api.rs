@@ -1,5 +1,6 @@
 //! The operations that HTTP and gRPC both offer, on the messages that both use.
 
+mod accounts;
 mod actions;
 mod batch;
 mod changes;

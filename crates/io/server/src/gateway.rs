@@ -38,6 +38,7 @@ pub fn start(
         zone,
         max_in_flight,
         max_untaken_bytes,
+        max_name_bytes: config.name_bytes(),
         credentials: None,
         on_overload: || overloads::count(Overload::GatewayRequests),
     };

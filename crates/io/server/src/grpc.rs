@@ -112,6 +112,8 @@ service!(Ledger {
     get_transfer(GetTransferRequest) -> RecordedTransfer = Api::get_transfer;
     find_transfer(FindRequest) -> RecordedTransfer = Api::find_transfer;
     get_account(GetAccountRequest) -> Account = Api::get_account;
+    find_account(FindAccountRequest) -> Account = Api::find_account;
+    list_accounts(ListAccountsRequest) for Caller -> AccountPage = Api::list_accounts;
     get_balances(GetBalancesRequest) -> Balances = Api::get_balances;
     list_entries(ListEntriesRequest) -> Statement = Api::list_entries;
     run_audit(AuditRequest) for Caller -> Audit = Api::run_audit;

@@ -2,7 +2,7 @@
 //!
 //! The answer may be too wide, since DataFusion applies the filters again, but never too narrow.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use datafusion::{
     arrow::datatypes::DataType,
@@ -27,6 +27,45 @@ pub fn of_time(filters: &[Expr]) -> Option<RangeInclusive<u64>> {
     let times = unite(of("time", filters).into_iter().map(nanoseconds).collect());
     let both = intersect(&of("timestamp", filters), &times);
     Some(*both.first()?.start()..=*both.last()?.end())
+}
+
+/// The only values of a column of text that can pass the filters, if they list those.
+pub fn texts<'a>(column: &str, filters: &'a [Expr]) -> Option<BTreeSet<&'a str>> {
+    filters.iter().find_map(|filter| listed(column, filter)).map(BTreeSet::from_iter)
+}
+
+/// What every value of a column of text must start with, if a `LIKE` says that.
+pub fn prefix<'a>(column: &str, filters: &'a [Expr]) -> Option<&'a str> {
+    filters.iter().find_map(|filter| match filter {
+        Expr::Like(like) if !like.negated && !like.case_insensitive && is(column, &like.expr) => {
+            let special = ['%', '_', like.escape_char.unwrap_or('\\')];
+            text(&like.pattern)?.split(special).next().filter(|start| !start.is_empty())
+        }
+        _ => None,
+    })
+}
+
+fn listed<'a>(column: &str, filter: &'a Expr) -> Option<Vec<&'a str>> {
+    match filter {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            Operator::Eq if is(column, left) => Some(vec![text(right)?]),
+            Operator::Eq if is(column, right) => Some(vec![text(left)?]),
+            Operator::Or => Some([listed(column, left)?, listed(column, right)?].concat()),
+            _ => None,
+        },
+        Expr::InList(list) if !list.negated && is(column, &list.expr) => {
+            list.list.iter().map(text).collect()
+        }
+        _ => None,
+    }
+}
+
+fn is(column: &str, side: &Expr) -> bool {
+    side.try_as_col().is_some_and(|it| it.name == column)
+}
+
+fn text(literal: &Expr) -> Option<&str> {
+    literal.as_literal()?.try_as_str()?
 }
 
 fn all() -> Bounds {
@@ -125,6 +164,24 @@ mod tests {
         let listed = col("id").in_list(vec![id(20), id(7), id(10), id(-1), id(20)], false);
         assert_eq!(of("id", &[between.clone().or(listed.clone())]), [5..=10, 20..=20]);
         assert_eq!(of("id", &[between, listed]), [7..=7]);
+    }
+
+    #[test]
+    fn only_equality_lists_text_and_only_a_plain_like_has_a_prefix() {
+        let name = || col("name");
+        let some = [name().in_list(vec![lit("b"), lit("a")], false).or(lit("a").eq(name()))];
+        assert_eq!(texts("name", &some), Some(["a", "b"].into()));
+        assert_eq!(prefix("name", &[name().like(lit(r"a/b\_c%"))]), Some("a/b"));
+        for filter in [
+            name().eq(lit("a")).or(col("state").eq(lit("open"))),
+            name().in_list(vec![lit("a")], true),
+            name().not_like(lit("a%")),
+            name().ilike(lit("a%")),
+            name().like(lit("%a")),
+        ] {
+            let filters = [filter];
+            assert_eq!((texts("name", &filters), prefix("name", &filters)), (None, None));
+        }
     }
 
     #[test]

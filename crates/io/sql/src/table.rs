@@ -23,7 +23,7 @@ use datafusion::{
     },
 };
 use futures::{
-    StreamExt, TryStreamExt,
+    Stream, StreamExt, TryStreamExt,
     future::BoxFuture,
     stream::{self, BoxStream},
 };
@@ -101,7 +101,7 @@ impl<T> Column<T> {
 }
 
 /// Where a table's rows come from.
-pub enum Source<T> {
+pub enum Source<T: 'static> {
     /// From the ledger, at the query's timestamp.
     Scan {
         /// The column with the account that the rows lie under.
@@ -111,6 +111,10 @@ pub enum Source<T> {
         /// Reads a page of a scan at this timestamp.
         read: fn(Scanned, Timestamp) -> Result<Vec<T>, Error>,
     },
+    /// By way of an index, if the query's filters allow that, and otherwise from another source.
+    Indexed { look_up: fn(&Reading, &[Expr]) -> Option<Pages<T>>, otherwise: &'static Source<T> },
+    /// From another source, with each page completed from rows that lie elsewhere.
+    Joined { source: &'static Source<T>, complete: fn(&Reading, Vec<T>) -> Pages<T> },
     /// From the action log, at the query's timestamp.
     ActionLog(fn(Scanned, Timestamp) -> Result<Vec<T>, Error>),
     /// From the cluster as it is now.
@@ -122,17 +126,57 @@ pub struct Table<T: 'static> {
     pub source: Source<T>,
 }
 
-type Pages<T> = BoxStream<'static, Result<Vec<T>, Error>>;
+pub type Pages<T> = BoxStream<'static, Result<Vec<T>, Error>>;
 
-impl<T: Send + 'static> Table<T> {
+type Reader<T> = Box<dyn Fn() -> Pages<T> + Send + Sync>;
+
+/// What one query reads of one table.
+#[derive(Clone)]
+pub struct Reading {
+    pub client: Client,
+    pub at: Timestamp,
+    /// The columns that the query uses.
+    pub columns: Arc<[&'static str]>,
+}
+
+impl Reading {
+    async fn new(snapshot: &Snapshot, columns: &[&'static str]) -> Result<Self, Error> {
+        let (at, client) = (snapshot.timestamp().await?, snapshot.reader().await?);
+        Ok(Self { client, at, columns: columns.into() })
+    }
+}
+
+impl<T: Send + 'static> Source<T> {
     /// One reader for each part that can be read beside the others.
     async fn readers(
         &self,
         snapshot: &Snapshot,
         filters: &[Expr],
-    ) -> Result<Vec<Box<dyn Fn() -> Pages<T> + Send + Sync>>, Error> {
-        let client = snapshot.client.clone();
-        let (pieces, kind, read) = match self.source {
+        columns: &[&'static str],
+    ) -> Result<Vec<Reader<T>>, Error> {
+        let (client, user_supplied) = (snapshot.client.clone(), snapshot.as_of.is_some());
+        let blame = move |error: Error| error.at_timestamp(user_supplied);
+        let (pieces, kind, read) = match *self {
+            Source::Indexed { look_up, otherwise } => {
+                let (reading, filters) = (Reading::new(snapshot, columns).await?, filters.to_vec());
+                if look_up(&reading, &filters).is_none() {
+                    return Box::pin(otherwise.readers(snapshot, &filters, columns)).await;
+                }
+                return Ok(vec![Box::new(move || {
+                    let pages = look_up(&reading, &filters).expect("the filters are the same");
+                    of_one_history(reading.client.clone(), pages).map_err(blame).boxed()
+                })]);
+            }
+            Source::Joined { source, complete } => {
+                let reading = Reading::new(snapshot, columns).await?;
+                let readers = Box::pin(source.readers(snapshot, filters, columns)).await?;
+                let joined = readers.into_iter().map(|reader| {
+                    let reading = reading.clone();
+                    let complete = move |rows| complete(&reading, rows).map_err(blame);
+                    Box::new(move || reader().map_ok(complete.clone()).try_flatten().boxed()) as _
+                });
+                return Ok(joined.collect());
+            }
             Source::Scan { key, kind, read } => {
                 (pieces(&client, bounds::of(key, filters)).await, kind, read)
             }
@@ -141,8 +185,7 @@ impl<T: Send + 'static> Table<T> {
                 return Ok(vec![Box::new(move || stream::once(list(client.clone())).boxed())]);
             }
         };
-        let (at, user_supplied) = (snapshot.timestamp().await?, snapshot.as_of.is_some());
-        let client = snapshot.reader().await?;
+        let Reading { client, at, .. } = Reading::new(snapshot, columns).await?;
         // The engine reads only the part of history that lies in the scan's span of time.
         let (earliest, latest) = bounds::of_time(filters).map_or((0, 0), |it| it.into_inner());
         let (kind, through) = (kind(Timestamp(earliest).previous()), at.min(Timestamp(latest)));
@@ -153,22 +196,24 @@ impl<T: Send + 'static> Table<T> {
             Box::new(move || {
                 let client = client.clone();
                 let pages = stream::iter(share.clone()).flat_map(move |piece| {
-                    let client = client.clone();
-                    client.clone().pages(piece, through, kind).and_then(move |page| {
-                        let client = client.clone();
-                        // A blank cluster may have been restored meanwhile. Any other is not asked.
-                        async move { client.history().await.map(|_| page) }
-                    })
+                    of_one_history(client.clone(), client.clone().pages(piece, through, kind))
                 });
-                pages
-                    .map(move |page| {
-                        read(page.map_err(|error| error.at_timestamp(user_supplied))?, at)
-                    })
-                    .boxed()
+                pages.map(move |page| read(page.map_err(blame)?, at)).boxed()
             }) as _
         });
         Ok(readers.collect())
     }
+}
+
+/// A blank cluster may have been restored while a page was read. Any other is not asked.
+fn of_one_history<P>(
+    client: Client,
+    pages: impl Stream<Item = Result<P, Error>>,
+) -> impl Stream<Item = Result<P, Error>> {
+    pages.and_then(move |page| {
+        let client = client.clone();
+        async move { client.history().await.map(|_| page) }
+    })
 }
 
 /// The keys of some accounts, cut where ranges start.
@@ -219,7 +264,8 @@ impl<T: Send + 'static> TableProvider for Table<T> {
         let chosen = projection.cloned().unwrap_or_else(|| (0..self.columns.len()).collect());
         let schema = Arc::new(self.schema().project(&chosen)?);
         let columns: Arc<[_]> = chosen.iter().map(|index| &self.columns[*index].1).collect();
-        let readers = self.readers(&snapshot, filters).await.map_err(from_scan)?;
+        let names: Vec<_> = chosen.iter().map(|index| self.columns[*index].0).collect();
+        let readers = self.source.readers(&snapshot, filters, &names).await.map_err(from_scan)?;
         let parts = readers.into_iter().map(|reader| {
             Arc::new(Part { schema: schema.clone(), columns: columns.clone(), reader }) as _
         });

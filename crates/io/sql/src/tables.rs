@@ -1,13 +1,15 @@
 //! The tables and their columns.
 
+mod accounts;
+
 use std::sync::Arc;
 
 use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext};
 use futures::FutureExt;
 use tally_client::RangeInfo;
 use tally_ledger::{
-    Account, AccountId, Currency, Entry, Error, HoldEnding, HoldState, Leg, Placed, Receipt,
-    Status, Transfer, TransferKey, actions::LoggedAction, keys, parse_row_value,
+    AccountId, Currency, Entry, Error, HoldEnding, HoldState, Leg, Placed, Receipt, Status,
+    Transfer, TransferKey, actions::LoggedAction, keys, parse_row_value,
 };
 use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Timestamp};
 
@@ -24,7 +26,7 @@ pub const NAMES: [&str; 8] =
 
 pub async fn register(context: &SessionContext) -> Result<()> {
     let tables: [Arc<dyn TableProvider>; NAMES.len()] = [
-        Arc::new(ACCOUNTS),
+        Arc::new(accounts::TABLE),
         Arc::new(ENTRIES),
         Arc::new(TRANSFERS),
         holds(context).await?,
@@ -35,26 +37,6 @@ pub async fn register(context: &SessionContext) -> Result<()> {
     ];
     let mut named = NAMES.into_iter().zip(tables);
     named.try_for_each(|(name, table)| context.register_table(name, table).map(drop))
-}
-
-const ACCOUNTS: Table<Account> = Table {
-    columns: &[
-        ("id", Id(|it| it.id.0)),
-        ("currency", Text(|it| it.currency.as_str())),
-        ("balance", Amount(|it| it.balance)),
-        ("available", Amount(|it| it.available)),
-        ("credit_limit", Amount(|it| it.credit_limit)),
-        ("allow_negative", Flag(|it| it.allow_negative)),
-        ("state", Text(|it| it.state.as_str())),
-    ],
-    source: Source::Scan { key: "id", kind: |_| ScanKind::Rows(8192), read: accounts },
-};
-
-fn accounts(page: Scanned, at: Timestamp) -> Result<Vec<Account>, Error> {
-    let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };
-    let rows =
-        rows.iter().filter_map(|(key, head)| keys::parse_account(key).zip(head.row.as_ref()));
-    rows.map(|(id, row)| Account::from_row(id, row, at)).collect()
 }
 
 struct EntryRow {

@@ -138,7 +138,8 @@ async fn only_a_treasurer_or_an_admin_lets_an_account_go_below_zero() {
     post(&app, "/v1/accounts/2/credit_limit", limit(1)).problem(403, "forbidden");
 
     let mut stream = Exchange::open(&secure.0.node(1), Some(&secure.credentials(&app))).await;
-    let opening = proto::NewAccount { id: 1, allow_negative: Some(true), ..Default::default() };
+    let opening =
+        proto::NewAccount { id: Some(1), allow_negative: Some(true), ..Default::default() };
     assert_eq!(gist(&stream.ask(Call::OpenAccount(opening)).await.unwrap()), "forbidden");
 
     let routing = secure.connect(&app).await.unwrap();

@@ -44,7 +44,7 @@ pub async fn settle<T>(
 }
 
 pub fn pay(id: &str, debit: i64, credit: i64) -> Transfer {
-    let leg = |account, amount| Leg { account, amount, currency: None };
+    let leg = |account, amount| Leg { account, amount, ..Default::default() };
     Transfer { id: id.into(), legs: vec![leg(2, -debit), leg(300, credit)], ..Default::default() }
 }
 
@@ -68,7 +68,10 @@ async fn grpc_offers_what_http_does() {
     assert_eq!([detail("tallydb-code"), detail("tallydb-field")], ["invalid", "legs"]);
 
     let mut read = async |id| {
-        settle(async || ledger.get_account(GetAccountRequest { id, at: None }).await).await
+        settle(async || {
+            ledger.get_account(GetAccountRequest { id, at: None, ..Default::default() }).await
+        })
+        .await
     };
     assert_eq!(read(300).await.unwrap().balance, 300);
     assert_eq!(read(404).await.unwrap_err().code(), Code::NotFound);

@@ -40,7 +40,7 @@ fn as_json(legs: Legs) -> Value {
 }
 
 fn as_message(id: &str, legs: Legs) -> proto::Transfer {
-    let legs = legs.map(|(account, amount)| proto::Leg { account, amount, currency: None });
+    let legs = legs.map(|(account, amount)| proto::Leg { account, amount, ..Default::default() });
     proto::Transfer { id: id.into(), legs: legs.into(), ..Default::default() }
 }
 

@@ -17,6 +17,7 @@ mod leavers;
 mod leg_order;
 mod metadata;
 mod moments;
+mod names;
 mod neighbours;
 mod orders;
 mod outages;

@@ -87,7 +87,7 @@ fn message(first: u64, calls: impl IntoIterator<Item = Call>) -> StreamRequests 
 }
 
 pub fn read(id: u64) -> Call {
-    Call::GetAccount(GetAccountRequest { id, at: None })
+    Call::GetAccount(GetAccountRequest { id, ..Default::default() })
 }
 
 /// A reply in one word.
@@ -96,6 +96,7 @@ pub fn gist(reply: &Reply) -> String {
         Reply::Problem(it) => it.code,
         Reply::Receipt(it) => it.reason.unwrap_or(it.status),
         Reply::Account(it) => it.available.to_string(),
+        Reply::Accounts(it) => it.accounts.iter().map(Account::name).collect(),
         Reply::Balances(it) => it.balances[0].balance().to_string(),
         Reply::Transfer(it) => it.status,
         Reply::Statement(it) => it.entries[0].id.clone(),
@@ -129,11 +130,14 @@ async fn every_call_works_on_a_stream_and_a_bad_one_fails_alone() {
         (Call::CreateTransfer(pay("yacht", 701, 701)), "insufficient_funds"),
         (read(300), "300"),
         (read(404), "not_found"),
-        (Call::GetAccount(GetAccountRequest { id: 2, at: Some(1) }), "invalid"),
+        (
+            Call::GetAccount(GetAccountRequest { id: 2, at: Some(1), ..Default::default() }),
+            "invalid",
+        ),
         (Call::GetBalances(GetBalancesRequest { accounts: vec![2], ..Default::default() }), "700"),
         (Call::GetTransfer(GetTransferRequest { payer, id: id("yacht") }), "declined"),
         (Call::ListEntries(ListEntriesRequest { account: 2, ..Default::default() }), "lunch"),
-        (Call::OpenAccount(NewAccount { id: 9, ..Default::default() }), "9"),
+        (Call::OpenAccount(NewAccount { id: Some(9), ..Default::default() }), "9"),
         (hold("room"), "held"),
         (hold("car"), "held"),
         (read(2), "500"),
@@ -161,7 +165,11 @@ async fn a_slow_request_holds_up_no_other() {
     let mut stream = Exchange::open(&cluster.node(1), None).await;
     let now: u64 = cluster.get("/v1/clock").ok()["latest"].as_str().unwrap().parse().unwrap();
     // This read waits until its moment has come.
-    let slow = Call::GetAccount(GetAccountRequest { id: 2, at: Some(now + 900_000_000) });
+    let slow = Call::GetAccount(GetAccountRequest {
+        id: 2,
+        at: Some(now + 900_000_000),
+        ..Default::default()
+    });
     stream.send(0, [slow, Call::CreateTransfer(pay("odd", 2, 1))]);
     stream.sender.close_channel();
     let first = stream.answers.message().await.unwrap().unwrap().answers;

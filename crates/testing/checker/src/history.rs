@@ -64,6 +64,8 @@ pub enum Op {
     Find { request: Box<Request>, answer: Option<Outcome> },
     /// The timestamps of an ordered batch's outcomes. Its transfers have operations of their own.
     Sequence { timestamps: Vec<(TransferId, u64)> },
+    /// Using an index.
+    Index(Box<crate::IndexOp>),
 }
 
 /// A transfer, a hold, or a capture that has an id of its own.

@@ -16,7 +16,7 @@
 //!    and go in the batch's order.
 //!
 //! A page of the change feed must list exactly the writes that the replay comes to in the page's span
-//! of time, in the same order.
+//! of time, in the same order. `indexes` then holds the answers of the ledger's indexes to the feed.
 //!
 //! Real-time order falls out of the replay. The replay remembers the [`LatestStart`] among the
 //! operations that it has passed. If a commit was acknowledged, or seen by a read, before that
@@ -45,6 +45,7 @@ mod command;
 mod file;
 mod history;
 mod identity;
+mod indexes;
 mod replay;
 mod report;
 mod spill;
@@ -54,6 +55,7 @@ mod survey;
 pub use command::{Args, run};
 pub use file::{HistoryFile, Recorder, append, check_file, read_file};
 pub use history::*;
+pub use indexes::{IndexOp, Scope};
 pub use report::{Counts, LatestStart, Promise, Report, Violation};
 
 use crate::{replay::Replay, step::Step, survey::Survey};

@@ -107,9 +107,18 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(survey: Survey) -> Self {
-        let Survey { report, baseline, inherited, doubtful, mut untouched, mut tainted, originals } =
-            survey;
+    pub fn new(mut survey: Survey) -> Self {
+        crate::indexes::check(&survey.index_ops, &mut survey.report);
+        let Survey {
+            report,
+            baseline,
+            inherited,
+            doubtful,
+            mut untouched,
+            mut tainted,
+            originals,
+            ..
+        } = survey;
         untouched.sort_unstable();
         tainted.sort_unstable();
         let mut replay = Self {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::{Act, Change, Currency, Entry, Fact, Outcome, Reason, TransferId};
+use crate::{Act, Change, Currency, Entry, Fact, IndexOp, Outcome, Reason, TransferId};
 
 /// One bug breaks many answers, and the first few say the most.
 const KEPT_VIOLATIONS: usize = 20;
@@ -118,6 +118,8 @@ pub enum Violation {
     NotFed { at: u64, through: u64, change: Change },
     #[error("the feed has {change:?} at {at}, which did not take effect then, or has it twice")]
     WronglyFed { at: u64, change: Change },
+    #[error("an index disagrees with the commits: {0:?}")]
+    WrongIndex(Box<IndexOp>),
 }
 
 impl Violation {
@@ -138,6 +140,7 @@ impl Violation {
             DisorderlyFeed { .. } | NotFed { .. } | WronglyFed { .. } => Promise::Snapshots,
             MissingAccount { .. } | PhantomAccount { .. } | OpenedTwice { .. } => Promise::Keys,
             WrongCount { .. } | NeverSent { .. } | FalseConflict { .. } => Promise::Keys,
+            WrongIndex(_) => Promise::Keys,
             RefusedButDone { .. } => Promise::NoGuessing,
         }
     }

@@ -2,8 +2,8 @@
 //! from.
 
 use crate::{
-    Act, Change, Entry, Event, Failure, FeedPage, Op, Opened, Outcome, Reason, Report, Request,
-    Terms, TransferId, Violation, When,
+    Act, Change, Entry, Event, Failure, FeedPage, IndexOp, Op, Opened, Outcome, Reason, Report,
+    Request, Terms, TransferId, Violation, When,
     identity::{Mention, Said},
     step::{Assertion, Context, Step},
 };
@@ -23,6 +23,8 @@ pub struct Survey {
     pub tainted: Vec<u64>,
     /// The transfers that something reverses. The replay keeps only their legs.
     pub originals: Vec<TransferId>,
+    /// Each with its start and its end.
+    pub index_ops: Vec<(u64, u64, IndexOp)>,
 }
 
 impl Survey {
@@ -128,6 +130,7 @@ impl Survey {
                 assertion(through, if is_strong { start } else { 0 }, Assertion::FedThrough);
                 assertion(after.saturating_add(1), 0, Assertion::Feed(page));
             }
+            Op::Index(op) => self.index_ops.push((start, end, *op)),
             Op::Baseline { timestamp, accounts } => {
                 self.baseline = self.baseline.max(Some(timestamp));
                 self.inherited.extend(accounts);
@@ -156,6 +159,7 @@ impl Survey {
         self.inherited.extend(other.inherited);
         self.doubtful.extend(other.doubtful);
         self.untouched.extend(other.untouched);
+        self.index_ops.extend(other.index_ops);
         self.tainted.extend(other.tainted);
         self.originals.extend(other.originals);
     }

@@ -10,7 +10,7 @@ use tally_client::{
 use tally_types::{Committed, Row, Timestamp, testhooks::reached};
 use tally_workload::recorder;
 
-use crate::{RecordingClient, Rng, SimClient, ms, recording_client::understood};
+use crate::{RecordingClient, Rng, SimClient, indexes, ms, recording_client::understood};
 
 /// A page is full at this size, or at the size of its consumer's budget.
 const MAX_PAGE_BYTES: usize = 2 << 20;
@@ -60,6 +60,7 @@ impl Consumer {
             changes: page.events.iter().map(recorder::change).collect(),
         };
         self.client.record(start, Op::Feed(Box::new(recorded)));
+        page.events.iter().filter_map(indexes::fed).for_each(|op| self.client.record(start, op));
         Ok(count)
     }
 }

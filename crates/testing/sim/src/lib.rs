@@ -50,6 +50,7 @@ mod event_queue;
 mod executor;
 mod feed;
 mod general;
+mod indexes;
 mod invariants;
 mod layout;
 mod lies;

@@ -61,6 +61,12 @@ struct Args {
     // users' keys or the cache of rows. See journal/bug-84-old-values-of-deletes.md.
     #[arg(long)]
     large_values: bool,
+    /// Has clients use the ledger's indexes too.
+    // Gains a check of every answer that comes from an index. Off because it gives each seed another
+    // run; its cost was not measured. Turn it on after a change to an index, or to scans. See
+    // journal/names.md.
+    #[arg(long)]
+    indexes: bool,
     /// How many seeds run at once. The default is one per core.
     #[arg(long)]
     jobs: Option<usize>,
@@ -100,6 +106,9 @@ impl Args {
         }
         if self.large_values {
             plan = plan.with_large_values();
+        }
+        if self.indexes {
+            plan = plan.with_indexes();
         }
         plan.bug = self.plant;
         plan.trace = [Trace::Off, Trace::Story, Trace::Messages][usize::from(self.trace.min(2))];

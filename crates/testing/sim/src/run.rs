@@ -10,7 +10,7 @@ use tally_checker::Counts;
 use tally_types::testhooks::{self, Bug, Limit};
 
 use crate::{
-    Fault, Layout, Rng, Trace, Workload, World, feed, general::GeneralTransactions, ms,
+    Fault, Layout, Rng, Trace, Workload, World, feed, general::GeneralTransactions, indexes, ms,
     nemesis::Nemesis, scans,
 };
 
@@ -49,6 +49,8 @@ pub struct Plan {
     scanner: Option<Rng>,
     /// The same for the consumer of the change feed.
     follower: Option<Rng>,
+    /// The same for the users of the ledger's indexes.
+    indexer: Option<Rng>,
 }
 
 /// How a run went.
@@ -80,6 +82,7 @@ impl Plan {
             rng,
             scanner: scanner.chance(0.5).then_some(scanner),
             follower: follower.chance(0.5).then_some(follower),
+            indexer: None,
         }
     }
 
@@ -102,6 +105,12 @@ impl Plan {
     /// The same plan, but with general transactions whose values are too large for a leaseholder to keep.
     pub fn with_large_values(mut self) -> Self {
         (self.transactors, self.padding) = (self.transactors.max(2), 1100);
+        self
+    }
+
+    /// The same plan, but clients also use the ledger's indexes.
+    pub fn with_indexes(mut self) -> Self {
+        self.indexer = Some(self.rng.fork());
         self
     }
 
@@ -137,11 +146,13 @@ impl Plan {
         let accounts = self.workload.accounts;
         let follow = |rng| runtime.spawn(feed::keep_following(clients.clone(), accounts, rng, end));
         let follower = self.follower.clone().map(follow);
+        let use_indexes = |rng| runtime.spawn(indexes::keep_using(clients.clone(), rng, end));
+        let indexer = self.indexer.clone().map(use_indexes);
         let traffic = runtime.spawn(self.workload.clone().run(clients, rng.fork(), end));
         let nemesis = Nemesis::new(world, &self.layout, self.workload.accounts, rng.fork());
         nemesis.run(&self.faults, self.gap, end);
         world.finish(traffic);
-        scanner.into_iter().chain(follower).for_each(|reader| world.finish(reader));
+        scanner.into_iter().chain(follower).chain(indexer).for_each(|reader| world.finish(reader));
         if let Some(general) = general {
             general.verify(world);
         }

@@ -20,12 +20,17 @@ use tally_types::Response;
 
 /// The opening of an account.
 pub fn open(account: NewAccount, answer: &Result<Opened, Error>) -> Op {
-    let answer = answer.as_ref().map_err(failure).map(|opened| match opened.created {
-        true => check::Opened::Created(opened.timestamp.0),
-        false => check::Opened::Existed(opened.timestamp.0),
-    });
+    let answer = answer.as_ref().map_err(failure).map(opened);
     let terms = terms(account.currency, account.allow_negative);
     Op::Open { account: account.id.0, terms, answer }
+}
+
+/// How an opening succeeded.
+pub fn opened(opened: &Opened) -> check::Opened {
+    match opened.created {
+        true => check::Opened::Created(opened.timestamp.0),
+        false => check::Opened::Existed(opened.timestamp.0),
+    }
 }
 
 /// The sending of a transfer.

@@ -4,7 +4,7 @@ use tally_types::{Committed, CommittedBody, Timestamp};
 
 use crate::{
     Account, AccountId, Amendment, Error, Hold, HoldEnding, Invalid, MAX_ID_BYTES, NewAccount,
-    Transfer, keys,
+    Opening, Transfer, keys,
     memo::{self, Special},
 };
 
@@ -35,7 +35,7 @@ pub enum Kind {
     /// What was left of this hold was given back.
     Void(Hold),
     /// An account was opened.
-    Opening(NewAccount),
+    Opening(Opening),
     /// An account was changed.
     Amendment(Amendment),
 }
@@ -54,7 +54,7 @@ impl Event {
                     keys::parse_account(key).zip(row.as_ref()).ok_or(Error::Unintelligible)?;
                 let Account { currency, allow_negative, .. } =
                     Account::from_row(id, row, *timestamp)?;
-                Kind::Opening(NewAccount { id, currency, allow_negative })
+                Kind::Opening(NewAccount { id, currency, allow_negative }.into())
             }
         };
         Ok(Self { timestamp: *timestamp, kind })
@@ -89,7 +89,10 @@ impl Event {
             + match &self.kind {
                 Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => of(transfer),
                 Kind::Hold(hold) | Kind::Void(hold) => of(hold.transfer()),
-                Kind::Opening(_) => 0,
+                Kind::Opening(opening) => {
+                    opening.name.as_ref().map_or(0, |name| name.as_str().len())
+                        + opening.metadata.len()
+                }
                 Kind::Amendment(amendment) => match amendment.change() {
                     crate::Change::Metadata(text) => amendment.id().as_bytes().len() + text.len(),
                     _ => amendment.id().as_bytes().len(),
@@ -114,6 +117,7 @@ impl Kind {
                 }
             }
             Special::Change { .. } => Self::Amendment(Amendment::from_memo(account, id, memo)?),
+            Special::Opening(opening) => Self::Opening(Opening::from_memo(account, opening)?),
             // A window drops these.
             Special::Pointer { .. } => return Err(memo::malformed()),
         })

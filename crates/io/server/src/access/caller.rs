@@ -14,7 +14,7 @@ use axum::{
     extract::{ConnectInfo, FromRequestParts},
     http::{Extensions, request::Parts},
 };
-use tally_client::{Client, Cluster, Error, Via};
+use tally_client::{Client, Cluster, Error, NameCache, Runtime, Via};
 use tally_ledger::actions::{Actor, LoggedAction, Operation};
 use tally_security::{Permission, Role};
 use tally_types::{DataRequest, Denial, Failure, Refusal, Request, Response};
@@ -177,6 +177,7 @@ impl<S: Sync> FromRequestParts<S> for Caller {
 }
 
 /// The gateway, acting for one caller.
+#[derive(Clone)]
 pub struct OnBehalf {
     caller: Caller,
     gateway: Client,
@@ -186,5 +187,19 @@ impl Cluster for OnBehalf {
     async fn call(&self, mut request: Request, via: Via) -> Result<Response, Failure> {
         self.caller.account_for(&mut request, false, &self.gateway).await?;
         self.gateway.cluster().call(request, via).await
+    }
+
+    fn names(&self) -> Option<&NameCache> {
+        self.gateway.cluster().names()
+    }
+}
+
+impl Runtime for OnBehalf {
+    async fn pause(&self, time: Duration) {
+        self.gateway.cluster().pause(time).await;
+    }
+
+    fn random(&self) -> u128 {
+        self.gateway.cluster().random()
     }
 }

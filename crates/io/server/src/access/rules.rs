@@ -36,6 +36,8 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     // And each request in a stream with `of_stream_call`.
     ("",                                              "LedgerStream/Exchange",   Read),
     ("GET /v1/accounts/{id}",                         "Ledger/GetAccount",       Read),
+    ("GET /v1/accounts",                              "Ledger/FindAccount",      Read),
+    ("",                                              "Ledger/ListAccounts",     Read),
     ("POST /v1/balances",                             "Ledger/GetBalances",      Read),
     ("GET /v1/accounts/{id}/entries",                 "Ledger/ListEntries",      Read),
     ("GET /v1/accounts/{payer}/transfers/{id}",       "Ledger/GetTransfer",      Read),
@@ -110,6 +112,8 @@ pub fn is_health_check(request: &axum::extract::Request) -> bool {
 pub fn of_stream_call(call: &Call) -> Permission {
     match call {
         Call::GetAccount(_)
+        | Call::FindAccount(_)
+        | Call::ListAccounts(_)
         | Call::GetBalances(_)
         | Call::GetTransfer(_)
         | Call::ListEntries(_)
@@ -119,6 +123,10 @@ pub fn of_stream_call(call: &Call) -> Permission {
         | Call::FindHold(_) => Read,
         Call::CreateTransfer(_)
         | Call::CreateTransfers(_)
+        | Call::FreezeAccount(_)
+        | Call::UnfreezeAccount(_)
+        | Call::SetCreditLimit(_)
+        | Call::SetMetadata(_)
         | Call::OpenAccount(_)
         | Call::PlaceHold(_)
         | Call::CaptureHold(_)
@@ -143,6 +151,7 @@ pub fn of_request(request: &Request) -> Permission {
             DataRequest::Scan { kind: ScanKind::Commits(_), .. } => Read,
             // Users' keys are an application's own data, and it may page through them.
             DataRequest::Scan { span, .. } if is_among_users(span) => Read,
+            DataRequest::Scan { span, kind: ScanKind::Rows(_), .. } if is_among_names(span) => Read,
             DataRequest::Scan { .. } => Audit,
         },
         Request::Range(
@@ -164,6 +173,11 @@ pub fn of_request(request: &Request) -> Permission {
         | Request::Report(_)
         | Request::VerifyFile(_) => Administer,
     }
+}
+
+fn is_among_names(span: &Span) -> bool {
+    let names = Span::of_prefix(tally_ledger::keys::NAME_PREFIX);
+    names.start <= span.start && span.end <= names.end
 }
 
 fn is_among_users(span: &Span) -> bool {

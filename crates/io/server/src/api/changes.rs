@@ -295,6 +295,9 @@ impl From<&Event> for Change {
             Kind::Opening(opened) => Self {
                 currency: Some(opened.currency.to_string()),
                 allow_negative: Some(opened.allow_negative),
+                name: opened.name.as_ref().map(ToString::to_string),
+                credit_limit: Some(opened.credit_limit).filter(|limit| *limit != 0),
+                metadata: metadata(&opened.metadata),
                 ..of_account("account_opened")
             },
             Kind::Amendment(amendment) => {

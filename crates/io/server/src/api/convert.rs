@@ -10,22 +10,10 @@ use tally_types::limits::transaction_weight;
 
 use crate::proto::*;
 
-impl TryFrom<NewAccount> for client::NewAccount {
-    type Error = Invalid;
-
-    fn try_from(account: NewAccount) -> Result<Self, Invalid> {
-        Ok(Self {
-            id: AccountId(account.id),
-            currency: currency(account.currency)?,
-            allow_negative: account.allow_negative.unwrap_or_default(),
-        })
-    }
-}
-
 impl TryFrom<Transfer> for client::Transfer {
     type Error = Invalid;
 
-    /// A reversal needs a look-up, and so `Transfer::resolve`.
+    /// A reversal or a name needs a look-up, and so `Transfer::resolve`.
     fn try_from(transfer: Transfer) -> Result<Self, Invalid> {
         let Transfer { id, legs, metadata, reference, reverses, effective_at } = transfer;
         assert!(reverses.is_none(), "a reversal would be sent as a plain transfer");
@@ -42,11 +30,12 @@ impl TryFrom<Transfer> for client::Transfer {
 }
 
 impl Transfer {
-    /// The client's transfer. If it is a reversal, its original is looked up.
+    /// The client's transfer. Its names are looked up, and its original if it is a reversal.
     pub(crate) async fn resolve(
         mut self,
         client: &client::Client,
     ) -> Result<client::Transfer, client::Error> {
+        super::accounts::resolve(client, &mut self.legs).await?;
         let Some(TransferKey { payer, id }) = self.reverses.take() else {
             return Ok(self.try_into()?);
         };
@@ -69,6 +58,9 @@ impl From<&client::TransferKey> for TransferKey {
 
 pub fn parse_legs(legs: Vec<Leg>) -> Result<Vec<client::Leg>, Invalid> {
     let legs = legs.into_iter().enumerate().map(|(index, leg)| {
+        if leg.name.is_some() {
+            return Err(Invalid::new(format!("legs[{index}].name"), "has not been looked up"));
+        }
         let currency = currency(leg.currency)
             .map_err(|wrong| Invalid::new(format!("legs[{index}].currency"), wrong.problem))?;
         Ok(client::Leg { account: AccountId(leg.account), amount: leg.amount, currency })
@@ -76,7 +68,7 @@ pub fn parse_legs(legs: Vec<Leg>) -> Result<Vec<client::Leg>, Invalid> {
     legs.collect()
 }
 
-fn currency(code: Option<String>) -> Result<Currency, Invalid> {
+pub fn currency(code: Option<String>) -> Result<Currency, Invalid> {
     code.map_or(Ok(Currency::USD), |code| code.parse())
 }
 
@@ -94,6 +86,7 @@ pub fn legs(legs: &[client::Leg]) -> Vec<Leg> {
         account: leg.account.0,
         amount: leg.amount,
         currency: Some(leg.currency.to_string()),
+        name: None,
     });
     legs.collect()
 }
@@ -214,6 +207,8 @@ impl Account {
             allow_negative: account.allow_negative,
             state: account.state.as_str().into(),
             credit_limit: account.credit_limit,
+            name: None,
+            metadata: None,
         }
     }
 }

@@ -7,7 +7,7 @@ use tally_client::{
 };
 
 use super::{
-    Api, DEFAULT_PAGE, Result,
+    Api, DEFAULT_PAGE, Result, accounts,
     convert::{self, parse_legs, when},
 };
 use crate::{access::Caller, proto::*};
@@ -16,16 +16,19 @@ impl Api {
     pub async fn place_hold(&self, hold: Hold) -> Result<HoldReceipt> {
         let place = async {
             let Hold { id, legs, expires_in_ms, metadata, reference } = hold;
-            let transfer =
-                Transfer { id, legs, metadata, reference, ..Transfer::default() }.try_into()?;
+            let transfer = Transfer { id, legs, metadata, reference, ..Transfer::default() };
+            let client = self.client();
+            let transfer = transfer.resolve(&client).await?;
             let hold = client::Hold::new(transfer, Duration::from_millis(expires_in_ms))?;
-            Ok(self.client().hold(&hold).await?)
+            Ok(client.hold(&hold).await?)
         };
         Ok(HoldReceipt::from(&self.metrics.observe("place_hold", place).await?))
     }
 
-    pub async fn capture_hold(&self, request: CaptureHoldRequest) -> Result<Receipt> {
+    pub async fn capture_hold(&self, mut request: CaptureHoldRequest) -> Result<Receipt> {
         let capture = async {
+            let client = self.client();
+            accounts::resolve(&client, &mut request.legs).await?;
             let portion = match (request.amount, request.legs) {
                 (None, legs) if legs.is_empty() => Portion::Whole,
                 (Some(amount), legs) if legs.is_empty() => Portion::Amount(amount),
@@ -35,7 +38,7 @@ impl Api {
             let (payer, id) = (AccountId(request.payer), TransferId::new(&request.id)?);
             let own_id = request.capture_id.as_deref().map(TransferId::new).transpose()?;
             let capture = client::Capture::new(own_id, request.r#final.unwrap_or(true))?;
-            let receipt = self.client().capture_as(payer, &id, capture, &portion).await?;
+            let receipt = client.capture_as(payer, &id, capture, &portion).await?;
             Ok(Receipt::new("captured", receipt))
         };
         self.metrics.observe("capture_hold", capture).await

@@ -6,12 +6,8 @@ use futures::future::try_join_all;
 use tally_client::{AccountId, AtomicBatch, Client, Error, Reference, Timestamp, TransferId};
 use tally_ledger::MAX_BATCH_TRANSFERS;
 
-use super::{Api, DEFAULT_PAGE, Result, batch, convert::when};
-use crate::{
-    access::{Caller, OnBehalf},
-    proto::*,
-    request_context::RequestContext,
-};
+use super::{Api, DEFAULT_PAGE, Result, accounts::open, batch, convert::when};
+use crate::{access::Caller, proto::*, request_context::RequestContext};
 
 /// The most items in one request.
 pub const MAX_BATCH: usize = 1 << 16;
@@ -48,7 +44,11 @@ impl Api {
         let batch = async {
             limit("accounts", accounts.len(), MAX_BATCH)?;
             let client = &caller.acting_through(self.client());
-            let accounts = accounts.map(|account| Ok((account?, 1)));
+            let accounts = accounts.map(|account| {
+                let account = account?;
+                let weight = account.weight();
+                Ok((account, weight))
+            });
             let run = |account, _| async move {
                 self.may_go_on(caller)?;
                 open(client, account).await
@@ -183,17 +183,6 @@ impl Api {
         Ok(RecordedTransfer::new(&transfer, outcome))
     }
 
-    pub async fn get_account(
-        &self,
-        GetAccountRequest { id, at }: GetAccountRequest,
-    ) -> Result<Account> {
-        let read = async {
-            let read = self.client().balance(AccountId(id), when(at, None)?).await?;
-            Account::found(id, read).map_err(|_| Problem::no_account_yet(id, at))
-        };
-        self.metrics.observe("get_account", read).await
-    }
-
     pub async fn get_balances(&self, request: GetBalancesRequest) -> Result<Balances> {
         let read = async {
             limit("accounts", request.accounts.len(), MAX_BATCH)?;
@@ -242,16 +231,4 @@ fn limit(field: &str, items: usize, most: usize) -> Result<()> {
         return Err(Problem::too_large(format!("`{field}` has at most {most} items")));
     }
     Ok(())
-}
-
-async fn open(client: &Client<OnBehalf>, account: NewAccount) -> Result<OpenedAccount> {
-    let id = account.id;
-    let opened = client.open_account(account.try_into()?).await?;
-    let status = if opened.created { "created" } else { "exists" }.into();
-    Ok(OpenedAccount {
-        id,
-        status,
-        timestamp: opened.timestamp.0,
-        state: opened.state.as_str().into(),
-    })
 }

@@ -15,7 +15,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tally_client::{Client, Cluster, Expected, History, Session, Via};
+use tally_client::{Client, Cluster, Expected, History, NameCache, Session, Via};
 use tally_types::{DataRequest, Failure, Overload, Request, Response, wire};
 use tokio::{
     sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
@@ -167,6 +167,10 @@ impl<C: Cluster> Cluster for Metered<C> {
 
     fn expected_history(&self) -> Option<&Expected> {
         self.session().expected_history()
+    }
+
+    fn names(&self) -> Option<&NameCache> {
+        self.session().names()
     }
 
     fn large_reads(&self) -> Option<&Semaphore> {

@@ -1,6 +1,6 @@
 //! The requests of one `LedgerStream` call: starting them, and gathering their answers.
 //!
-//! Strong reads, and transfers that reverse nothing, go to the gateway with a callback, which costs no
+//! Strong reads, and transfers that need no look-up, go to the gateway with a callback, which costs no
 //! task and no future. Every other request is a task that calls the same method of [`Api`] as its unary call does.
 //!
 //! A request stays in the stream's *window* from its start until its answer has been taken for
@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 
 use super::{
     Api, DEFAULT_PAGE, Result,
+    accounts::resolve_cached,
     windows::{Sizes, WindowWeight, Windows},
 };
 use crate::{
@@ -140,8 +141,14 @@ impl Window {
     }
 
     /// Starts a request. Whatever is wrong with it, it gets an answer.
-    pub fn start(&mut self, StreamRequest { tag, call }: StreamRequest, now: Instant) {
+    pub fn start(&mut self, StreamRequest { tag, mut call }: StreamRequest, now: Instant) {
         let ticket = self.ticket(tag, call.as_ref().map_or(1, weight));
+        let needs_no_lookup = match &mut call {
+            Some(Call::CreateTransfer(it)) => {
+                it.reverses.is_none() && resolve_cached(&self.api.gateway, &mut it.legs)
+            }
+            _ => false,
+        };
         match call {
             None => {
                 let problem = Problem::invalid("call", "is missing, or newer than this node");
@@ -150,10 +157,14 @@ impl Window {
             Some(call) if !self.caller.role.may(rules::of_stream_call(&call)) => {
                 ticket.refuse(Denial::Forbidden.into());
             }
-            Some(Call::CreateTransfer(transfer)) if transfer.reverses.is_none() => {
+            Some(Call::CreateTransfer(transfer)) if needs_no_lookup => {
                 self.create_transfer(transfer, ticket, now);
             }
-            Some(Call::GetAccount(GetAccountRequest { id, at: None })) => {
+            Some(Call::GetAccount(GetAccountRequest {
+                id,
+                at: None,
+                details: None | Some(false),
+            })) => {
                 self.get_account(id, ticket, now);
             }
             Some(call) => {
@@ -233,6 +244,16 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
     Ok(match call {
         Call::CreateTransfer(request) => Reply::Receipt(api.create_transfer(request).await?),
         Call::GetAccount(request) => Reply::Account(api.get_account(request).await?),
+        Call::FreezeAccount(request) => Reply::Receipt(api.freeze_account(caller, request).await?),
+        Call::UnfreezeAccount(request) => {
+            Reply::Receipt(api.unfreeze_account(caller, request).await?)
+        }
+        Call::SetCreditLimit(request) => {
+            Reply::Receipt(api.set_credit_limit(caller, request).await?)
+        }
+        Call::SetMetadata(request) => Reply::Receipt(api.set_metadata(caller, request).await?),
+        Call::FindAccount(request) => Reply::Account(api.find_account(request).await?),
+        Call::ListAccounts(request) => Reply::Accounts(api.list_accounts(caller, request).await?),
         Call::GetBalances(request) => Reply::Balances(api.get_balances(request).await?),
         Call::GetTransfer(request) => Reply::Transfer(api.get_transfer(request).await?),
         Call::ListEntries(request) => Reply::Statement(api.list_entries(request).await?),
@@ -260,13 +281,21 @@ fn weight(call: &Call) -> usize {
         Call::CreateTransfers(batch) => {
             batch.transfers.iter().map(Transfer::weight).sum::<usize>().max(1)
         }
-        Call::GetAccount(_) | Call::OpenAccount(_) => 1,
+        Call::GetAccount(request) if !request.details() => 1,
+        Call::OpenAccount(account) => account.weight(),
         Call::GetBalances(request) => request.accounts.len().max(1),
         Call::ListEntries(ListEntriesRequest { limit, .. })
+        | Call::ListAccounts(ListAccountsRequest { limit, .. })
         | Call::ListHolds(ListHoldsRequest { limit, .. }) => {
             (limit.unwrap_or(DEFAULT_PAGE) as usize).clamp(1, MAX_PAGE_WEIGHT)
         }
-        Call::GetTransfer(_)
+        Call::GetAccount(_)
+        | Call::FreezeAccount(_)
+        | Call::UnfreezeAccount(_)
+        | Call::SetCreditLimit(_)
+        | Call::SetMetadata(_)
+        | Call::FindAccount(_)
+        | Call::GetTransfer(_)
         | Call::FindTransfer(_)
         | Call::FindHold(_)
         | Call::CaptureHold(_)

@@ -86,6 +86,11 @@ impl Config {
         self.cache_bytes() / 5 * 3
     }
 
+    /// The share for the names of accounts that the gateway has seen.
+    pub(crate) fn name_bytes(&self) -> usize {
+        self.memory() / if self.is_small() { 128 } else { 32 }
+    }
+
     /// The share for what has been read from the archive.
     pub(crate) fn archive_cache_bytes(&self) -> usize {
         self.memory() / 16

@@ -96,6 +96,20 @@ pub fn text(query: &Option<String>, name: &str) -> Option<String> {
     find(query, name).map(Cow::into_owned)
 }
 
+/// Refuses the `others`, in a query that has the parameter `chosen`.
+pub fn refuse_beside(query: &Option<String>, chosen: &str, others: &[&str]) -> Result<(), Problem> {
+    match others.iter().find(|other| find(query, other).is_some()) {
+        Some(other) => Err(Problem::invalid(other, format!("cannot go with `{chosen}`"))),
+        None => Ok(()),
+    }
+}
+
+/// Whether a query has this parameter, even if it is empty.
+pub fn has(query: &Option<String>, name: &str) -> bool {
+    let mut pairs = form_urlencoded::parse(query.as_deref().unwrap_or_default().as_bytes());
+    pairs.any(|(key, _)| key == name)
+}
+
 /// An empty parameter counts as absent. [`query`](super::query) has refused a repeated one.
 fn find<'a>(query: &'a Option<String>, name: &str) -> Option<Cow<'a, str>> {
     let mut pairs = form_urlencoded::parse(query.as_deref()?.as_bytes());

@@ -259,5 +259,5 @@ async fn get_metadata(
     RawQuery(query): RawQuery,
 ) -> Answer<AccountMetadata> {
     let (id, at) = (number("account", &account)?, moment(&query, "at")?);
-    api.get_metadata(GetAccountRequest { id, at }).await.map(Json)
+    api.get_metadata(GetAccountRequest { id, at, ..Default::default() }).await.map(Json)
 }

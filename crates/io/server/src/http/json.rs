@@ -8,7 +8,7 @@ use serde::{
 };
 use tally_ledger::Invalid;
 
-use crate::proto::Change;
+use crate::proto::{Change, Leg};
 
 /// Reads a JSON object, or names the field that is wrong.
 pub fn parse<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Invalid> {
@@ -73,6 +73,31 @@ pub fn optional_object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     from: D,
 ) -> Result<Option<T>, D::Error> {
     Ok(Option::<Object<T>>::deserialize(from)?.map(|object| object.0))
+}
+
+/// A leg as it is read.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LegFields {
+    #[serde(default, with = "decimal")]
+    account: Option<u64>,
+    #[serde(with = "decimal")]
+    amount: i64,
+    currency: Option<String>,
+    name: Option<String>,
+}
+
+impl TryFrom<LegFields> for Leg {
+    type Error = &'static str;
+
+    fn try_from(fields: LegFields) -> Result<Self, Self::Error> {
+        let LegFields { account, amount, currency, name } = fields;
+        match (account, &name) {
+            (None, None) => Err("missing field `account`"),
+            (Some(_), Some(_)) => Err("must have an `account` or a `name`, and not both"),
+            _ => Ok(Self { account: account.unwrap_or_default(), amount, currency, name }),
+        }
+    }
 }
 
 /// A change leaves out the fields that its kind does not have. But a capture of nothing does have `legs`.

@@ -7,20 +7,21 @@ use axum::{
     extract::{RawQuery, State},
     http::StatusCode,
 };
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
+use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{Payload, Segments, flag, moment, number, parameter, text},
+    extract::{Payload, Segments, flag, has, moment, number, parameter, refuse_beside, text},
     json,
 };
 use crate::{access::Caller, api::Api, body::WholeBody, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
-        .routes(routes!(open_account))
+        .routes(routes!(open_account, find_accounts))
         .routes(routes!(open_accounts))
         .routes(routes!(create_transfer, find_transfer))
         .routes(routes!(create_transfers))
@@ -45,6 +46,51 @@ fn items<T: DeserializeOwned>(
     raw.into_iter().map(|item| Ok(json::parse(item.get().as_bytes())?))
 }
 
+/// Unlike protobuf, JSON can tell an id of zero from none.
+fn identified(account: NewAccount) -> Result<NewAccount, Problem> {
+    if account.id.is_none() && account.name.is_none() {
+        return Err(Problem::invalid("id", "is required, unless there is a `name`"));
+    }
+    Ok(account)
+}
+
+/// One account for a `name`, and otherwise a page.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum FoundAccounts {
+    Named(Account),
+    Page(AccountPage),
+}
+
+/// Reads the account that has a name, or else lists accounts by the start of their names.
+#[utoipa::path(get, path = "/v1/accounts",
+    params(
+        ("name" = Option<String>, Query, description = "The whole name of one account."),
+        ("prefix" = Option<String>, Query, description = "Or the start of a name; by default, any."),
+        ("limit" = Option<u32>, Query, description = "1 to 1,000; 100 by default."),
+        ("cursor" = Option<String>, Query, pattern = "^[0-9a-f]+$", description = "The `next` of the previous page."),
+        ("at" = Option<String>, Query, description = "A timestamp or an RFC 3339 time.")),
+    responses((status = 200, body = FoundAccounts, description = "Done.")))]
+async fn find_accounts(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    RawQuery(query): RawQuery,
+) -> Answer<FoundAccounts> {
+    let at = moment(&query, "at")?;
+    if has(&query, "name") {
+        refuse_beside(&query, "name", &["prefix", "limit", "cursor"])?;
+        let request = FindAccountRequest { name: text(&query, "name").unwrap_or_default(), at };
+        return Ok(Json(FoundAccounts::Named(api.find_account(request).await?)));
+    }
+    let request = ListAccountsRequest {
+        prefix: text(&query, "prefix").unwrap_or_default(),
+        limit: parameter(&query, "limit")?,
+        cursor: text(&query, "cursor"),
+        at,
+    };
+    Ok(Json(FoundAccounts::Page(api.list_accounts(&caller, request).await?)))
+}
+
 /// Opens an account. Repeating the request unchanged is not an error.
 #[utoipa::path(post, path = "/v1/accounts", request_body = NewAccount,
     responses((status = 200, body = OpenedAccount, description = "Done.")))]
@@ -53,7 +99,7 @@ async fn open_account(
     caller: Caller,
     Payload(account): Payload<NewAccount>,
 ) -> Answer<OpenedAccount> {
-    api.open_account(&caller, account).await.map(Json)
+    api.open_account(&caller, identified(account)?).await.map(Json)
 }
 
 /// Opens many accounts, each independently.
@@ -72,7 +118,7 @@ async fn open_accounts(
     }
 
     let Batch { accounts } = json::parse(&body.bytes)?;
-    api.open_each(&caller, items(accounts)).await.map(Json)
+    api.open_each(&caller, items(accounts).map(|account| identified(account?))).await.map(Json)
 }
 
 /// Commits or declines a transfer, once however often it is sent.
@@ -131,14 +177,19 @@ async fn find_transfer(
 
 /// Reads an account, now or at a past timestamp.
 #[utoipa::path(get, path = "/v1/accounts/{id}",
-    params(("id" = String, Path), ("at" = Option<String>, Query, description = "A timestamp or an RFC 3339 time.")),
+    params(("id" = String, Path), ("at" = Option<String>, Query, description = "A timestamp or an RFC 3339 time."),
+        ("details" = Option<bool>, Query, description = "Whether it is to have its `name` and `metadata`.")),
     responses((status = 200, body = Account, description = "Done.")))]
 async fn get_account(
     State(api): State<Arc<Api>>,
     Segments(id): Segments<String>,
     RawQuery(query): RawQuery,
 ) -> Answer<Account> {
-    let request = GetAccountRequest { id: number("id", &id)?, at: moment(&query, "at")? };
+    let request = GetAccountRequest {
+        id: number("id", &id)?,
+        at: moment(&query, "at")?,
+        details: flag(&query, "details")?,
+    };
     api.get_account(request).await.map(Json)
 }
 

@@ -14,6 +14,7 @@ const PROBLEMS: &str =
     "400, 401, 403, 404, 409, 410, 413, 429, 503 or 504. Only after 504 may it take effect.";
 const DIGITS: &str = "^[0-9]{1,20}$";
 const MOMENTS: [&str; 4] = ["at", "after", "through", "cursor"];
+const TEXTS: [&str; 4] = ["name", "prefix", "reference", "tag"];
 const TOKEN: &str = "token";
 
 /// Adds the problems, the form of parameters and, on a secure node, which operations need a token.
@@ -41,13 +42,15 @@ pub fn complete(mut document: OpenApi, is_secure: bool) -> OpenApi {
     document
 }
 
-/// Every parameter is a number or a moment, but for the id of a transfer or a hold.
+/// A parameter with no pattern of its own is a number or a moment, unless it is users' text.
 fn mark_numbers(path: &str, operation: &mut Operation) {
     for parameter in operation.parameters.iter_mut().flatten() {
         let RefOr::T(parameter) = parameter else { continue };
         let is_account = path.starts_with(&format!("/v1/accounts/{{{}}}", parameter.name));
         if let Some(RefOr::T(Schema::Object(schema))) = &mut parameter.schema
             && schema.format.is_none()
+            && schema.pattern.is_none()
+            && !TEXTS.contains(&parameter.name.as_str())
             && (is_account || parameter.parameter_in == ParameterIn::Query)
         {
             let is_moment = MOMENTS.contains(&parameter.name.as_str());

@@ -57,6 +57,11 @@ impl Site for Shortcut {
         };
         // Its head is in the connection's buffer, which can be used again only once it is dropped.
         drop(request);
-        self.0.api.get_account(GetAccountRequest { id, at: None }).await.map(Json).into_response()
+        self.0
+            .api
+            .get_account(GetAccountRequest { id, ..Default::default() })
+            .await
+            .map(Json)
+            .into_response()
     }
 }

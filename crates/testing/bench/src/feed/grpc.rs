@@ -95,7 +95,7 @@ fn translate(change: proto::Change) -> anyhow::Result<(u64, Change)> {
         "account_opened" => {
             let currency = change.currency.unwrap_or_default().parse()?;
             let allow_negative = change.allow_negative.context("an opening lacks its terms")?;
-            let kind = Kind::Opening(NewAccount { id: account, currency, allow_negative });
+            let kind = Kind::Opening(NewAccount { id: account, currency, allow_negative }.into());
             return Ok(record::change(&Event { timestamp, kind }));
         }
         "account_frozen" => client::Change::Freeze,
@@ -126,7 +126,7 @@ mod tests {
 
     #[test]
     fn a_capture_is_read_even_if_it_takes_nothing_from_its_payer() {
-        let leg = |account, amount| proto::Leg { account, amount, currency: None };
+        let leg = |account, amount| proto::Leg { account, amount, ..Default::default() };
         for sent in [vec![], vec![leg(2, -5), leg(3, 5)]] {
             let change = proto::Change {
                 kind: "transfer".into(),

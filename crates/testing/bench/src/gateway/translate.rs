@@ -13,6 +13,7 @@ const NOT_FOUND: &str = "not_found";
 
 pub fn create_transfer(transfer: &Transfer) -> Call {
     let leg = |leg: &Leg| proto::Leg {
+        name: None,
         account: leg.account.0,
         amount: leg.amount,
         currency: (leg.currency != tally_client::Currency::USD).then(|| leg.currency.to_string()),
@@ -31,7 +32,12 @@ pub fn receipt(transfer: &Transfer, reply: Reply) -> Result<Receipt, Error> {
 pub fn open_account(account: NewAccount) -> Call {
     let (currency, allow_negative) =
         (Some(account.currency.to_string()), Some(account.allow_negative));
-    Call::OpenAccount(proto::NewAccount { id: account.id.0, currency, allow_negative })
+    Call::OpenAccount(proto::NewAccount {
+        id: Some(account.id.0),
+        currency,
+        allow_negative,
+        ..Default::default()
+    })
 }
 
 pub fn opened(account: NewAccount, reply: Reply) -> Result<Opened, Error> {
@@ -71,7 +77,7 @@ pub fn read(ids: &[AccountId], when: When, is_known: impl Fn(AccountId) -> bool)
     };
     match *ids {
         [id] if when == When::Now && is_known(id) => {
-            Call::GetAccount(proto::GetAccountRequest { id: id.0, at })
+            Call::GetAccount(proto::GetAccountRequest { id: id.0, at, details: None })
         }
         _ => {
             let accounts = ids.iter().map(|id| id.0).collect();

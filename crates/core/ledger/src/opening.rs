@@ -1,0 +1,264 @@
+//! Opening an account together with its name, its credit limit and its metadata.
+//!
+//! A [`NewAccount`] is one lone write. Anything more takes several rows, and so a transaction, in which
+//! neither the account's row nor the name's may exist yet. Those two conditions are what makes it
+//! idempotent, and not its id, which is a nonce. A client whose opening is refused reads what is there,
+//! and [compares](AccountSpec::check_repeats) that with what it wanted.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    Action, DataRequest, Expect, Head, Op, Outcome, Request, Response, Timestamp, Transaction,
+    Value, wire,
+};
+
+use crate::{
+    Account, AccountId, AccountName, Currency, Difference, Error, Invalid, NameEntry, NewAccount,
+    State, TransferId,
+    actions::Operation,
+    check_metadata,
+    keys::{self, Step},
+    memo::{self, Special},
+    metadata, row_value,
+};
+
+/// The ids that are picked for accounts which have only a name. They lie far above any counter, and
+/// are exact as JavaScript's numbers.
+pub const PICKED_IDS: RangeInclusive<AccountId> = AccountId(1 << 52)..=AccountId((1 << 53) - 1);
+
+/// All that an account can be opened with. It needs an id or a name, and may have both.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AccountSpec {
+    /// If there is none, a free one is picked.
+    pub id: Option<AccountId>,
+    /// Unique, and for good.
+    pub name: Option<AccountName>,
+    /// Its currency, for good.
+    pub currency: Currency,
+    /// Whether its balance may fall below zero without limit.
+    pub allow_negative: bool,
+    /// Its first credit limit, which is zero by default. If a retry gives one, it must be the same.
+    pub credit_limit: Option<i64>,
+    /// Its first metadata. A retry with other metadata changes nothing.
+    pub metadata: String,
+}
+
+impl AccountSpec {
+    /// An account with this name, in the default currency, that cannot be overdrawn.
+    pub fn named(name: AccountName) -> Self {
+        Self { name: Some(name), ..Self::default() }
+    }
+
+    /// Checks the rules.
+    pub fn check(&self) -> Result<(), Invalid> {
+        if self.id.is_none() && self.name.is_none() {
+            return Err(Invalid::new("id", "is required, unless there is a `name`"));
+        }
+        check_terms(self.allow_negative, self.credit_limit.unwrap_or(0), &self.metadata)?;
+        metadata::check(&self.metadata)
+    }
+
+    /// The opening of such an account under `id`, with its name in this [namespace](keys::name).
+    pub fn opening(&self, id: AccountId, namespace: Option<AccountId>) -> Opening {
+        Opening {
+            id,
+            currency: self.currency,
+            allow_negative: self.allow_negative,
+            name: self.name.clone(),
+            namespace,
+            credit_limit: self.credit_limit.unwrap_or(0),
+            metadata: self.metadata.clone(),
+        }
+    }
+
+    /// The same as a lone write, if that can say it all.
+    pub fn as_plain(&self) -> Option<NewAccount> {
+        let Self { id, currency, allow_negative, .. } = *self;
+        let is_plain =
+            self.name.is_none() && self.credit_limit.is_none() && self.metadata.is_empty();
+        is_plain.then_some(NewAccount { id: id?, currency, allow_negative })
+    }
+
+    /// Checks that it asks for the `account` that has its name or its id.
+    pub fn check_repeats(&self, account: &Account, terms: &OpeningTerms) -> Result<(), Error> {
+        let difference = if self.id.is_some_and(|id| id != account.id) {
+            Difference::NameTaken(account.id)
+        } else if self.name != terms.name {
+            Difference::Name
+        } else if self.currency != account.currency {
+            Difference::Currency
+        } else if self.allow_negative != account.allow_negative {
+            Difference::AllowNegative
+        } else if self.credit_limit.is_some_and(|limit| limit != terms.credit_limit) {
+            Difference::CreditLimit
+        } else {
+            return Ok(());
+        };
+        Err(Error::IdConflict(difference))
+    }
+}
+
+fn check_terms(allow_negative: bool, credit_limit: i64, metadata: &str) -> Result<(), Invalid> {
+    if credit_limit < 0 {
+        return Err(Invalid::new("credit_limit", "must not be negative"));
+    }
+    if credit_limit > 0 && allow_negative {
+        return Err(Invalid::new("credit_limit", "cannot go with `allow_negative`"));
+    }
+    check_metadata(metadata)
+}
+
+/// What an account was opened with, and its own row does not keep. This never changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpeningTerms {
+    /// Its name.
+    pub name: Option<AccountName>,
+    /// Its first credit limit.
+    pub credit_limit: i64,
+}
+
+impl OpeningTerms {
+    /// Reads the row at [`keys::terms`]. An account that has the default terms has no such row.
+    pub fn from_head(head: &Head) -> Result<Self, Error> {
+        let Some(row) = &head.row else { return Ok(Self::default()) };
+        wire::decode(&row.value).or(Err(Error::Unintelligible))
+    }
+}
+
+/// The opening of one account, whose id has been settled.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Opening {
+    /// Its id.
+    pub id: AccountId,
+    /// Its currency.
+    pub currency: Currency,
+    /// Whether its balance may fall below zero without limit.
+    pub allow_negative: bool,
+    /// Its name.
+    pub name: Option<AccountName>,
+    /// The [namespace](keys::name) of its name.
+    pub namespace: Option<AccountId>,
+    /// Its first credit limit.
+    pub credit_limit: i64,
+    /// Its first metadata; empty if it has none.
+    pub metadata: String,
+}
+
+/// The memo of an opening. The account is in the record's key.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct OpeningMemo {
+    currency: String,
+    allow_negative: bool,
+    terms: OpeningTerms,
+    namespace: Option<AccountId>,
+    metadata: String,
+}
+
+impl From<NewAccount> for Opening {
+    fn from(NewAccount { id, currency, allow_negative }: NewAccount) -> Self {
+        AccountSpec { currency, allow_negative, ..AccountSpec::default() }.opening(id, None)
+    }
+}
+
+impl Opening {
+    pub(crate) fn from_memo(id: AccountId, memo: OpeningMemo) -> Result<Self, Invalid> {
+        let OpeningMemo { currency, allow_negative, terms, namespace, metadata } = memo;
+        let OpeningTerms { name, credit_limit } = terms;
+        check_terms(allow_negative, credit_limit, &metadata)?;
+        let currency = currency.parse()?;
+        Ok(Self { id, currency, allow_negative, name, namespace, credit_limit, metadata })
+    }
+
+    /// The opening that a transaction or a record with this id and memo stands for, if any.
+    #[inline]
+    pub fn of(key: &[u8], memo: &[u8]) -> Option<Self> {
+        if !memo::is_special(memo) {
+            return None;
+        }
+        let (account, _, Some(Step::Open)) = keys::parse_record(key)? else { return None };
+        let Special::Opening(memo) = Special::decode(memo)? else { return None };
+        Self::from_memo(account, memo).ok()
+    }
+
+    /// What the action log keeps of it. That is nothing, unless it lets the account go below zero.
+    pub(crate) fn operation(&self) -> Option<Operation> {
+        let credit_limit = (!self.allow_negative).then_some(self.credit_limit);
+        (credit_limit != Some(0)).then_some(Operation::Open { account: self.id, credit_limit })
+    }
+
+    /// The transaction that it stands for.
+    pub(crate) fn transaction(&self, nonce: &TransferId) -> Transaction {
+        let create = |key, value, minimum| Op {
+            key,
+            expect: Expect::Absent,
+            action: Action::Put { value, minimum },
+        };
+        let minimum = if self.allow_negative { i64::MIN } else { -self.credit_limit };
+        let terms = OpeningTerms { name: self.name.clone(), credit_limit: self.credit_limit };
+        let mut ops =
+            vec![create(keys::account(self.id), row_value(self.currency, State::Open), minimum)];
+        if let Some(name) = &self.name {
+            let key = keys::name(name.as_str(), self.namespace);
+            ops.push(create(key, NameEntry::value_of(self.id), 0));
+        }
+        if terms != OpeningTerms::default() {
+            ops.push(create(keys::terms(self.id), Value::new(&wire::encode(&terms)), 0));
+        }
+        if !self.metadata.is_empty() {
+            ops.push(create(keys::metadata(self.id), Value::new(self.metadata.as_bytes()), 0));
+        }
+        let memo = Special::Opening(OpeningMemo {
+            currency: self.currency.to_string(),
+            allow_negative: self.allow_negative,
+            terms,
+            namespace: self.namespace,
+            metadata: self.metadata.clone(),
+        });
+        let id = keys::step(self.id, nonce, Step::Open);
+        Transaction { id, memo: memo.encode(), ops, scanned: None }
+    }
+
+    /// The request that makes it. The `nonce` is a number that nobody else will draw.
+    pub fn request(&self, nonce: u64) -> Request {
+        let nonce = TransferId::new(&format!("{nonce:016x}")).expect("it has 16 bytes");
+        DataRequest::Commit(self.transaction(&nonce).into()).into()
+    }
+
+    /// Reads the answer to [`Self::request`]: `None` if the id or the name was taken.
+    pub fn created_at(response: Response) -> Result<Option<Timestamp>, Error> {
+        let Response::Record(Some(record)) = response else { return Err(Error::Unintelligible) };
+        Ok((record.outcome == Outcome::Committed).then_some(record.timestamp))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::newly_stored::<OpeningTerms>("opening-terms");
+    }
+
+    #[test]
+    fn a_client_cannot_change_or_leave_out_any_row_of_an_opening() {
+        let named = AccountSpec::named("alice".parse().unwrap());
+        let spec = AccountSpec { credit_limit: Some(5), metadata: "{}".into(), ..named };
+        let honest = spec.opening(AccountId(7), None).transaction(&TransferId::new("n").unwrap());
+        let commit = |it: &Transaction| DataRequest::Commit(it.clone().into()).into();
+        assert_eq!(crate::admit(&commit(&honest)), Ok(()));
+        assert!(Operation::of(&commit(&honest)).unwrap().grants_credit());
+
+        for place in 0..honest.ops.len() {
+            let (mut shorter, mut blind) = (honest.clone(), honest.clone());
+            shorter.ops.remove(place);
+            blind.ops[place].expect = Expect::Anything;
+            assert!(crate::admit(&commit(&shorter)).is_err());
+            assert!(crate::admit(&commit(&blind)).is_err());
+        }
+        // Under a transfer's id it would be left out of the action log.
+        let id = keys::transfer(AccountId(7), &TransferId::new("n").unwrap());
+        assert!(crate::admit(&commit(&Transaction { id, ..honest })).is_err());
+    }
+}

@@ -1,0 +1,207 @@
+//! Finding accounts by their names.
+
+use std::ops::RangeInclusive;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::{Weighter, sync::Cache};
+use tally_ledger::{
+    Account, AccountId, AccountName, AsOf, Error, MAX_PAGE, NameEntry, OpeningTerms, keys,
+    metadata_from_response,
+};
+use tally_types::{DataRequest, Head, Key, Response, ScanKind, Scanned, Span, Timestamp, When};
+
+use crate::{Client, Cluster, Via, cluster::WINDOW, statements::check_limit};
+
+/// About what a name takes in a [`NameCache`], besides its text.
+const BYTES_PER_NAME: u64 = 80;
+
+/// The names that a pool of clients has lately seen.
+///
+/// Nothing invalidates an entry. A name never changes, and one that was not found is not kept. A restore
+/// or a recovery could take a name back, but it makes another cluster, which a pool refuses to talk to.
+#[derive(Debug)]
+pub struct NameCache(Cache<Key, AccountId, BySize>);
+
+#[derive(Clone, Debug)]
+struct BySize;
+
+impl Weighter<Key, AccountId> for BySize {
+    fn weight(&self, key: &Key, _: &AccountId) -> u64 {
+        BYTES_PER_NAME + key.len() as u64
+    }
+}
+
+impl NameCache {
+    /// An empty cache, which grows to about `max_bytes`.
+    pub fn new(max_bytes: usize) -> Self {
+        let names = max_bytes / BYTES_PER_NAME as usize;
+        Self(Cache::with_weighter(names, max_bytes as u64, BySize))
+    }
+}
+
+/// One page of the accounts whose names have some prefix.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AccountPage {
+    /// In order of name.
+    pub accounts: Vec<(AccountName, Account)>,
+    /// The cursor of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+impl<C: Cluster> Client<C> {
+    /// The account that has this name. Only the first call for a name asks the cluster.
+    pub async fn account_named(&self, name: &AccountName) -> Result<Option<AccountId>, Error> {
+        if let Some(account) = self.cached_account(name.as_str()) {
+            return Ok(Some(account));
+        }
+        let key = keys::name(name.as_str(), self.namespace());
+        let found = NameEntry::account_in(&self.head(key.clone(), When::Now).await?)?;
+        if let Some((cache, account)) = self.cluster.names().zip(found) {
+            cache.0.insert(key, account);
+        }
+        Ok(found)
+    }
+
+    /// The same for many names, in order.
+    pub async fn accounts_named(
+        &self,
+        names: &[AccountName],
+    ) -> Result<Vec<Option<AccountId>>, Error> {
+        let lookups = stream::iter(0..names.len()).map(|i| self.account_named(&names[i]));
+        lookups.buffered(WINDOW).try_collect().await
+    }
+
+    /// The account that has this name, if that is known without asking.
+    pub fn cached_account(&self, name: &str) -> Option<AccountId> {
+        // Such text is no name, and its key could be that of a name in another namespace.
+        if name.contains('\0') {
+            return None;
+        }
+        self.cluster.names()?.0.get(&keys::name(name, self.namespace()))
+    }
+
+    /// The name of an account that is known to exist.
+    pub async fn name_of(&self, account: AccountId) -> Result<Option<AccountName>, Error> {
+        Ok(self.opening_terms(account, When::Now).await?.name)
+    }
+
+    pub(crate) async fn opening_terms(
+        &self,
+        account: AccountId,
+        when: When,
+    ) -> Result<OpeningTerms, Error> {
+        let head = self.head(keys::terms(account), when).await;
+        OpeningTerms::from_head(&head.map_err(Error::at_picked_timestamp)?)
+    }
+
+    /// Lists up to `limit` of the accounts whose names start with `prefix`, from the `cursor` that an earlier
+    /// page gave. The page is one snapshot: at `chosen`, or after every commit acknowledged so far.
+    pub async fn accounts_by_prefix(
+        &self,
+        prefix: &str,
+        chosen: Option<Timestamp>,
+        limit: u32,
+        cursor: Option<&str>,
+    ) -> Result<AsOf<AccountPage>, Error> {
+        check_limit(limit)?;
+        let span = NameEntry::span(prefix, cursor)?;
+        let start = span.start.clone();
+        let at = match chosen {
+            Some(at) => at,
+            None => self.clock_at(start.clone()).await?.latest,
+        };
+        let page = async {
+            let mut entries = self.name_entries(span, at, limit + 1).await?;
+            let next = entries.get(limit as usize).map(NameEntry::cursor);
+            entries.truncate(limit as usize);
+            Ok::<_, Error>(AccountPage { accounts: self.accounts_of(entries, at).await?, next })
+        };
+        let value = page.await.map_err(|error| error.at_timestamp(chosen.is_some()))?;
+        if chosen.is_some() {
+            self.check_moment_near(start, "at", at).await?;
+        }
+        Ok(AsOf { timestamp: at, value })
+    }
+
+    /// The first `limit` entries that a span of the index of names had at `at`.
+    pub async fn name_entries(
+        &self,
+        span: Span,
+        at: Timestamp,
+        limit: u32,
+    ) -> Result<Vec<NameEntry>, Error> {
+        NameEntry::from_rows(&self.rows(span, at, limit as usize).await?)
+    }
+
+    /// Reads the accounts of entries that the index had at `at`.
+    pub async fn accounts_of(
+        &self,
+        entries: Vec<NameEntry>,
+        at: Timestamp,
+    ) -> Result<Vec<(AccountName, Account)>, Error> {
+        if entries.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ids: Vec<_> = entries.iter().map(|entry| entry.account).collect();
+        let found = entries.into_iter().zip(self.balances(&ids, When::At(at)).await?.value);
+        found.map(|(entry, it)| Ok((entry.name, it.ok_or(Error::Unintelligible)?))).collect()
+    }
+
+    /// The names that these accounts had at `at`, in order of account.
+    pub async fn names_among(
+        &self,
+        ids: RangeInclusive<AccountId>,
+        at: Timestamp,
+    ) -> Result<Vec<(AccountId, AccountName)>, Error> {
+        let mut names = Vec::new();
+        for (key, head) in self.rows(keys::rows_of(keys::terms, ids), at, usize::MAX).await? {
+            let account = keys::parse_terms(&key).ok_or(Error::Unintelligible)?;
+            names.extend(OpeningTerms::from_head(&head)?.name.map(|name| (account, name)));
+        }
+        Ok(names)
+    }
+
+    /// The same for their metadata.
+    pub async fn metadata_among(
+        &self,
+        ids: RangeInclusive<AccountId>,
+        at: Timestamp,
+    ) -> Result<Vec<(AccountId, String)>, Error> {
+        let rows = self.rows(keys::rows_of(keys::metadata, ids), at, usize::MAX).await?;
+        let read = |(key, head): (Key, Head)| {
+            let account = keys::parse_metadata(&key).ok_or(Error::Unintelligible)?;
+            Ok((account, metadata_from_response(Response::Row { at, head })?.value))
+        };
+        rows.into_iter().map(read).collect()
+    }
+
+    pub(crate) fn namespace(&self) -> Option<AccountId> {
+        None
+    }
+
+    async fn head(&self, key: Key, when: When) -> Result<Head, Error> {
+        match self.call(DataRequest::Read { key, when }).await? {
+            Response::Row { head, .. } => Ok(head),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
+    /// The first `limit` rows that a span had at `at`.
+    pub(crate) async fn rows(
+        &self,
+        span: Span,
+        at: Timestamp,
+        limit: usize,
+    ) -> Result<Vec<(Key, Head)>, Error> {
+        let (mut all, mut rest) = (Vec::new(), Some(span).filter(|it| it.start < it.end));
+        while let Some(span) = rest.take().filter(|_| all.len() < limit) {
+            let kind = ScanKind::Rows((limit - all.len()).min(MAX_PAGE as usize) as u32);
+            let (Scanned::Rows(rows), more) = self.scan(span, at, kind, Via::Route).await? else {
+                return Err(Error::Unintelligible);
+            };
+            all.extend(rows);
+            rest = more;
+        }
+        Ok(all)
+    }
+}

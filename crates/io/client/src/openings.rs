@@ -1,0 +1,89 @@
+//! Opening accounts.
+
+use futures::{StreamExt, stream};
+use tally_ledger::{
+    AccountId, AccountSpec, Difference, Error, NewAccount, Opened, Opening, PICKED_IDS, State,
+};
+use tally_types::{When, testhooks::reached};
+
+use crate::{Client, Cluster, Runtime, cluster::WINDOW};
+
+/// How many ids an opening tries, if others keep taking the ones that it picks.
+const MAX_TRIES: usize = 16;
+
+impl<C: Cluster> Client<C> {
+    /// Opens an account, unless it is open already with the same settings, and no name.
+    pub async fn open_account(&self, account: NewAccount) -> Result<Opened, Error> {
+        let opened = account.opened(self.call(account.request()).await?)?;
+        self.refuse_if_named(account.id, opened).await
+    }
+
+    /// Opens many accounts, each independently. The results are in the same order.
+    pub async fn open_accounts(&self, accounts: &[NewAccount]) -> Vec<Result<Opened, Error>> {
+        let openings = stream::iter(0..accounts.len()).map(|i| self.open_account(accounts[i]));
+        openings.buffered(WINDOW).collect().await
+    }
+
+    /// An id may have been picked for somebody's name. Whoever asks for that id alone must not take the
+    /// account for their own.
+    pub(crate) async fn refuse_if_named(
+        &self,
+        id: AccountId,
+        opened: Opened,
+    ) -> Result<Opened, Error> {
+        if opened.created {
+            return Ok(opened);
+        }
+        match self.opening_terms(id, When::At(opened.timestamp)).await {
+            Ok(terms) if terms.name.is_some() => Err(Error::IdConflict(Difference::Name)),
+            Ok(_) => Ok(opened),
+            // The request's own first copy may have opened the account.
+            Err(_) => Err(Error::OutcomeUnknown),
+        }
+    }
+}
+
+impl<C: Runtime> Client<C> {
+    /// Opens an account with its name, credit limit and metadata, all at one timestamp, and returns its id.
+    /// Idempotent: if the name or the id is that of just such an account, nothing changes.
+    pub async fn open(&self, spec: &AccountSpec) -> Result<(AccountId, Opened), Error> {
+        if let Some(plain) = spec.as_plain() {
+            return Ok((plain.id, self.open_account(plain).await?));
+        }
+        spec.check()?;
+        for _ in 0..MAX_TRIES {
+            if let Some(existing) = self.existing(spec).await? {
+                return Ok(existing);
+            }
+            let id = match spec.id {
+                Some(id) => id,
+                None => self.pick_id().await?,
+            };
+            let request = spec.opening(id, self.namespace()).request(self.cluster.random() as u64);
+            if let Some(timestamp) = Opening::created_at(self.call(request).await?)? {
+                return Ok((id, Opened { timestamp, created: true, state: State::Open }));
+            }
+            reached("an opening lost a race");
+        }
+        Err(Error::Overloaded)
+    }
+
+    /// The account that has the name or the id of `spec`. It is a conflict if that is not what `spec` asks for.
+    async fn existing(&self, spec: &AccountSpec) -> Result<Option<(AccountId, Opened)>, Error> {
+        let named = match &spec.name {
+            Some(name) => self.account_named(name).await?,
+            None => None,
+        };
+        let Some(id) = named.or(spec.id) else { return Ok(None) };
+        let read = self.read_account(id, When::Now).await?;
+        let Some(account) = read.value else { return Ok(None) };
+        spec.check_repeats(&account, &self.opening_terms(id, When::At(read.timestamp)).await?)?;
+        Ok(Some((id, Opened { timestamp: read.timestamp, created: false, state: account.state })))
+    }
+
+    /// An id that is likely to be free. Random ids spread new accounts over the ranges, and need no counter.
+    async fn pick_id(&self) -> Result<AccountId, Error> {
+        let (first, last) = (PICKED_IDS.start().0, PICKED_IDS.end().0);
+        Ok(AccountId(first + (self.cluster.random() % (u128::from(last - first) + 1)) as u64))
+    }
+}

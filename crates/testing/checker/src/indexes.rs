@@ -1,0 +1,185 @@
+//! The model of accounts' names.
+//!
+//! An index must agree with the commits. The replay shows that the change feed has exactly those, so this
+//! stage takes what the feed said for the truth, and holds every answer of an index to that. A history with
+//! such answers must therefore end with a read of the whole feed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, Opened, Report, Terms, Violation};
+
+/// The first and the last account that a caller is confined to, if any.
+pub type Scope = Option<(u64, u64)>;
+
+/// A name, and the first account of the tenant whose name it is.
+type ScopedName = (String, Option<u64>);
+
+/// A request that uses an index, and its answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum IndexOp {
+    /// The feed told of the opening of an account with a name.
+    FedName { name: String, namespace: Option<u64>, account: u64, terms: Terms, at: u64 },
+    /// Opening an account with a name, and perhaps an id.
+    Open {
+        scope: Scope,
+        name: String,
+        id: Option<u64>,
+        terms: Terms,
+        answer: Result<(u64, Opened), Failure>,
+    },
+    /// Asking which account has a name.
+    Resolve { scope: Scope, name: String, account: Option<u64> },
+    /// Listing the names with a prefix as of `at`, over one page or more. `complete` says that the last
+    /// page claimed to be the last.
+    List { scope: Scope, prefix: String, at: u64, names: Vec<(String, u64)>, complete: bool },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Named {
+    account: u64,
+    terms: Terms,
+    at: u64,
+}
+
+#[derive(Default)]
+struct Model {
+    names: BTreeMap<ScopedName, Named>,
+    /// When a client first knew that each account had its name.
+    known: BTreeMap<u64, u64>,
+}
+
+/// Checks operations, each of which comes with its start and its end.
+pub(crate) fn check(ops: &[(u64, u64, IndexOp)], report: &mut Report) {
+    let mut model = Model::default();
+    ops.iter().for_each(|(_, end, op)| model.learn(*end, op));
+    for (start, _, op) in ops {
+        report.counts.facts += 1;
+        if !model.allows(*start, op) {
+            report.add(Violation::WrongIndex(Box::new(op.clone())));
+        }
+    }
+}
+
+fn sees(scope: Scope, account: u64) -> bool {
+    scope.is_none_or(|(first, last)| (first..=last).contains(&account))
+}
+
+impl Model {
+    fn learn(&mut self, end: u64, op: &IndexOp) {
+        if let IndexOp::FedName { ref name, namespace, account, terms, at } = *op {
+            self.names.entry((name.clone(), namespace)).or_insert(Named { account, terms, at });
+        }
+        if let IndexOp::FedName { account, .. }
+        | IndexOp::Open { answer: Ok((account, _)), .. }
+        | IndexOp::Resolve { account: Some(account), .. } = *op
+        {
+            self.known.entry(account).and_modify(|known| *known = end.min(*known)).or_insert(end);
+        }
+    }
+
+    /// What a name may mean to a caller: its own, or else one that an unconfined caller gave to its account.
+    fn meanings(&self, scope: Scope, name: &str) -> impl Iterator<Item = &Named> {
+        let namespaces = [scope.map(|(first, _)| first), None].into_iter();
+        let found = namespaces.filter_map(move |it| self.names.get(&(name.into(), it)));
+        found.filter(move |it| sees(scope, it.account))
+    }
+
+    fn allows(&self, start: u64, op: &IndexOp) -> bool {
+        let was_known = |it: &Named| self.known[&it.account] < start;
+        match *op {
+            IndexOp::FedName { ref name, namespace, account, terms, at } => {
+                self.names[&(name.clone(), namespace)] == Named { account, terms, at }
+            }
+            IndexOp::Open { scope, ref name, id, terms, answer } => {
+                let meanings = || self.meanings(scope, name);
+                let fits = |it: &Named| it.terms == terms && id.is_none_or(|id| id == it.account);
+                match answer {
+                    Ok((account, Opened::Created(at))) => {
+                        meanings().any(|it| fits(it) && (it.account, it.at) == (account, at))
+                            && !meanings().any(was_known)
+                    }
+                    Ok((account, Opened::Existed(at))) => {
+                        meanings().any(|it| fits(it) && it.account == account && it.at <= at)
+                    }
+                    Err(Failure::Conflict) => {
+                        let mut others = self.names.iter().filter(|((other, _), _)| other != name);
+                        meanings().any(|it| !fits(it))
+                            || others.any(|(_, it)| Some(it.account) == id)
+                            || self.names.values().any(|it| Some(it.account) == id && !fits(it))
+                    }
+                    Err(_) => true,
+                }
+            }
+            IndexOp::Resolve { scope, ref name, account: Some(account) } => {
+                self.meanings(scope, name).any(|it| it.account == account)
+            }
+            IndexOp::Resolve { scope, ref name, account: None } => {
+                !self.meanings(scope, name).any(was_known)
+            }
+            IndexOp::List { scope, ref prefix, at, ref names, complete } => {
+                let listed = self.names.iter().filter(|((name, _), it)| {
+                    name.starts_with(prefix) && it.at <= at && sees(scope, it.account)
+                });
+                let all: Vec<_> =
+                    listed.map(|((name, _), it)| (name.clone(), it.account)).collect();
+                all.starts_with(names) && complete == (all.len() == names.len())
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fed(name: &str, account: u64, at: u64) -> IndexOp {
+        IndexOp::FedName {
+            name: name.into(),
+            namespace: None,
+            account,
+            terms: Terms::default(),
+            at,
+        }
+    }
+
+    /// Whether `op` may start at 50, where accounts 1 and 2 got their names at 10 and 20.
+    fn passes(op: IndexOp) -> bool {
+        let mut report = Report::default();
+        check(&[(0, 30, fed("a", 1, 10)), (0, 60, fed("ab", 2, 20)), (50, 55, op)], &mut report);
+        report.passed()
+    }
+
+    #[test]
+    fn a_name_has_one_account_and_is_found_once_it_is_known() {
+        let resolve =
+            |name: &str, account| IndexOp::Resolve { scope: None, name: name.into(), account };
+        assert!(passes(resolve("a", Some(1))) && passes(resolve("ab", None)));
+        assert!(!passes(resolve("a", None)) && !passes(resolve("a", Some(2))));
+        assert!(!passes(fed("a", 3, 40)));
+    }
+
+    #[test]
+    fn a_list_has_exactly_the_names_of_its_moment_and_its_scope() {
+        let list = |scope, at, names: &[(&str, u64)], complete| {
+            let names = names.iter().map(|(name, account)| (name.to_string(), *account)).collect();
+            passes(IndexOp::List { scope, prefix: "a".into(), at, names, complete })
+        };
+        assert!(list(None, 19, &[("a", 1)], true) && list(None, 20, &[("a", 1)], false));
+        assert!(!list(None, 20, &[("a", 1)], true) && !list(None, 20, &[("ab", 2)], false));
+        assert!(list(Some((2, 9)), 20, &[("ab", 2)], true));
+        assert!(!list(Some((2, 9)), 20, &[("a", 1), ("ab", 2)], true));
+    }
+
+    #[test]
+    fn a_conflict_needs_a_rival() {
+        let conflicts = |name: &str, id| {
+            let (terms, answer) = (Terms::default(), Err(Failure::Conflict));
+            passes(IndexOp::Open { scope: None, name: name.into(), id, terms, answer })
+        };
+        assert!(conflicts("a", Some(7)) && conflicts("c", Some(1)));
+        assert!(!conflicts("a", Some(1)) && !conflicts("a", None) && !conflicts("c", None));
+    }
+}

@@ -1,0 +1,180 @@
+//! Traffic that uses the ledger's indexes: clients race for a few names, look them up and pay by them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tally_checker::{self as check, IndexOp, Op};
+use tally_client::{
+    AccountId, AccountName, AccountSpec, Client, Cluster, Error, Leg, Runtime, Transfer,
+    TransferId, Via,
+    feed::{Event, Kind},
+};
+use tally_ledger::Opening;
+use tally_types::{DataRequest, Failure, Request, Response, Timestamp, When, testhooks::reached};
+use tally_workload::recorder;
+
+use crate::{BANK, RecordingClient, Rng, ms, recording_client::understood};
+
+/// How many requests are under way at once.
+const USERS: usize = 6;
+/// The ids that openings ask for begin here, above the other traffic's.
+const FIRST_ID: u64 = 1000;
+
+/// What the model of the indexes must know of a change in the feed.
+pub(crate) fn fed(event: &Event) -> Option<Op> {
+    let Kind::Opening(opening) = &event.kind else { return None };
+    Some(Op::Index(Box::new(IndexOp::FedName {
+        name: opening.name.as_ref()?.to_string(),
+        namespace: opening.namespace.map(|first| first.0),
+        account: opening.id.0,
+        terms: recorder::terms(opening.currency, opening.allow_negative),
+        at: event.timestamp.0,
+    })))
+}
+
+/// Sends requests through `clients` until `end`.
+pub(crate) async fn keep_using(clients: Vec<RecordingClient>, mut rng: Rng, end: Timestamp) {
+    let clients = &clients;
+    let users = (0..USERS).map(|_| rng.fork()).map(|mut rng| async move {
+        while clients[0].runtime().time() < end {
+            let recording =
+                rng.pick(&clients[..5]).with_timeout(ms(rng.pick(&[12, 400, 2000, 2000])));
+            let pause = rng.any_scale(ms(300));
+            let client = Client::over(OpeningSpy(recording.clone()));
+            let result = User { recording, client, rng: &mut rng }.step().await;
+            if let Err(error) = understood(result) {
+                assert!(error.is_passing(), "a valid request failed: {error}");
+            }
+            clients[0].runtime().sleep(pause).await;
+        }
+    });
+    join_all(users).await;
+}
+
+/// Records each id that an opening tries. A caller who gets no answer does not learn which was picked.
+#[derive(Clone)]
+struct OpeningSpy(RecordingClient);
+
+impl Cluster for OpeningSpy {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        let opening = match &request {
+            Request::Data(DataRequest::Commit(it)) => Opening::of(&it.id, &it.memo),
+            _ => None,
+        };
+        let start = self.0.runtime().time();
+        let result = self.0.runtime().call(request, via).await;
+        if let Some(Opening { id, currency, allow_negative, .. }) = opening {
+            let answer = match result.clone().map_err(Error::from).and_then(Opening::created_at) {
+                Ok(Some(at)) => Ok(check::Opened::Created(at.0)),
+                Ok(None) => Err(check::Failure::Conflict),
+                Err(error) => Err(recorder::failure(&error)),
+            };
+            let terms = recorder::terms(currency, allow_negative);
+            self.0.history.borrow_mut().accounts.push(id);
+            self.0.record(start, Op::Open { account: id.0, terms, answer });
+        }
+        result
+    }
+}
+
+impl Runtime for OpeningSpy {
+    async fn pause(&self, time: Duration) {
+        self.0.runtime().sleep(time).await;
+    }
+
+    fn random(&self) -> u128 {
+        self.0.runtime().random()
+    }
+}
+
+struct User<'a> {
+    recording: RecordingClient,
+    client: Client<OpeningSpy>,
+    rng: &'a mut Rng,
+}
+
+impl User<'_> {
+    async fn step(&mut self) -> Result<(), Error> {
+        match self.rng.between(0..=9) {
+            0..=3 => self.open().await,
+            4..=6 => self.pay_by_name().await,
+            _ => self.list().await,
+        }
+    }
+
+    fn now(&self) -> Timestamp {
+        self.recording.runtime().time()
+    }
+
+    fn scope(&self) -> check::Scope {
+        None
+    }
+
+    fn record(&self, start: Timestamp, op: IndexOp) {
+        self.recording.record(start, Op::Index(Box::new(op)));
+    }
+
+    /// One of a few numbers that all users want just now.
+    fn in_demand(&mut self) -> u64 {
+        (self.now().0 / 500_000_000 + self.rng.between(0..=1)) % 100
+    }
+
+    fn name(&mut self) -> AccountName {
+        let stem = self.rng.pick(&["a/", "a/b/"]);
+        format!("{stem}{}", self.in_demand()).parse().expect("a valid name")
+    }
+
+    async fn open(&mut self) -> Result<(), Error> {
+        let (start, name) = (self.now(), self.name());
+        let first = self.scope().map_or(FIRST_ID, |(first, _)| first);
+        let id = self.rng.chance(0.4).then(|| first + self.in_demand());
+        let spec = AccountSpec {
+            id: id.map(AccountId),
+            allow_negative: self.rng.chance(0.1),
+            metadata: self.rng.pick(&["", "{}"]).into(),
+            ..AccountSpec::named(name.clone())
+        };
+        let result = self.client.open(&spec).await;
+        let answer = result.as_ref().map_err(recorder::failure);
+        let answer = answer.map(|(id, opened)| (id.0, recorder::opened(opened)));
+        let terms = recorder::terms(spec.currency, spec.allow_negative);
+        let (scope, name) = (self.scope(), name.to_string());
+        self.record(start, IndexOp::Open { scope, name, id, terms, answer });
+        if answer == Err(check::Failure::Conflict) { Ok(()) } else { result.map(drop) }
+    }
+
+    async fn pay_by_name(&mut self) -> Result<(), Error> {
+        let (start, name) = (self.now(), self.name());
+        let found = self.client.account_named(&name).await?;
+        let (name, account) = (name.to_string(), found.map(|account| account.0));
+        self.record(start, IndexOp::Resolve { scope: self.scope(), name, account });
+        let Some(account) = found else { return Ok(()) };
+        let id = TransferId::new(&format!("e{:015x}", self.rng.seed() >> 4))?;
+        let amount = self.rng.pick(&[5, -1]);
+        let transfer = Transfer::new(id, [Leg::new(BANK, -amount), Leg::new(account, amount)])?;
+        self.recording.transfer(&transfer).await.map(drop)
+    }
+
+    async fn list(&mut self) -> Result<(), Error> {
+        let (start, prefix) = (self.now(), self.rng.pick(&["", "a/b", "a/1", "c"]));
+        let (limit, mut at, mut cursor) = (self.rng.pick(&[1, 7, 1000]), None, None::<String>);
+        let mut accounts = Vec::new();
+        for _ in 0..4 {
+            let page = self.client.accounts_by_prefix(prefix, at, limit, cursor.as_deref()).await;
+            let page = page.map_err(Error::at_picked_timestamp)?;
+            accounts.extend(page.value.accounts);
+            (at, cursor) = (Some(page.timestamp), page.value.next);
+            if cursor.is_none() {
+                break;
+            }
+        }
+        let (at, complete) = (at.expect("there was a page"), cursor.is_none());
+        let balances = accounts.iter().map(|(_, account)| (account.id, Some(*account)));
+        self.recording.record(start, recorder::read(When::Now, at, balances));
+        let names = accounts.iter().map(|(name, it)| (name.to_string(), it.id.0)).collect();
+        let (scope, prefix) = (self.scope(), prefix.into());
+        self.record(start, IndexOp::List { scope, prefix, at: at.0, names, complete });
+        reached("a list of names was checked");
+        Ok(())
+    }
+}
