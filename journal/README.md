@@ -14,11 +14,10 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [convoys.md](convoys.md): who waits and who aborts when money is scarce
 - [scarce-money.md](scarce-money.md): gaps between credits, retries that keep their age, and commits that a row hears of early
 - [holds.md](holds.md): reservations that expire with nothing running
-- [adjustments.md](adjustments.md): changing a hold that others quote, and forcing a debit past escrow
-- [sweeps.md](sweeps.md): an amount that the payer's row measures
 - [many-holds.md](many-holds.md): a summary in the row, and a log of reservations in its history
 - [merchants-reads.md](merchants-reads.md): revocable votes, so that reads pass the credits of a stalled node
 - [lists-of-prepares.md](lists-of-prepares.md): why prepares stay single calls, and what a tenure's time goes to
+- [account-names.md](account-names.md): a unique index, ids picked at random, and a cache that nothing invalidates
 - [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids
 - [one-id-for-each-account.md](one-id-for-each-account.md): pointers that take an id under every debited account, and their backfill
 - [histories.md](histories.md): gaps, and cursors that name their cluster, so that no reader mixes two histories

@@ -1,33 +1,46 @@
-# Accounts' own names
+# Using the field's words
+
+**Decision.** Names are the field's standard terms, with one meaning each. The crates are sorted by whether they may do I/O. Both changes were
+made in one step, with behaviour pinned.
+
+**Status.** Current. `crates/tallydb/tests/tidy.rs` keeps the layers apart, and keeps the retired names out.
+
+**Prior art.** TigerBeetle's rule against overloading names; the sans-IO layout of quinn-proto; characterization tests, from Feathers,
+*Working Effectively with Legacy Code*.
 
 ## The problem
 
-Accounts had only 64-bit numbers, and every user has ids of their own. So a wallet needed a second database for the mapping, or hashed
-its ids, and a collision then answered `exists`. An account with a credit limit and metadata took three calls, and could be seen between them.
+The code was first written in short, plain words: door, gate, beat, keeper, shelf. Each was easy alone, and together they were a dialect. A search
+of the source and the documents for MVCC, two-phase commit or TrueTime found nothing, and "idempotent" was nowhere in a payments database. "Seal"
+had five meanings. `Ballot` and `Witness` mean something else in Paxos and in Spanner. So an expert could not use what they already knew.
 
-## What was chosen
+## The options
 
-A name is a row of a unique index, `06 | name`, that holds the number. A second row, `07 | account`, holds the name and the first credit limit.
-One transaction makes both, with the account's row and its metadata. Gateways turn names into numbers, so the core, the memo and a plain transfer are untouched.
+These were reasoned about, and only the last was tried.
 
-| Question | Chosen | Set aside, and why |
-|---|---|---|
-| What makes an opening idempotent? | Its conditions: neither row may exist. Its record's id is a nonce, and a loser reads what is there | An id made from the request. All racers would then hear `created`. An id made from the name would keep a refusal for good, and so one clash of numbers would spoil the name |
-| Which id is picked? | A random one from 2<sup>52</sup> to 2<sup>53</sup> − 1, tried again if it is taken | A counter is one hot row, and puts all new accounts in one range. A hash of the name still needs the index for collisions. Ids above 2<sup>53</sup> are rounded by JavaScript and pandas |
-| A user later asks for a picked id | `id_conflict`. A plain opening that finds its account reads the second row | Reserving the span. Release 0.1.0 let users have any id |
-| Is the credit limit compared? | With the *first* limit, and only if the request gives one | Comparing with the present limit would fail a retry after a later change. Not comparing would answer `exists` to a limit that was never set |
-| An unknown name in a leg | `invalid` | A decline needs a payer to be recorded under, and the unknown name may be the payer's |
-| Does a read by number have the name? | Only with `details=true` | Always: every balance would take a second read, and depend on the index's range being up. The name cannot lie in the account's row, whose value every leg must quote, and by which audits group |
-| How does a list scan? | At the leaseholder, as users' keys are scanned | Waiting for the safe time, which takes a few tenths of a second |
+| Option | Against it |
+|---|---|
+| A longer glossary | The reader must still translate, and a search for the standard term lands in the glossary |
+| Rename each file when it is next changed | Two vocabularies at once, for a long time |
+| Rename everything at once | It touches every file, so a change of behaviour could hide in it |
 
-None of the alternatives was built, so they have no figures.
+## Showing that nothing changed
 
-## The cache
+`tests/pins/print.sh` prints every `--help`, the OpenAPI document, the metrics' names, and the fingerprints of 500 simulated runs. Its 5,185 lines
+were the same on 379021f, before the first move, and on 3df998a, after the last rename. The encoding is positional, so a new name changes no byte
+and a reordered field does.
 
-Only names that were found are kept, so nothing needs invalidating. The doubt was a restore or a recovery, which can take a name back. But a restore goes only into a blank cluster,
-which has no names to remember, a recovery stops every node, and a Rust client refuses any cluster but its first.
+The pins do not cover the tests themselves. So the numbers, comparisons and assertions in each test and harness were counted before and after, and the files
+whose counts differed were looked at. The differences were conditions turned around into early returns, and the fields of new types.
 
-## The checker
+## What went wrong
 
-A client that gets no answer does not learn which id was picked for it, and so the checker would meet an account that nobody had opened. The simulator therefore records openings below the client, one
-for each id that is tried. The model of names takes the change feed for the truth, since the replay has already held the feed to the commits.
+- The pins leave out the simulator's own `--help`, and a mechanical rename changed the name of one of its faults. It was noticed by reading.
+  The flags `HandOver`, `Weather` and `Betrayal` keep their old spelling.
+- The first guess was that every sentinel could become a type with the same bytes. A call that named its own receiver meant "I have no guess at the
+  leader", and an enum cannot encode that without knowing the receiver. `Forward::Anywhere` has a byte of its own, so it came in a later commit.
+
+## Left as it was
+
+The bodies of older journal entries keep the words of their time; the [index](README.md#old-words) translates them. Names that reach a disk, a
+configuration file or a metric stay too, such as the file `seal` and the setting `hold`.

@@ -64,7 +64,7 @@ struct Args {
     /// Has clients use the ledger's indexes too.
     // Gains a check of every answer that comes from an index. Off because it gives each seed another
     // run; its cost was not measured. Turn it on after a change to an index, or to scans. See
-    // journal/names.md.
+    // journal/account-names.md.
     #[arg(long)]
     indexes: bool,
     /// How many seeds run at once. The default is one per core.
