@@ -196,6 +196,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
 
+      - alert: TallyDBBackupOld
+        expr: min by (job) (tallydb_backup_age_seconds) > 26 * 3600
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The newest complete backup is over a day old, or there is none."
       - alert: TallyDBCertificateExpiring
         expr: tallydb_certificate_left_seconds < 30 * 86400
         labels: {severity: ticket}

@@ -29,6 +29,7 @@ class Store(ThreadingHTTPServer):
         self.locked = False  # Object Lock: an upload needs a checksum.
         self.deletes = True
         self.upload_seconds = 0.0  # How long a part or an archive's file takes.
+        self.download_seconds = 0.0
         for name in [name for name in os.environ if name.startswith("AWS_")]:
             del os.environ[name]
         os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test", NO_PROXY="127.0.0.1")
@@ -92,6 +93,9 @@ class Handler(BaseHTTPRequestHandler):
             first, last = int(span[1]), min(int(span[2]), len(data) - 1)
             self.answer(206, data[first : last + 1], f"bytes {first}-{last}/{len(data)}")
         else:
+            if self.command == "GET" and name.endswith(".part"):
+                time.sleep(self.server.download_seconds)
+                self.server.counts["downloads"] += 1
             self.answer(200, data)
 
     def put(self, name: str, body: bytes) -> None:

@@ -382,3 +382,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: tallydb, instance: a}
             exp_annotations: {summary: "a has a certificate that expires within a month."}
+
+  - name: a knows of a backup that grows old, and b of none
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_backup_age_seconds{job="tallydb", instance="a"}', values: 90000+60x120}
+      - {series: 'tallydb_backup_age_seconds{job="tallydb", instance="b"}', values: Inf+0x120}
+    alert_rule_test:
+      - alertname: TallyDBBackupOld
+        eval_time: 80m
+      - alertname: TallyDBBackupOld
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb}
+            exp_annotations: {summary: "The newest complete backup is over a day old, or there is none."}

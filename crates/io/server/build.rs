@@ -36,9 +36,11 @@ const RESULTS: [(&str, &str, &str); 2] = [
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={ROOT}");
     println!("cargo::rustc-env=MOMENT_PATTERN={MOMENT_PATTERN}");
-    // Reflection also describes the routing service, whose code is the client crate's.
-    let all =
-        protox::compile(FILES.iter().chain(&[STREAM_FILE, "tallydb/v1/routing.proto"]), [ROOT])?;
+    // Reflection also describes the routing and backup services, whose code is the client crate's.
+    let all = protox::compile(
+        FILES.iter().chain(&[STREAM_FILE, "tallydb/v1/routing.proto", "tallydb/v1/backups.proto"]),
+        [ROOT],
+    )?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), all.encode_to_vec())?;
 
     let files = protox::compile(FILES.iter().chain(&[STREAM_FILE]), [ROOT])?;

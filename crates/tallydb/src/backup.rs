@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    pin::pin,
     time::{Duration, Instant},
 };
 
@@ -9,6 +10,10 @@ use serde_json::json;
 use tally_backup::{BucketError, Error, Progress, Repository, Summary, Target};
 use tally_client::{Client, Invalid, Timestamp};
 use tally_server::ClusterDescription;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::timeout,
+};
 
 use crate::{
     exit::{No, Unfinished},
@@ -17,6 +22,8 @@ use crate::{
 };
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// After this long with no progress, the command says that it is still at work.
+const MAX_SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub struct Backup {
@@ -24,11 +31,20 @@ pub struct Backup {
     #[arg(long, value_name = "URL")]
     to: String,
     /// Copy only the history since the newest backup there
-    // Gains space: 6.2 MiB, 6 s after a full backup of 21.6 MiB. It saved no time in that run (1.6
-    // s against 1.4). Off because such a layer is worthless without those below it. Turn it on for
-    // frequent backups between full ones. See journal/backup.md.
+    // Gains space and time: a layer costs only what has changed. Off because such a layer is
+    // worthless without those below it. Turn it on for frequent backups between full ones. See
+    // journal/backup-by-nodes.md.
     #[arg(long)]
     incremental: bool,
+    /// Keep taking incremental backups until stopped, after a full one if there is none
+    // Gains a backup that is seconds behind the cluster. Off because the command then never ends.
+    // Turn it on under a supervisor, beside regular full backups. See journal/backup-by-nodes.md.
+    #[arg(long)]
+    follow: bool,
+    /// How often to take one
+    #[arg(long, requires = "follow", default_value = "5s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    every: Duration,
     /// The cluster's archive. What it holds is not copied, so a restore needs it too [default: a
     /// lab's --archive]
     // Gains a smaller backup; by how much was not measured. Off because the backup is then worth
@@ -78,7 +94,12 @@ impl Verb for Backup {
 
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let repository = open(&self.to, self.archive.filter(|_| !self.self_contained))?;
-        let done = tally_backup::backup(client, &repository, self.incremental, &Lines::new()).await;
+        let lines = Lines::new(self.follow);
+        if self.follow {
+            return follow(client, &repository, self.every, &lines, output).await;
+        }
+        let backup = tally_backup::backup(client, &repository, self.incremental, &lines);
+        let done = lines.during(backup).await;
         report("Saved", done.map_err(classify)?, output)
     }
 }
@@ -87,19 +108,51 @@ impl Verb for Restore {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let repository = open(&self.from, self.old_archive)?;
         let target = Target { at: self.at, allow_no_keys: self.allow_no_keys };
-        let done = tally_backup::restore(client, &repository, target, &Lines::new()).await;
+        let lines = Lines::new(false);
+        let done = lines.during(tally_backup::restore(client, &repository, target, &lines)).await;
         report("Restored", done.map_err(classify)?, output)
     }
 }
 
+/// Returns on SIGTERM or SIGINT. A restore passes over the layer that was then under way.
+async fn follow(
+    client: &Client,
+    repository: &Repository,
+    every: Duration,
+    lines: &Lines,
+    output: Output,
+) -> anyhow::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    // Backups go on even if nobody reads of them.
+    let saved = |summary| drop(report("Saved", summary, output));
+    tokio::select! {
+        Err(error) = tally_backup::follow(client, repository, every, lines, saved) => Err(classify(error)),
+        _ = terminate.recv() => Ok(()),
+        _ = tokio::signal::ctrl_c() => Ok(()),
+    }
+}
+
 fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
-    let Summary { timestamp, backup, has_keys, base, items, bytes, archived_items } = summary;
+    let Summary {
+        timestamp,
+        backup,
+        has_keys,
+        base,
+        items,
+        bytes,
+        archived_items,
+        resumed_items,
+        tasks,
+    } = summary;
     let (time, size) = (output::time(backup), output::bytes(bytes));
     let kind = base.map_or("full".into(), |base| format!("a layer on {base}"));
     let mut text =
         format!("{verb} backup {backup} ({time}), {kind}: {items} versions and records, {size}.");
     if archived_items > 0 {
         text += &format!(" {archived_items} of them lie in the archive.");
+    }
+    if resumed_items > 0 {
+        text += &format!(" An earlier try had done {resumed_items} of them.");
     }
     if timestamp < backup {
         text += &format!(" All after {timestamp} ({}) was left out.", output::time(timestamp));
@@ -110,7 +163,8 @@ fn report(verb: &str, summary: Summary, output: Output) -> anyhow::Result<()> {
     let json = json!({
         "timestamp": timestamp.to_string(), "backup": backup.to_string(), "has_keys": has_keys,
         "base": base.map(|base| base.to_string()), "items": items, "bytes": bytes,
-        "archived_items": archived_items,
+        "archived_items": archived_items, "resumed_items": resumed_items,
+        "tasks_by_nodes": tasks.by_nodes, "tasks_by_command": tasks.by_command,
     });
     output.print(text, json)
 }
@@ -131,29 +185,51 @@ struct Lines {
     phase: Cell<(&'static str, u64)>,
     done: Cell<(u64, u64)>,
     printed: Cell<Instant>,
+    noted: Cell<String>,
+    /// Whether to leave out the phases that are over in a moment.
+    is_terse: bool,
 }
 
 impl Lines {
-    fn new() -> Self {
-        Self { phase: Cell::default(), done: Cell::default(), printed: Cell::new(Instant::now()) }
+    fn new(is_terse: bool) -> Self {
+        let (phase, done, noted) = Default::default();
+        Self { phase, done, noted, printed: Cell::new(Instant::now()), is_terse }
+    }
+
+    /// Awaits `work`, whose retries are silent.
+    async fn during<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            match timeout(MAX_SILENCE, &mut work).await {
+                Ok(result) => return result,
+                Err(_) if self.printed.get().elapsed() < MAX_SILENCE => {}
+                Err(_) => eprintln!("waiting for the store or the cluster"),
+            }
+        }
     }
 }
 
 impl Progress for Lines {
-    fn found_stray(&self, name: &str) {
-        eprintln!("warning: {name} is no file of this cluster's, but other programs will read it");
+    fn note(&self, text: &str) {
+        // A follower would say the same of every layer.
+        if self.noted.replace(text.into()) != text {
+            eprintln!("{text}");
+        }
     }
 
     fn begin(&self, phase: &'static str, steps: u64) {
         self.phase.set((phase, steps));
         self.done.set((0, 0));
-        eprintln!("{phase}: 0 of {steps}");
+        self.printed.set(Instant::now());
+        if !self.is_terse {
+            eprintln!("{phase}: 0 of {steps}");
+        }
     }
 
     fn advance(&self, steps: u64, bytes: u64) {
         self.done.update(|done| (done.0 + steps, done.1 + bytes));
         let ((phase, all), (steps, bytes)) = (self.phase.get(), self.done.get());
-        if steps == all || self.printed.get().elapsed() >= REPORT_EVERY {
+        if (steps == all && !self.is_terse) || self.printed.get().elapsed() >= REPORT_EVERY {
             self.printed.set(Instant::now());
             let moved =
                 if bytes > 0 { format!(", {}", output::bytes(bytes)) } else { String::new() };

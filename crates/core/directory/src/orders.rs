@@ -219,6 +219,7 @@ impl<C> Open<C> {
         let is_confirmed = matches!(self.stage, Stage::Confirmed { .. });
         let shown = match &self.order {
             Order::Split(at) => range_table.find(at).filter(|entry| is_pinned_at(entry, at)),
+            Order::Presplit(at) => range_table.find(at).filter(|entry| starts_at(entry, at)),
             // Only the range that absorbed it can have pushed it out of the range table.
             Order::Merge(range) if self.attempted && range_table.get(*range).is_none() => {
                 return Some(Ok(Vec::new()));
@@ -246,13 +247,17 @@ impl<C> Open<C> {
 
 fn split_position(order: &Order) -> Option<&Position> {
     match order {
-        Order::Split(at) => Some(at),
+        Order::Split(at) | Order::Presplit(at) => Some(at),
         _ => None,
     }
 }
 
 fn is_pinned_at(entry: &RangeEntry, at: &Position) -> bool {
-    entry.descriptor().pinned && entry.descriptor().span.start == *at
+    entry.descriptor().pinned && starts_at(entry, at)
+}
+
+fn starts_at(entry: &RangeEntry, at: &Position) -> bool {
+    entry.descriptor().span.start == *at
 }
 
 /// The change that an order asks of a range, if there is one to make yet, or why it is invalid.
@@ -277,6 +282,12 @@ fn check<C>(
             }
             let entry = range_table.find(at).filter(|entry| !is_pinned_at(entry, at));
             let kind = ChangeKind::Split { at: at.clone(), pinned: true };
+            Ok(entry.map(|entry| PlannedChange { range: entry.descriptor().id, kind }))
+        }
+        Order::Presplit(ref at) => {
+            // The report that shows the range shut may be still to come.
+            let entry = range_table.find(at).filter(|it| it.status.is_shut && !starts_at(it, at));
+            let kind = ChangeKind::Split { at: at.clone(), pinned: false };
             Ok(entry.map(|entry| PlannedChange { range: entry.descriptor().id, kind }))
         }
         Order::Move { range, from, to } => {

@@ -89,6 +89,8 @@ impl Operation {
                 _ => None,
             },
             Request::Directory(request) => match &**request {
+                // It takes effect only within a restore, which has its entry.
+                DirectoryRequest::Order(Order::Presplit(_), _) => None,
                 DirectoryRequest::Order(order, _) => Some(Self::Order(order.clone())),
                 _ => None,
             },
@@ -195,7 +197,7 @@ impl Operation {
 
 fn describe_order(order: &Order) -> (&'static str, String) {
     match order {
-        Order::Split(position) => match keys::owner(&position.key) {
+        Order::Split(position) | Order::Presplit(position) => match keys::owner(&position.key) {
             Some((account, _)) => ("split", format!("at account {account}")),
             None => ("split", format!("at key {}", position.key.escape_ascii())),
         },

@@ -300,4 +300,6 @@ pub enum Order {
     Assign(NodeId, Duty),
     /// Merge a small range into its left neighbour, even if it is pinned.
     Merge(RangeId),
+    /// Have a range start here, in one that a restore has shut. It is not pinned.
+    Presplit(Position),
 }

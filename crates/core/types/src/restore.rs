@@ -4,7 +4,7 @@
 //! in its own log, and serves nothing but checksums until the restore has loaded and checked all
 //! ranges, and opens them again.
 
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -67,9 +67,21 @@ pub enum Item {
 impl Item {
     /// The position that decides which range takes it.
     pub fn position(&self) -> Position {
+        let (key, at) = self.place();
+        Position { key: key.clone(), at }
+    }
+
+    /// Compares two items' positions, without building them.
+    #[inline]
+    pub fn cmp_position(&self, other: &Self) -> Ordering {
+        let ((key, at), (other_key, other_at)) = (self.place(), other.place());
+        key.cmp(other_key).then(other_at.cmp(&at))
+    }
+
+    fn place(&self) -> (&Key, Timestamp) {
         match self {
-            Self::Record(key, _) => Position::of(key.clone()),
-            Self::Version(key, version) => Position { key: key.clone(), at: version.head.written },
+            Self::Record(key, _) => (key, Timestamp::MAX),
+            Self::Version(key, version) => (key, version.head.written),
         }
     }
 

@@ -4,14 +4,16 @@
 //! time. If those are many, the node answers with [`Scanned::Periods`] instead. The client then goes
 //! over the same keys once for each period, so that no step's work grows with the archive.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Position, ScanKind, Scanned, Span, Timestamp};
 
 /// What is left of a scan.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan(Vec<Part>);
 
 /// Some keys, in one period. The next to be scanned is the last in its list.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Part {
     span: Span,
     /// `None` if it begins where the whole scan does.

@@ -3,7 +3,7 @@
 use std::{
     env, fs,
     io::{self, Write},
-    path::PathBuf,
+    path::{Component, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -49,21 +49,31 @@ impl Bucket {
     }
 
     fn open_with(url: &str, retries: RetryConfig) -> Result<Self> {
-        let path = match url.split_once("://") {
-            None => url,
-            Some(("file", path)) => path,
-            Some(("s3", place)) => {
-                let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-                let s3 = s3_from_env().with_bucket_name(bucket).with_retry(retries);
-                let store = Arc::new(PrefixStore::new(s3.build()?, prefix));
-                return Ok(Self { store, directory: None });
-            }
-            Some(_) => return Err(Error::Url(url.into())),
+        let Some(directory) = Self::directory_of(url)? else {
+            let place = &url["s3://".len()..];
+            let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+            let s3 = s3_from_env().with_bucket_name(bucket).with_retry(retries);
+            let store = Arc::new(PrefixStore::new(s3.build()?, prefix));
+            return Ok(Self { store, directory: None });
         };
-        let directory = resolve(std::path::absolute(path)?);
         let prefix = Path::from_absolute_path(&directory).or(Err(Error::Url(url.into())))?;
         let store = PrefixStore::new(LocalFileSystem::new(), prefix);
         Ok(Self { store: Arc::new(store), directory: Some(directory) })
+    }
+
+    /// The directory that a URL names, or `None` if it is S3's.
+    pub fn directory_of(url: &str) -> Result<Option<PathBuf>> {
+        let path = match url.split_once("://") {
+            None => url,
+            Some(("file", path)) => path,
+            Some(("s3", _)) => return Ok(None),
+            Some(_) => return Err(Error::Url(url.into())),
+        };
+        let directory = resolve(std::path::absolute(path)?);
+        if directory.components().any(|it| it == Component::ParentDir) {
+            return Err(Error::Url(url.into()));
+        }
+        Ok(Some(directory))
     }
 
     /// All of a file, if it exists.
@@ -85,6 +95,16 @@ impl Bucket {
             }
         }
         self.sync(name).await
+    }
+
+    /// Gives a file a second name, which must be new, and moves no data through this process. Returns
+    /// once that would survive a loss of power.
+    pub async fn copy(&self, from: &Path, to: &Path) -> Result<()> {
+        match self.directory {
+            None => self.store.copy(from, to).await?,
+            Some(_) => self.store.copy_if_not_exists(from, to).await?,
+        }
+        self.sync(to).await
     }
 
     /// Gives `to` the contents of `from`, which may be gone afterwards. It does not sync.

@@ -208,36 +208,44 @@ pub async fn read_slice(
     Footer::parse(&bucket.store.get_range(location, Footer::find(*size, &end)?).await?)?.slice()
 }
 
-/// Gives `take` the changes of each row group, and whether they are history. Returns the footer.
-fn read_groups(file: &Bytes, mut take: impl FnMut(Vec<Change>, bool)) -> Result<Footer> {
-    let footer = Footer::parse(&file[Footer::find(file.len() as u64, file)?.start as usize..])?;
-    for (group, (range, ..)) in footer.groups.iter().enumerate() {
-        let bytes = file.get(range.start as usize..range.end as usize).ok_or(SENSELESS)?;
-        let group = footer.group(group, file.slice_ref(bytes))?;
-        take(group.changes()?, group.is_in(HISTORY)?);
-    }
-    Ok(footer)
+/// The footer of a whole file.
+fn footer_of(file: &Bytes) -> Result<Footer> {
+    Footer::parse(&file[Footer::find(file.len() as u64, file)?.start as usize..])
+}
+
+/// The changes of one of a whole file's row groups, and whether they are history.
+fn read_group(file: &Bytes, footer: &Footer, group: usize) -> Result<(Vec<Change>, bool)> {
+    let (range, ..) = &footer.groups[group];
+    let bytes = file.get(range.start as usize..range.end as usize).ok_or(SENSELESS)?;
+    let group = footer.group(group, file.slice_ref(bytes))?;
+    Ok((group.changes()?, group.is_in(HISTORY)?))
 }
 
 /// All the history in a file, for a reader that has no digest, and so must check the result itself.
-pub fn read_history(file: Bytes) -> Result<Vec<Change>> {
-    let mut history = Vec::new();
-    read_groups(&file, |changes, is_history| {
-        history.extend(changes.into_iter().filter(|_| is_history))
-    })?;
-    Ok(history)
+/// It is decoded one row group at a time.
+pub fn read_history(file: Bytes) -> Result<impl Iterator<Item = Result<Change>>> {
+    let footer = footer_of(&file)?;
+    Ok((0..footer.groups.len()).flat_map(move |group| {
+        let (history, error) = match read_group(&file, &footer, group) {
+            Ok((changes, true)) => (changes, None),
+            other => (Vec::new(), other.err()),
+        };
+        history.into_iter().map(Ok).chain(error.map(Err))
+    }))
 }
 
 /// A file with only those of another's rows that lie in `spans`, unless there are none.
 pub fn clip(file: &Bytes, spans: &[Span]) -> Result<Option<PutPayload>> {
     let (mut pages, mut history_pages) = (Vec::new(), 0);
-    let footer = read_groups(file, |mut changes, is_history| {
+    let footer = footer_of(file)?;
+    for group in 0..footer.groups.len() {
+        let (mut changes, is_history) = read_group(file, &footer, group)?;
         changes.retain(|change| spans.iter().any(|span| span.contains(&position(change))));
         if !changes.is_empty() {
             history_pages += u32::from(is_history);
             pages.push(Changes::encode(changes));
         }
-    })?;
+    }
     if pages.is_empty() {
         return Ok(None);
     }

@@ -365,7 +365,9 @@ impl Fixture {
     fn records_of(&self, cluster: &str) -> Vec<(u64, u64)> {
         let names = self.runtime.block_on(list_history(&self.bucket(), cluster, Timestamp::ZERO));
         let read = |name: object_store::path::Path| {
-            read_history(fs::read(self.dir.path().join(name.as_ref())).unwrap().into()).unwrap()
+            read_history(fs::read(self.dir.path().join(name.as_ref())).unwrap().into())
+                .unwrap()
+                .map(Result::unwrap)
         };
         let mut records = Vec::from_iter(names.unwrap().into_keys().flat_map(read).map(|change| {
             let Change::Record(key, record) = change else { panic!("only records were written") };

@@ -23,25 +23,53 @@
 //! checksum is a sum over versions and records, so the layers' sums must add up to the cluster's
 //! own.
 //!
-//! A restore reads every part before it changes anything. It then shuts all ranges, loads the
-//! layers in turn, compares checksums, and only then opens the ranges again;
+//! A restore reads every part before it changes anything. It then shuts all ranges, splits them,
+//! loads the parts, compares checksums, and only then opens the ranges again;
 //! [`tally_types::Contents`] has the rules.
+//!
+//! # Who does the work
+//!
+//! The command only plans. It cuts each phase into idempotent *tasks* of about one part, and its
+//! scheduler gives each to a node that has the data. The nodes read and write the repository
+//! themselves. What no node can do, the command does with the same code.
+//!
+//! | Side | Modules |
+//! |---|---|
+//! | The repository | `part`, `manifest` and `archived` are its files, `claim` a folder, and `chain` the layers |
+//! | The command | `backup`, `layer` and `copying` one way; `restore`, `verify`, `cuts` and `scatter` the other; `scheduler` for both |
+//! | A node | `host` says where it may go, and `worker` runs a `task` |
 //!
 //! Left out: the directory, and so tokens and manual splits; encryption; deleting old backups.
 
 mod archived;
 mod backup;
+mod chain;
+mod claim;
 mod cluster;
+mod copying;
+mod cuts;
+mod host;
+mod layer;
 mod manifest;
 mod moment;
+mod nodes;
+mod part;
 mod repository;
 mod restore;
+mod scatter;
+mod scheduler;
+mod task;
+mod verify;
+mod worker;
 
-pub use backup::backup;
+pub use backup::{backup, follow};
+pub use host::Host;
 pub use repository::Repository;
 pub use restore::{Target, restore};
 pub use tally_archive::Error as BucketError;
 use tally_types::{Timestamp, UnknownFormat};
+pub use task::{Answer, Call, Direction, Job, MAX_CALL_BYTES};
+pub use worker::{TASK_BYTES, in_background};
 
 /// What was backed up or restored.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +88,19 @@ pub struct Summary {
     pub bytes: u64,
     /// How many of the items lie in the archive instead.
     pub archived_items: u64,
+    /// How many of the items an interrupted try had already copied or loaded.
+    pub resumed_items: u64,
+    /// Who did the work.
+    pub tasks: TaskCounts,
+}
+
+/// How many of a job's tasks were run where.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TaskCounts {
+    /// By the cluster's nodes.
+    pub by_nodes: u64,
+    /// By this process, since no node could.
+    pub by_command: u64,
 }
 
 /// Hears how far the work has got.
@@ -68,8 +109,8 @@ pub trait Progress {
     fn begin(&self, phase: &'static str, steps: u64);
     /// Some of them are done, and some bytes have been moved.
     fn advance(&self, steps: u64, bytes: u64);
-    /// The archive has a file by this name that no range's log has named.
-    fn found_stray(&self, _name: &str) {}
+    /// Something that the operator should know of, and that does not stop the work.
+    fn note(&self, _text: &str) {}
 }
 
 /// Why a backup or a restore failed.
@@ -136,6 +177,10 @@ pub enum Error {
     OtherArchive(String),
     #[error("the cluster's checksum differs from the backup's, so one of them must not be used")]
     Mismatch,
+    #[error("users' keys took longer to copy than the nodes keep their old versions")]
+    KeysCollected,
+    #[error("{0}")]
+    Refused(String),
     #[error("the restore was cut short: {0}")]
     CutShort(tally_client::Error),
     #[error(transparent)]
@@ -146,6 +191,23 @@ pub enum Error {
     Store(#[from] object_store::Error),
     #[error(transparent)]
     Disk(#[from] std::io::Error),
+}
+
+impl Error {
+    const UNINTELLIGIBLE: Self = Self::Cluster(tally_client::Error::Unintelligible);
+
+    /// Whether the cluster or the store failed, so that the same work may succeed later.
+    fn is_passing(&self) -> bool {
+        match self {
+            Self::Cluster(error) => error.is_passing(),
+            Self::Bucket(error) => matches!(error, BucketError::Store(_) | BucketError::Disk(_)),
+            other => matches!(other, Self::Store(_) | Self::Disk(_)),
+        }
+    }
+}
+
+fn damaged(file: impl ToString, problem: &'static str) -> Error {
+    Error::Damaged { file: file.to_string(), problem }
 }
 
 type Result<T> = std::result::Result<T, Error>;

@@ -1,11 +1,13 @@
 //! What a backup is made of, and how that is checked.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tally_types::{Gap, Item, STORED_FORMATS, Timestamp, wire};
+use tally_types::{Gap, History, STORED_FORMATS, Timestamp};
 
-use crate::{Error, Result, archived::Archived};
+use crate::{
+    Error, Result, damaged,
+    part::{Part, sha256},
+};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -21,6 +23,9 @@ pub struct Manifest {
     pub base: Option<Timestamp>,
     /// The cluster's checksum of all that it keeps for good, up to `timestamp`.
     pub checksum: u64,
+    /// The newest item of history, in this layer or below. Format 9 did not say.
+    #[serde(default)]
+    pub last_write: Option<LastWrite>,
     /// The versions and records since `base`.
     pub history: Vec<Part>,
     /// The rows that lose their old versions: each as it was at `rows_since`, and its versions from
@@ -28,17 +33,17 @@ pub struct Manifest {
     pub rows: Vec<Part>,
     /// The first moment at which it has those rows, or [`Self::NO_ROWS`].
     pub rows_since: Timestamp,
+    /// If set, `rows` has only the versions since `base`, and adds to the base's.
+    #[serde(default)]
+    pub rows_continue: bool,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Part {
-    pub name: String,
-    pub items: u64,
-    pub bytes: u64,
-    sha256: String,
-    /// Set if it lies in the cluster's archive, and not among the backups.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub archived: Option<Archived>,
+/// What a later layer looks for in its cluster, to tell cheaply that it has the same history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastWrite {
+    pub timestamp: Timestamp,
+    /// In hexadecimal.
+    pub key: String,
 }
 
 /// The part of a manifest that no format will change.
@@ -50,17 +55,9 @@ struct Envelope {
     backup: Box<RawValue>,
 }
 
-fn sha256(bytes: &[u8]) -> String {
-    hex::encode(ring::digest::digest(&ring::digest::SHA256, bytes))
-}
-
 /// A manifest's checksum, which covers the format's number too.
 fn checksum(format: u8, text: &str) -> String {
     sha256(format!("{format}{text}").as_bytes())
-}
-
-pub fn damaged(file: impl ToString, problem: &'static str) -> Error {
-    Error::Damaged { file: file.to_string(), problem }
 }
 
 impl Manifest {
@@ -72,14 +69,18 @@ impl Manifest {
         self.checksum == 0 && self.history.is_empty() && self.rows.is_empty()
     }
 
-    pub fn name(timestamp: Timestamp) -> String {
-        format!("{timestamp}/manifest.json")
+    /// Whether it was taken of the very cluster that has these books.
+    pub fn is_of(&self, books: &History) -> bool {
+        self.cluster.as_ref() == Some(&books.cluster)
+            && (self.began, &self.gaps) == (books.began, &books.gaps)
     }
 
-    /// Tells a chain of layers from any other.
-    pub fn chain_id(layers: &[Self]) -> u64 {
-        let bytes: Vec<_> = layers.iter().flat_map(Self::encode).collect();
-        u64::from_str_radix(&sha256(&bytes)[..16], 16).expect("it is hexadecimal")
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.history.iter().chain(&self.rows)
+    }
+
+    pub fn name(timestamp: Timestamp) -> String {
+        format!("{timestamp}/manifest.json")
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -103,42 +104,9 @@ impl Manifest {
     }
 }
 
-impl Part {
-    pub fn encode(name: String, items: &[Item]) -> (Self, Vec<u8>) {
-        let bytes = lz4_flex::compress_prepend_size(&wire::encode(&items));
-        (Self::of(name, items, &bytes), bytes)
-    }
-
-    /// The part for a file that has these bytes, and in them these items.
-    pub fn of(name: String, items: &[Item], bytes: &[u8]) -> Self {
-        let (items, sha256) = (items.len() as u64, sha256(bytes));
-        Self { name, items, bytes: bytes.len() as u64, sha256, archived: None }
-    }
-
-    /// How many items some parts have, how many of those are archived, and the size of the rest.
-    pub fn totals<'a>(parts: impl Iterator<Item = &'a Self>) -> (u64, u64, u64) {
-        parts.fold((0, 0, 0), |(items, archived, bytes), part| match part.archived {
-            Some(_) => (items + part.items, archived + part.items, bytes),
-            None => (items + part.items, archived, bytes + part.bytes),
-        })
-    }
-
-    pub fn decode(&self, bytes: &Bytes) -> Result<Vec<Item>> {
-        if sha256(bytes) != self.sha256 {
-            return Err(damaged(&self.name, "fails its checksum"));
-        }
-        if let Some(archived) = &self.archived {
-            return archived.items(&self.name, bytes.clone());
-        }
-        let plain = lz4_flex::decompress_size_prepended(bytes).ok();
-        let items = plain.and_then(|plain| wire::decode(&plain).ok());
-        items.ok_or_else(|| damaged(&self.name, "is unreadable"))
-    }
-}
-
 #[test]
 fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
-    let (timestamp, history) = (Timestamp(17), vec![Part::encode("17/0".into(), &[]).0]);
+    let (timestamp, history) = (Timestamp(17), vec![Part::of("17/0".into(), 0, &[])]);
     let manifest = Manifest {
         timestamp,
         cluster: Some("east".into()),
@@ -146,9 +114,11 @@ fn no_flipped_bit_in_a_manifest_goes_unnoticed() {
         gaps: Vec::new(),
         base: None,
         checksum: 5,
+        last_write: Some(LastWrite { timestamp, key: "01".into() }),
         history,
         rows: Vec::new(),
         rows_since: timestamp,
+        rows_continue: false,
     };
     let whole = manifest.encode();
     assert!(Manifest::decode(timestamp, &whole).is_ok());

@@ -1,18 +1,27 @@
 //! Restoring a backup.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use std::{cell::RefCell, collections::BTreeSet, time::Instant};
+
 use tally_client::{Client, refuse_before, with_retries};
-use tally_types::{BLANK_FOR, Contents, CursorMark, Gap, Item, MAX_BACKUP_LEAD, Timestamp};
+use tally_types::{BLANK_FOR, Contents, CursorMark, Gap, MAX_BACKUP_LEAD, ScanKind, Timestamp};
 
 use crate::{
-    Error, Progress, Repository, Result, Summary,
-    cluster::{self, PARALLEL},
-    manifest::{Manifest, Part, damaged},
-    moment::Moment,
+    Error, Progress, Repository, Result, Summary, TaskCounts,
+    chain::Catalog,
+    cluster,
+    copying::until_checkpoint,
+    cuts::Histogram,
+    manifest::Manifest,
+    nodes::Nodes,
+    part::Part,
+    scatter::scatter,
+    scheduler::{Scheduler, Work},
+    task::{Direction, Task},
+    verify::{Load, Verified, verify},
 };
 
-/// About how much goes into one log entry.
-const LOAD_BYTES: usize = 512 << 10;
+/// The layer that ranges take all items in. Layer zero only shuts them.
+const DATA_LAYER: u32 = 1;
 
 /// What to restore.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,139 +41,183 @@ pub async fn restore(
     progress: &dyn Progress,
 ) -> Result<Summary> {
     repository.reach().await?;
-    let manifests = covering(repository, target.at).await?;
-    let top = manifests.last().ok_or(Error::NoBackup)?;
+    let mut catalog = Catalog::read(repository).await?;
+    let chain = match target.at {
+        Some(at) => catalog.covering(at).await?,
+        None => catalog.last_saved(progress).await?,
+    };
+    let top = &**chain.top();
     let at = target.at.unwrap_or(top.timestamp);
     refuse_before(top.began, "at", at).map_err(tally_client::Error::from)?;
-    let layers = Layer::all_of(&manifests);
-    let job = Job { client, repository, progress, at, chain: Manifest::chain_id(&manifests) };
+    let name = with_retries(|| client.cluster_name()).await?;
+    let job = Restore { client, repository, progress, name: &name, top, at, chain: chain.id() };
 
     let reached = job.reached().await?;
-    let name = with_retries(|| client.cluster_name()).await?;
-    if manifests.iter().any(|manifest| manifest.cluster.as_ref() == Some(&name)) {
+    if chain.0.iter().any(|layer| layer.cluster.as_ref() == Some(&name)) {
         return Err(Error::SameName(name));
     }
     if at > with_retries(|| client.clock()).await?.latest + MAX_BACKUP_LEAD {
         return Err(Error::FromTheFuture(at));
     }
-    let moment = job.verify(&layers, top).await?;
-    if let Some(written) = moment.unknown_write.filter(|_| !target.allow_no_keys) {
-        return Err(match top.rows_since {
+    let mut nodes = Nodes::default();
+    nodes.refresh(client).await;
+    let mut scheduler = job.scheduler(&nodes);
+    let verified = verify(&mut scheduler, &chain, at).await?;
+    let mut tasks = scheduler.counts;
+    drop(scheduler);
+    if let Some(written) = verified.unknown_write.filter(|_| !target.allow_no_keys) {
+        return Err(match chain.with_rows()[0].rows_since {
             Manifest::NO_ROWS => Error::NoKeys(top.timestamp),
             since => Error::KeysNotCovered { backup: top.timestamp, written, since },
         });
     }
 
-    let checksum = moment.checksum.wrapping_add(job.checksum_of_rows(top, &moment).await?);
-
     // Nothing has changed so far.
-    job.fill(reached, &layers, &moment, checksum, top).await.map_err(|error| match error {
+    let has_keys = verified.unknown_write.is_none();
+    let filled = job.fill(reached, verified, &mut nodes, &mut tasks).await;
+    let resumed_items = filled.map_err(|error| match error {
         Error::Cluster(error) if error.is_passing() => Error::CutShort(error),
         other => other,
     })?;
 
-    let (items, archived_items, bytes) = Part::totals(layers.iter().flat_map(|it| it.parts));
-    let has_keys = moment.unknown_write.is_none();
+    let (items, archived_items, bytes) = Part::totals(chain.parts());
     Ok(Summary {
         timestamp: at,
         backup: top.timestamp,
         has_keys,
-        base: manifests.iter().rev().nth(1).map(|it| it.timestamp),
+        base: chain.0.iter().rev().nth(1).map(|it| it.timestamp),
         items,
         bytes,
         archived_items,
+        resumed_items,
+        tasks,
     })
 }
 
-/// The layers of the oldest complete backup that reaches `at`, or else those of the newest backup.
-async fn covering(repository: &Repository, at: Option<Timestamp>) -> Result<Vec<Manifest>> {
-    let backups = repository.list().await?;
-    let Some(at) = at else {
-        return repository.layers(*backups.first().ok_or(Error::NoBackup)?).await;
-    };
-    let (later, earlier) = backups.split_at(backups.partition_point(|backup| *backup >= at));
-    for &backup in later.iter().rev().chain(earlier) {
-        match repository.layers(backup).await {
-            Err(Error::Unfinished(_)) => {}
-            _ if backup < at => return Err(Error::BeyondBackups(backup)),
-            layers => return layers,
-        }
-    }
-    Err(Error::NoBackup)
-}
-
-/// What is loaded in one step: one backup's history, or at last the collected rows.
-struct Layer<'a> {
-    parts: &'a [Part],
-    /// The layers below have all history up to here. Some of it may be in these parts too.
-    after: Option<Timestamp>,
-}
-
-impl<'a> Layer<'a> {
-    fn all_of(manifests: &'a [Manifest]) -> Vec<Self> {
-        let (mut layers, mut after) = (Vec::new(), None);
-        for manifest in manifests {
-            layers.push(Self { parts: &manifest.history, after });
-            after = Some(manifest.timestamp);
-        }
-        layers.extend(manifests.last().map(|top| Self { parts: &top.rows, after: None }));
-        layers
-    }
-
-    async fn read(&self, part: &Part, repository: &Repository) -> Result<Vec<Item>> {
-        let mut items = repository.read(part).await?;
-        items.retain(|item| Some(item.timestamp()) > self.after);
-        Ok(items)
-    }
-}
-
-struct Job<'a> {
+struct Restore<'a> {
     client: &'a Client,
     repository: &'a Repository,
     progress: &'a dyn Progress,
+    /// The new cluster's.
+    name: &'a str,
+    top: &'a Manifest,
     at: Timestamp,
     chain: u64,
 }
 
-impl Job<'_> {
+impl Restore<'_> {
     fn loading(&self, layer: u32) -> Contents {
         Contents::Loading { layer, backup: self.at, chain: self.chain }
     }
 
-    /// Shuts, loads, checks and opens the ranges, going on from where an earlier try has `reached`.
+    /// What the cluster notes this restore's progress under.
+    fn id(&self) -> u64 {
+        self.chain ^ self.at.0
+    }
+
+    fn scheduler<'a>(&'a self, nodes: &'a Nodes) -> Scheduler<'a> {
+        let job = (self.name, Direction::Restore(self.top.timestamp));
+        Scheduler::new((self.client, nodes), self.repository, job, self.progress)
+    }
+
+    /// Shuts, splits, loads, checks and opens the ranges, going on from where an earlier try has
+    /// `reached`. Returns how many items that try had loaded.
     async fn fill(
         &self,
         reached: Contents,
-        layers: &[Layer<'_>],
-        moment: &Moment,
-        checksum: u64,
-        top: &Manifest,
-    ) -> Result<()> {
-        let Self { client, progress, at, .. } = *self;
+        Verified { loads, checksum, histogram, .. }: Verified<'_>,
+        nodes: &mut Nodes,
+        tasks: &mut TaskCounts,
+    ) -> Result<u64> {
+        let Self { client, at, top, .. } = *self;
         if reached <= self.loading(0) {
             self.advance(self.loading(0)).await?;
         }
         let shut = with_retries(|| client.clock()).await?.latest;
-        for (layer, number) in layers.iter().zip(1..) {
-            if reached <= self.loading(number) {
-                self.load(self.loading(number), layer, moment).await?;
+        // If a range is open already, an earlier try has compared them, and clients may have written since.
+        let mut loaded = loads.len();
+        if !matches!(reached, Contents::Restored { .. }) {
+            self.advance(self.loading(DATA_LAYER)).await?;
+            loaded = loaded.min(nodes.note_loaded(self.id(), 0).await);
+            if loaded == 0 {
+                self.scatter(histogram, nodes).await;
             }
+            let mut scheduler = self.scheduler(nodes);
+            scheduler.counts = *tasks;
+            self.load(&mut scheduler, nodes, &loads, loaded).await?;
+            cluster::outlast(client, at).await?;
+            let pieces =
+                [cluster::lasting(client).await, cluster::collected(client).await].concat();
+            if cluster::checksum(&mut scheduler, &pieces, at, ScanKind::Checksum).await? != checksum
+            {
+                return Err(Error::Mismatch);
+            }
+            *tasks = scheduler.counts;
         }
         // After this no replica still says that a range is blank, and no clock is behind the backup.
         cluster::outlast(client, at.max(shut + BLANK_FOR)).await?;
-        // If a range is open already, an earlier try has compared them, and clients may have written since.
-        let is_checked = matches!(reached, Contents::Restored { .. });
-        if !is_checked && cluster::checksum_of_shut(client, at, progress).await? != checksum {
-            return Err(Error::Mismatch);
-        }
         let resumed = with_retries(|| client.clock()).await?.earliest.max(at.next());
         let parent = CursorMark::of(top.cluster.as_deref().unwrap_or_default());
         let gaps = Gap { intact_through: at, resumed, parent }.after(&top.gaps);
         let restored = Contents::Restored { backup: at, began: top.began };
         match with_retries(|| client.finish_restore(restored, gaps.clone())).await? {
-            None => Ok(()),
+            None => Ok(Part::totals(loads[..loaded].iter().map(|load| load.part)).0),
             Some(other) => Err(self.refuse(other, true).await),
         }
+    }
+
+    /// Splits the empty ranges, and spreads them over the nodes. Only speed rests on that.
+    async fn scatter(&self, histogram: Histogram, nodes: &mut Nodes) {
+        let cuts = histogram.cuts(nodes.links.len());
+        let steps @ 1.. = cuts.len() as u64 else { return };
+        self.progress.begin("splitting", steps);
+        match scatter(self.client, cuts).await {
+            Ok(()) => self.progress.advance(steps, 0),
+            Err(error) => self.progress.note(&format!("the ranges will spread later: {error}")),
+        }
+        nodes.refresh(self.client).await;
+    }
+
+    /// Loads all but the first `loaded` parts. Now and then it has the cluster note how many more, from
+    /// the first on, are in the ranges' logs.
+    async fn load(
+        &self,
+        scheduler: &mut Scheduler<'_>,
+        nodes: &Nodes,
+        loads: &[Load<'_>],
+        loaded: usize,
+    ) -> Result<()> {
+        if loaded == loads.len() {
+            return Ok(());
+        }
+        self.progress.begin("loading", (loads.len() - loaded) as u64);
+        let left = RefCell::new(BTreeSet::from_iter(loaded..loads.len()));
+        let work =
+            loads.iter().enumerate().skip(loaded).map(|(id, Load { part, moment, start })| {
+                let task = Task::Load((*part).clone(), moment.clone(), self.loading(DATA_LAYER));
+                Work { id, task, near: start.clone() }
+            });
+        let take = |id, _| {
+            left.borrow_mut().remove(&id);
+            self.progress.advance(1, loads[id].part.bytes);
+            Ok(Vec::new())
+        };
+        let checkpoints = async {
+            let (began, mut noted) = (Instant::now(), loaded);
+            loop {
+                until_checkpoint(began).await;
+                let first_left = left.borrow().first().copied();
+                if let Some(loaded) = first_left.filter(|first| *first > noted) {
+                    noted = nodes.note_loaded(self.id(), loaded).await;
+                }
+            }
+        };
+        tokio::select! {
+            ended = scheduler.run(work, take) => ended?,
+            () = checkpoints => {}
+        }
+        nodes.note_loaded(self.id(), loads.len()).await;
+        Ok(())
     }
 
     /// How far an earlier try at this restore got. Fails if the cluster holds anything else.
@@ -209,70 +262,4 @@ impl Job<'_> {
             _ => Error::NotEmpty,
         }
     }
-
-    /// Reads every part, and checks that the layers of history make up the whole of it.
-    async fn verify(&self, layers: &[Layer<'_>], top: &Manifest) -> Result<Moment> {
-        let parts = layers.iter().map(|layer| layer.parts.len() as u64).sum();
-        self.progress.begin("checking the backup", parts);
-        let mut moment = Moment::new(self.at, top);
-        for (layer, number) in layers.iter().zip(1..) {
-            let read = async |part| Result::Ok((part, layer.read(part, self.repository).await?));
-            let mut parts = stream::iter(layer.parts).map(read).buffer_unordered(PARALLEL);
-            while let Some((part, items)) = parts.try_next().await? {
-                if number < layers.len() {
-                    moment.survey_history(items);
-                } else {
-                    moment.survey_rows(items);
-                }
-                self.progress.advance(1, part.bytes);
-            }
-        }
-        if moment.whole_checksum != top.checksum {
-            return Err(damaged(
-                Manifest::name(top.timestamp),
-                "does not match the layers below it",
-            ));
-        }
-        Ok(moment)
-    }
-
-    /// The checksum of the collected rows as they were at the moment.
-    async fn checksum_of_rows(&self, top: &Manifest, moment: &Moment) -> Result<u64> {
-        let sums = stream::iter(&top.rows).map(async |part| {
-            let mut items = self.repository.read(part).await?;
-            items.retain(|item| moment.needs(item));
-            Ok(cluster::checksum_of(&items))
-        });
-        sums.buffer_unordered(PARALLEL)
-            .try_fold(0, async |all, sum| Ok(sum.wrapping_add(all)))
-            .await
-    }
-
-    async fn load(&self, step: Contents, layer: &Layer<'_>, moment: &Moment) -> Result<()> {
-        self.advance(step).await?;
-        let parts = layer.parts;
-        if !parts.is_empty() {
-            self.progress.begin("loading", parts.len() as u64);
-        }
-        let load = async |part| {
-            let mut items = layer.read(part, self.repository).await?;
-            items.retain(|item| moment.needs(item));
-            for items in batches(&items) {
-                with_retries(|| self.client.load_backup_items(step, items)).await?;
-            }
-            self.progress.advance(1, part.bytes);
-            Ok(())
-        };
-        stream::iter(parts).map(Ok).try_for_each_concurrent(PARALLEL, load).await
-    }
-}
-
-fn batches(items: &[Item]) -> impl Iterator<Item = &[Item]> {
-    let mut bytes = 0;
-    items.split_inclusive(move |item| {
-        bytes += item.bytes();
-        let full = bytes >= LOAD_BYTES;
-        bytes = if full { 0 } else { bytes };
-        full
-    })
 }

@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::Error;
 use tally_types::{
-    Contents, Gap, Item, Position, RangeRequest, Request, Response, Restore, Span, Timestamp,
+    Contents, DirectoryRequest, Gap, Item, Order, Position, RangeRequest, Request, Response,
+    Restore, Route, Span, Timestamp,
 };
 
 use crate::{Client, Cluster, Via};
+
+/// How many ranges are asked at once.
+const PARALLEL_RANGES: usize = 64;
 
 impl<C: Cluster> Client<C> {
     /// The name that the cluster's nodes know each other by.
@@ -23,7 +28,12 @@ impl<C: Cluster> Client<C> {
         self.walk(advance(Contents::Blank), |_| true).await
     }
 
-    /// The same, asked at the start of a backup, so that a node can log it as one.
+    /// What the first of them holds. Each step of a restore begins with that one.
+    pub async fn first_contents(&self) -> Result<Contents, Error> {
+        Ok(self.walk(advance(Contents::Blank), |_| false).await?[0])
+    }
+
+    /// As [`Self::range_contents`], asked at the start of a backup, so that a node can log it as one.
     pub async fn begin_backup(&self) -> Result<Vec<Contents>, Error> {
         self.walk(RangeRequest::Backup, |_| true).await
     }
@@ -43,11 +53,11 @@ impl<C: Cluster> Client<C> {
         Ok(lowest)
     }
 
-    /// Takes the ranges on to `next`, in order of key, so that the first decides between rivals.
-    /// Stops at a range that has other contents and cannot get there, and returns those.
+    /// Takes the ranges on to `next`, beginning with the first, which so decides between rivals.
+    /// If a range has other contents and cannot get there, returns those.
     pub async fn advance_restore(&self, next: Contents) -> Result<Option<Contents>, Error> {
         let reached = self.walk(advance(next), |found| found == next).await?;
-        Ok(reached.last().copied().filter(|last| *last != next))
+        Ok(reached.into_iter().find(|found| *found != next))
     }
 
     /// The same for the last step, to `restored`, which gives the ranges the `gaps` of their history. If the
@@ -65,7 +75,7 @@ impl<C: Cluster> Client<C> {
             let first = self.history_from(Span::of_schemas().start, Via::RouteWithRetries).await?;
             reached = self.walk(finish(first.gaps.clone()), |found| found == restored).await?;
         }
-        Ok(reached.last().copied().filter(|last| *last != restored))
+        Ok(reached.into_iter().find(|found| *found != restored))
     }
 
     /// Opens whichever ranges a restore has shut but not begun to load. Only for a cluster that is
@@ -74,23 +84,53 @@ impl<C: Cluster> Client<C> {
         self.walk(advance(Contents::Written), |_| true).await.map(drop)
     }
 
+    /// Asks the first range, and if `go_on` likes its answer, all the others side by side.
     async fn walk(
         &self,
         request: impl Fn(Position) -> RangeRequest,
         go_on: impl Fn(Contents) -> bool,
     ) -> Result<Vec<Contents>, Error> {
-        let (mut all, mut position) = (Vec::new(), Span::of_schemas().start);
-        while position < Position::last() && all.last().copied().is_none_or(&go_on) {
-            match self.cluster.call(request(position.clone()).into(), Via::RouteWithRetries).await?
-            {
-                Response::Contents { contents, end } if *end > position => {
-                    all.push(contents);
-                    position = *end;
-                }
-                _ => return Err(Error::Unintelligible),
-            }
+        let (first, start) = self.contents(request(Span::of_schemas().start)).await?;
+        let (mut all, end) = (vec![first], Position::last());
+        if start < end && go_on(first) {
+            let pieces = stream::iter(self.pieces(Span { start, end }).await);
+            let walks = pieces.map(|piece| self.walk_piece(piece, &request));
+            all.extend(walks.buffered(PARALLEL_RANGES).try_concat().await?);
         }
         Ok(all)
+    }
+
+    async fn walk_piece(
+        &self,
+        mut piece: Span,
+        request: impl Fn(Position) -> RangeRequest,
+    ) -> Result<Vec<Contents>, Error> {
+        let mut all = Vec::new();
+        while piece.start < piece.end {
+            let (contents, end) = self.contents(request(piece.start)).await?;
+            all.push(contents);
+            piece.start = end;
+        }
+        Ok(all)
+    }
+
+    /// What one range holds after a request, and where the range ends.
+    async fn contents(&self, request: RangeRequest) -> Result<(Contents, Position), Error> {
+        let position = request.position().clone();
+        match self.cluster.call(request.into(), Via::RouteWithRetries).await? {
+            Response::Contents { contents, end } if *end > position => Ok((contents, *end)),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
+    /// Has a range start at a position in a range that is shut, and returns its route. Unlike an
+    /// operator's split, it may merge again by itself.
+    pub async fn presplit(&self, start: Position) -> Result<Route, Error> {
+        let order = DirectoryRequest::Order(Order::Presplit(start), None);
+        match self.cluster.call(Request::Directory(order.into()), Via::RouteWithRetries).await? {
+            Response::Routes(mut routes) => routes.pop().ok_or(Error::Unintelligible),
+            _ => Err(Error::Unintelligible),
+        }
     }
 
     /// Stores items, which should be in order, in ranges that have all been advanced to `layer`.

@@ -32,7 +32,7 @@ use tokio::{
 
 pub use self::{
     caller::{Caller, OnBehalf},
-    token_table::{Holder, TokenTable},
+    token_table::{Holder, TokenTable, read_row},
 };
 use crate::{Config, proto::Problem, slots::Owner};
 

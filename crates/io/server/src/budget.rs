@@ -40,6 +40,11 @@ impl Budget {
         Arc::new(Self { limit, reserved, held: 0.into(), parent: Some(self.clone()) })
     }
 
+    /// Adds a child that gets only what its siblings leave.
+    pub fn child_without_reserve(self: &Arc<Self>, limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, reserved: 0, held: 0.into(), parent: Some(self.clone()) })
+    }
+
     pub fn limit(&self) -> usize {
         self.limit
     }

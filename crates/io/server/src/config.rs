@@ -143,6 +143,14 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub archive_after: Duration,
+    /// Where this node may itself write and read backups: under these shared directories, or
+    /// s3://BUCKET/PREFIX with its own AWS_ variables [default: nowhere, so that the data passes through
+    /// the command].
+    // Gains backups and restores that get faster with each node. Off because the node would use its
+    // own credentials and files on a caller's word. Turn it on once a backup takes too long. See
+    // journal/backup-by-nodes.md.
+    #[arg(long, env = "TALLYDB_BACKUP_PLACES", value_delimiter = ',', value_name = "URL")]
+    pub backup_places: Vec<String>,
     /// How long a request over HTTP or gRPC may take. Audits, moves and batches of large transfers get longer.
     #[arg(long, env = "TALLYDB_REQUEST_TIMEOUT", default_value = "5s")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -247,6 +255,10 @@ impl Config {
         ensure!(is_old_enough, "`archive_after` must be at least 1s");
         let bucket = self.archive.as_deref().map(tally_archive::Bucket::open);
         bucket.transpose().context("`archive` cannot be used")?;
+        for place in &self.backup_places {
+            let is_absolute = ["/", "file:///", "s3://"].iter().any(|it| place.starts_with(it));
+            ensure!(is_absolute, "`backup_places` takes absolute paths and s3:// URLs: {place:?}");
+        }
         ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
         ensure!(self.lab || self.faults == Faults::default(), "`faults` needs `lab`");
         for (index, seed) in self.seeds.iter().enumerate() {

@@ -11,7 +11,8 @@ mod write_validator;
 use std::{sync::Arc, time::Duration};
 
 use axum::{Router, routing::post};
-use tally_client::grpc::proto::routing_server::RoutingServer;
+use tally_backup::MAX_CALL_BYTES;
+use tally_client::grpc::proto::{backups_server::BackupsServer, routing_server::RoutingServer};
 use tonic::{Request, Response, Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
@@ -20,6 +21,7 @@ use crate::{
     Config,
     access::{self, Caller},
     api::Api,
+    backups::Backups,
     body::{MAX_MESSAGE_BYTES, SMALL_BODY},
     history::WithHistory,
     port::Site,
@@ -32,6 +34,7 @@ pub async fn router(
     api: Arc<Api>,
     config: &Config,
     routing: Routing,
+    backups: Backups,
 ) -> anyhow::Result<impl Site + use<>> {
     let (reporter, health) = tonic_health::server::health_reporter();
     report_health(&reporter, ServingStatus::NotServing).await;
@@ -52,6 +55,7 @@ pub async fn router(
         .add_service(ActionsServer::from_arc(api.clone()))
         .add_service(TokensServer::from_arc(api.clone()))
         .add_service(RoutingServer::new(routing))
+        .add_service(BackupsServer::new(backups).max_decoding_message_size(MAX_CALL_BYTES))
         .add_service(health)
         .add_service(reflection().build_v1()?.max_decoding_message_size(SMALL_BODY))
         .add_service(reflection().build_v1alpha()?.max_decoding_message_size(SMALL_BODY));

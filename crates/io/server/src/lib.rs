@@ -54,6 +54,7 @@
 mod access;
 pub mod advice;
 mod api;
+mod backups;
 mod body;
 mod boot_token;
 mod budget;

@@ -7,14 +7,17 @@ mod page;
 mod space;
 
 use std::{
-    sync::atomic::Ordering::Relaxed,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
 use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts};
 use tally_node::Status;
 use tally_security::Identity;
-use tally_types::{Histogram, Now, PeerTiming, Stage};
+use tally_types::{Histogram, Now, PeerTiming, Stage, Timestamp};
 
 use self::{page::Page, space::SpaceWatch};
 use crate::{
@@ -31,6 +34,8 @@ pub struct Metrics {
     identity: [(&'static str, String); 4],
     epsilon_limit: Duration,
     certificate_expires: Option<SystemTime>,
+    /// The timestamp of the newest complete backup, or zero.
+    pub newest_backup: Arc<AtomicU64>,
 }
 
 /// The node at one moment.
@@ -62,6 +67,7 @@ impl Metrics {
             ],
             epsilon_limit: config.epsilon_limit,
             certificate_expires: identity.map(Identity::expires),
+            newest_backup: Arc::default(),
         }
     }
 
@@ -99,6 +105,7 @@ impl Metrics {
         let age = tokens_age.map_or(f64::INFINITY, |age| age.as_secs_f64());
         page.gauge("tokens_age_seconds", "Since it last read the list of tokens.", age);
         self.clock(&mut page, now);
+        self.backup(&mut page, now);
         self.space.show(&mut page);
         page.counters("overloads", "Refusals for overload.", "reason", overloads::totals().iter());
         // Zeros from a node that is too busy to answer would look like a restart.
@@ -113,6 +120,14 @@ impl Metrics {
         page.collect(&self.latency);
         page.collect(&self.problems);
         page.finish()
+    }
+
+    fn backup(&self, page: &mut Page, now: Now) {
+        let age = match (Timestamp(self.newest_backup.load(Relaxed)), now.interval) {
+            (Timestamp::ZERO, _) | (_, None) => f64::INFINITY,
+            (backup, Some(clock)) => (clock.latest - backup).as_secs_f64(),
+        };
+        page.gauge("backup_age_seconds", "Since the moment of the newest complete backup.", age);
     }
 
     fn clock(&self, page: &mut Page, now: Now) {

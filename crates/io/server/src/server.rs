@@ -20,6 +20,7 @@ use crate::{
     access::Authorizer,
     advice,
     api::Api,
+    backups::Backups,
     body,
     boot_token::TokenFile,
     connections::Connections,
@@ -213,7 +214,11 @@ impl Server {
             validator: grpc::WriteValidator::new(gateway.clone()),
             stop: stop.clone(),
         };
-        let site = grpc::router(api.clone(), &config, routing).await?;
+        let (for_tasks, newest) =
+            (start((usize::MAX, usize::MAX)), api.metrics.newest_backup.clone());
+        let backups =
+            Backups::start(&config, for_tasks, budgets.backups.clone(), newest, stop.clone());
+        let site = grpc::router(api.clone(), &config, routing, backups).await?;
         let grpc = self.grpc.serve(site, gate, stop.clone());
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 

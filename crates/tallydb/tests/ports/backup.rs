@@ -2,6 +2,8 @@
 
 mod gaps;
 mod histories;
+mod layers;
+mod nodes;
 
 use std::{
     cell::Cell,

@@ -160,6 +160,13 @@ impl Partition {
     }
 }
 
+/// A lab's nodes are their user's own processes, so they may use any directory, and any bucket if
+/// they have been given a key.
+fn backup_places() -> Vec<String> {
+    let buckets = std::env::var_os("AWS_ACCESS_KEY_ID").map(|_| "s3://");
+    ["/"].into_iter().chain(buckets).map(String::from).collect()
+}
+
 impl Manifest {
     /// An address for a program that runs beside the lab. No other lab will take its port.
     pub fn spare_address(&self) -> SocketAddr {
@@ -278,6 +285,7 @@ impl Manifest {
             retention: self.retention,
             archive: self.archive_url(),
             archive_after: self.archive_after.unwrap_or(Config::default().archive_after),
+            backup_places: backup_places(),
             cores: Some(self.cores),
             certs: self.certs(Subject::Node(node.id)),
             root_token_hash: self.security.as_ref().map(|it| it.root_token.hash()),

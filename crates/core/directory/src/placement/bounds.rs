@@ -73,7 +73,10 @@ pub fn split(cluster: &mut Projection, cells: &Cells) {
     }
     let splits = cluster.ranges.iter().enumerate().filter_map(|(index, range)| {
         let by_load = split_by_load(cluster, index, limits).filter(|_| can_spread(cluster, range));
-        let at = by_load.or_else(|| split_by_size(range, limits))?;
+        // A restore has cut its ranges to fit already.
+        let max_bytes =
+            if range.view.status.is_shut { cluster.policy.split_bytes } else { limits.bytes };
+        let at = by_load.or_else(|| split_by_size(range, max_bytes))?;
         (range.allows(Freedom::JustMoved) && !range.is_directory()).then_some((index, at))
     });
     for (index, at) in splits.take(MAX_SPLITS).collect::<Vec<_>>() {
@@ -168,6 +171,7 @@ fn should_merge(cluster: &Projection, index: RangeIndex, limits: Limits) -> bool
         range.view.age >= cluster.policy.merge_after
             && range.view.freedom != Freedom::Manual
             && !range.is_directory()
+            && !range.view.status.is_shut
             && cluster.is_healthy(index)
     };
     b.bytes <= cluster.policy.merge_bytes
@@ -200,8 +204,8 @@ fn step_towards(
     steps.min_by_key(|&(from, to)| zone(from) != zone(to))
 }
 
-fn split_by_size(range: &Range, limits: Limits) -> Option<Position> {
-    let size = range.view.status.size.as_ref().filter(|size| size.bytes > limits.bytes)?;
+fn split_by_size(range: &Range, max_bytes: u64) -> Option<Position> {
+    let size = range.view.status.size.as_ref().filter(|size| size.bytes > max_bytes)?;
     size.middle.clone().filter(|at| is_inside(at, &range.descriptor().span))
 }
 

@@ -3,7 +3,7 @@
 use crate::{Invalid, MAX_PAGE, Transfer};
 use tally_types::{
     Action, DataRequest, DirectoryRequest, Expect, Order, Position, RangeRequest, Request,
-    ScanKind, Timestamp, Transaction, is_collected,
+    ScanKind, Span, Timestamp, Transaction, is_collected,
 };
 
 use crate::user_keys::{KeyRange, MAX_KEY_BYTES, TransactionBuilder, commit::is_general, keys};
@@ -53,6 +53,13 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
         Request::Directory(asked) => match &**asked {
             DirectoryRequest::Order(Order::Split(position), None) if is_among_users(position) => {
                 Ok(())
+            }
+            // A restore cuts at the keys of any schema, and users' keys are the longest.
+            DirectoryRequest::Order(Order::Presplit(position), None) => {
+                let sound = position.key.len() <= MAX_POSITION_BYTES
+                    && position.at == Timestamp::MAX
+                    && Span::of_schemas().contains(position);
+                require(sound, "position", "is not the start of a key")
             }
             DirectoryRequest::Lookup { from, limit } if is_users_key(from) => {
                 require((1..=MAX_PAGE).contains(limit), "limit", "is out of bounds")

@@ -68,6 +68,8 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
 
     ("POST /v1/audits",                               "Ledger/RunAudit",         Audit),
     ("GET /v1/actions",                               "Actions/ListActions",     Audit),
+    // The calls of a restore then need more.
+    ("",                                              "Backups/Work",            Audit),
 
     ("PUT /console/acts/{act}",                       "",                        Administer),
     ("DELETE /console/acts/{act}",                    "",                        Administer),

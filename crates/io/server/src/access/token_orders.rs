@@ -124,7 +124,7 @@ impl Rows {
 }
 
 /// A row that would hold the default value does not exist.
-fn swap<T: Default + PartialEq + Serialize>(key: Key, old: &T, new: &T) -> Op {
+pub fn swap<T: Default + PartialEq + Serialize>(key: Key, old: &T, new: &T) -> Op {
     let encode = |row: &T| Value::new(&wire::encode(row));
     let expect = if *old == T::default() { Expect::Absent } else { Expect::Value(encode(old)) };
     let action =

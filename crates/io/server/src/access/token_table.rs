@@ -85,7 +85,7 @@ impl TokenTable {
 }
 
 /// Reads a row, with every change that has been acknowledged. One that does not exist has the default value.
-pub(super) async fn read_row<T: Default + DeserializeOwned>(
+pub async fn read_row<T: Default + DeserializeOwned>(
     client: &Client<impl Cluster>,
     key: Key,
 ) -> Result<T, Error> {

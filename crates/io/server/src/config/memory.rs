@@ -5,6 +5,7 @@
 //!         ├─ answers in commit wait, and in the gateway, which count their own bytes
 //!         └─ clients ─┬─ connections and open requests
 //!                     ├─ large bodies
+//!                     ├─ the tasks of backups and restores
 //!                     └─ answers: in transit, in gateways' sessions, gathered, unsent
 //! ```
 
@@ -36,6 +37,8 @@ pub struct Budgets {
     pub gathered: Arc<Budget>,
     /// Answers that wait for clients.
     pub unsent: Arc<Budget>,
+    /// The tasks of backups and restores.
+    pub backups: Arc<Budget>,
 }
 
 impl Config {
@@ -58,6 +61,7 @@ impl Config {
             gateways: all.child(self.stage_bytes()),
             gathered: all.child((memory / 16).max(32 * MIB)),
             unsent: all.child((memory / 8).max(32 * MIB)),
+            backups: all.child_without_reserve((memory / 8).max(tally_backup::TASK_BYTES)),
         }
     }
 
@@ -127,9 +131,10 @@ impl Config {
 mod tests {
     use super::*;
 
-    fn all(config: &Config) -> [Arc<Budget>; 6] {
-        let Budgets { connections, bodies, transit, gateways, gathered, unsent } = config.budgets();
-        [connections, bodies, transit, gateways, gathered, unsent]
+    fn all(config: &Config) -> [Arc<Budget>; 7] {
+        let Budgets { connections, bodies, transit, gateways, gathered, unsent, backups } =
+            config.budgets();
+        [connections, bodies, transit, gateways, gathered, unsent, backups]
     }
 
     /// The bytes in the caches and in every budget, once all are full.

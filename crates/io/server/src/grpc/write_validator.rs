@@ -118,7 +118,13 @@ impl WriteValidator {
             let is_early = backup > clock.latest + 2 * MAX_BACKUP_LEAD;
             return if is_early { refuse("the backup is from the future") } else { Ok(()) };
         }
-        let ranges = self.gateway.range_contents().await.or(Err(Rejection::Unavailable))?;
+        // Once the first range is past layer zero, some node has made this check already.
+        let ranges = match self.gateway.first_contents().await.or(Err(Rejection::Unavailable))? {
+            first @ (Contents::Loading { layer: 1.., .. } | Contents::Restored { .. }) => {
+                vec![first]
+            }
+            _ => self.gateway.range_contents().await.or(Err(Rejection::Unavailable))?,
+        };
         if ranges.into_iter().any(|range| backup_of(range) != Some(backup)) {
             return refuse("not every range has been shut for this backup");
         }

@@ -1,0 +1,172 @@
+//! Chains of backups: a full one, and the layers on it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::future::join_all;
+use tally_types::Timestamp;
+
+use crate::{
+    Error, Progress, Repository, Result, damaged,
+    manifest::Manifest,
+    part::{Part, sha256},
+    repository::PARALLEL_REQUESTS,
+};
+
+/// A full backup and its layers, oldest first.
+pub struct Chain(pub Vec<Arc<Manifest>>);
+
+impl Chain {
+    pub fn top(&self) -> &Arc<Manifest> {
+        self.0.last().expect("it has a full backup")
+    }
+
+    /// The layers that have the collected rows: the last to have them all, and those above it.
+    pub fn with_rows(&self) -> &[Arc<Manifest>] {
+        &self.0[self.0.iter().rposition(|layer| !layer.rows_continue).unwrap_or(0)..]
+    }
+
+    /// The parts that a restore of it reads.
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        let history = self.0.iter().flat_map(|layer| &layer.history);
+        history.chain(self.with_rows().iter().flat_map(|layer| &layer.rows))
+    }
+
+    /// Tells it from any other.
+    pub fn id(&self) -> u64 {
+        let hashes = String::from_iter(self.0.iter().map(|layer| sha256(&layer.encode())));
+        u64::from_str_radix(&sha256(hashes.as_bytes())[..16], 16).expect("it is hexadecimal")
+    }
+}
+
+/// The backups that a repository had at one moment. Each manifest is read once, when it is first wanted.
+pub struct Catalog<'a> {
+    repository: &'a Repository,
+    /// Finished or not, newest first.
+    pub backups: Vec<Timestamp>,
+    manifests: BTreeMap<Timestamp, Option<Arc<Manifest>>>,
+}
+
+impl<'a> Catalog<'a> {
+    pub async fn read(repository: &'a Repository) -> Result<Self> {
+        Ok(Self { repository, backups: repository.list().await?, manifests: BTreeMap::new() })
+    }
+
+    /// A backup's manifest, unless the backup is unfinished or gone. `--follow` makes thousands of
+    /// layers, so the further a search has gone, the more of the next older ones it reads ahead.
+    pub async fn manifest(&mut self, backup: Timestamp) -> Result<Option<Arc<Manifest>>> {
+        if !self.manifests.contains_key(&backup) {
+            let older = &self.backups[self.backups.partition_point(|it| *it >= backup)..];
+            let ahead = older.iter().copied().take(PARALLEL_REQUESTS.min(self.manifests.len() / 4));
+            let mut wanted = Vec::from_iter(ahead.filter(|it| !self.manifests.contains_key(it)));
+            wanted.push(backup);
+            let read = join_all(wanted.iter().map(|it| self.repository.manifest(*it))).await;
+            for (timestamp, manifest) in wanted.into_iter().zip(read) {
+                if manifest.is_ok() || timestamp == backup {
+                    self.manifests.insert(timestamp, manifest?.map(Arc::new));
+                }
+            }
+        }
+        Ok(self.manifests[&backup].clone())
+    }
+
+    /// A restore takes the newest backup, so one of other books would hide those that are there. Backups
+    /// that are empty or cannot be restored have nothing to hide.
+    pub async fn refuse_other_books(&mut self, began: Timestamp) -> Result<()> {
+        for timestamp in self.backups.clone() {
+            match self.manifest(timestamp).await {
+                Ok(Some(it)) if it.began == began && !it.is_empty() => break,
+                Ok(Some(it)) if !it.is_empty() => return Err(Error::OtherBooks(timestamp)),
+                Ok(_) | Err(Error::Damaged { .. } | Error::Format(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// The newest full backup, and the newest layers on it. A layer that was taken while that backup was
+    /// under way is newer, but rests on older backups, which the operator may now delete.
+    pub async fn newest_chain(&mut self) -> Result<Chain> {
+        let mut newer = Vec::new();
+        for timestamp in self.backups.clone() {
+            match self.manifest(timestamp).await? {
+                Some(full) if full.base.is_none() => {
+                    let mut on_it = vec![timestamp];
+                    for (layer, base) in newer.into_iter().rev() {
+                        if on_it.binary_search(&base).is_ok() {
+                            on_it.push(layer);
+                        }
+                    }
+                    return self.chain(on_it[on_it.len() - 1]).await;
+                }
+                Some(layer) => newer.extend(layer.base.map(|base| (timestamp, base))),
+                None => {}
+            }
+        }
+        // Layers with no full backup below them say what is missing.
+        self.chain(newer.first().ok_or(Error::NoBackup)?.0).await
+    }
+
+    /// The chain of the oldest complete backup that reaches `at`.
+    pub async fn covering(&mut self, at: Timestamp) -> Result<Chain> {
+        let backups = self.backups.clone();
+        let (later, earlier) = backups.split_at(backups.partition_point(|backup| *backup >= at));
+        for &backup in later.iter().rev().chain(earlier) {
+            match self.chain(backup).await {
+                Err(Error::Unfinished(_)) => {}
+                _ if backup < at => return Err(Error::BeyondBackups(backup)),
+                chain => return chain,
+            }
+        }
+        Err(Error::NoBackup)
+    }
+
+    /// The chain of the newest backup that may ever have been reported as saved.
+    pub async fn last_saved(&mut self, progress: &dyn Progress) -> Result<Chain> {
+        for backup in self.backups.clone() {
+            if self.manifest(backup).await?.is_none() {
+                if self.repository.is_known_unfinished(backup).await? {
+                    progress.note(&format!("passing over backup {backup}, which was not finished"));
+                    continue;
+                }
+                // It may have been finished just now.
+                self.manifests.remove(&backup);
+            }
+            return self.chain(backup).await;
+        }
+        Err(Error::NoBackup)
+    }
+
+    async fn chain(&mut self, top: Timestamp) -> Result<Chain> {
+        let top = self.manifest(top).await?.ok_or(Error::Unfinished(top))?;
+        self.chain_under(top).await
+    }
+
+    /// A backup, which need not be in the repository yet, and those that it is a layer on.
+    pub async fn chain_under(&mut self, top: Arc<Manifest>) -> Result<Chain> {
+        let mut layers = vec![top];
+        while let Manifest { base: Some(base), timestamp, .. } = *layers[layers.len() - 1] {
+            let below = match self.manifest(base).await? {
+                Some(below) => Some(below),
+                None => self.full_between(base, timestamp).await?,
+            };
+            layers.push(below.ok_or_else(|| damaged(Manifest::name(base), "is missing"))?);
+        }
+        layers.reverse();
+        Ok(Chain(layers))
+    }
+
+    /// A full backup that was under way when a layer chose its base. Once older backups have been
+    /// deleted it stands in for that base, since the two together still have all of the history.
+    async fn full_between(
+        &mut self,
+        base: Timestamp,
+        layer: Timestamp,
+    ) -> Result<Option<Arc<Manifest>>> {
+        for timestamp in self.backups.clone().into_iter().filter(|it| base < *it && *it < layer) {
+            if let Some(full) = self.manifest(timestamp).await?.filter(|it| it.base.is_none()) {
+                return Ok(Some(full));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,132 @@
+//! A backup's folder, from the claim that takes it to the manifest that completes it.
+//!
+//! Nothing here rests on a deletion or a conditional write, since not every store has those.
+
+use std::{collections::BTreeSet, fs, io};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use serde::{Deserialize, Serialize};
+use tally_archive::Error as BucketError;
+use tally_types::Timestamp;
+
+use crate::{Repository, Result, manifest::Manifest, repository::files_in};
+
+/// How the name of a claim begins.
+const CLAIM: &str = "claim-";
+/// How it ends, if `--follow` made it.
+const FOLLOWER: &str = "-follower";
+/// An empty file that says that the backup failed.
+const ABANDONED: &str = "abandoned";
+
+/// The empty file by which a job holds a backup's folder.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub backup: Timestamp,
+    nonce: [u8; 16],
+    is_follower: bool,
+}
+
+impl Claim {
+    pub fn name(self) -> String {
+        let ending = if self.is_follower { FOLLOWER } else { "" };
+        format!("{}/{CLAIM}{}{ending}", self.backup, hex::encode(self.nonce))
+    }
+
+    pub fn part_name(self, number: u64) -> String {
+        format!("{}/{number:08}.part", self.backup)
+    }
+}
+
+impl Repository {
+    /// Takes the folder of a backup, unless another job has anything there. Two jobs that start together
+    /// can be given one timestamp. Each writes its claim before it looks, so at most one succeeds.
+    pub(crate) async fn claim(
+        &self,
+        backup: Timestamp,
+        is_follower: bool,
+    ) -> Result<Option<Claim>> {
+        let claim = Claim { backup, nonce: rand::random(), is_follower };
+        match self.bucket.put(&Path::from(claim.name()), Vec::new().into()).await {
+            // Another job has just removed the empty folder.
+            Err(BucketError::Disk(error)) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok(None);
+            }
+            written => written?,
+        }
+        if files_in(&self.bucket, backup).await?.into_keys().eq([claim.name()]) {
+            return Ok(Some(claim));
+        }
+        let _ = self.brief.store.delete(&Path::from(claim.name())).await;
+        Ok(None)
+    }
+
+    /// Gives up the folder of a complete backup, and tries to leave only the files that it `needs`.
+    pub(crate) async fn release(&self, claim: Claim, needs: &BTreeSet<&str>) {
+        let _ = self.delete_all_but(claim, needs).await;
+    }
+
+    /// Gives up the folder of a backup that has failed, and tries to leave nothing.
+    pub(crate) async fn discard(&self, claim: Claim) {
+        if self.delete_all_but(claim, &BTreeSet::new()).await.is_err() {
+            self.abandon(claim).await;
+        } else if let Some(directory) = &self.bucket.directory {
+            let _ = fs::remove_dir(directory.join(claim.backup.to_string()));
+        }
+    }
+
+    /// Gives up the folder of a backup that has failed, and leaves its files for the next to adopt.
+    pub(crate) async fn abandon(&self, claim: Claim) {
+        let name = Path::from(format!("{}/{ABANDONED}", claim.backup));
+        let _ = self.brief.put(&name, Vec::new().into()).await;
+    }
+
+    /// Deletes this job's claim last, since the folder may then be another's.
+    async fn delete_all_but(&self, claim: Claim, kept: &BTreeSet<&str>) -> Result<()> {
+        let mut files = files_in(&self.brief, claim.backup).await?;
+        files.retain(|name, _| !kept.contains(&**name) && !name.contains(CLAIM));
+        let files = stream::iter(files.into_keys()).map(|name| Ok(Path::from(name)));
+        self.brief.store.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await?;
+        match self.brief.store.delete(&Path::from(claim.name())).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            deleted => Ok(deleted?),
+        }
+    }
+
+    /// Whether a folder lacks its manifest for a known reason, and has not just lost it: the backup
+    /// failed, or it is a layer of `--follow`, which nearly always has one under way.
+    pub(crate) async fn is_known_unfinished(&self, backup: Timestamp) -> Result<bool> {
+        let files = files_in(&self.bucket, backup).await?;
+        Ok(!files.contains_key(&Manifest::name(backup))
+            && files.keys().any(|name| name.ends_with(FOLLOWER) || name.ends_with(ABANDONED)))
+    }
+}
+
+#[tokio::test]
+async fn of_two_backups_with_one_timestamp_only_the_first_gets_the_folder() {
+    let place = tempfile::tempdir().unwrap();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let (at, claim) = (Timestamp(7), async |at| repository.claim(at, false).await.unwrap());
+    let first = claim(at).await.expect("the folder is free");
+    assert!(claim(at).await.is_none(), "while the first is under way");
+
+    repository.write(&Manifest::name(at), b"whole".into()).await.unwrap();
+    repository.release(first, &[&*Manifest::name(at)].into()).await;
+    assert!(claim(at).await.is_none(), "once the first has finished");
+    assert_eq!(fs::read_dir(place.path().join("7")).unwrap().count(), 1, "a claim is left");
+    assert_eq!(fs::read(place.path().join(Manifest::name(at))).unwrap(), b"whole");
+    assert!(claim(Timestamp(70)).await.is_some());
+}
+
+#[tokio::test]
+async fn a_backup_that_gives_up_leaves_the_claim_of_another() {
+    let place = tempfile::tempdir().unwrap();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let own = repository.claim(Timestamp(7), false).await.unwrap().unwrap();
+    for name in ["7/00000000.part", "7/claim-other"] {
+        repository.write(name, Vec::new()).await.unwrap();
+    }
+    repository.discard(own).await;
+    let left = fs::read_dir(place.path().join("7")).unwrap().map(|it| it.unwrap().file_name());
+    assert_eq!(Vec::from_iter(left), ["claim-other"]);
+}
