@@ -9,6 +9,8 @@
 
 #![allow(unsafe_code, reason = "the allocator and madvise have no safe interface")]
 
+mod magazines;
+
 use std::{
     alloc::{GlobalAlloc, Layout},
     collections::BTreeSet,
@@ -21,6 +23,8 @@ use std::{
 
 use mimalloc::MiMalloc;
 use rustix::mm::{Advice, madvise};
+
+use self::magazines::SizeClass;
 
 /// The allocator takes memory from the system in aligned chunks of this size.
 const CHUNK: usize = 32 << 20;
@@ -44,7 +48,7 @@ const LEAST_ALIGNMENT: usize = size_of::<usize>();
 
 static KEEPS_NOTHING_SPARE: AtomicBool = AtomicBool::new(false);
 
-/// Mimalloc, except that a small node's large blocks share no pages.
+/// Mimalloc, with [`magazines`] of small blocks. A small node keeps none, and its large blocks share no pages.
 ///
 /// Mimalloc's pages have up to 4 MiB, and each thread has its own for each size of block. It gives a
 /// page back only when that is wholly free, and a flood of large values leaves many part used. So a
@@ -57,11 +61,20 @@ fn is_unshared(size: usize) -> bool {
     size >= MIN_UNSHARED_BYTES && KEEPS_NOTHING_SPARE.load(Relaxed)
 }
 
+#[inline]
+fn class_of(size: usize, layout: Layout) -> Option<SizeClass> {
+    SizeClass::of(size).filter(|_| layout.align() <= LEAST_ALIGNMENT)
+}
+
 // SAFETY: every block comes from mimalloc, with at least the size and the alignment that were asked
-// for. Mimalloc frees and resizes a block by its address, whatever size it is told that it had.
+// for. Mimalloc frees and resizes a block by its address, whatever size it is told that it had. A block whose
+// layout has a class always comes from that class.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, mut layout: Layout) -> *mut u8 {
+        if let Some(class) = class_of(layout.size(), layout) {
+            return class.allocate();
+        }
         if is_unshared(layout.size()) {
             let padded = Layout::from_size_align(layout.size().max(OWN_PAGE_BYTES), layout.align());
             layout = padded.unwrap_or(layout);
@@ -78,33 +91,52 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: the block is mimalloc's.
-        unsafe { MiMalloc.dealloc(block, layout) }
+        // SAFETY: the block is mimalloc's, and of its layout's class.
+        unsafe {
+            match class_of(layout.size(), layout) {
+                Some(class) if !KEEPS_NOTHING_SPARE.load(Relaxed) => class.free(block),
+                _ => MiMalloc.dealloc(block, layout),
+            }
+        }
     }
 
     /// Mimalloc would write zeros to the excess too. Few blocks are asked for in this way, so they
     /// share pages.
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller has promised the same.
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        let Some(class) = class_of(layout.size(), layout) else {
+            // SAFETY: the caller has promised the same.
+            return unsafe { MiMalloc.alloc_zeroed(layout) };
+        };
+        let block = class.allocate();
+        if !block.is_null() {
+            // SAFETY: the block has room for that much.
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
+        block
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        let classes = [layout.size(), size].map(|size| class_of(size, layout));
         // SAFETY: the caller has promised that the block has `layout`, and that `size` is valid for
         // its alignment. The new block is another, and both have room for what is copied.
         unsafe {
-            if !is_unshared(size) && layout.align() <= LEAST_ALIGNMENT {
-                return libmimalloc_sys::mi_realloc(block.cast(), size).cast();
+            match classes {
+                [Some(old), Some(new)] if old == new => return block,
+                [Some(_), _] | [_, Some(_)] => {}
+                // Mimalloc would copy the excess too.
+                _ if is_unshared(size) => {
+                    if size > layout.size() && size <= libmimalloc_sys::mi_usable_size(block.cast())
+                    {
+                        return block;
+                    }
+                }
+                _ if layout.align() <= LEAST_ALIGNMENT => {
+                    return libmimalloc_sys::mi_realloc(block.cast(), size).cast();
+                }
+                _ => return MiMalloc.realloc(block, layout, size),
             }
-            if !is_unshared(size) {
-                return MiMalloc.realloc(block, layout, size);
-            }
-            if size > layout.size() && size <= libmimalloc_sys::mi_usable_size(block.cast()) {
-                return block;
-            }
-            // Mimalloc would copy the excess too.
             let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
             if !new.is_null() {
                 ptr::copy_nonoverlapping(block, new, layout.size().min(size));

@@ -23,7 +23,15 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 #[inline]
 pub fn prefetch_spare<T>(list: &mut Vec<T>) {
     let spare = list.spare_capacity_mut();
-    prefetch(&spare[..spare.len().min((4 * CACHE_LINE).div_ceil(size_of::<T>()))]);
+    let next = &spare[..spare.len().min((4 * CACHE_LINE).div_ceil(size_of::<T>()))];
+    prefetch_for_writing(next.as_ptr().addr(), size_of_val(next));
+}
+
+/// Prefetches `bytes` at `address`, and also takes them from other cores' caches, as a write would have to.
+#[inline]
+pub fn prefetch_for_writing(address: usize, bytes: usize) {
+    let lines = address / CACHE_LINE..address.wrapping_add(bytes).div_ceil(CACHE_LINE);
+    lines.for_each(|line| own_line(line.wrapping_mul(CACHE_LINE)));
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -37,3 +45,16 @@ fn prefetch_line(address: *const i8) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn prefetch_line(_: *const i8) {}
+
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code, reason = "likewise, and its intrinsic needs a target feature")]
+#[inline]
+fn own_line(address: usize) {
+    // SAFETY: it is only a hint, and cannot fault. Intel's processors from 2006 to 2014 ignore it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nomem, nostack, preserves_flags))
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn own_line(_: usize) {}
