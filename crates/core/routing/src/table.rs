@@ -3,111 +3,133 @@
 //! The entries lie in pages, and a small index says where. In an outage a router's requests pile up
 //! for as long as their deadline. One array would double as they did, and touching that much fresh
 //! memory at once makes the deadlines of that moment late.
+//!
+//! The index has one line of the processor's cache for each *group* of consecutive numbers, so the requests
+//! that are made together, and answered together, share one cache miss.
 
-use std::{cmp::Reverse, hash::Hash};
+use std::{cmp::Reverse, mem};
 
-use tally_types::{Map, prefetch};
+use tally_types::{Map, prefetch, prefetch_for_writing};
 
 /// The places in a full page.
 const PAGE: usize = 1024;
+const GROUP: u64 = 14;
+
+type Place = u32;
+const NOWHERE: Place = Place::MAX;
 
 #[derive(Debug)]
 pub(crate) struct Table<K, T> {
     /// All but the last are full.
-    pages: Vec<Vec<Option<T>>>,
+    pages: Vec<Vec<Option<(K, T)>>>,
+    len: usize,
     /// The empty places. The last is filled next.
-    vacant: Vec<usize>,
-    places: Map<K, usize>,
+    vacant: Vec<Place>,
+    groups: Map<u64, [Place; GROUP as usize]>,
     /// A request is looked up several times on its way out.
-    newest: Option<(K, usize)>,
+    newest: Option<(u64, Place)>,
 }
 
-impl<K: Copy + Eq + Hash, T> Table<K, T> {
+/// A number's group, and its position in that.
+fn split(serial: u64) -> (u64, usize) {
+    (serial / GROUP, (serial % GROUP) as usize)
+}
+
+impl<K: Copy + Into<u64>, T> Table<K, T> {
     pub fn new() -> Self {
-        Self { pages: Vec::new(), vacant: Vec::new(), places: Map::default(), newest: None }
+        Self { pages: Vec::new(), len: 0, vacant: Vec::new(), groups: Map::default(), newest: None }
     }
 
     /// `serial` must be new.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, serial: K, value: T) {
         let place = self.vacant.pop().unwrap_or_else(|| self.grow());
-        self.places.insert(serial, place);
-        self.newest = Some((serial, place));
-        if let Some(&next) = self.vacant.last() {
-            prefetch(self.at(next));
+        let (group, position) = split(serial.into());
+        self.groups.entry(group).or_insert([NOWHERE; _])[position] = place;
+        (self.len, self.newest) = (self.len + 1, Some((serial.into(), place)));
+        if let Some(next) = self.vacant.last().map(|next| self.at(*next)) {
+            prefetch_for_writing(std::ptr::from_ref(next).addr(), size_of_val(next));
         }
-        *self.at_mut(place) = Some(value);
+        // It held nothing, and with no drop in the way the entry is built where it will lie.
+        mem::forget(self.at_mut(place).replace((serial, value)));
     }
 
     pub fn prefetch(&self, serial: &K) {
-        if let Some(&place) = self.places.get(serial) {
+        if let Some(place) = self.find(serial) {
             prefetch(self.at(place));
         }
     }
 
     pub fn contains_key(&self, serial: &K) -> bool {
-        self.places.contains_key(serial)
+        self.find(serial).is_some()
     }
 
     #[inline]
     pub fn get(&self, serial: &K) -> Option<&T> {
-        self.at(self.find(serial)?).as_ref()
+        self.at(self.find(serial)?).as_ref().map(|(_, value)| value)
     }
 
     #[inline]
     pub fn get_mut(&mut self, serial: &K) -> Option<&mut T> {
-        self.at_mut(self.find(serial)?).as_mut()
+        self.at_mut(self.find(serial)?).as_mut().map(|(_, value)| value)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, serial: &K) -> Option<T> {
-        let place = self.places.remove(serial)?;
-        self.newest = None;
+        let (group, position) = split((*serial).into());
+        let places = self.groups.get_mut(&group).filter(|places| places[position] != NOWHERE)?;
+        let place = mem::replace(&mut places[position], NOWHERE);
+        if *places == [NOWHERE; _] {
+            self.groups.remove(&group);
+        }
+        (self.len, self.newest) = (self.len - 1, None);
         self.vacant.push(place);
-        self.at_mut(place).take()
+        self.at_mut(place).take().map(|(_, value)| value)
     }
 
     /// In an order that is the same in every run.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &T)> {
-        self.places.iter().filter_map(|(serial, &place)| Some((serial, self.at(place).as_ref()?)))
+        let places = self.groups.values().flatten().filter(|place| **place != NOWHERE);
+        places.flat_map(|place| self.at(*place)).map(|(serial, value)| (serial, value))
     }
 
     /// Gives back the room of a pile that has gone, since going over a map takes as long as it is large.
     pub fn shrink(&mut self) {
-        let roomy = 4 * self.places.len() + PAGE;
+        let roomy = 4 * self.len + PAGE;
         if self.vacant.len() <= roomy {
             return;
         }
         while self.pages.pop_if(|page| page.iter().all(Option::is_none)).is_some() {}
-        self.vacant.retain(|place| place / PAGE < self.pages.len());
+        self.vacant.retain(|place| *place as usize / PAGE < self.pages.len());
         // The first pages are filled first, so that the last ones drain.
         self.vacant.sort_unstable_by_key(|&place| Reverse(place));
         self.vacant.shrink_to(roomy);
-        self.places.shrink_to(roomy);
+        self.groups.shrink_to(4 * self.groups.len());
     }
 
-    fn find(&self, serial: &K) -> Option<usize> {
+    #[inline]
+    fn find(&self, serial: &K) -> Option<Place> {
+        let (group, position) = split((*serial).into());
         match self.newest {
-            Some((newest, place)) if newest == *serial => Some(place),
-            _ => self.places.get(serial).copied(),
+            Some((newest, place)) if newest == (*serial).into() => Some(place),
+            _ => Some(self.groups.get(&group)?[position]).filter(|place| *place != NOWHERE),
         }
     }
 
-    fn at(&self, place: usize) -> &Option<T> {
-        &self.pages[place / PAGE][place % PAGE]
+    fn at(&self, place: Place) -> &Option<(K, T)> {
+        &self.pages[place as usize / PAGE][place as usize % PAGE]
     }
 
-    fn at_mut(&mut self, place: usize) -> &mut Option<T> {
-        &mut self.pages[place / PAGE][place % PAGE]
+    fn at_mut(&mut self, place: Place) -> &mut Option<(K, T)> {
+        &mut self.pages[place as usize / PAGE][place as usize % PAGE]
     }
 
     /// Adds a place, when all are taken.
     #[cold]
-    fn grow(&mut self) -> usize {
-        let place = self.places.len();
-        self.pages.resize_with(place / PAGE + 1, Vec::new);
-        self.pages[place / PAGE].push(None);
-        place
+    fn grow(&mut self) -> Place {
+        self.pages.resize_with(self.len / PAGE + 1, Vec::new);
+        self.pages[self.len / PAGE].push(None);
+        self.len.try_into().expect("memory would have run out long before")
     }
 }
 

@@ -114,17 +114,30 @@ pub(crate) struct Submission {
     pub completion: Completion,
 }
 
+/// A [`Submission`] on its way to a router.
+struct Queued {
+    request: Request,
+    completion: Completion,
+    timeout_nanos: u64,
+    deadline: Uptime,
+    weight: u32,
+    only: Option<NodeId>,
+    tag: u16,
+}
+
 enum Event {
     Open(u16),
     Close(u16),
-    /// With the weight of its request.
-    Submit(u16, Submission, usize),
+    Submit(Queued),
     Count(u16, oneshot::Sender<Counters>),
     Replies(NodeId, Vec<Reply>, Option<OwnedSemaphorePermit>),
     Disconnected(NodeId),
     Seeds(Vec<NodeId>),
     Zones(Vec<(NodeId, u16)>),
 }
+
+// Up to this size a move is inlined.
+const _: () = assert!(size_of::<Event>() <= 128);
 
 #[derive(Default)]
 struct Queue {
@@ -141,6 +154,7 @@ struct Queue {
 struct Shared {
     queue: Mutex<Queue>,
     wake: Notify,
+    started: Instant,
     /// For [`Inbox::deliver`].
     room: Arc<Semaphore>,
     max_in_flight: usize,
@@ -154,10 +168,15 @@ struct Shared {
 }
 
 impl Shared {
+    fn uptime(&self, instant: Instant) -> Uptime {
+        Uptime::ZERO + instant.saturating_duration_since(self.started)
+    }
+
     fn post(&self, event: Event) {
         self.post_to(self.queue.lock(), event);
     }
 
+    #[inline(always)]
     fn post_to(&self, mut queue: parking_lot::MutexGuard<Queue>, event: Event) {
         if queue.stopped {
             return drop(queue);
@@ -213,22 +232,34 @@ impl Lane {
         Self::open(self.shared.clone())
     }
 
-    pub fn submit(&self, submission: Submission) {
-        let weight = submission.request.weight();
+    #[inline]
+    pub fn submit(&self, Submission { request, only, timeout, deadline, completion }: Submission) {
+        let weight = request.weight().try_into().unwrap_or(u32::MAX);
+        let timeout_nanos = timeout.as_nanos().try_into().unwrap_or(u64::MAX);
+        let deadline = deadline.map_or(Uptime::MAX, |at| self.shared.uptime(at));
         let mut queue = self.shared.queue.lock();
         let failure = if queue.stopped {
             Failure::Unavailable
         } else if queue.in_flight >= self.shared.max_in_flight {
             Failure::Overloaded
         } else {
-            queue.in_flight += weight;
-            return self.shared.post_to(queue, Event::Submit(self.tag, submission, weight));
+            queue.in_flight += weight as usize;
+            let queued = Queued {
+                request,
+                completion,
+                timeout_nanos,
+                deadline,
+                weight,
+                only,
+                tag: self.tag,
+            };
+            return self.shared.post_to(queue, Event::Submit(queued));
         };
         drop(queue);
         if failure == Failure::Overloaded {
             (self.shared.on_overload)();
         }
-        submission.completion.complete(Err(failure), None);
+        completion.complete(Err(failure), None);
     }
 
     pub async fn counters(&self) -> Counters {
@@ -256,6 +287,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
     let shared = Arc::new(Shared {
         queue: Mutex::default(),
         wake: Notify::new(),
+        started: Instant::now(),
         room: Arc::new(Semaphore::new(MAX_DELIVERED_BYTES)),
         max_in_flight,
         on_overload: settings.on_overload,
@@ -272,7 +304,6 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         shared,
         settings,
         relays: Relays::default(),
-        started: Instant::now(),
         slots: Map::default(),
         busy: Vec::new(),
         touched: Vec::new(),
@@ -290,7 +321,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
 /// A request that a router has.
 struct Unfinished {
     completion: Completion,
-    weight: usize,
+    weight: u32,
     may_write: bool,
 }
 
@@ -308,7 +339,6 @@ struct Driver<T> {
     transport: T,
     settings: Settings,
     relays: Relays,
-    started: Instant,
     slots: Map<u16, Slot>,
     /// The routers that have had requests since the last tick. Only they are ticked.
     busy: Vec<u16>,
@@ -332,7 +362,7 @@ impl<T: Transport> Driver<T> {
     async fn run(mut self) {
         let shared = self.shared.clone();
         let mut events = Vec::new();
-        let mut timer = Box::pin(sleep_until(self.started));
+        let mut timer = Box::pin(sleep_until(shared.started));
         loop {
             tokio::select! {
                 biased;
@@ -341,7 +371,7 @@ impl<T: Transport> Driver<T> {
             }
             mem::swap(&mut events, &mut shared.queue.lock().events);
             let instant = Instant::now();
-            let now = self.uptime(instant);
+            let now = shared.uptime(instant);
             events.drain(..).for_each(|event| self.handle(now, event));
             if instant >= timer.deadline() {
                 timer.as_mut().reset(instant + TICK);
@@ -357,10 +387,6 @@ impl<T: Transport> Driver<T> {
         }
     }
 
-    fn uptime(&self, instant: Instant) -> Uptime {
-        Uptime::ZERO + instant.saturating_duration_since(self.started)
-    }
-
     fn handle(&mut self, now: Uptime, event: Event) {
         match event {
             Event::Open(tag) => {
@@ -374,7 +400,7 @@ impl<T: Transport> Driver<T> {
                     slot.closed = true;
                 }
             }
-            Event::Submit(tag, submission, weight) => self.submit(now, tag, submission, weight),
+            Event::Submit(queued) => self.submit(now, queued),
             Event::Count(tag, sender) => {
                 let _ = sender.send(self.slots[&tag].router.counters());
             }
@@ -406,9 +432,9 @@ impl<T: Transport> Driver<T> {
         }
     }
 
-    fn submit(&mut self, now: Uptime, tag: u16, submission: Submission, weight: usize) {
-        let Submission { request, only, timeout, deadline, completion } = submission;
-        let deadline = deadline.map_or(Uptime::MAX, |at| self.uptime(at)).min(now + timeout);
+    fn submit(&mut self, now: Uptime, queued: Queued) {
+        let Queued { request, completion, timeout_nanos, deadline, weight, only, tag } = queued;
+        let deadline = deadline.min(Uptime(now.0.saturating_add(timeout_nanos)));
         let slot = self.slots.get_mut(&tag).expect("a lane's router outlives it");
         if !mem::replace(&mut slot.busy, true) {
             self.busy.push(tag);
@@ -494,7 +520,8 @@ impl<T: Transport> Driver<T> {
             self.transport.send(*node, mem::replace(calls, next));
         }
         if !self.finished.is_empty() {
-            let weight: usize = self.finished.iter().map(|(request, _)| request.weight).sum();
+            let weight: usize =
+                self.finished.iter().map(|(request, _)| request.weight as usize).sum();
             self.shared.queue.lock().in_flight -= weight;
             let mut finished = mem::take(&mut self.finished);
             let mut rest = finished.drain(..);

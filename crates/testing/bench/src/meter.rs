@@ -1,6 +1,6 @@
 //! Counts and latencies. Each thread keeps its own, and shares them once a second.
 
-use std::{borrow::Cow, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
@@ -263,17 +263,18 @@ impl Measurements {
 pub struct Meter {
     measurements: Arc<Mutex<Measurements>>,
     warmup: Duration,
-    total: Tally,
     last_outcome: Duration,
     second: u64,
-    this_second: Tally,
+    /// What has ended in that second: of the requests that were due in the warm-up, and of the others.
+    unmeasured: Tally,
+    measured: Tally,
 }
 
 impl Meter {
     pub fn new(measurements: Arc<Mutex<Measurements>>) -> Self {
         let warmup = measurements.lock().warmup;
-        let (total, this_second) = (Tally::new(3), Tally::new(2));
-        Self { measurements, warmup, total, last_outcome: Duration::ZERO, second: 0, this_second }
+        let (unmeasured, measured) = (Tally::new(2), Tally::new(3));
+        Self { measurements, warmup, last_outcome: Duration::ZERO, second: 0, unmeasured, measured }
     }
 
     /// Latency runs from when the request was due, so time spent unable to send it counts.
@@ -283,27 +284,29 @@ impl Meter {
             self.second = now.as_secs();
         }
         let latency = now.saturating_sub(due);
-        self.this_second.count(ending, latency);
-        if due >= self.warmup {
-            self.total.count(ending, latency);
-            if matches!(ending, Ending::Committed | Ending::Declined) {
-                self.last_outcome = now;
-            }
+        if due < self.warmup {
+            return self.unmeasured.count(ending, latency);
+        }
+        self.measured.count(ending, latency);
+        if matches!(ending, Ending::Committed | Ending::Declined) {
+            self.last_outcome = now;
         }
     }
 
     fn share_second(&mut self) {
-        let ended = std::mem::replace(&mut self.this_second, Tally::new(2));
-        self.measurements.lock().entry(self.second).0.add(&ended);
+        let mut ended = mem::replace(&mut self.unmeasured, Tally::new(2));
+        let measured = mem::replace(&mut self.measured, Tally::new(3));
+        ended.add(&measured);
+        let mut measurements = self.measurements.lock();
+        measurements.entry(self.second).0.add(&ended);
+        measurements.total.add(&measured);
+        measurements.last_outcome = measurements.last_outcome.max(self.last_outcome);
     }
 }
 
 impl Drop for Meter {
     fn drop(&mut self) {
         self.share_second();
-        let mut measurements = self.measurements.lock();
-        measurements.total.add(&self.total);
-        measurements.last_outcome = measurements.last_outcome.max(self.last_outcome);
     }
 }
 

@@ -237,7 +237,7 @@ impl Worker {
             Action::Transfer(transfer) | Action::Repeat(transfer) => {
                 gateways.send(translate::create_transfer(&transfer), move |reply| {
                     let receipt = reply.and_then(|reply| translate::receipt(&transfer, reply));
-                    pending.transfer(transfer, receipt, first);
+                    pending.transfer(*transfer, receipt, first);
                 });
             }
             Action::Open(account) => {
@@ -273,10 +273,10 @@ impl Worker {
         let when = |moment| self.when(moment, now);
         match action {
             Action::Transfer(transfer) => {
-                client.submit_transfer(transfer, |it, answer| pending.transfer(it, answer, true));
+                client.submit_transfer(*transfer, |it, answer| pending.transfer(it, answer, true));
             }
             Action::Repeat(transfer) => {
-                client.submit_transfer(transfer, |it, answer| pending.transfer(it, answer, false));
+                client.submit_transfer(*transfer, |it, answer| pending.transfer(it, answer, false));
             }
             Action::Open(account) => client.submit_opening(account, move |answer| {
                 pending.close(Ok(record::open(account, &answer)), Ending::Other, Ending::Other);

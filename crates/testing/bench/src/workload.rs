@@ -23,9 +23,9 @@ pub use trace::Trace;
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     Open(NewAccount),
-    Transfer(Transfer),
+    Transfer(Box<Transfer>),
     /// A transfer whose identity was sent before. It adds nothing to the throughput.
-    Repeat(Transfer),
+    Repeat(Box<Transfer>),
     Lookup(AccountId, TransferId),
     Read(SmallVec<[AccountId; 2]>, Moment),
     /// A page of up to this many entries, back from this moment.

@@ -72,7 +72,9 @@ impl History {
             1 => (StatementQuiet, Action::Statement(quiet, PAGE, Moment::Now)),
             2 => (PastStatementBusy, Action::Statement(busy, PAGE, past)),
             3 => (PastStatementQuiet, Action::Statement(quiet, PAGE, past)),
-            4..8 if !self.remembered.is_empty() => (Retry, Action::Repeat(self.forget_one(rng))),
+            4..8 if !self.remembered.is_empty() => {
+                (Retry, Action::Repeat(self.forget_one(rng).into()))
+            }
             8..12 => (PastBalanceBusy, balance(busy)),
             _ => (PastBalanceQuiet, balance(quiet)),
         };

@@ -77,14 +77,16 @@ impl Hostile {
             500..600 => self.several_debits(sampler, due),
             600 => wide(sampler),
             601..610 => return Action::Open(NewAccount::new(self.pocket(sampler))),
-            610..660 if !self.recent.is_empty() => return Action::Repeat(self.repeat(sampler)),
+            610..660 if !self.recent.is_empty() => {
+                return Action::Repeat(self.repeat(sampler).into());
+            }
             _ => sampler.standard(),
         };
         if self.recent.len() == REMEMBERED {
             self.recent.swap_remove(sampler.rng.random_range(0..REMEMBERED));
         }
         self.recent.push(transfer.clone());
-        Action::Transfer(transfer)
+        Action::Transfer(transfer.into())
     }
 
     pub fn read(&mut self, sampler: &mut Sampler, due: f64) -> Action {

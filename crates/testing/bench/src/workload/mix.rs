@@ -88,15 +88,14 @@ impl Mix {
     }
 
     fn schedule(self, thread: u64, threads: u64) -> Schedule {
-        let pace = |rate| Pace { next: thread, stride: threads, rate };
+        let pace = |rate| Pace::new(thread, threads, rate);
         let audits = if self.audits { AUDIT_EVERY.as_secs_f64().recip() } else { 0.0 };
         let (past_requests, past_audits) = match self.workload {
             Workload::History => (self.transfers * history::PER_TRANSFER, audits),
             _ => (0.0, 0.0),
         };
         // Halfway between the audits of now, so that neither kind slows the other.
-        let past_audits =
-            Pace { next: 2 * thread + 1, stride: 2 * threads, rate: 2.0 * past_audits };
+        let past_audits = Pace::new(2 * thread + 1, 2 * threads, 2.0 * past_audits);
         Box::new(Generator {
             mix: self,
             paces: [
@@ -122,11 +121,23 @@ struct Pace {
     next: u64,
     stride: u64,
     rate: f64,
+    /// When the next is due, in seconds.
+    due: f64,
 }
 
 impl Pace {
-    fn due(&self) -> f64 {
-        if self.rate > 0.0 { self.next as f64 / self.rate } else { f64::INFINITY }
+    fn new(next: u64, stride: u64, rate: f64) -> Self {
+        Self {
+            next,
+            stride,
+            rate,
+            due: if rate > 0.0 { next as f64 / rate } else { f64::INFINITY },
+        }
+    }
+
+    /// Moves on, and returns when the arrival that it has passed was due.
+    fn take(&mut self) -> f64 {
+        std::mem::replace(self, Self::new(self.next + self.stride, self.stride, self.rate)).due
     }
 }
 
@@ -202,7 +213,7 @@ struct Generator {
 impl Generator {
     fn transfer(&mut self, due: f64) -> Action {
         let sampler = &mut self.sampler;
-        Action::Transfer(match self.mix.workload {
+        Action::Transfer(Box::new(match self.mix.workload {
             _ if due < self.mix.calm.as_secs_f64() => sampler.between(Population::anyone),
             Workload::Hostile => return self.hostile.write(sampler, due),
             Workload::Standard => sampler.standard(),
@@ -230,7 +241,7 @@ impl Generator {
                     _ => ids.pay(other, hot, amount),
                 }
             }
-        })
+        }))
     }
 
     fn read(&mut self, due: f64) -> Action {
@@ -249,14 +260,14 @@ impl Iterator for Generator {
     type Item = (Duration, Action);
 
     fn next(&mut self) -> Option<Self::Item> {
-        let dues = self.paces.iter().map(Pace::due).enumerate();
-        let (kind, even) = dues.min_by(|a, b| a.1.total_cmp(&b.1))?;
-        let (until, times) = self.mix.surge;
+        // Numbers that are not negative have the same order as their bits.
+        let (kind, pace) =
+            self.paces.iter_mut().enumerate().min_by_key(|(_, it)| it.due.to_bits())?;
+        let (even, (until, times)) = (pace.take(), self.mix.surge);
         let even = (even / times).max(even - until.as_secs_f64() * (times - 1.0));
         if even >= self.mix.length.as_secs_f64() {
             return None;
         }
-        self.paces[kind].next += self.paces[kind].stride;
         let due = if self.mix.workload == Workload::Hostile { hostile::bunch(even) } else { even };
         let action = match kind {
             0 => self.transfer(due),
@@ -299,7 +310,7 @@ mod tests {
         let (mut transfers, mut reads, mut audits) = (Vec::new(), 0, Vec::new());
         for (due, action) in plan.schedules.into_iter().flatten() {
             match action {
-                Action::Transfer(transfer) => transfers.push(transfer),
+                Action::Transfer(transfer) => transfers.push(*transfer),
                 Action::Read(_, Moment::Now) => reads += 1,
                 Action::Audit(Moment::Now) => audits.push(due.as_secs()),
                 other => panic!("{other:?}"),

@@ -6,7 +6,6 @@ use tally_ledger::AccountId;
 
 use super::zipf::Zipf;
 
-const SKEW: f64 = 0.9;
 const MEDIAN_CENTS: f64 = 1200.0;
 const AMOUNT_SIGMA: f64 = 0.8;
 
@@ -28,7 +27,7 @@ impl Population {
         Self {
             size,
             keys: SmallRng::seed_from_u64(seed).random(),
-            zipf: Zipf::new(size - 2, SKEW),
+            zipf: Zipf::new(size - 2),
             amounts: LogNormal::new(MEDIAN_CENTS.ln(), AMOUNT_SIGMA).expect("sigma is finite"),
         }
     }

@@ -135,7 +135,7 @@ impl Trace {
                     Ok(Leg { account, amount, currency: currency(leg.currency)? })
                 });
                 let legs = legs.collect::<Result<Vec<_>, _>>()?;
-                Action::Transfer(Transfer::new(TransferId::new(&id)?, legs)?)
+                Action::Transfer(Transfer::new(TransferId::new(&id)?, legs)?.into())
             }
             Op::Read { accounts } if accounts.is_empty() => {
                 return Err(Invalid::new("accounts", "must not be empty"));
