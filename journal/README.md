@@ -93,6 +93,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [sql-dialect.md](sql-dialect.md): PostgreSQL's answer or an error, checked against a real PostgreSQL
 - [sql-tools.md](sql-tools.md): auditors' own tools: the catalog, arrays, JSON, and sorts that spill
 - [backup.md](backup.md): how a restore writes into the past, and goes back to any moment
+- [backup-by-nodes.md](backup-by-nodes.md): backups and restores as tasks for the nodes, resuming, and layers that cost what has changed
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own
 - [errors-for-operators.md](errors-for-operators.md): what the tools say with no majority, or with no `init`
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters
