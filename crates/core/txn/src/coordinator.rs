@@ -121,7 +121,11 @@ pub(crate) struct Coordinator {
     /// Records that the engine does not have yet, with the log entry of each, and their order.
     recent: SlabMap<Key, (Record, u64)>,
     recent_order: VecDeque<(u64, SlabHandle)>,
+    /// The engine has the log up to this index, so the records below it need not be kept.
+    pub written: u64,
     recorded: u64,
+    /// What `recorded` was at the last [`Self::forget`].
+    recorded_by_last_sweep: u64,
     /// When the latest second with any outcome began, and how many had been recorded by then.
     second: (Uptime, u64),
 }
@@ -461,6 +465,7 @@ impl Coordinator {
             context.out.effects.push((index.unwrap_or(recorded_in), reply));
         }
         round.end(decision(attempt, Some(&record)), context);
+        self.forget_oldest();
         self.recent_order.push_back((recorded_in, self.recent.insert(id, (record, recorded_in))));
     }
 
@@ -572,10 +577,21 @@ impl Coordinator {
         rounds.map(|round| round.attempt.began.previous()).min().unwrap_or(Timestamp::MAX)
     }
 
-    /// Forgets the records that the engine has, now that it has the log up to `written`.
-    pub fn forget(&mut self, written: u64) {
-        while let Some((_, handle)) = self.recent_order.pop_front_if(|next| next.0 <= written) {
+    /// Forgets the records that the engine has, but for as many as new ones will soon replace.
+    pub fn forget(&mut self) {
+        let last = std::mem::replace(&mut self.recorded_by_last_sweep, self.recorded);
+        let dispensable = self.recent_order.partition_point(|(index, _)| *index <= self.written);
+        (self.recorded - last..dispensable as u64).for_each(|_| self.forget_oldest());
+    }
+
+    /// Forgets one record, if the engine has it. The next takes its place, which is then in the
+    /// processor's cache.
+    fn forget_oldest(&mut self) {
+        if let Some((_, handle)) = self.recent_order.pop_front_if(|next| next.0 <= self.written) {
             self.recent.remove(handle);
+        }
+        if let Some((_, soon)) = self.recent_order.get(1) {
+            self.recent.prefetch(*soon);
         }
     }
 

@@ -302,10 +302,16 @@ impl Tenure {
         }
     }
 
-    /// Frees memory, now that the engine has the log up to `written`: all records that the engine
+    /// Notes that the engine has the log up to `written`.
+    pub fn note_written(&mut self, written: u64) {
+        self.coordinator.written = written;
+    }
+
+    /// Frees memory, now that the engine has the log up to `written`: records that the engine
     /// has, and up to `rows` idle rows.
     pub fn shrink(&mut self, written: u64, rows: usize) {
-        self.coordinator.forget(written);
+        self.note_written(written);
+        self.coordinator.forget();
         self.inputs.shrink_to(KEPT_ROOM);
         self.out.effects.shrink_to(KEPT_ROOM);
         self.out.shrink();

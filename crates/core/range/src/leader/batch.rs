@@ -320,7 +320,8 @@ impl Leader {
 
     /// Lends the tenure out, if it has inputs and may act. A suspended tenure keeps its answers, but
     /// its calls are sent to wait at the replica, like any other calls that find no leaseholder.
-    pub fn begin_batch(&mut self, ctx: &mut LeaderContext) -> Option<Batch> {
+    /// The engine has the log up to `written`.
+    pub fn begin_batch(&mut self, written: u64, ctx: &mut LeaderContext) -> Option<Batch> {
         if self.tenure()?.1.waiting() >= MAX_WAITING_INPUTS {
             reached("node waits for a tenure");
             self.take_back(ctx);
@@ -334,6 +335,7 @@ impl Leader {
             running.withdraw_calls(ctx.host);
             return None;
         };
+        running.get().note_written(written);
         Some(running.lend(self.range, ctx.state.applied.index, guard))
     }
 

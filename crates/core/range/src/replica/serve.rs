@@ -289,8 +289,8 @@ impl Replica {
     /// Lends out the tenure with its queued inputs, if it has any and the lease covers the clock's
     /// present reading. Call it for each range in [`Actions::runnable`](crate::Actions::runnable).
     pub fn begin_batch(&mut self, host: &mut Host) -> Option<Batch> {
-        let mut batch = None;
-        self.lead(host, |leader, ctx| batch = leader.begin_batch(ctx));
+        let (mut batch, written) = (None, self.written(host));
+        self.lead(host, |leader, ctx| batch = leader.begin_batch(written, ctx));
         batch
     }
 
