@@ -5,7 +5,8 @@ use std::{mem, sync::Arc};
 
 use tally_range::{RowAnswers, StrongRead};
 use tally_types::{
-    Call, DataRequest, Forward, Map, RangeId, Reply, Request, Timestamp, Uptime, When,
+    Call, DataRequest, Forward, Map, RangeId, Reply, Request, Timestamp, Uptime, When, prefetch,
+    prefetch_spare,
 };
 
 use crate::{Arrival, ClientId, Layout};
@@ -72,6 +73,7 @@ impl ReadSorter {
             ReadList { range, layout_version: self.layout.version(), reads, arrived }
         });
         list.reads.push(StrongRead { client, id: call.id, key: mem::take(key) });
+        prefetch_spare(&mut list.reads);
         *last_length = list.reads.len();
         self.closed.extend(filling.take_if(|list| list.reads.len() == MAX_LIST_LENGTH));
         true
@@ -115,6 +117,7 @@ impl ClientReplies {
             return sorted;
         }
         let lists = Vec::from_iter(rows.into_iter().map(RowAnswers::into_answers));
+        lists.iter().for_each(|answers| prefetch(&answers[..]));
         // For each client, its place in `sorted` and the number of its rows.
         let mut places: Map<u64, (usize, usize)> =
             sorted.iter().enumerate().map(|(place, (client, _))| (client.0, (place, 0))).collect();

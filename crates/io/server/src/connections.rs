@@ -26,6 +26,7 @@ use tokio::{
 
 use crate::{
     budget::Budget,
+    session_threads::ConnectionRuntime,
     slots::{Owner, Slot, Slots},
     unsent::{AnswerBudget, Reader},
 };
@@ -58,6 +59,7 @@ pub struct Connections {
 pub struct Connection {
     pub number: u64,
     pub reader: Arc<Reader>,
+    pub runtime: ConnectionRuntime,
     all: Arc<Connections>,
     standing: Mutex<AdoptionStage>,
     /// Whether a request has the room that comes with the connection.
@@ -109,6 +111,7 @@ impl Connections {
         Arc::new(Connection {
             number,
             reader,
+            runtime: ConnectionRuntime::default(),
             all: self.clone(),
             standing,
             is_busy: false.into(),

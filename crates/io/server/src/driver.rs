@@ -8,6 +8,7 @@
 pub mod archive;
 mod copy_guard;
 mod tenure_threads;
+mod work_queue;
 mod workers;
 
 use std::{io, mem, sync::Arc, thread, time::Duration};
@@ -17,11 +18,7 @@ use tally_clock::Clock;
 use tally_node::{Arrival, ClientReplies, Halt, Input, Node, Output};
 use tally_storage::{Engine, Error};
 use tally_types::{Now, Rejection, Reply, Uptime};
-use tokio::{
-    runtime::Handle,
-    sync::{OwnedSemaphorePermit, mpsc},
-    time::timeout,
-};
+use tokio::{runtime::Handle, time::timeout};
 
 use self::{tenure_threads::TenureThreads, workers::Workers};
 use crate::{
@@ -31,8 +28,9 @@ use crate::{
     inbox::{Batch, Inbox},
     peer::Peers,
     process, replaced,
+    sessions::Sessions,
     store::{DiskHealth, Store},
-    transit::{InTransit, Transit},
+    transit::Transit,
 };
 
 /// The node sleeps no longer than this, because a sleep does not count the time for which the
@@ -54,13 +52,6 @@ fn is_bad_sector(error: &Error) -> bool {
     error.to_string().contains("Input/output error")
 }
 
-/// One turn's replies, with what is held until they have reached their sessions.
-pub struct TurnsReplies {
-    pub replies: ClientReplies,
-    _bytes: Option<InTransit>,
-    _calls: Option<OwnedSemaphorePermit>,
-}
-
 /// Everything that the node's thread needs.
 pub struct Driver {
     pub config: Config,
@@ -72,9 +63,7 @@ pub struct Driver {
     pub peers: Arc<Peers>,
     /// For asking the other nodes before this one runs.
     pub gateway: (Client, Handle),
-    /// One message a turn, however many clients it answers. New calls wait while the channel is
-    /// behind, and the engine waits while it has too many bytes.
-    pub replies: mpsc::UnboundedSender<TurnsReplies>,
+    pub sessions: Arc<Sessions>,
     pub transit: Arc<Transit>,
 }
 
@@ -191,15 +180,24 @@ impl Driver {
                 match input {
                     Input::Calls(Arrival { client, calls, .. }) => {
                         let replies = calls.iter().map(|call| refuse(call.id)).collect();
-                        let (replies, _calls) =
-                            (ClientReplies::to(client, replies), batch.call_permits.take());
-                        let _ = self.replies.send(TurnsReplies { replies, _bytes: None, _calls });
+                        self.deliver(ClientReplies::to(client, replies), 0, &mut batch);
                     }
                     Input::Drain => self.inbox.post(input),
                     _ => {}
                 }
             }
         }
+    }
+
+    /// Has one task pass a turn's replies to their sessions, however many clients they are for. New
+    /// calls wait while such tasks are behind, and the engine waits while they have too many `bytes`.
+    fn deliver(&self, replies: ClientReplies, bytes: usize, batch: &mut Batch) {
+        let held = (self.transit.charge(bytes), batch.call_permits.take());
+        let (sessions, (_, any_runtime)) = (self.sessions.clone(), &self.gateway);
+        batch.callers_runtime.as_ref().unwrap_or(any_runtime).spawn(async move {
+            sessions.deliver(replies.by_client());
+            drop(held);
+        });
     }
 
     /// Reads the clock. The node hears of a step before it can use a reading from after that step.
@@ -311,9 +309,7 @@ impl Driver {
                 workers.place(round);
             }
             if !replies.is_empty() || batch.call_permits.is_some() {
-                let (_bytes, _calls) =
-                    (Some(transit.charge(reply_bytes)), batch.call_permits.take());
-                let _ = self.replies.send(TurnsReplies { replies, _bytes, _calls });
+                self.deliver(replies, reply_bytes, &mut batch);
             }
             // What is left of the engine's answers is now in replies.
             _paced = transit.charge(paced_bytes);

@@ -10,17 +10,19 @@ use std::{
     collections::BTreeMap,
     mem,
     pin::pin,
-    sync::Arc,
+    sync::{Arc, Condvar, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
-use parking_lot::{Condvar, Mutex};
 use tally_node::{Arrival, ClientId, Frame, Input, Layout, ReadSorter, Requester, Status};
 use tally_storage::Answer;
 use tally_types::{Call, limits::weight_of};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+};
 
-use crate::transit::InTransit;
+use crate::{process::NEVER_POISONED, transit::InTransit};
 
 const MAX_WAITING_FRAMES: usize = 1024;
 /// A frame needs another permit for each this many bytes of rows and records in its replies.
@@ -51,6 +53,8 @@ pub struct Batch {
     pub in_transit: Vec<InTransit>,
     /// The permits that the calls hold.
     pub call_permits: Option<OwnedSemaphorePermit>,
+    /// The runtime that last brought calls, in this turn or before. Most replies are likely to be for it.
+    pub callers_runtime: Option<Handle>,
     /// The permits that the frames hold.
     frames: usize,
     first_frame_at: Option<Instant>,
@@ -62,6 +66,12 @@ struct Waiting {
     calls: Vec<Arrival>,
     /// The node has something to do that is not among those.
     is_woken: bool,
+    is_asleep: bool,
+}
+
+/// The locks are not `parking_lot`'s, for the reason that `driver/work_queue.rs` gives.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect(NEVER_POISONED)
 }
 
 impl Inbox {
@@ -130,9 +140,10 @@ impl Inbox {
         let mut arrival = Arrival { client, calls, at: tally_clock::uptime() };
         let permits = self.calls.clone().acquire_many_owned(permits as u32).await;
         let permits = permits.expect("never closed");
-        self.reads.lock().sort(&mut arrival);
+        lock(&self.reads).sort(&mut arrival);
         let arrival = Some(arrival).filter(|it| !it.calls.is_empty());
-        self.add(|Waiting { next, calls, is_woken }| {
+        self.add(|Waiting { next, calls, is_woken, .. }| {
+            next.callers_runtime = Handle::try_current().ok();
             calls.extend(arrival);
             *is_woken = true;
             match &mut next.call_permits {
@@ -143,16 +154,16 @@ impl Inbox {
     }
 
     pub fn set_layout(&self, layout: Arc<Layout>) {
-        self.reads.lock().set_layout(layout);
+        lock(&self.reads).set_layout(layout);
     }
 
     pub fn note_opened(&self, client: ClientId, requester: Requester) {
-        self.session_changes.lock().insert(client, Input::SessionOpened(client, requester));
+        lock(&self.session_changes).insert(client, Input::SessionOpened(client, requester));
     }
 
     /// The node need not hear of a session that has come and gone, so these cannot pile up.
     pub fn note_closed(&self, client: ClientId) {
-        let mut changes = self.session_changes.lock();
+        let mut changes = lock(&self.session_changes);
         if changes.remove(&client).is_none() {
             changes.insert(client, Input::SessionClosed(client));
         }
@@ -160,7 +171,7 @@ impl Inbox {
 
     /// Call it after [`Self::take`], and give the node these inputs before those.
     pub fn take_session_changes(&self) -> impl Iterator<Item = Input> + use<> {
-        mem::take(&mut *self.session_changes.lock()).into_values()
+        mem::take(&mut *lock(&self.session_changes)).into_values()
     }
 
     /// Asks for the node's status. `None` if the node has not started, or is stuck.
@@ -174,23 +185,29 @@ impl Inbox {
     }
 
     fn add(&self, change: impl FnOnce(&mut Waiting)) {
-        change(&mut self.waiting.lock());
-        self.arrived.notify_one();
+        let mut waiting = lock(&self.waiting);
+        change(&mut waiting);
+        if mem::take(&mut waiting.is_asleep) {
+            drop(waiting);
+            self.arrived.notify_one();
+        }
     }
 
     /// Fills `batch`, which must have been emptied. If nothing waits, waits up to `timeout` first.
     pub fn take(&self, batch: &mut Batch, timeout: Duration) {
         batch.call_permits = None;
-        let mut waiting = self.waiting.lock();
+        let mut waiting = lock(&self.waiting);
         let idle = waiting.next.inputs.is_empty() && waiting.next.status_requests.is_empty();
         if idle && !waiting.is_woken && !timeout.is_zero() {
-            self.arrived.wait_for(&mut waiting, timeout);
+            waiting.is_asleep = true;
+            (waiting, _) = self.arrived.wait_timeout(waiting, timeout).expect(NEVER_POISONED);
         }
-        waiting.is_woken = false;
+        (waiting.is_woken, waiting.is_asleep) = (false, false);
         mem::swap(&mut waiting.next, batch);
+        waiting.next.callers_runtime.clone_from(&batch.callers_runtime);
         batch.inputs.extend(waiting.calls.drain(..).map(Input::Calls));
         drop(waiting);
-        batch.inputs.extend(self.reads.lock().take().map(Input::Reads));
+        batch.inputs.extend(lock(&self.reads).take().map(Input::Reads));
         batch.first_frame_at = None;
         self.frames.add_permits(mem::take(&mut batch.frames));
     }

@@ -84,6 +84,7 @@ mod replaced;
 mod request_context;
 mod sent;
 mod server;
+mod session_threads;
 mod sessions;
 mod slots;
 mod slow_log;

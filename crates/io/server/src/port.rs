@@ -20,7 +20,7 @@ use axum::{
 };
 use futures::FutureExt;
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::{
         conn::auto::Builder,
         graceful::{GracefulShutdown, Watcher},
@@ -46,6 +46,7 @@ use crate::{
     connections::{Connection, Connections, OpenRequest},
     proto::Problem,
     request_context::RequestContext,
+    session_threads::ConnectionRuntime,
     unsent::CountedBody,
 };
 
@@ -93,7 +94,7 @@ struct ConnectionSettings {
     hosts: Option<OwnHosts>,
     timeout: Duration,
     resend_after: Duration,
-    protocol: Builder<TokioExecutor>,
+    window_bytes: u32,
 }
 
 impl Port {
@@ -105,20 +106,7 @@ impl Port {
         alpn: &str,
     ) -> Self {
         let timeout = config.client_timeout;
-        let mut protocol = Builder::new(TokioExecutor::new());
-        protocol
-            .http1()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT_FACTOR * timeout)
-            .max_buf_size(MAX_HEAD_BYTES as usize);
-        protocol
-            .http2()
-            .timer(TokioTimer::new())
-            .max_header_list_size(MAX_HEAD_BYTES)
-            .initial_stream_window_size(config.window_bytes())
-            .initial_connection_window_size(config.window_bytes())
-            .max_concurrent_streams(16_384)
-            .keep_alive_interval(timeout);
+        let window_bytes = config.window_bytes();
         let tls = identity.map(|identity| identity.for_clients(&[alpn]).into());
         let hosts = OwnHosts::of(config);
         let resend_after = if alpn == "h2" { QUICK_RESEND } else { HTTP_RESEND };
@@ -126,7 +114,13 @@ impl Port {
         Self {
             listener,
             permits,
-            settings: Arc::new(ConnectionSettings { tls, hosts, timeout, resend_after, protocol }),
+            settings: Arc::new(ConnectionSettings {
+                tls,
+                hosts,
+                timeout,
+                resend_after,
+                window_bytes,
+            }),
         }
     }
 
@@ -140,15 +134,17 @@ impl Port {
                     sleep(BACKOFF).await;
                     continue;
                 };
+                let connection = gate.connections.add().await;
+                let runtime = connection.runtime.clone();
                 let connection = self.settings.clone().serve_connection(
                     socket,
                     from,
                     site.clone(),
                     gate.authorizer.clone(),
-                    gate.connections.add().await,
+                    connection,
                     connections.watcher(),
                 );
-                tokio::spawn(async move {
+                runtime.spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%from, %error, "a client's connection ended");
                     }
@@ -163,6 +159,24 @@ impl Port {
 }
 
 impl ConnectionSettings {
+    fn protocol(&self, runtime: ConnectionRuntime) -> Builder<ConnectionRuntime> {
+        let mut protocol = Builder::new(runtime);
+        protocol
+            .http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT_FACTOR * self.timeout)
+            .max_buf_size(MAX_HEAD_BYTES as usize);
+        protocol
+            .http2()
+            .timer(TokioTimer::new())
+            .max_header_list_size(MAX_HEAD_BYTES)
+            .initial_stream_window_size(self.window_bytes)
+            .initial_connection_window_size(self.window_bytes)
+            .max_concurrent_streams(16_384)
+            .keep_alive_interval(self.timeout);
+        protocol
+    }
+
     async fn serve_connection(
         self: Arc<Self>,
         socket: TcpStream,
@@ -175,6 +189,8 @@ impl ConnectionSettings {
         tune_for_latency(&socket, self.resend_after)?;
         // This is what drops a client whose machine takes nothing more, not even a response's head.
         SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT_FACTOR * self.timeout))?;
+        let socket = connection.runtime.attach(socket);
+        let protocol = self.protocol(connection.runtime.clone());
         let has_asked = Arc::new(AtomicBool::new(false));
         let reader = connection.reader.clone();
         let service = service_fn({
@@ -194,7 +210,7 @@ impl ConnectionSettings {
                 None => Either::Left(socket),
             };
             let service = TowerToHyperService::new(service);
-            let connection = self.protocol.serve_connection(TokioIo::new(stream), service);
+            let connection = protocol.serve_connection(TokioIo::new(stream), service);
             watcher.watch(connection).await.map_err(io::Error::other)
         };
         let mut serve = std::pin::pin!(async {

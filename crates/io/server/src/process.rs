@@ -4,12 +4,24 @@
 //! to them. Nothing is unwound or destroyed, and no thread outlives a fault to act on half-changed
 //! state.
 
-use std::{env, io, os::unix::process::CommandExt, panic, process::Command, thread};
+use std::{
+    env, io,
+    os::{fd::AsFd, unix::process::CommandExt},
+    panic,
+    process::Command,
+    thread,
+};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{consts::SIGHUP, iterator::Signals};
 use tally_storage_disk::DiskLog;
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    net::TcpStream,
+    runtime::{Builder, Runtime},
+};
+
+/// Why a lock of the standard library can always be taken.
+pub const NEVER_POISONED: &str = "a panic ends the process";
 
 /// Ends the process at once. `std::process::exit` would run the engine's static destructors under
 /// threads that still use it.
@@ -66,6 +78,12 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
 pub fn runtime(name: &str, threads: usize) -> io::Result<Runtime> {
     let name = format!("tally-{name}");
     Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
+}
+
+/// Has the current runtime watch the socket, in place of the one that accepted it.
+pub fn adopt_socket(socket: &mut TcpStream) -> io::Result<()> {
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
 }
 
 #[cfg(test)]

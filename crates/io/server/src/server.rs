@@ -10,7 +10,6 @@ use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::Handle,
     signal::unix::{Signal, SignalKind, signal},
-    sync::mpsc,
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -26,7 +25,7 @@ use crate::{
     connections::Connections,
     console,
     data_dir::{DataDir, Seal},
-    driver::{Driver, TurnsReplies},
+    driver::Driver,
     gateway, grpc,
     health::Health,
     http,
@@ -37,6 +36,7 @@ use crate::{
     peer::Peers,
     port::{Gate, IDLE_TIMEOUT_FACTOR, Port},
     process, replaced,
+    session_threads::SessionThreads,
     sessions::Sessions,
     store::{DiskHealth, Store},
     transit::Transit,
@@ -100,9 +100,10 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     // One thread is enough, and several spend much of their time waking each other.
     let frames = process::runtime("frames", 1)?;
     let calls = process::runtime("calls", (cores / 2).clamp(2, 16))?;
+    let session_threads = SessionThreads::start(cores)?;
     calls.block_on(async {
         let server = Server::listen(&config, frames.handle().clone())?;
-        if let Err(error) = server.serve(config, dir, boot_token).await {
+        if let Err(error) = server.serve(config, dir, boot_token, session_threads.clone()).await {
             tracing::error!("stopping: {error:#}");
             process::exit(1);
         }
@@ -149,6 +150,7 @@ impl Server {
         config: Config,
         dir: Arc<DataDir>,
         boot_token: Option<TokenFile>,
+        session_threads: Arc<SessionThreads>,
     ) -> anyhow::Result<()> {
         let inbox = Arc::new(Inbox::with_room_for(config.inbox_weight()));
         let budgets = config.budgets();
@@ -211,6 +213,7 @@ impl Server {
             cluster: config.cluster.clone(),
             peers: peers.clone(),
             sessions: sessions.clone(),
+            threads: session_threads,
             validator: grpc::WriteValidator::new(gateway.clone()),
             stop: stop.clone(),
         };
@@ -223,7 +226,6 @@ impl Server {
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 
         tokio::spawn(logging::log_status_changes(inbox.clone()));
-        let replies = deliver_replies(sessions);
         let (is_alone, data_dir) = (config.is_alone, dir.clone());
         let finishing = config.request_timeout + LINGER;
         let (clock, gateway) = (self.clock, (gateway, tokio::runtime::Handle::current()));
@@ -236,7 +238,7 @@ impl Server {
             inbox,
             peers: peers.clone(),
             gateway,
-            replies,
+            sessions,
             transit: Transit::new(budgets.transit),
         }
         .start();
@@ -263,17 +265,6 @@ impl Server {
         }
         Ok(())
     }
-}
-
-/// Returns where the node's thread is to put each turn's replies.
-fn deliver_replies(sessions: Arc<Sessions>) -> mpsc::UnboundedSender<TurnsReplies> {
-    let (replies, mut turns) = mpsc::unbounded_channel::<TurnsReplies>();
-    tokio::spawn(async move {
-        while let Some(turn) = turns.recv().await {
-            sessions.deliver(turn.replies.by_client());
-        }
-    });
-    replies
 }
 
 /// Transfers the leases to other nodes.

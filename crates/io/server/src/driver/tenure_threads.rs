@@ -9,14 +9,15 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst, fence},
+        mpsc::{self, Receiver},
     },
 };
 
-use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_node::{Batch, Executor, Serial};
 use tally_storage::RecordFilter;
 use tally_types::Uptime;
 
+use super::work_queue::WorkQueue;
 use crate::{inbox::Inbox, process::spawn};
 
 /// Waking another thread costs more than it saves for fewer inputs than this. Turns grow with the load,
@@ -25,11 +26,11 @@ const MIN_SHARED_INPUTS: usize = 192;
 /// The node's thread cannot keep more threads than this busy.
 const MAX_THREADS: usize = 4;
 
-/// The channels need no bound, since a node has at most one batch out for each range, besides the few
+/// The queues need no bound, since a node has at most one batch out for each range, besides the few
 /// that it has cancelled.
 pub struct TenureThreads {
     /// Each thread's queue.
-    queues: Vec<(Sender<Batch>, Receiver<Batch>)>,
+    queues: Vec<WorkQueue<Batch>>,
     finished: Receiver<Batch>,
     /// How many batches have gone into those queues, and not come back.
     out: usize,
@@ -44,19 +45,19 @@ pub struct TenureThreads {
 impl TenureThreads {
     /// Starts as many threads as suit a node with so many cores, which may be none.
     pub fn new(cores: usize, records: Arc<dyn RecordFilter>, inbox: &Arc<Inbox>) -> Self {
+        let ((finish, finished), is_late) = (mpsc::channel(), Arc::<AtomicBool>::default());
         let threads = (cores / 3).min(MAX_THREADS);
-        let ((finish, finished), is_late) = (unbounded(), Arc::<AtomicBool>::default());
-        let queues = Vec::from_iter((0..threads).map(|_| unbounded::<Batch>()));
-        for (_, queue) in &queues {
+        let queues = Vec::from_iter((0..threads).map(|_| WorkQueue::<Batch>::new()));
+        for queue in &queues {
             let (queue, finish, records) = (queue.clone(), finish.clone(), records.clone());
             let (is_late, inbox) = (is_late.clone(), inbox.clone());
             spawn("tenures", move || {
-                for mut batch in queue {
+                for mut batch in queue.iter() {
                     batch.run(&*records);
                     let _ = finish.send(batch);
                     // Either the node sees the batch, or this thread sees that the node has gone on.
                     fence(SeqCst);
-                    if is_late.swap(false, SeqCst) {
+                    if queue.len() == 0 && is_late.swap(false, SeqCst) {
                         inbox.wake();
                     }
                 }
@@ -68,8 +69,8 @@ impl TenureThreads {
 
     /// Runs a batch that no thread has begun, if there is one.
     fn steal(&mut self) -> Option<Batch> {
-        let longest = self.queues.iter().map(|(_, queue)| queue).max_by_key(|queue| queue.len());
-        self.serial.start(vec![longest?.try_recv().ok()?]);
+        let smallest = self.queues.iter().max_by_key(|queue| queue.len())?.try_pop_newest()?;
+        self.serial.start(vec![smallest]);
         self.serial.next_finished(Uptime::ZERO)
     }
 
@@ -106,10 +107,10 @@ impl Executor for TenureThreads {
         (self.out, self.left_at) = (self.out + batches.len(), Uptime::ZERO);
         // The largest go first, so that the threads end at about the same time.
         batches.sort_unstable_by_key(|batch| Reverse(batch.inputs()));
-        for batch in batches {
+        for (place, queue) in self.queues.iter().enumerate() {
             // A range keeps to one thread, whose core may still have some of its state.
-            let (queue, _) = &self.queues[batch.range().0 as usize % self.queues.len()];
-            assert!(queue.send(batch).is_ok(), "the threads last as long as the process");
+            let is_its = |batch: &mut Batch| batch.range().0 as usize % self.queues.len() == place;
+            queue.push_all(batches.extract_if(.., is_its));
         }
     }
 

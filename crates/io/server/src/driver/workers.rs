@@ -17,11 +17,10 @@
 
 use std::{iter, mem, sync::Arc};
 
-use crossbeam_channel::{Receiver, Sender, unbounded};
 use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch, PlacementRound};
 use tally_storage::{Answer, Engine, Error, Log, Query, Urgency};
 
-use super::{archive::ArchiveQueues, timed};
+use super::{archive::ArchiveQueues, timed, work_queue::WorkQueue};
 use crate::{
     Config, boot_token::TokenFile, inbox::Inbox, process::spawn, store::Store, transit::Transit,
 };
@@ -37,20 +36,20 @@ const MAX_GATHERED_BYTES: usize = 128 << 10;
 type Queries = Vec<(u64, Query)>;
 
 pub struct Workers {
-    log: Sender<(LogBatch, BootToken)>,
-    fetches: Sender<Fetch>,
-    engine: Sender<Vec<EngineBatch>>,
-    queries: Sender<Queries>,
-    placement: Sender<Box<PlacementRound>>,
+    log: WorkQueue<(LogBatch, BootToken)>,
+    fetches: WorkQueue<Fetch>,
+    engine: WorkQueue<Vec<EngineBatch>>,
+    queries: WorkQueue<Queries>,
+    placement: WorkQueue<Box<PlacementRound>>,
 }
 
 /// Where queries go that commits do not wait for.
 #[derive(Clone)]
 struct BackgroundQueues {
-    historical: Sender<Queries>,
-    bulk: Sender<Queries>,
-    scans: Sender<Queries>,
-    audits: Sender<Queries>,
+    historical: WorkQueue<Queries>,
+    bulk: WorkQueue<Queries>,
+    scans: WorkQueue<Queries>,
+    audits: WorkQueue<Queries>,
 }
 
 /// What each of the threads holds.
@@ -71,18 +70,18 @@ impl Workers {
         config: &Config,
     ) -> Self {
         let cores = usize::from(config.member().cores);
-        let (log, log_queue) = unbounded();
-        let (fetches, fetch_queue) = unbounded();
-        let (engine, engine_queue) = unbounded();
-        let (flush, flush_queue) = unbounded();
-        let (placement, rounds) = unbounded();
+        let (log, log_queue) = WorkQueue::pair();
+        let (fetches, fetch_queue) = WorkQueue::pair();
+        let (engine, engine_queue) = WorkQueue::pair();
+        let (flush, flush_queue) = WorkQueue::pair();
+        let (placement, rounds) = WorkQueue::pair();
         let [look_ups, historical, bulk, scans, audits] = [64, 8, 1, 1, 1].map(Pool::new);
 
         let background = BackgroundQueues {
-            historical: historical.sender.clone(),
-            bulk: bulk.sender.clone(),
-            scans: scans.sender.clone(),
-            audits: audits.sender.clone(),
+            historical: historical.queue.clone(),
+            bulk: bulk.queue.clone(),
+            scans: scans.queue.clone(),
+            audits: audits.queue.clone(),
         };
 
         let archive = ArchiveQueues::start(config, &store, &inbox, &transit);
@@ -112,11 +111,11 @@ impl Workers {
             worker.spawn("bulk", move |worker| worker.answer_bulk(&bulk));
             worker.spawn("scan", move |worker| worker.answer_bulk(&scans));
         }
-        Self { log, fetches, engine, queries: look_ups.sender, placement }
+        Self { log, fetches, engine, queries: look_ups.queue, placement }
     }
 
     pub fn place(&self, round: Box<PlacementRound>) {
-        send(&self.placement, round);
+        self.placement.push(round);
     }
 
     /// Queues the work of one turn, without looking inside it.
@@ -128,20 +127,16 @@ impl Workers {
         queries: Queries,
     ) {
         if let Some(batch) = log {
-            send(&self.log, batch);
+            self.log.push(batch);
         }
         if !queries.is_empty() {
-            send(&self.queries, queries);
+            self.queries.push(queries);
         }
-        fetches.into_iter().for_each(|fetch| send(&self.fetches, fetch));
+        fetches.into_iter().for_each(|fetch| self.fetches.push(fetch));
         if !engine.is_empty() {
-            send(&self.engine, engine);
+            self.engine.push(engine);
         }
     }
-}
-
-fn send<T>(queue: &Sender<T>, work: T) {
-    assert!(queue.send(work).is_ok(), "workers last as long as the process");
 }
 
 /// Lowers the priority of the calling thread. On Linux, other threads keep theirs.
@@ -158,8 +153,8 @@ impl Worker {
     }
 
     /// Group commit: all the batches that arrived during one sync share the next write and sync.
-    fn write_log(&self, queue: &Receiver<(LogBatch, BootToken)>, file: Option<&TokenFile>) {
-        for (mut group, mut token) in queue {
+    fn write_log(&self, queue: &WorkQueue<(LogBatch, BootToken)>, file: Option<&TokenFile>) {
+        for (mut group, mut token) in queue.iter() {
             for (batch, newer) in queue.try_iter() {
                 (group.number, token) = (batch.number, newer);
                 group.writes.extend(batch.writes);
@@ -173,33 +168,33 @@ impl Worker {
         }
     }
 
-    fn read_log(&self, queue: &Receiver<Fetch>) {
-        for fetch in queue {
+    fn read_log(&self, queue: &WorkQueue<Fetch>) {
+        for fetch in queue.iter() {
             self.inbox.post(Input::Fetched(fetch, self.store.fetch(fetch)));
         }
     }
 
-    fn write_engine(&self, queue: &Receiver<Vec<EngineBatch>>, flush: &Sender<u64>) {
+    fn write_engine(&self, queue: &WorkQueue<Vec<EngineBatch>>, flush: &WorkQueue<u64>) {
         for batch in queue.iter().flatten() {
             self.store.or_stop(self.store.engine().write(&batch.writes));
             self.store.report_damage(&self.inbox);
             self.inbox.post(Input::Written(batch.number));
             if batch.flush {
-                send(flush, batch.number);
+                flush.push(batch.number);
             }
         }
     }
 
-    fn flush_engine(&self, queue: &Receiver<u64>) {
-        for first in queue {
+    fn flush_engine(&self, queue: &WorkQueue<u64>) {
+        for first in queue.iter() {
             let number = iter::once(first).chain(queue.try_iter()).fold(0, u64::max);
             self.store.or_stop(self.store.flush_engine());
             self.inbox.post(Input::Flushed(number));
         }
     }
 
-    fn run_placement(&self, rounds: &Receiver<Box<PlacementRound>>) {
-        for round in rounds {
+    fn run_placement(&self, rounds: &WorkQueue<Box<PlacementRound>>) {
+        for round in rounds.iter() {
             self.inbox.post(Input::Placed(Box::new(round.run())));
         }
     }
@@ -212,13 +207,13 @@ impl Worker {
                 match query.urgency() {
                     Urgency::LookUp => unreachable!("those were left"),
                     Urgency::Past => historical.push((number, query)),
-                    Urgency::Bulk => send(&background.bulk, vec![(number, query)]),
-                    Urgency::Scan => send(&background.scans, vec![(number, query)]),
-                    Urgency::Audit => send(&background.audits, vec![(number, query)]),
+                    Urgency::Bulk => background.bulk.push(vec![(number, query)]),
+                    Urgency::Scan => background.scans.push(vec![(number, query)]),
+                    Urgency::Audit => background.audits.push(vec![(number, query)]),
                 }
             }
             if !historical.is_empty() {
-                send(&background.historical, historical);
+                background.historical.push(historical);
             }
             timed("look-up", || self.answer(queries));
         }
@@ -273,27 +268,25 @@ pub fn answer_all(
 /// The queue of some threads that answer queries.
 #[derive(Clone)]
 struct Pool {
-    sender: Sender<Queries>,
-    queue: Receiver<Queries>,
+    queue: WorkQueue<Queries>,
     /// A thread takes no more queries than this at once, and leaves the rest for the other threads.
     max_batch: usize,
 }
 
 impl Pool {
     fn new(max_batch: usize) -> Self {
-        let (sender, queue) = unbounded();
-        Self { sender, queue, max_batch }
+        Self { queue: WorkQueue::new(), max_batch }
     }
 
     fn batches(&self) -> impl Iterator<Item = Queries> {
         self.queue.iter().map(|mut queries| {
             while queries.len() < self.max_batch
-                && let Ok(more) = self.queue.try_recv()
+                && let Some(more) = self.queue.try_pop()
             {
                 queries.extend(more);
             }
             while queries.len() > self.max_batch {
-                send(&self.sender, queries.split_off(queries.len() / 2));
+                self.queue.push(queries.split_off(queries.len() / 2));
             }
             queries
         })

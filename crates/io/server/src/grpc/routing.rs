@@ -26,6 +26,7 @@ use crate::{
     access::{Caller, Grant, explain, layers::may_log_refusal, rules},
     connections::Connection,
     peer::Peers,
+    session_threads::SessionThreads,
     sessions::{Calls, Sessions},
     unsent::Stay,
 };
@@ -40,6 +41,7 @@ pub struct Routing {
     pub cluster: String,
     pub peers: Arc<Peers>,
     pub sessions: Arc<Sessions>,
+    pub threads: Arc<SessionThreads>,
     pub validator: WriteValidator,
     /// Ends every session.
     pub stop: CancellationToken,
@@ -57,6 +59,7 @@ impl routing_server::Routing for Routing {
         let owner = request.extensions().get::<Grant>().map(|grant| grant.holder.name.clone());
         let connection = request.extensions().get::<Arc<Connection>>().expect("the port adds it");
         let connection = connection.clone();
+        let runtime = self.threads.adopt(&connection.runtime);
         let (calls, replies) = self.sessions.open_for(Some((owner, &connection)));
         // Calls are received on a task of their own, so that a client that stops reading cannot
         // stall the receiver at the inbox.
@@ -69,7 +72,7 @@ impl routing_server::Routing for Routing {
         let span =
             grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
         let guard = SessionGuard { caller, span, connection };
-        let receiver = tokio::spawn(async move {
+        let receiver = runtime.spawn(async move {
             let session = async {
                 tokio::select! {
                     biased;
@@ -200,6 +203,10 @@ async fn receive(
             }
             validator.divert(&mut admitted, &guard.caller, calls);
             calls.post(admitted).await;
+            if left > 0 {
+                // Other sessions share the thread.
+                tokio::task::yield_now().await;
+            }
         }
         wire::decode::<()>(bytes).map_err(malformed)?;
     }

@@ -202,7 +202,7 @@ impl Peers {
 
 /// Serves another node's gateway, which has checked the calls already.
 async fn serve_gateway(path: Path, mut socket: Link, sessions: Arc<Sessions>) -> io::Result<()> {
-    link::adopt(&mut socket)?;
+    crate::process::adopt_socket(link::socket(&mut socket))?;
     let (incoming, outgoing) = path.attach(socket)?;
     let (calls, replies) = sessions.open();
     let mut ending = Ok(());

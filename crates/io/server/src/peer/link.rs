@@ -1,6 +1,6 @@
 //! The bytes between two nodes: plain, or under TLS with a certificate at each end.
 
-use std::{io, os::fd::AsFd};
+use std::io;
 
 use tally_security::{Identity, Subject};
 use tally_types::NodeId;
@@ -40,11 +40,4 @@ pub fn socket(link: &mut Link) -> &mut TcpStream {
         Either::Left(socket) => socket,
         Either::Right(tls) => tls.get_mut().0,
     }
-}
-
-/// Has the current runtime watch the socket, in place of the one that accepted it.
-pub fn adopt(link: &mut Link) -> io::Result<()> {
-    let socket = socket(link);
-    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(())
 }
