@@ -51,6 +51,8 @@ var WithComposition = []Composed{
 	composing("composed-storm", 5, storm, skewed(storm)),
 	composing("composed-secure", 5, killLeader, killAll, terminate, pauseLeader, isolateLeader, oldDisk(noCopy), split, mergeBack).secured(),
 	composing("restore-at", 5, backUpDuring(killLeader), backUpDuring(pauseLeader), backUpDuring(oldDisk(noCopy)), backUpDuring(split)).retaining(),
+	composing("backup-follows", 5, following(killLeader), following(killAll), following(skewed(pauseLeader)), following(oldDisk(noCopy)),
+		following(mergeWhileKilling), backUpInFits).retaining(),
 	composing("archive-crash", 5, aged(killLeader), aged(killAll), pauseLeader, isolateLeader, aged(oldDisk(frozenCopy)), aged(wipeInTurn),
 		spoiler(unreachable).during(killAll), spoiler(unreachable).during(oldDisk(noCopy))).archiving(),
 	composing("archive-damage", 5, aged(bitFlipped.during(killAll)), aged(truncated.during(killLeader)),
