@@ -75,6 +75,7 @@ mod lab;
 mod logging;
 mod metrics;
 mod overloads;
+mod packing;
 mod peer;
 mod port;
 mod process;

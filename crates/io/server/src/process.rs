@@ -23,6 +23,8 @@ use tokio::{
 /// Why a lock of the standard library can always be taken.
 pub const NEVER_POISONED: &str = "a panic ends the process";
 
+use crate::packing;
+
 /// Ends the process at once. `std::process::exit` would run the engine's static destructors under
 /// threads that still use it.
 pub fn exit(code: i32) -> ! {
@@ -36,7 +38,7 @@ pub fn restart() -> ! {
     // The link is the node's own program even after an upgrade has replaced the file.
     let program = env::current_exe().ok().filter(|path| path.exists());
     let program = program.unwrap_or_else(|| "/proc/self/exe".into());
-    let error = Command::new(program).arg0(name).args(arguments).exec();
+    let error = packing::unpacked(|| Command::new(program).arg0(name).args(arguments).exec());
     tracing::error!(%error, "cannot restart");
     exit(1)
 }

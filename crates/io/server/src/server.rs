@@ -290,7 +290,8 @@ impl Signals {
 /// Transfers do not need SQL, so the node does not wait for a port that something else holds.
 fn listen_for_sql(address: SocketAddr, config: Config) -> anyhow::Result<()> {
     let listen = move || {
-        crate::sql::watch(bind(address)?.into_std()?, &config)?;
+        let listener = bind(address)?.into_std()?;
+        crate::packing::unpacked(|| crate::sql::watch(listener, &config))?;
         anyhow::Ok(())
     };
     match listen() {

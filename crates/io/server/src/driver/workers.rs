@@ -111,6 +111,7 @@ impl Workers {
             worker.spawn("bulk", move |worker| worker.answer_bulk(&bulk));
             worker.spawn("scan", move |worker| worker.answer_bulk(&scans));
         }
+        crate::packing::start();
         Self { log, fetches, engine, queries: look_ups.queue, placement }
     }
 

@@ -86,13 +86,14 @@ impl Acts {
 
     /// Starts an act's process, which will leave the node `spare` running.
     pub(crate) fn launch(&self, act: Act, spare: u16) -> io::Result<()> {
-        let mut child = Command::new(env::current_exe()?)
+        let mut command = Command::new(env::current_exe()?);
+        command
             .args(["lab", "show", &act.to_string(), "--spare", &spare.to_string(), "--dir"])
             .arg(&self.dir)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
-            .process_group(0)
-            .spawn()?;
+            .process_group(0);
+        let mut child = crate::packing::unpacked(|| command.spawn())?;
         crate::process::spawn("act", move || drop(child.wait()));
         Ok(())
     }
