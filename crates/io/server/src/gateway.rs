@@ -13,7 +13,7 @@ use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
     Config, overloads,
-    peer::{Peers, Purpose, REDIAL_PAUSE, queued},
+    peer::{Peers, Purpose, REDIAL_PAUSE, queued, until_idle},
     sent::Sent,
     sessions::Sessions,
 };
@@ -85,7 +85,8 @@ impl Link {
             let calls = queued(first, &mut queue);
             if node == self.me {
                 self.call_local(calls).await;
-            } else if let Err(error) = self.call_remote(node, calls).await {
+            } else {
+                let Err(error) = self.call_remote(node, until_idle(calls)).await else { continue };
                 tracing::debug!(%node, %error, "the gateway has no connection");
             }
             // The router is about to send these elsewhere.

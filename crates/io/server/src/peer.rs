@@ -11,13 +11,14 @@
 //! `handshake` makes the connections, `link` adds TLS, `codec` delimits and checksums messages, and
 //! `book` knows the other nodes' addresses. `claim` keeps out a second process with a live node's
 //! id, and `solitude` finds out a lone store whose cluster has grown. `queue` cuts frames to size, and
-//! gives heartbeats priority.
+//! gives heartbeats priority. `idle` closes the connections that are not in use.
 
 mod book;
 mod claim;
 mod codec;
 mod connection;
 mod handshake;
+mod idle;
 mod link;
 mod queue;
 mod solitude;
@@ -46,12 +47,14 @@ use tokio::{
 use self::{
     book::AddressBook,
     claim::Refusals,
+    idle::IDLE_TIMEOUT,
     queue::{FrameQueue, FrameSender, frame_queue},
     solitude::Solitude,
 };
 pub use self::{
     codec::Purpose,
     connection::{Incoming, Outgoing},
+    idle::until_idle,
 };
 use crate::{
     Config, NetworkFaults,
@@ -244,13 +247,16 @@ impl Peers {
                 // Frames already taken from the queue still go out, so a change of connection loses
                 // none.
                 let replaced = pin!(async { offer = offered.recv().await });
-                let rest = queue.by_ref().take_until(replaced);
+                let rest = until_idle(queue.by_ref()).take_until(replaced);
                 tokio::select! {
                     sent = outgoing.send_all(stream::iter(first).chain(rest)) => sent,
                     received = self.receive_frames(to, incoming) => received,
                 }
             };
-            let Err(error) = ended.await.map_err(|error| error.to_string()) else { continue };
+            let ended = ended.await;
+            // It holds the peer's claim to its id, which must end with the connection.
+            queue.lab_delay = Box::new(Duration::default);
+            let Err(error) = ended.map_err(|error| error.to_string()) else { continue };
             if last_error.as_ref() != Some(&error) {
                 tracing::warn!(node = %to, error, "no connection");
                 last_error = Some(error);
@@ -261,7 +267,8 @@ impl Peers {
         }
     }
 
-    /// While the node's thread is too busy to take a peer's frames, this tells the peer so.
+    /// While the node's thread is too busy to take a peer's frames, this tells the peer so. It succeeds if
+    /// the peer closes a connection that is idle, which is no sign that the peer is down.
     async fn receive_frames(
         self: &Arc<Self>,
         from: NodeId,
@@ -269,7 +276,17 @@ impl Peers {
     ) -> io::Result<()> {
         let mut told_at = Instant::now();
         loop {
-            let frame: Frame = incoming.next().await?;
+            let waiting_since = tokio::time::Instant::now();
+            let frame: Frame = match incoming.next().await {
+                // The peer began to count a little sooner.
+                Err(error)
+                    if error.kind() == io::ErrorKind::UnexpectedEof
+                        && waiting_since.elapsed() >= IDLE_TIMEOUT / 2 =>
+                {
+                    return Ok(());
+                }
+                received => received?,
+            };
             let deserves_answer = !frame.is_busy();
             let on_busy = || {
                 if deserves_answer && told_at.elapsed() >= BUSY_AFTER / 2 {

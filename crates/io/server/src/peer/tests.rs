@@ -344,3 +344,35 @@ async fn only_a_nodes_own_certificate_opens_a_secure_peer_port() {
         misled.call(&posing, &[3]).await.unwrap_err().to_string().contains("not valid for name")
     );
 }
+
+#[tokio::test]
+async fn an_idle_connection_is_closed_with_no_alarm_and_made_again_for_the_next_frame() {
+    for (from, to) in [(1, 2), (2, 1)] {
+        let receiver = TestNode::start("east", to, &[]).await;
+        let sender = TestNode::start("east", from, &[&receiver.seed]).await;
+        let inputs = |node: &TestNode| {
+            let mut batch = Batch::default();
+            node.peers.inbox.take(&mut batch, Duration::ZERO);
+            batch.inputs
+        };
+        let is_connected =
+            || [&sender, &receiver].iter().any(|it| it.peers.book.read().hears_anyone());
+        for _ in 0..2 {
+            sender.peers.send(vec![(NodeId(to), Frame::specimen(true, Vec::new()))]);
+            while !matches!(inputs(&receiver)[..], [Input::Frame(_)]) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            assert!(is_connected());
+
+            tokio::time::pause();
+            tokio::time::sleep(2 * IDLE_TIMEOUT).await;
+            tokio::time::resume();
+            let deadline = Instant::now() + Duration::from_secs(30);
+            while is_connected() {
+                assert!(Instant::now() < deadline, "the connection is still open");
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            assert!(inputs(&sender).is_empty() && inputs(&receiver).is_empty());
+        }
+    }
+}
