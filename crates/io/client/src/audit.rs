@@ -1,18 +1,24 @@
 //! Scans over all accounts.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
-    DataRequest, DirectoryRequest, Interval, Position, RangeRequest, Request, Response, Scan,
-    ScanKind, Scanned, Span, Sum, Timestamp,
+    DataRequest, DirectoryRequest, Interval, NodeId, Position, RangeRequest, Request, Response,
+    Scan, ScanKind, Scanned, Span, Sum, Timestamp,
 };
 
 use crate::{Client, Cluster, Via, scan_limit::ScanLimit};
 
-/// How many ranges one audit has at work at once.
-const PARALLEL_SCANS: usize = 64;
+/// How many ranges an audit has at work at once for each leaseholder. A node of eight cores has as many
+/// threads for them.
+const SCANS_PER_NODE: usize = 4;
+/// The bounds on that for the whole cluster.
+const PARALLEL_SCANS: RangeInclusive<usize> = 64..=1024;
 
 impl<C: Cluster> Client<C> {
     /// Reads the clock of a node that holds a lease.
@@ -36,9 +42,11 @@ impl<C: Cluster> Client<C> {
             None => self.clock().await?.latest,
         };
         let mut audit = Audit::new(at);
-        let mut unasked = VecDeque::from(self.pieces(keys::span()).await);
+        let (mut unasked, nodes) = take_turns(self.pieces_by_leaseholder(keys::span()).await);
+        let at_once =
+            (SCANS_PER_NODE * nodes).clamp(*PARALLEL_SCANS.start(), *PARALLEL_SCANS.end());
         let (mut limit, mut scans) =
-            (ScanLimit(unasked.len().min(PARALLEL_SCANS)), FuturesUnordered::new());
+            (ScanLimit(unasked.len().min(at_once)), FuturesUnordered::new());
         loop {
             let at_once = limit.0;
             while scans.len() < at_once
@@ -101,21 +109,27 @@ impl<C: Cluster> Client<C> {
     /// Cuts a span where the directory thinks that ranges start. The pieces cover it exactly
     /// whatever the directory says, so a stale answer, or none, costs only parallelism.
     pub async fn pieces(&self, span: Span) -> Vec<Span> {
-        let mut cuts = Vec::<Position>::new();
+        self.pieces_by_leaseholder(span).await.into_iter().map(|(piece, _)| piece).collect()
+    }
+
+    /// The same, each with the node that is thought to hold its lease.
+    async fn pieces_by_leaseholder(&self, span: Span) -> Vec<(Span, Option<NodeId>)> {
+        let mut cuts = BTreeMap::from([(span.start.clone(), None), (span.end.clone(), None)]);
         let mut next = Some(span.start.clone());
         while let Some(from) = next.take() {
             let lookup = DirectoryRequest::Lookup { from: from.clone(), limit: MAX_PAGE };
             let response = self.cluster.call(Request::Directory(lookup.into()), Via::RouteBriefly);
             let Ok(Response::Routes(routes)) = response.await else { break };
-            cuts.extend(routes.iter().map(|route| route.descriptor.span.start.clone()));
+            for route in routes.iter().filter(|route| route.descriptor.span.overlaps(&span)) {
+                cuts.insert((&route.descriptor.span.start).max(&span.start).clone(), route.leader);
+            }
             let end = routes.get(MAX_PAGE as usize - 1).map(|last| &last.descriptor.span.end);
             next = end.filter(|end| from < **end && **end < span.end).cloned();
         }
-        cuts.retain(|cut| span.contains(cut));
-        cuts.extend([span.start, span.end]);
-        cuts.sort();
-        cuts.dedup();
-        cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
+        let pieces = cuts.iter().zip(cuts.keys().skip(1));
+        pieces
+            .map(|((start, node), end)| (Span { start: start.clone(), end: end.clone() }, *node))
+            .collect()
     }
 
     /// Scans all of `span`, a page at a time. Old history may come one period at a time.
@@ -192,4 +206,17 @@ impl<C: Cluster> Client<C> {
             _ => Err(Error::Unintelligible),
         }
     }
+}
+
+/// Orders pieces so that their nodes take turns, since neighbouring ranges often share a node. Also
+/// returns how many nodes there are.
+fn take_turns(pieces: Vec<(Span, Option<NodeId>)>) -> (VecDeque<Span>, usize) {
+    let (mut turns, mut numbered) = (BTreeMap::<_, usize>::new(), Vec::new());
+    for (piece, node) in pieces {
+        let turn = turns.entry(node).or_default();
+        numbered.push((*turn, piece));
+        *turn += 1;
+    }
+    numbered.sort_by_key(|(turn, _)| *turn);
+    (numbered.into_iter().map(|(_, piece)| piece).collect(), turns.len())
 }

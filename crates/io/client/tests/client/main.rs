@@ -1,5 +1,6 @@
 //! The client's three layers, each against a stand-in for what lies beneath it.
 
+mod audits;
 mod batches;
 mod nodes;
 mod operations;
