@@ -28,6 +28,8 @@ use crate::{
 
 /// How long the directory's rows are left alone after a request for them has failed.
 const BACKOFF: Duration = Duration::from_millis(100);
+/// At most this many routes are compared with their rows in one step. All seem changed to a new leader.
+const MAX_ROUTES_AT_ONCE: usize = 1024;
 /// How often a node that does not report is shown where the directory is.
 const GREETING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -303,7 +305,7 @@ impl<C: Copy> DirectoryLeader<C> {
             for member in self.node_table.take_changed() {
                 self.store.put(Fact::Member(member));
             }
-            for id in self.range_table.take_changed() {
+            for id in self.range_table.take_changed(MAX_ROUTES_AT_ONCE) {
                 let Some(descriptor) = self.range_table.get(id).map(|entry| entry.descriptor())
                 else {
                     self.store.remove(Slot::Route(id));

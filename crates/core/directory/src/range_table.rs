@@ -11,7 +11,7 @@ use std::{
 };
 
 use tally_types::{
-    Descriptor, Key, Map, NodeId, Position, RangeId, RangeStatus, Route, Timestamp, Uptime,
+    Descriptor, Key, Map, NodeId, Position, RangeId, RangeStatus, Route, Span, Timestamp, Uptime,
 };
 
 use crate::{
@@ -93,17 +93,34 @@ impl RangeEntry {
     }
 }
 
+/// For each position, how many more ranges start than end there, unless that is none.
+#[derive(Debug, Default)]
+struct UnmatchedBounds(BTreeMap<Position, i32>);
+
+impl UnmatchedBounds {
+    /// Counts a span once more, or with -1 once less.
+    fn count(&mut self, span: &Span, times: i32) {
+        for (bound, change) in [(&span.start, times), (&span.end, -times)] {
+            let excess = self.0.remove(bound).unwrap_or(0) + change;
+            if excess != 0 {
+                self.0.insert(bound.clone(), excess);
+            }
+        }
+    }
+}
+
 /// Every range, in key order.
 #[derive(Debug, Default)]
 pub struct RangeTable {
     entries: BTreeMap<Position, RangeEntry>,
     starts: Map<RangeId, Position>,
-    /// The ranges whose descriptor has changed, or that are gone, since `take_changed` was last
-    /// called.
+    /// The ranges whose descriptor has changed, or that are gone, until `take_changed` takes
+    /// them.
     changed: BTreeSet<RangeId>,
     /// The highest id that any route has had.
     highest_id: u64,
     holdings: Holdings,
+    bounds: UnmatchedBounds,
 }
 
 impl RangeTable {
@@ -153,7 +170,7 @@ impl RangeTable {
 
     /// Whether the ranges cover the key space, with no gap and no overlap.
     pub fn is_whole(&self) -> bool {
-        self.is_whole_from(&Position::first(), usize::MAX)
+        self.bounds.0.iter().eq([(&Position::first(), &1), (&Position::last(), &-1)])
     }
 
     /// The same for the key space from `position` on, as far as `limit` ranges reach.
@@ -178,8 +195,9 @@ impl RangeTable {
         !self.changed.is_empty()
     }
 
-    pub fn take_changed(&mut self) -> BTreeSet<RangeId> {
-        std::mem::take(&mut self.changed)
+    /// Takes up to `limit` of the ranges that have changed.
+    pub fn take_changed(&mut self, limit: usize) -> Vec<RangeId> {
+        std::iter::from_fn(|| self.changed.pop_first()).take(limit).collect()
     }
 
     /// Takes whatever is new in a route.
@@ -235,6 +253,7 @@ impl RangeTable {
         let mut absorbed = Usage::default();
         for (_, entry) in self.entries.extract_if(&span.start..&span.end, |_, _| true) {
             self.holdings.remove(&entry);
+            self.bounds.count(&entry.descriptor().span, -1);
             let old = entry.descriptor().id;
             if old == *id {
                 kept = Some(entry);
@@ -248,6 +267,7 @@ impl RangeTable {
         entry.set_descriptor(now, descriptor.clone());
         entry.usage.absorb(&absorbed);
         self.holdings.add(&entry);
+        self.bounds.count(span, 1);
         self.entries.insert(span.start.clone(), entry);
         self.starts.insert(*id, span.start.clone());
         self.changed.insert(*id);

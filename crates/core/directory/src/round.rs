@@ -57,7 +57,7 @@ pub struct Placed {
 }
 
 impl PlacementRound {
-    /// Plans. That takes about a microsecond for each range.
+    /// Plans. That takes a few microseconds for each range.
     pub fn run(mut self) -> Placed {
         for (at, news) in std::mem::take(&mut self.news) {
             match news {
@@ -66,7 +66,7 @@ impl PlacementRound {
             }
         }
         // Only the directory leader's own table is stored.
-        self.ranges.take_changed();
+        self.ranges.take_changed(usize::MAX);
         self.ranges.age(self.elapsed, self.policy.merge_after);
         let (mut anchor_zone, mut proposals) = (None, Vec::new());
         if let Some(nodes) = self.nodes.take() {

@@ -122,3 +122,36 @@ fn three_zones_survive_the_loss_of_one_while_they_grow_to_five_nodes() {
         scene.verify();
     }
 }
+
+#[test]
+fn the_directory_leaders_zone_is_waited_for_and_rebuilt_only_if_it_stays_away() {
+    let mut layout = Layout { spares: 5, ..Layout::plain(5) };
+    layout.policy.automatic = true;
+    (layout.policy.repair_after, layout.policy.zone_repair_after) = (ms(5000), ms(30_000));
+    let mut scene = Scene::new(&layout, &[(10, 2), (20, 3)]);
+    scene.run_for(layout.policy.hold + ms(30_000));
+    let replicas = |scene: &mut Scene| {
+        let ranges = scene.ask(async |client| client.raw.ranges().await);
+        Vec::from_iter(ranges.into_iter().flat_map(|range| range.replicas))
+    };
+    let before = replicas(&mut scene);
+    let first = (scene.leaseholders()[0].0.0 - 1) % 5 + 1;
+    let zone = [first, first + 5].map(NodeId);
+
+    zone.into_iter().for_each(|node| scene.cut_power(node));
+    assert!(scene.keep_paying(10, 20, 20, ms(1000)).iter().all(|it| it.result.is_ok()));
+    assert_eq!(replicas(&mut scene), before);
+    zone.into_iter().for_each(|node| scene.start(node));
+    scene.run_for(ms(15_000));
+    assert_eq!(replicas(&mut scene), before);
+
+    zone.into_iter().for_each(|node| scene.cut_power(node));
+    scene.run_for(ms(50_000));
+    let after = replicas(&mut scene);
+    assert!(
+        after.len() == before.len() && !after.iter().any(|node| zone.contains(node)),
+        "{after:?}"
+    );
+    zone.into_iter().for_each(|node| scene.start(node));
+    scene.verify();
+}

@@ -12,7 +12,7 @@ use crate::{
     store::Fact,
 };
 
-/// Rounds are at least this far apart for each range, which holds placement to a tenth of a core.
+/// Rounds are at least this far apart for each range, which holds placement to a third of a core.
 const PERIOD_PER_RANGE: Duration = Duration::from_micros(10);
 /// Once nothing has happened for this many periods, placement runs only once in as many.
 const IDLE_PERIODS: u32 = 10;
