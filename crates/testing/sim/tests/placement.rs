@@ -135,7 +135,8 @@ fn the_directory_leaders_zone_is_waited_for_and_rebuilt_only_if_it_stays_away() 
         Vec::from_iter(ranges.into_iter().flat_map(|range| range.replicas))
     };
     let before = replicas(&mut scene);
-    let first = (scene.leaseholders()[0].0.0 - 1) % 5 + 1;
+    let leader = scene.ask(async |client| client.raw.ranges().await)[0].leader.unwrap();
+    let first = (leader.0 - 1) % 5 + 1;
     let zone = [first, first + 5].map(NodeId);
 
     zone.into_iter().for_each(|node| scene.cut_power(node));
