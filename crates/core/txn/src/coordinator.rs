@@ -286,7 +286,7 @@ impl Coordinator {
         };
         match vote {
             _ if round.ignores(vote_id.op) => {}
-            Ok(Vote::Prepared(_)) if round.is_confirming() => {
+            Ok(Vote::Prepared(_) | Vote::Measured { .. }) if round.is_confirming() => {
                 reached("refusal no longer true");
                 self.abort_and_retry(&vote_id, context);
             }
@@ -299,6 +299,10 @@ impl Coordinator {
                 round.revocable.push(vote_id.op);
                 self.vote(vote_id, Ok(Vote::Prepared(at)), context);
             }
+            Ok(Vote::Measured { at, amount, deadline }) => {
+                round.measured(amount, deadline);
+                self.count(&vote_id, at, context);
+            }
             Ok(Vote::Admitted) => round.go_on_unvoted(context),
             Ok(Vote::Refused(at, Refusal::Changed)) => {
                 let is_claim = round.transaction().ops[vote_id.op as usize].action.is_claim();
@@ -309,7 +313,7 @@ impl Coordinator {
             Ok(Vote::Refused(at, why)) => {
                 let op = vote_id.op;
                 let transaction = first_commit(waiting).map(|(_, transaction)| transaction);
-                if transaction.is_some_and(|it| it.refusal_needs_other_rows(op, &why)) {
+                if transaction.is_some_and(|it| it.refusal_needs_other_rows()) {
                     // The refusal may come from stale reads, and must then not use the id up. Keep
                     // it until the other votes show that the reads were good, and the claims too.
                     round.refusals.push(Refused { op, at, why });
@@ -392,7 +396,13 @@ impl Coordinator {
             // The abort may have reached the row before the prepare did. Tell the row again, or its
             // readers would wait until it asked.
             (
-                Ok(Vote::Prepared(_) | Vote::Contended(_) | Vote::Revocable(_) | Vote::Admitted),
+                Ok(
+                    Vote::Prepared(_)
+                    | Vote::Contended(_)
+                    | Vote::Revocable(_)
+                    | Vote::Admitted
+                    | Vote::Measured { .. },
+                ),
                 _,
             ) => {
                 let VoteId { attempt, row: key, .. } = vote_id;

@@ -15,11 +15,13 @@ pub(crate) struct Escrow {
     pub intents: u32,
     /// How many of them are not known to have committed.
     pub undecided: u32,
+    /// How many of those may pass the row's minimum.
+    pub forced: u32,
     /// Whether an intent needs the row to itself, because it may change the row's value.
     pub exclusive: bool,
     /// How many intents would add a reservation.
     pub reserving: u32,
-    /// The reservations that intents would release or take from, each named by when it began.
+    /// The reservations that intents would release, take from or revise, each named by when it began.
     pub releasing: Vec<Timestamp>,
 }
 
@@ -30,6 +32,7 @@ impl Escrow {
         best: 0,
         intents: 0,
         undecided: 0,
+        forced: 0,
         exclusive: false,
         reserving: 0,
         releasing: Vec::new(),
@@ -42,13 +45,12 @@ impl Escrow {
         self.intents += 1;
         self.undecided += 1;
         self.exclusive |= action.is_exclusive();
-        match action {
-            Action::Reserve { .. } => self.reserving += 1,
-            Action::Release { reservation, .. } | Action::Take { reservation, .. } => {
-                self.releasing.push(reservation.since);
-            }
-            _ => {}
+        if let Action::Add(_) = action {
+            return;
         }
+        self.forced += u32::from(action.is_forced());
+        self.reserving += u32::from(reserves(action));
+        self.releasing.extend(action.reservation().map(|reservation| reservation.since));
     }
 
     /// Narrows the bounds, now that an intent is known to have committed.
@@ -57,6 +59,7 @@ impl Escrow {
         self.worst += after.0 - before.0;
         self.best += after.1 - before.1;
         self.undecided -= 1;
+        self.forced -= u32::from(action.is_forced());
     }
 
     /// Forgets an intent that was aborted, or that `committed` and is now in the row.
@@ -68,14 +71,19 @@ impl Escrow {
         self.undecided -= u32::from(!committed);
         // An exclusive intent is the only one.
         self.exclusive = false;
-        match action {
-            Action::Reserve { .. } => self.reserving -= 1,
-            Action::Release { reservation, .. } | Action::Take { reservation, .. } => {
-                self.releasing.retain(|since| *since != reservation.since);
-            }
-            _ => {}
+        if let Action::Add(_) = action {
+            return;
+        }
+        self.forced -= u32::from(action.is_forced() && !committed);
+        self.reserving -= u32::from(reserves(action));
+        if let Some(reservation) = action.reservation() {
+            self.releasing.retain(|since| *since != reservation.since);
         }
     }
+}
+
+fn reserves(action: &Action) -> bool {
+    matches!(action, Action::Reserve { .. } | Action::ReserveAllowance { .. })
 }
 
 /// An intent's share of `worst` and of `best`. A reservation's effect depends on whether it has
@@ -83,8 +91,13 @@ impl Escrow {
 fn bounds(action: &Action, committed: bool) -> (i128, i128) {
     let delta = i128::from(action.delta());
     match action {
-        Action::Reserve { amount, .. } => (-i128::from(*amount), 0),
-        Action::Release { reservation, .. } => (delta, reservation.amount.into()),
+        Action::Reserve { amount, .. } | Action::ReserveAllowance { amount, .. } => {
+            (-i128::from(*amount), 0)
+        }
+        Action::Release { reservation, .. } | Action::Overrun { reservation, .. } => {
+            (delta, reservation.amount.into())
+        }
+        Action::Revise(it) => (-i128::from(it.amount), it.reservation.amount.into()),
         Action::Take { .. } => (delta, 0),
         // Any number of the turns may be in the row already.
         Action::InTurn(turns) => {
@@ -93,7 +106,7 @@ fn bounds(action: &Action, committed: bool) -> (i128, i128) {
         }
         _ if committed => (delta, delta),
         // Another intent may commit first, and must leave room for every one of these.
-        Action::AddEach(additions) => {
+        Action::AddEach(additions) | Action::Force(additions) | Action::Tally { additions, .. } => {
             let Swing { lowest, highest } = Swing::of(additions);
             (lowest, highest)
         }

@@ -3,7 +3,7 @@
 
 use tally_types::{
     Action, Expect, Head, Key, MAX_RESERVATIONS, Note, Op, Refusal, Reservation, ReservationIndex,
-    Reserved, Row, Timestamp, Value, Version,
+    Reserved, Revision, Row, Swing, Timestamp, Value, Version, is_collected,
     testhooks::{Bug, Limit, limit, planted},
 };
 
@@ -30,6 +30,11 @@ impl Judgement {
             _ => Self::Refuse(why),
         }
     }
+
+    /// The first of two judgements that does not admit.
+    fn and(self, next: impl FnOnce() -> Self) -> Self {
+        if let Self::Admit = self { next() } else { self }
+    }
 }
 
 /// What a row's reservations mean for one operation.
@@ -55,7 +60,10 @@ pub(crate) fn judge(
     let mut held = Held { all: Reserved::NOTHING, left: None };
     if let Some(Row { reserved, .. }) = row.filter(|row| !row.reserved.is_empty()) {
         held.all = reserved.at(at, index);
-        if let Action::Release { reservation, .. } | Action::Take { reservation, .. } = &op.action
+        if op.action.is_sweep() && !held.all.is_exact {
+            return Judgement::NeedsIndex;
+        }
+        if let Some(reservation) = op.action.reservation()
             && at < reservation.until
         {
             if reserved.is_summarized() && index.is_none() {
@@ -92,6 +100,8 @@ fn judge_given(
         Expect::Absent => row.is_none(),
         Expect::Value(value) => row.is_some_and(|row| row.value == *value),
         Expect::OtherThan(value) => row.is_some_and(|row| row.value != *value),
+        Expect::Either(values) => row.is_some_and(|row| values.contains(&row.value)),
+        Expect::Below(value) => row.is_none_or(|row| *row.value < **value),
     };
     if op.action.deadline().is_some_and(|deadline| deadline <= at) {
         return Judgement::Refuse(Refusal::TooLate);
@@ -114,19 +124,39 @@ fn judge_given(
         (action @ Action::InTurn(turns), Some(row)) if !action.is_exclusive() => {
             judge_each(turns.iter().filter_map(|turn| turn.action.addition()), held, row, escrow)
         }
-        (Action::Reserve { amount, .. }, Some(row)) => judge_reserving(*amount, held, row, escrow),
+        (Action::Force(additions), Some(row)) => {
+            let Swing { lowest, highest } = Swing::of(additions);
+            judge_rise(highest, row, escrow).and(|| judge_forced(lowest, held, row, escrow))
+        }
+        (Action::Tally { additions, .. }, row) => {
+            let row = &unbounded(row.map_or(0, |row| row.total));
+            judge_each(additions.iter().map(|(delta, _)| *delta), held, row, escrow)
+        }
+        (Action::Reserve { amount, .. }, Some(row)) => {
+            judge_room(held, escrow).and(|| judge_addition(-i128::from(*amount), held, row, escrow))
+        }
+        (Action::ReserveAllowance { amount, allowance, .. }, row) => judge_room(held, escrow)
+            .and(|| judge_spending((*amount).into(), *allowance, held, row, escrow)),
+        (Action::Overrun { reservation, taking, is_forced }, Some(row)) => {
+            let excess = taking.saturating_sub(held.left.unwrap_or(0));
+            judge_taking(reservation, 0, held, escrow).and(|| match is_forced {
+                true => judge_forced(-i128::from(excess), held, row, escrow),
+                false => judge_addition(-i128::from(excess), held, row, escrow),
+            })
+        }
+        (Action::Revise(revision), Some(row)) => judge_revision(revision, held, row, escrow),
         (
             Action::Release { reservation, taking, .. } | Action::Take { reservation, taking, .. },
             Some(_),
         ) => judge_taking(reservation, *taking, held, escrow),
         (Action::Spend { amount, allowance, .. }, row) => {
-            judge_spending((*amount).into(), *allowance, row, escrow)
+            judge_spending((*amount).into(), *allowance, held, row, escrow)
         }
         (Action::SpendEach { amounts, allowance }, row) => {
             let mut sum = 0;
             judge_steps(amounts.iter().map(|amount| {
                 sum += i128::from(*amount);
-                judge_spending(sum, *allowance, row, escrow)
+                judge_spending(sum, *allowance, held, row, escrow)
             }))
         }
         (action, _) if action.is_exclusive() && escrow.intents > 0 => Judgement::Wait,
@@ -135,7 +165,13 @@ fn judge_given(
         {
             Judgement::Refuse(Refusal::NotEmpty)
         }
-        (Action::Check | Action::Put { .. } | Action::Delete | Action::ClaimId(_), _)
+        (Action::Sweep { amount, relabel: Some(_), .. }, Some(row))
+            if !(0..=*amount).contains(&row.total) || held.all.sum != 0 =>
+        {
+            Judgement::Refuse(Refusal::NotEmpty)
+        }
+        (Action::Check | Action::CheckBefore(_), _)
+        | (Action::Put { .. } | Action::Delete | Action::ClaimId(_), _)
         | (_, Some(_)) => Judgement::Admit,
         (action @ Action::InTurn(_), None) if action.is_exclusive() => Judgement::Admit,
         (_, None) => Judgement::Refuse(Refusal::Absent),
@@ -192,40 +228,84 @@ fn judge_steps(steps: impl Iterator<Item = Judgement>) -> Judgement {
     }
 }
 
-fn judge_spending(amount: i128, allowance: u64, row: Option<&Row>, escrow: &Escrow) -> Judgement {
+fn judge_spending(
+    amount: i128,
+    allowance: u64,
+    held: Held,
+    row: Option<&Row>,
+    escrow: &Escrow,
+) -> Judgement {
     let total = row.filter(|_| !planted(Bug::AllowanceForgetsUses)).map_or(0, |row| row.total);
-    let left = i128::from(allowance) + i128::from(total) - amount;
+    let left = i128::from(allowance) + i128::from(total) - held.all.sum - amount;
     Judgement::of(left + escrow.worst >= 0, left + escrow.best >= 0, Refusal::BelowMinimum)
 }
 
-fn judge_reserving(amount: u64, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
+/// Whether the row has room for another reservation.
+fn judge_room(held: Held, escrow: &Escrow) -> Judgement {
     let (count, max) = (held.all.count, limit(Limit::Reservations, MAX_RESERVATIONS));
     let most = count + escrow.reserving as usize;
     let fewest = count.saturating_sub(escrow.releasing.len());
-    let full = Refusal::TooManyReservations;
-    match Judgement::of(most < max, fewest < max, full) {
-        Judgement::Admit => judge_addition(-i128::from(amount), held, row, escrow),
-        no_room => no_room,
+    Judgement::of(most < max, fewest < max, Refusal::TooManyReservations)
+}
+
+/// A row with this counter, and no minimum.
+fn unbounded(total: i64) -> Row {
+    Row::new(Value::default(), total, i64::MIN)
+}
+
+/// A subtraction that may pass the minimum. An undecided intent may yet commit at a later timestamp, and
+/// counts on the room that it was admitted with. So this takes that room only once such intents are decided.
+fn judge_forced(delta: i128, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
+    match judge_addition(delta, held, row, escrow) {
+        Judgement::Admit => Judgement::Admit,
+        _ if escrow.undecided > escrow.forced => Judgement::Wait,
+        _ => judge_addition(delta, held, &unbounded(row.total), escrow),
     }
 }
 
-/// Checks the read behind an action that [takes a rest](Action::takes_rest). This comes before its other
+/// [`judge_rest`] has found the reservation as it is quoted.
+fn judge_revision(revision: &Revision, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
+    if revision.amount < revision.taken {
+        return Judgement::Refuse(Refusal::BelowMinimum);
+    }
+    let increase = revision.amount.saturating_sub(revision.reservation.amount);
+    judge_addition(-i128::from(increase), held, row, escrow)
+}
+
+/// Checks the read behind an action that [quotes a rest](Action::quoted_rest). This comes before its other
 /// conditions, which may not apply to the true rest.
 fn judge_rest(action: &Action, held: Held, escrow: &Escrow) -> Judgement {
-    let (Action::Release { reservation, taking, is_rest: true }
-    | Action::Take { reservation, taking, is_rest: true }) = action
-    else {
+    let Some((rest, reservation)) = action.quoted_rest().zip(action.reservation()) else {
         return Judgement::Admit;
     };
     match judge_taking(reservation, 0, held, escrow) {
-        Judgement::Admit if held.left != Some(*taking) => Judgement::Refuse(Refusal::Changed),
+        Judgement::Admit if held.left != Some(rest) => Judgement::Refuse(Refusal::Changed),
         judgement => judgement,
+    }
+}
+
+/// The intent of a sweep that was admitted at `at`. It has the row to itself, so until it is decided only
+/// the lapse of a reservation can change what is there to take.
+#[cold]
+pub(crate) fn measure(
+    sweep: &mut Action,
+    at: Timestamp,
+    head: &Head,
+    index: Option<&ReservationIndex>,
+) {
+    let (Action::Sweep { amount, deadline, .. }, Some(row)) = (sweep, &head.row) else {
+        unreachable!("only a sweep of a row that exists is measured");
+    };
+    let unreserved = i128::from(row.total) - row.reserved.at(at, index).sum;
+    if unreserved < i128::from(*amount) {
+        (*amount, *deadline) = (unreserved.max(0) as i64, row.reserved.next_lapse(at, index));
     }
 }
 
 fn judge_taking(reservation: &Reservation, taking: u64, held: Held, escrow: &Escrow) -> Judgement {
     match held.left {
-        Some(_) if escrow.releasing.contains(&reservation.since) => Judgement::Wait,
+        // That intent may also be the revision that made it.
+        _ if escrow.releasing.contains(&reservation.since) => Judgement::Wait,
         Some(left) if taking <= left => Judgement::Admit,
         Some(_) => Judgement::Refuse(Refusal::BelowMinimum),
         // A reservation that has only just committed may still be among the intents.
@@ -239,10 +319,10 @@ pub(crate) fn uses_counter(action: &Action) -> bool {
 }
 
 /// Whether the row has been written since `op`'s author read it. A read below the horizon counts as
-/// stale, since a deletion there may have left no trace. The head and the horizon only rise, so no
+/// stale if the row is collected, since a deletion there may have left no trace. The head and the horizon only rise, so no
 /// intent can make a stale read good again.
 pub(crate) fn is_stale(op: &Op, head: &Head, horizon: Timestamp) -> bool {
-    matches!(op.expect, Expect::Unchanged(read) if read < head.written.max(horizon))
+    matches!(op.expect, Expect::Unchanged(read) if read < head.written || read < horizon && is_collected(&op.key))
 }
 
 /// Whether `op` can be judged and performed without the row's value.
@@ -261,13 +341,29 @@ pub(crate) fn perform(
 ) -> Option<Version> {
     let (delta, is_tied) = (action.delta(), head.written == at);
     match (action, &mut head.row) {
-        (Action::Check, _) => return None,
+        (Action::Check | Action::CheckBefore(_), _) => return None,
         (Action::AddEach(additions), _) => {
             let each = additions.into_iter();
             let each = each.filter_map(|(delta, cause)| {
                 perform(head, Action::Add(delta), at, Some(cause), index)
             });
             return each.reduce(Version::tied_with);
+        }
+        (Action::Force(additions), _) if additions.len() > 1 => {
+            let each = additions.into_iter().filter_map(|addition| {
+                let cause = Some(addition.1.clone());
+                perform(head, Action::Force([addition].into()), at, cause, index)
+            });
+            return each.reduce(Version::tied_with);
+        }
+        (Action::Tally { value, additions }, row) => {
+            row.get_or_insert_with(|| Row { value, ..unbounded(0) });
+            return perform(head, Action::AddEach(additions), at, cause, index);
+        }
+        (Action::ReserveAllowance { owner, amount, lasts, allowance }, row) => {
+            row.get_or_insert_with(|| unbounded(0)).minimum =
+                0i64.saturating_sub_unsigned(allowance);
+            return perform(head, Action::Reserve { owner, amount, lasts }, at, cause, index);
         }
         (Action::Delete, row) => *row = None,
         (Action::Put { value, minimum }, row @ None) => *row = Some(Row::new(value, 0, minimum)),
@@ -286,7 +382,7 @@ pub(crate) fn perform(
 fn change(
     row: &mut Row,
     action: Action,
-    (at, is_tied): (Timestamp, bool),
+    (at, mut is_tied): (Timestamp, bool),
     index: &mut Option<ReservationIndex>,
 ) {
     row.total = row.total.checked_add(action.delta()).expect("escrow keeps the counter in bounds");
@@ -295,15 +391,29 @@ fn change(
         Action::Add(delta) | Action::AddBefore { delta, .. } => is_debit = delta < 0,
         Action::Reserve { owner, amount, lasts } => {
             let reservation = Reservation { owner, since: at, until: at + lasts, amount };
-            (note, is_debit) = (Some(Note::Stands(reservation, 0)), true);
+            (note, is_debit) = (Some(Note::Stands(reservation, 0)), amount > 0);
         }
+        Action::Revise(revision) => {
+            let Revision { reservation: old, taken, amount, lasts } = *revision;
+            row.reserved.write(Some(Note::Released(old, 0)), (at, is_tied), index);
+            let new =
+                Reservation { amount, until: lasts.map_or(old.until, |lasts| at + lasts), ..old };
+            (note, is_debit, is_tied) = (Some(Note::Stands(new, taken)), amount > old.amount, true);
+        }
+        Action::Overrun { reservation, .. } => note = Some(Note::Released(reservation, 0)),
+        Action::Sweep { relabel: Some(value), .. } => row.value = value,
+        Action::Sweep { relabel: None, .. } | Action::Force(_) | Action::CheckBefore(_) => {}
         Action::Release { reservation, taking, .. } => {
             note = Some(Note::Released(reservation, taking))
         }
         Action::Take { reservation, taking, .. } => note = Some(Note::Taken(reservation, taking)),
         Action::Put { value, minimum } => (row.value, row.minimum) = (value, minimum),
         Action::Relabel { value, .. } => row.value = value,
-        Action::AddEach(_) | Action::InTurn(_) | Action::ClaimId(_) => {
+        Action::AddEach(_)
+        | Action::InTurn(_)
+        | Action::Tally { .. }
+        | Action::ReserveAllowance { .. }
+        | Action::ClaimId(_) => {
             unreachable!("it is not one change to a row")
         }
         Action::Limit(minimum) => row.minimum = minimum,

@@ -45,7 +45,7 @@ pub struct Reservation {
     pub since: Timestamp,
     /// The first timestamp at which it has lapsed.
     pub until: Timestamp,
-    /// How much was set aside at first.
+    /// How much was set aside, with whatever has been taken from it since.
     pub amount: u64,
 }
 
@@ -202,6 +202,17 @@ impl Reservations {
             Err(summary) if at < summary.exact_before => Timestamp::ZERO,
             Err(summary) => at.min(summary.last_lapse),
         }
+    }
+
+    /// A moment after `at` before which no reservation lapses. Panics if that needs a missing index.
+    pub fn next_lapse(&self, at: Timestamp, index: Option<&ReservationIndex>) -> Timestamp {
+        let next = match self.list() {
+            Ok(list) => in_force(list, at).map(|(each, _)| each.until).min(),
+            Err(summary) if at >= summary.last_lapse => None,
+            Err(summary) if at < summary.exact_before => Some(summary.exact_before),
+            Err(_) => index.expect("a summary names none").in_force(at).next().map(|it| it.until),
+        };
+        next.unwrap_or(Timestamp::MAX)
     }
 
     /// Follows a write at `at`, which makes this `change` if any. It `is_tied` if it shares a version with the

@@ -22,21 +22,41 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    /// Whether the transaction depends on earlier reads, and so can end in a conflict.
-    pub fn has_reads(&self) -> bool {
-        self.snapshot().is_some() || self.ops.iter().any(|op| op.action.takes_rest())
+    /// Whether a refusal counts only once the other rows have voted. They must show the reads to be good,
+    /// or which of several ids is the first at fault.
+    pub fn refusal_needs_other_rows(&self) -> bool {
+        let has_steps = |op: &Op| matches!(op.action, Action::AddEach(_) | Action::InTurn(_));
+        self.snapshot().is_some()
+            || self.ops.iter().any(|op| op.action.quoted_rest().is_some())
+            || self.has_claims() && self.ops.iter().any(has_steps)
     }
 
-    /// Whether a refusal of this operation counts only once the other rows have voted. They must show
-    /// the reads to be good, or which of several ids is the first at fault. An operation that takes a rest
-    /// checks that read itself, but no other row's. That its reservation is gone is true whatever they hold.
-    pub fn refusal_needs_other_rows(&self, op: u32, why: &Refusal) -> bool {
-        if !self.ops.get(op as usize).is_some_and(|op| op.action.takes_rest()) {
-            let has_steps = |op: &Op| matches!(op.action, Action::AddEach(_) | Action::InTurn(_));
-            return self.has_reads() || self.has_claims() && self.ops.iter().any(has_steps);
+    /// Whether it begins with an [`Action::Sweep`].
+    pub fn is_sweep(&self) -> bool {
+        self.ops[0].action.is_sweep()
+    }
+
+    /// What a sweep becomes once its first row has [measured](Vote::Measured) the `amount`. Every other
+    /// operation that moves anything moves that much, and the last eight bytes of the memo say so.
+    pub fn measured(&self, amount: i64, deadline: Timestamp) -> Self {
+        let mut measured = self.clone();
+        let resize = |delta: &mut i64| *delta = delta.signum() * amount;
+        for op in &mut measured.ops {
+            match &mut op.action {
+                Action::Sweep { amount: most, deadline: own, .. } => {
+                    (*most, *own) = (amount, deadline)
+                }
+                Action::Add(delta) => resize(delta),
+                Action::Tally { additions, .. } => {
+                    additions.iter_mut().for_each(|it| resize(&mut it.0))
+                }
+                Action::Spend { amount: most @ 1.., .. } => *most = amount.unsigned_abs(),
+                _ => {}
+            }
         }
-        let is_gone = matches!(why, Refusal::TooLate | Refusal::NotReserved);
-        !is_gone && self.ops.iter().filter(|op| op.action.takes_rest()).count() > 1
+        let (kept, _) =
+            self.memo.split_last_chunk::<8>().expect("a sweep's memo ends with its amount");
+        Self { memo: Value::concat(&[kept, &amount.to_le_bytes()]), ..measured }
     }
 
     /// Whether it gives its outcome to other ids too.
@@ -49,14 +69,12 @@ impl Transaction {
         Some(self.ops.last()?.action.turns().first()?.lead)
     }
 
-    /// The deadline that its coordinator must keep. Each row keeps its own operation's, but a claim has
-    /// none, and may be prepared at any timestamp.
-    pub fn deadline_of_claims(&self) -> Option<Timestamp> {
-        if !self.has_claims() {
-            return None;
-        }
-        let deadlines = self.ops.iter().filter_map(|op| op.action.deadline());
-        deadlines.min().filter(|deadline| *deadline < Timestamp::MAX)
+    /// The deadline that its coordinator must keep. Each row keeps its own operation's, but an operation
+    /// that has none, such as a claim, may be prepared at any timestamp.
+    pub fn coordinators_deadline(&self) -> Option<Timestamp> {
+        let first = self.ops.iter().filter_map(|op| op.action.deadline()).min();
+        let first = first.filter(|deadline| *deadline < Timestamp::MAX)?;
+        self.ops.iter().any(|op| op.action.deadline() != Some(first)).then_some(first)
     }
 
     /// The timestamp of the reads that the transaction depends on, if there are any.
@@ -103,6 +121,10 @@ pub enum Expect {
     OtherThan(Value),
     /// The row has not been written since it was read at this timestamp.
     Unchanged(Timestamp),
+    /// The row exists and has one of these values.
+    Either(Box<[Value; 2]>),
+    /// The row does not exist, or its value sorts before this one.
+    Below(Value),
 }
 
 /// A change to a row.
@@ -191,6 +213,62 @@ pub enum Action {
     /// The turns of a sequence's members on this row, in order: any number of additions, or one of
     /// another kind. Each is a version or a record of its own, at its member's timestamp.
     InTurn(Box<[Turn]>),
+    /// As `Check`, but only at a timestamp below this deadline. It contends for its row as an addition does.
+    CheckBefore(Timestamp),
+    /// As `AddEach`, but whatever the row's minimum.
+    Force(Box<[(i64, Key)]>),
+    /// As `Release`, but it may subtract more than is left. The excess is judged as any subtraction is.
+    Overrun {
+        /// The reservation, as it stands.
+        reservation: Reservation,
+        /// How much to subtract.
+        taking: u64,
+        /// Whether the excess may pass the row's minimum.
+        is_forced: bool,
+    },
+    /// Changes the amount or the end of a reservation that is still in force.
+    Revise(Box<Revision>),
+    /// As `Reserve`, but out of an allowance. It makes the row if need be, and sets its minimum.
+    ReserveAllowance {
+        /// See [`Reservation::owner`].
+        owner: u64,
+        /// How much.
+        amount: u64,
+        /// For how long, from the commit timestamp.
+        lasts: Duration,
+        /// See `Spend`.
+        allowance: u64,
+    },
+    /// Subtracts the unreserved part of the counter, if that is above zero. It must be its transaction's
+    /// first operation. Its row [measures](Transaction::measured) the amount for all the others.
+    Sweep {
+        /// The most to subtract, and once it is measured, how much.
+        amount: i64,
+        /// Once it is measured, the first timestamp at which the amount might be another.
+        deadline: Timestamp,
+        /// The row's new value, if it is to have one. It must then be left empty, as for `Relabel`.
+        relabel: Option<Value>,
+    },
+    /// As `AddEach`, to a counter with no minimum. Its row need not exist, and is made by the first use.
+    Tally {
+        /// The value that the row is made with.
+        value: Value,
+        /// What to add, and the cause of each.
+        additions: Box<[(i64, Key)]>,
+    },
+}
+
+/// A change to a reservation. An increase is judged as a subtraction is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// The reservation, as it stands.
+    pub reservation: Reservation,
+    /// How much its author believes has been taken from it. Any other amount is a conflict.
+    pub taken: u64,
+    /// Its new amount, which includes what has been taken, and must not be less.
+    pub amount: u64,
+    /// How long it is to last from the commit timestamp, if that is to change.
+    pub lasts: Option<Duration>,
 }
 
 /// How far a series of additions takes a counter on the way.
@@ -226,6 +304,7 @@ impl Action {
                 | Self::Relabel { .. }
                 | Self::Limit(_)
                 | Self::ClaimId(_)
+                | Self::Sweep { .. }
         ) || self.turns().first().is_some_and(|turn| turn.action.addition().is_none())
     }
 
@@ -248,8 +327,12 @@ impl Action {
             Self::Add(delta) | Self::AddBefore { delta, .. } => *delta,
             Self::Release { taking, .. }
             | Self::Take { taking, .. }
+            | Self::Overrun { taking, .. }
             | Self::Spend { amount: taking, .. } => 0i64.saturating_sub_unsigned(*taking),
-            Self::AddEach(additions) => sum(additions.iter().map(|(delta, _)| *delta)),
+            Self::Sweep { amount, .. } => amount.saturating_neg(),
+            Self::AddEach(additions) | Self::Force(additions) | Self::Tally { additions, .. } => {
+                sum(additions.iter().map(|(delta, _)| *delta))
+            }
             Self::InTurn(turns) => sum(turns.iter().filter_map(|turn| turn.action.addition())),
             Self::SpendEach { amounts, .. } => {
                 amounts.iter().fold(0, |sum, amount| sum.saturating_sub_unsigned(*amount))
@@ -258,9 +341,47 @@ impl Action {
         }
     }
 
-    /// Whether it takes what its author believes to be left of a reservation.
-    pub fn takes_rest(&self) -> bool {
-        matches!(self, Self::Release { is_rest: true, .. } | Self::Take { is_rest: true, .. })
+    /// The writes that it makes under causes of their own, if it is of such a kind.
+    pub fn additions(&self) -> Option<&[(i64, Key)]> {
+        match self {
+            Self::AddEach(all) | Self::Force(all) | Self::Tally { additions: all, .. } => Some(all),
+            _ => None,
+        }
+    }
+
+    /// The reservation that it ends, takes from or revises.
+    #[inline]
+    pub fn reservation(&self) -> Option<&Reservation> {
+        match self {
+            Self::Release { reservation, .. }
+            | Self::Take { reservation, .. }
+            | Self::Overrun { reservation, .. } => Some(reservation),
+            Self::Revise(revision) => Some(&revision.reservation),
+            _ => None,
+        }
+    }
+
+    /// What its author believes to be left of that reservation, if it depends on that.
+    #[inline]
+    pub fn quoted_rest(&self) -> Option<u64> {
+        match self {
+            Self::Release { taking, is_rest: true, .. }
+            | Self::Take { taking, is_rest: true, .. } => Some(*taking),
+            Self::Revise(it) => Some(it.reservation.amount.wrapping_sub(it.taken)),
+            _ => None,
+        }
+    }
+
+    /// Whether it may take the counter below its minimum.
+    #[inline]
+    pub fn is_forced(&self) -> bool {
+        matches!(self, Self::Force(_) | Self::Overrun { is_forced: true, .. })
+    }
+
+    /// Whether it is a `Sweep`.
+    #[inline]
+    pub fn is_sweep(&self) -> bool {
+        matches!(self, Self::Sweep { .. })
     }
 
     /// Whether the operation's key is an id, and not a row.
@@ -282,16 +403,16 @@ impl Action {
     /// The timestamp from which the action is refused.
     ///
     /// A transaction commits at the highest prepare timestamp of its operations. So it is sure to
-    /// meet a deadline only if every operation carries that deadline. A transaction with a
-    /// `Release` or a `Take` must therefore give the reservation's deadline to all its operations.
-    /// For claims, see [`Transaction::deadline_of_claims`].
+    /// meet a deadline only if every operation carries that deadline. Otherwise it takes two rounds: see
+    /// [`Transaction::coordinators_deadline`].
+    #[inline]
     pub fn deadline(&self) -> Option<Timestamp> {
         match self {
-            Self::Release { reservation, .. } | Self::Take { reservation, .. } => {
-                Some(reservation.until)
-            }
-            Self::AddBefore { deadline, .. } | Self::Spend { deadline, .. } => Some(*deadline),
-            _ => None,
+            Self::AddBefore { deadline, .. }
+            | Self::Spend { deadline, .. }
+            | Self::Sweep { deadline, .. }
+            | Self::CheckBefore(deadline) => Some(*deadline),
+            _ => Some(self.reservation()?.until),
         }
     }
 }
@@ -464,6 +585,15 @@ pub enum Vote {
     /// As `Prepared`, but the row may drop the intent until it is [pinned](crate::ProtocolRequest::Pin) or
     /// [confirmed](crate::ProtocolRequest::Confirm). The attempt must not commit before then.
     Revocable(Timestamp),
+    /// As `Prepared`, for a sweep.
+    Measured {
+        /// The prepare timestamp.
+        at: Timestamp,
+        /// What the intent subtracts.
+        amount: i64,
+        /// The attempt must commit before this timestamp, at which a reservation may lapse.
+        deadline: Timestamp,
+    },
 }
 
 /// How an attempt ended. Rows hear of a decision only once no failure can change it.

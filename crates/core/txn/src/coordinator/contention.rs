@@ -38,7 +38,10 @@ impl Plan {
         let patience = if is_alone {
             // The attempt has no intents yet, so nobody waits for it.
             Patience::Anyone
-        } else if !uses_counter(action) || is_wide(ops) && action.delta() > 0 {
+        } else if !uses_counter(action)
+            || is_wide(ops) && action.delta() > 0
+            || ops[0].action.is_sweep()
+        {
             Patience::Older
         } else {
             // A transfer that waited here would block its other accounts, and through their
@@ -66,8 +69,11 @@ impl Contention {
     /// Plans an attempt that begins at `began`, for the coordinator of `span`.
     pub fn plan(&self, transaction: &Transaction, began: Timestamp, span: &Span) -> Plan {
         let ops = &transaction.ops;
-        let contended = self.first_op.filter(|op| (*op as usize) < ops.len());
-        let leads = span.contains_key(&ops[0].key) || is_precondition(&ops[0]);
+        // A sweep's other rows cannot be asked until its first has measured the amount.
+        let contended =
+            self.first_op.filter(|op| (*op as usize) < ops.len() && !transaction.is_sweep());
+        let leads =
+            span.contains_key(&ops[0].key) || is_precondition(&ops[0]) || transaction.is_sweep();
         let first_op = contended.or(leads.then_some(0));
         // A transfer keeps its age, or it could be turned away for ever. An attempt that may wait
         // with intents does not, since it is the younger that may wait.
@@ -131,7 +137,10 @@ impl Contention {
 /// than a lack of money does, which is what a duplicate of a payment is likely to meet as well.
 pub(super) fn is_precondition(op: &Op) -> bool {
     op.expect == Expect::Absent
-        || matches!(op.action, Action::Spend { .. } | Action::SpendEach { .. })
+        || matches!(
+            op.action,
+            Action::Spend { .. } | Action::SpendEach { .. } | Action::ReserveAllowance { .. }
+        )
 }
 
 /// Claims do not count here, since they wait only where two requests race for one id.

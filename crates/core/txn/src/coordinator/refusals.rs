@@ -18,8 +18,8 @@ pub(super) struct Refused {
     pub why: Refusal,
 }
 
-/// The refusal that tells the client most, whichever vote came first: a key that is taken, then an
-/// allowance that is used up, and then whatever stops the earliest of the ids. In a sequence, only the last counts.
+/// The refusal that tells the client most, whichever vote came first: that of a reservation, a key that is taken,
+/// an allowance that is used up, and then whatever stops the earliest of the ids. In a sequence, only the last counts.
 #[cold]
 pub(super) fn choose(refusals: Vec<Refused>, ops: &[Op]) -> Option<Refused> {
     let claims = ops.iter().filter(|op| op.action.is_claim());
@@ -32,7 +32,14 @@ pub(super) fn choose(refusals: Vec<Refused>, ops: &[Op]) -> Option<Refused> {
         };
         let place = cause.and_then(|(_, id)| places.get(id));
         let turn = Reverse(lead_at_fault(op, &refused.why).unwrap_or(Lead(u16::MAX)));
-        (turn, op.expect != Expect::Absent, !is_precondition(op), place, refused.op)
+        (
+            turn,
+            op.action.reservation().is_none(),
+            op.expect != Expect::Absent,
+            !is_precondition(op),
+            place,
+            refused.op,
+        )
     })
 }
 

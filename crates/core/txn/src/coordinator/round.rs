@@ -7,7 +7,7 @@
 //!                 ├─▶ Remote ─▶ (record)        parallel commit
 //!                 ├─▶ Declining ─▶ (record)     a row has refused, and the claims are still to vote
 //!                 ├─▶ ... ─▶ Confirming ─▶ Rechecking ─▶ (record)     a claim lies above the refusal
-//!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, has claims and a deadline, or is a sequence
+//!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, has a deadline to keep, or is a sequence
 //! Recovery ─▶ (record)
 //! ```
 
@@ -40,7 +40,7 @@ enum Phase {
     /// The staging record is in this log entry, and the rows of other ranges have been asked.
     Remote(u64),
     /// The rows of other ranges have been asked, with no staging record, since intents alone cannot
-    /// commit a transaction that scanned, one whose claims may pass its deadline, or a sequence, which is stamped last.
+    /// commit a transaction that scanned, one whose rows may pass its deadline, or a sequence, which is stamped last.
     Unstaged,
     /// Every row has voted, and the scanned spans are being read again.
     Rechecking,
@@ -322,7 +322,7 @@ impl Round {
     /// record can find that, and it is still free to abort.
     pub fn is_too_late(&self, at: Timestamp) -> bool {
         self.phase == Phase::Rechecking
-            && self.transaction().deadline_of_claims().is_some_and(|deadline| at >= deadline)
+            && self.transaction().coordinators_deadline().is_some_and(|deadline| at >= deadline)
     }
 
     /// The first row, in another range, has admitted its operation. The attempt goes on without
@@ -332,6 +332,14 @@ impl Round {
         reached("first row admitted");
         (self.voted_first, self.missing) = (None, 0);
         self.advance(context);
+    }
+
+    /// The first row of a sweep has measured its amount, and no other row has been asked yet.
+    #[cold]
+    pub fn measured(&mut self, amount: i64, deadline: Timestamp) {
+        assert_eq!(self.phase, Phase::First, "a sweep begins with the row that it empties");
+        reached("sweep measured");
+        self.subject = Subject::Transaction(self.transaction().measured(amount, deadline).into());
     }
 
     pub fn transaction(&self) -> &Transaction {
@@ -361,7 +369,7 @@ impl Round {
         (self.locked, self.missing) = (context.guard.uptime, self.ask_rest(false, context));
         let transaction @ Transaction { id, scanned, .. } = self.transaction();
         if scanned.is_some()
-            || transaction.deadline_of_claims().is_some()
+            || transaction.coordinators_deadline().is_some()
             || transaction.first_lead().is_some()
         {
             self.phase = Phase::Unstaged;

@@ -1,8 +1,8 @@
 //! The requests that a row serves, and how each is answered.
 
 use tally_types::{
-    Attempt, Failure, Head, Key, Op, Patience, Priority, Refusal, Rejection, ReservationIndex,
-    Response, Timestamp, Uptime, Vote,
+    Action, Attempt, Failure, Head, Key, Op, Patience, Priority, Refusal, Rejection,
+    ReservationIndex, Response, Timestamp, Uptime, Vote,
     testhooks::{Bug, planted},
 };
 
@@ -145,6 +145,10 @@ impl Writer {
     pub(super) fn prepared(self, state: &IntentState, is_contended: bool, out: &mut Outbox) {
         let at = state.intent.prepared;
         out.redo.log_timestamp(at);
+        // The other rows will move this amount, so it must be durable first. A successor might measure another.
+        if let Action::Sweep { amount, deadline, .. } = state.intent.action {
+            return self.vote(Vote::Measured { at, amount, deadline }, out);
+        }
         match self {
             // It promises nothing, so it need not wait for the log.
             Self::Remote { caller, priority, .. } if priority.patience == Patience::Anyone => {

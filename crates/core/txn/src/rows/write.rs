@@ -18,7 +18,7 @@ use crate::{
     LeaseGuard,
     locks::Intent,
     outbox::Outbox,
-    row::{Judgement, is_blind},
+    row::{Judgement, is_blind, measure},
 };
 
 /// One try at a write.
@@ -142,7 +142,10 @@ impl Rows {
                 // The write may be spending a reservation that has lapsed. Raise the floor past the
                 // lapse, so that nobody can release that reservation any more.
                 row.floor = row.floor.max(head.changed_by(at));
-                let intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
+                let mut intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
+                if op.action.is_sweep() {
+                    measure(&mut intent.action, at, head, self.indexes.get(&op.key, head));
+                }
                 let lock = out.redo.locks.add_intent(attempt, &op.key, &intent);
                 let mut state =
                     IntentState::new(intent, lock, guard.uptime, out.redo.index_so_far());
