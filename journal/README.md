@@ -14,6 +14,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [convoys.md](convoys.md): who waits and who aborts when money is scarce
 - [scarce-money.md](scarce-money.md): gaps between credits, retries that keep their age, and commits that a row hears of early
 - [holds.md](holds.md): reservations that expire with nothing running
+- [adjustments.md](adjustments.md): changing a hold that others quote, and forcing a debit past escrow
+- [sweeps.md](sweeps.md): an amount that the payer's row measures
 - [many-holds.md](many-holds.md): a summary in the row, and a log of reservations in its history
 - [merchants-reads.md](merchants-reads.md): revocable votes, so that reads pass the credits of a stalled node
 - [lists-of-prepares.md](lists-of-prepares.md): why prepares stay single calls, and what a tenure's time goes to

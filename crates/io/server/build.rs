@@ -23,6 +23,8 @@ const FILES: &[&str] = &[
 const STREAM_FILE: &str = "tallydb/v1/stream.proto";
 /// Each kind of change has few of this message's fields, and its JSON has only those.
 const SPARSE_MESSAGE: &str = "Change";
+/// The optional numbers and flags that JSON leaves out when they are absent.
+const LEFT_OUT: &[&str] = &["payer", "account", "amount", "adjusted_at", "force", "up_to"];
 const DERIVE: &str = "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]";
 /// A timestamp, or an RFC 3339 time. The OpenAPI document has it for query parameters too.
 const MOMENT_PATTERN: &str = "^([0-9]{1,20}|[0-9]{4}-[0-9]{2}-[0-9]{2}[Tt ][0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]+)?([Zz]|[+-][0-9]{2}:[0-9]{2}))$";
@@ -121,10 +123,10 @@ fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
         }
         _ => {}
     }
-    // A number or a cursor that is absent is null, unless it is an account or a date. The rest are left out.
+    // A number or a cursor that is absent is null, unless it is a date or is listed. The rest are left out.
     let is_left_out = is_date
         || (matches!(field.r#type(), Type::String | Type::Message) && field.name() != "next")
-        || ["payer", "account"].contains(&field.name());
+        || LEFT_OUT.contains(&field.name());
     if optional && (is_left_out || is_sparse) {
         serde.push(r#"skip_serializing_if = "Option::is_none""#);
     } else if repeated && is_sparse {

@@ -64,8 +64,14 @@ enum AccountCommand {
     Freeze(Target),
     /// Undo a freeze
     Unfreeze(Target),
-    /// Close an account for good, if its balance is zero and it has nothing held
-    Close(Target),
+    /// Close an account for good, if it has nothing held, and its balance is zero or is swept away
+    Close {
+        #[command(flatten)]
+        target: Target,
+        /// Move its balance to this account
+        #[arg(long)]
+        sweep_to: Option<u64>,
+    },
     /// Set how far an account may be overdrawn
     SetLimit {
         #[command(flatten)]
@@ -132,7 +138,10 @@ impl Verb for Accounts {
             }
             Freeze(target) => change(target, Change::Freeze).await,
             Unfreeze(target) => change(target, Change::Unfreeze).await,
-            Close(target) => change(target, Change::Close).await,
+            Close { target, sweep_to } => {
+                change(target, sweep_to.map(AccountId).map_or(Change::Close, Change::CloseInto))
+                    .await
+            }
             SetLimit { target, credit_limit } => {
                 change(target, Change::CreditLimit(credit_limit)).await
             }

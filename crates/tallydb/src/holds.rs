@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use tally_client::{
-    AccountId, AsOf, Capture, Client, FoundHold, Hold, Leg, Portion, Reference, Timestamp,
-    TransferId, When,
+    AccountId, AsOf, Capture, CaptureOptions, Client, FoundHold, Hold, Leg, Portion, Reference,
+    Timestamp, TransferId, When, parse_date,
 };
 use tally_server::proto::{self, HoldPage, HoldReceipt, Receipt, RecordedHold};
 
@@ -15,7 +15,8 @@ use crate::{
     output::{Output, table, time},
     remote::{Verb, parse_time},
     transfers::{
-        Name, TransferArgs, conclude, describe, leg_table, parse_leg, with_id, with_id_and_metadata,
+        Name, TransferArgs, conclude, describe, id_or_random, leg_table, parse_leg, with_id,
+        with_id_and_metadata,
     },
 };
 
@@ -36,22 +37,9 @@ enum HoldCommand {
         expires_in: Duration,
     },
     /// Move all or part of what is held, and unless told otherwise give the rest back
-    Capture {
-        #[command(flatten)]
-        name: Name,
-        /// Only these legs, none larger than the hold's
-        #[arg(value_parser = parse_leg)]
-        legs: Vec<Leg>,
-        /// Only this much, of a hold with two legs
-        #[arg(long, conflicts_with = "legs")]
-        amount: Option<i64>,
-        /// Make the capture a transfer with this id, so that the hold can have several
-        #[arg(long, value_parser = TransferId::new)]
-        capture_id: Option<TransferId>,
-        /// Leave the rest held, for later captures
-        #[arg(long, requires = "capture_id")]
-        keep_rest: bool,
-    },
+    Capture(CaptureArgs),
+    /// Raise, lower, extend or shorten a hold
+    Adjust(AdjustArgs),
     /// Give back all that is held
     Void(Name),
     /// Look a hold up
@@ -78,29 +66,59 @@ enum HoldCommand {
     },
 }
 
+#[derive(Debug, clap::Args)]
+struct CaptureArgs {
+    #[command(flatten)]
+    name: Name,
+    /// Only these legs, none larger than the hold's
+    #[arg(value_parser = parse_leg)]
+    legs: Vec<Leg>,
+    /// Only this much, of a hold with two legs
+    #[arg(long, conflicts_with = "legs")]
+    amount: Option<i64>,
+    /// Make the capture a transfer with this id, so that the hold can have several
+    #[arg(long, value_parser = TransferId::new)]
+    capture_id: Option<TransferId>,
+    /// Leave the rest held, for later captures
+    #[arg(long, requires = "capture_id")]
+    keep_rest: bool,
+    /// Let it exceed what is left of the hold, as for a tip
+    #[arg(long)]
+    over: bool,
+    /// Pass credit limits and freezes. It needs a treasurer's or an admin's token
+    #[arg(long)]
+    force: bool,
+    /// Text to keep with it [default: the hold's]
+    #[arg(long)]
+    metadata: Option<String>,
+    /// The business date, such as 2026-12-31
+    #[arg(long, value_parser = parse_date)]
+    effective_at: Option<Timestamp>,
+}
+
+#[derive(Debug, clap::Args)]
+struct AdjustArgs {
+    #[command(flatten)]
+    name: Name,
+    /// The hold's new legs, which include whatever has been captured
+    #[arg(value_parser = parse_leg, required_unless_present = "expires_in")]
+    legs: Option<Vec<Leg>>,
+    /// Such as `15min` or `7days`, from the adjustment's timestamp
+    #[arg(long, value_parser = humantime::parse_duration)]
+    expires_in: Option<Duration>,
+    /// Sending the same id again repeats the outcome, and nothing else [default: a random one]
+    #[arg(long = "id", value_parser = TransferId::new)]
+    own_id: Option<TransferId>,
+}
+
 impl Verb for Holds {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self.command {
             HoldCommand::Place { transfer, expires_in } => {
-                place(client, &Hold::new(transfer.build()?, expires_in)?, output).await
+                place(client, &Hold::new(transfer.build(client).await?, expires_in)?, output).await
             }
-            HoldCommand::Capture {
-                name: Name { payer, id },
-                legs,
-                amount,
-                capture_id,
-                keep_rest,
-            } => {
-                let listed = if legs.is_empty() { Portion::Whole } else { Portion::Legs(legs) };
-                let portion = amount.map_or(listed, Portion::Amount);
-                let capture = Capture::new(capture_id.clone(), !keep_rest)?;
-                let receipt = client.capture_as(AccountId(payer), &id, capture, &portion).await?;
-                let receipt = Receipt::new("captured", receipt);
-                match capture_id {
-                    Some(own_id) => conclude("Capture", &own_id, receipt, output),
-                    None => conclude_ending("Capture of hold", &id, receipt, output),
-                }
-            }
+            HoldCommand::Capture(args) => capture(client, args, output).await,
+            HoldCommand::Adjust(args) => adjust(client, args, output).await,
             HoldCommand::Void(Name { payer, id }) => {
                 let receipt = client.void(AccountId(payer), &id).await?;
                 conclude_ending("Void of hold", &id, Receipt::new("voided", receipt), output)
@@ -145,6 +163,43 @@ async fn place(client: &Client, hold: &Hold, output: Output) -> anyhow::Result<(
             &format!(" It was first placed for {lasts}, and placing it again did not change that.");
     }
     output.print(text, with_id(json!(HoldReceipt::from(&placed)), id))
+}
+
+async fn capture(client: &Client, args: CaptureArgs, output: Output) -> anyhow::Result<()> {
+    let CaptureArgs {
+        name: Name { payer, id },
+        legs,
+        capture_id,
+        over,
+        force,
+        metadata,
+        effective_at,
+        ..
+    } = args;
+    let listed = if legs.is_empty() { Portion::Whole } else { Portion::Legs(legs) };
+    let portion = args.amount.map_or(listed, Portion::Amount);
+    let capture = Capture::new(capture_id.clone(), !args.keep_rest)?;
+    let options = CaptureOptions { over, force, metadata, effective_at };
+    let receipt = client.capture_with(AccountId(payer), &id, capture, &portion, options).await?;
+    let receipt = Receipt::new("captured", receipt);
+    match capture_id {
+        Some(own_id) => conclude("Capture", &own_id, receipt, output),
+        None => conclude_ending("Capture of hold", &id, receipt, output),
+    }
+}
+
+async fn adjust(client: &Client, args: AdjustArgs, output: Output) -> anyhow::Result<()> {
+    let (hold, id) = ((AccountId(args.name.payer), &args.name.id), id_or_random(args.own_id));
+    let adjusted = client.adjust(hold, &id, args.legs.as_deref(), args.expires_in).await;
+    let adjusted = adjusted.map_err(|error| exit::of_write("adjustment", &id, error))?;
+    let receipt = Receipt::new("committed", adjusted.receipt);
+    let Some(terms) = &adjusted.terms else { return conclude("Adjustment", &id, receipt, output) };
+    let text = format!(
+        "{} The hold expires at {}.",
+        describe("Adjustment", &id, &receipt),
+        time(terms.expires())
+    );
+    output.print(text, with_id(json!(HoldReceipt::from(&adjusted)), &id))
 }
 
 fn list(account: AccountId, page: HoldPage, output: Output) -> anyhow::Result<()> {

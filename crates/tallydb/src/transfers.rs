@@ -27,12 +27,15 @@ enum TransferCommand {
     Send {
         #[command(flatten)]
         transfer: TransferArgs,
-        /// Reverse some or all of this transfer, given as `PAYER/ID`
-        #[arg(long, value_parser = parse_key)]
-        reverses: Option<TransferKey>,
         /// The business date, such as 2026-12-31
         #[arg(long, value_parser = parse_date)]
         effective_at: Option<Timestamp>,
+        /// Pass credit limits and freezes. It needs a treasurer's or an admin's token
+        #[arg(long)]
+        force: bool,
+        /// Move only what the payer has available, at most the legs
+        #[arg(long)]
+        up_to: bool,
     },
     /// Commit several transfers one after another, or all or none of them
     Batch {
@@ -67,12 +70,19 @@ pub struct TransferArgs {
     /// A name that is unique in the whole ledger, by which it can be found
     #[arg(long, value_parser = Reference::new)]
     reference: Option<Reference>,
+    /// Reverse some or all of this transfer, given as `PAYER/ID`
+    #[arg(long, value_parser = parse_key)]
+    reverses: Option<TransferKey>,
 }
 
 impl TransferArgs {
-    pub fn build(self) -> anyhow::Result<Transfer> {
+    pub async fn build(self, client: &Client) -> anyhow::Result<Transfer> {
         let made = Transfer::new(id_or_random(self.id), self.legs)?.with_metadata(self.metadata)?;
-        Ok(self.reference.into_iter().fold(made, Transfer::with_reference))
+        let made = self.reference.into_iter().fold(made, Transfer::with_reference);
+        match self.reverses {
+            Some(original) => Ok(client.reversal(made, &original).await?),
+            None => Ok(made),
+        }
     }
 }
 
@@ -87,13 +97,16 @@ pub struct Name {
 impl Verb for Transfers {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self.command {
-            TransferCommand::Send { transfer, reverses, effective_at } => {
-                let mut transfer = transfer.build()?;
+            TransferCommand::Send { transfer, effective_at, force, up_to } => {
+                let mut transfer = transfer.build(client).await?;
                 if let Some(date) = effective_at {
                     transfer = transfer.with_effective_at(date)?;
                 }
-                if let Some(original) = reverses {
-                    transfer = client.reversal(transfer, &original).await?;
+                if force {
+                    transfer = transfer.forced()?;
+                }
+                if up_to {
+                    transfer = transfer.up_to()?;
                 }
                 let receipt = client.transfer(&transfer).await;
                 let receipt =
@@ -204,6 +217,9 @@ pub fn describe(thing: &str, id: &TransferId, receipt: &Receipt) -> String {
         format!("{thing} {id} {} at {}", receipt.status, time(Timestamp(receipt.timestamp)));
     if let (Some(reason), Some(account)) = (&receipt.reason, receipt.account) {
         text += &format!(": {reason} in account {account}");
+    }
+    if let Some(amount) = receipt.amount {
+        text += &format!(", and moved {amount}");
     }
     if let Some(payer) = receipt.payer {
         text += &format!(". Its payer is account {payer}");

@@ -7,6 +7,7 @@
 //! 05 | account, big-endian | 00 | id      a change to the account, written by that same transaction
 //! 05 | account, big-endian | 00           its opening, with credit, written by that same transaction
 //! 05 | account, big-endian | 01 | name    a request to open the account with `allow_negative`
+//! 05 | payer, big-endian | 03 | id        a forced transfer or capture, written by that same transaction
 //! 00 | u | nonce | name                   a request about the cluster or its tokens
 //! ```
 //!
@@ -21,7 +22,7 @@ use tally_types::{
     Op, Order, Position, RangeRequest, Request, Span, Timestamp, Value, Version, wire,
 };
 
-use crate::{AccountId, Amendment, Change, Error, Opening, keys};
+use crate::{AccountId, Change, Error, Opening, feed::Kind, keys, memo};
 
 /// The first byte of the keys of actions on accounts.
 const PREFIX: u8 = 5;
@@ -70,6 +71,8 @@ pub enum Operation {
     CallOffRestore,
     /// An [`Opening`] that grants this much credit, or else credit without limit.
     Open { account: AccountId, credit_limit: Option<i64> },
+    /// A forced transfer or capture.
+    Force { payer: AccountId, id: String },
 }
 
 impl Operation {
@@ -79,8 +82,7 @@ impl Operation {
     pub fn of(request: &Request) -> Option<Self> {
         match request {
             Request::Data(DataRequest::Commit(transaction)) => {
-                let change = Amendment::of(transaction).map(|amendment| amendment.operation());
-                change.or_else(|| Opening::of(&transaction.id, &transaction.memo)?.operation())
+                Self::of_record(&transaction.id, &transaction.memo)
             }
             Request::Data(DataRequest::Write(op)) => match op.action {
                 Action::Put { minimum: ..0, .. } => {
@@ -95,6 +97,28 @@ impl Operation {
                 _ => None,
             },
             Request::Range(request) => Self::of_range(request),
+            _ => None,
+        }
+    }
+
+    /// The operation that a transaction with this id and this memo belongs to, if the log records it.
+    #[inline]
+    pub(crate) fn of_record(key: &[u8], memo: &[u8]) -> Option<Self> {
+        let is_plain = !memo::is_special(memo) && !memo::has_options(memo);
+        if is_plain { None } else { Self::of_other_record(key, memo) }
+    }
+
+    fn of_other_record(key: &[u8], memo: &[u8]) -> Option<Self> {
+        match Kind::of_record(key, memo).ok()? {
+            Kind::Opening(_) => Opening::of(key, memo)?.operation(),
+            Kind::Amendment(amendment) => Some(amendment.operation()),
+            Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => {
+                let (payer, id) = (transfer.payer(), transfer.id().to_string());
+                match transfer.closing_change() {
+                    Some(change) => Some(Self::Change { account: payer, id, change }),
+                    None => transfer.is_forced().then_some(Self::Force { payer, id }),
+                }
+            }
             _ => None,
         }
     }
@@ -121,6 +145,7 @@ impl Operation {
             self,
             Self::OpenUnlimited(_)
                 | Self::Open { .. }
+                | Self::Force { .. }
                 | Self::Change { change: Change::CreditLimit(1..), .. }
         )
     }
@@ -128,7 +153,7 @@ impl Operation {
     /// Whether it is logged by the transaction that does it, and so is in the log if and only if it
     /// was done. Any other operation is logged first, and may then fail.
     pub fn is_atomic(&self) -> bool {
-        matches!(self, Self::Change { .. } | Self::Open { .. })
+        matches!(self, Self::Force { .. } | Self::Change { .. } | Self::Open { .. })
     }
 
     /// What the interfaces say of an operation that is in the log.
@@ -139,7 +164,8 @@ impl Operation {
     /// The account that it is on, if any.
     pub fn account(&self) -> Option<AccountId> {
         match self {
-            Self::Change { account, .. }
+            Self::Force { payer: account, .. }
+            | Self::Change { account, .. }
             | Self::Open { account, .. }
             | Self::OpenUnlimited(account) => Some(*account),
             _ => None,
@@ -153,6 +179,7 @@ impl Operation {
                 Change::Freeze => ("freeze", format!("id {id}")),
                 Change::Unfreeze => ("unfreeze", format!("id {id}")),
                 Change::Close => ("close", format!("id {id}")),
+                Change::CloseInto(to) => ("close", format!("sweeping to {to}, id {id}")),
                 Change::CreditLimit(limit) => ("set_credit_limit", format!("to {limit}, id {id}")),
                 Change::Metadata(_) => ("set_metadata", format!("id {id}")),
             },
@@ -162,6 +189,7 @@ impl Operation {
             Self::Open { credit_limit: Some(limit), .. } => {
                 ("open_account", format!("with a credit limit of {limit}"))
             }
+            Self::Force { id, .. } => ("force", format!("id {id}")),
             Self::Order(order) => describe_order(order),
             Self::Drain(node) => ("drain", format!("node {node}")),
             Self::CreateToken { name, role } => ("create_token", format!("{name}, as {role}")),
@@ -183,6 +211,7 @@ impl Operation {
             Self::Open { account, .. } => on_account(account, 0, ""),
             // Applications open their accounts again at every start.
             Self::OpenUnlimited(account) => on_account(account, 1, name),
+            Self::Force { payer, id } => on_account(payer, 3, id),
             _ => Key::concat(&[&CLUSTER_PREFIX, &nonce.to_be_bytes(), name.as_bytes()]),
         }
     }
@@ -240,7 +269,7 @@ pub fn spans(account: Option<AccountId>) -> Vec<Span> {
     let Some(account) = account else { return vec![cluster_span(), Span::of_prefix(PREFIX)] };
     let position =
         |kind| Position::of(Key::concat(&[&[PREFIX], &account.0.to_be_bytes(), &[kind]]));
-    vec![Span { start: position(0), end: position(2) }]
+    vec![Span { start: position(0), end: position(u8::MAX) }]
 }
 
 /// The actions that lie in the directory's range.

@@ -7,8 +7,8 @@ use tally_types::{
 };
 
 use crate::{
-    Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount,
-    Opening, Sequence, Transfer, TransferId, actions, batch, keys,
+    Adjustment, Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES,
+    NewAccount, Opening, Sequence, Transfer, TransferId, actions, batch, keys,
     memo::{self, Special},
     metadata, parse_row_value,
 };
@@ -129,11 +129,11 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     let (legs, ops) = (transfer.legs(), &transaction.ops);
     require(transfer.payer() == payer, "id", "does not name the payer")?;
     require(transfer.memo() == transaction.memo, "memo", "is not in its shortest form")?;
-    let is_plain = transfer.extras.is_none() && legs[1].amount > 0;
+    let is_plain = transfer.extras.is_none() && legs[1].amount > 0 && transfer.has_plain_legs();
     let same = if is_plain {
         legs.len() == ops.len() && legs.iter().zip(ops).all(|(leg, op)| leg.op() == *op)
     } else {
-        transfer.transaction().ops == *ops
+        transfer.asked_legs() == legs && transfer.transaction().ops == *ops
     };
     require(same, "ops", "are not the legs in the memo")
 }
@@ -146,7 +146,10 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
         keys::parse_record(id).ok_or_else(|| Invalid::new("id", "does not name a record"))?;
     let honest = match Special::decode(memo).ok_or_else(memo::malformed)? {
         Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
-        Special::Ending(ending) => HoldEnding::from_memo(id, ending)?.transaction(),
+        ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
+            HoldEnding::of(id, ending)?.transaction()
+        }
+        Special::Adjustment(memo) => Adjustment::from_memo(memo)?.transaction(),
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
         Special::Opening(opening) => {
             let opening = Opening::from_memo(account, opening)?;

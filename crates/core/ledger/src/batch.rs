@@ -17,7 +17,6 @@ use tally_types::{
 
 use crate::{
     Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo,
-    pointer,
 };
 
 /// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.
@@ -40,14 +39,14 @@ impl Membership {
     pub fn receipt(&self, transfer: &Transfer, record: &Record) -> Result<Receipt, Error> {
         let (payer, timestamp) = (transfer.payer(), record.timestamp);
         let Outcome::Refused { op, why } = &record.outcome else {
-            return Ok(Receipt { payer, timestamp, status: Status::Committed });
+            return Ok(Receipt::new(payer, timestamp, Status::Committed));
         };
         let (step, why) = why.step();
         let status = match self.steps.iter().position(|own| *own == (*op, step)) {
             Some(own) => transfer.blames().nth(own).ok_or(Error::Unintelligible)?.decline(why)?,
             None => Status::Declined { account: payer, reason: Reason::BatchDeclined },
         };
-        Ok(Receipt { payer, timestamp, status })
+        Ok(Receipt::new(payer, timestamp, status))
     }
 }
 
@@ -73,6 +72,7 @@ impl AtomicBatch {
     /// Checks that the transfers can go together, in this order.
     pub fn new(transfers: Vec<Transfer>) -> Result<Self, Invalid> {
         check(&transfers)?;
+        first_at_fault(&transfers, Transfer::check_shares).map_or(Ok(()), Err)?;
         let ids: Vec<_> = transfers.iter().map(|it| keys::transfer(it.payer(), it.id())).collect();
         let digest = memo::digest(&identities(&transfers));
         let mut steps = vec![BTreeMap::new(); transfers.len()];
@@ -93,7 +93,7 @@ impl AtomicBatch {
         ops.extend(records.map(claim));
         ops.extend(transfers.iter().flat_map(Transfer::claims));
         let transaction = Arc::new(Transaction { id, memo, ops, scanned: None });
-        let obstacle = clash(&transfers).or_else(|| unfit(&transfers));
+        let obstacle = clash(&transfers).or_else(|| first_at_fault(&transfers, Transfer::fitness));
         Ok(Self { transfers, digest, transaction, obstacle })
     }
 
@@ -137,8 +137,7 @@ impl AtomicBatch {
         };
         self.check_owns(&record)?;
         let (timestamp, status) = (record.timestamp, Status::Committed);
-        let receipts =
-            self.transfers.iter().map(|it| Receipt { payer: it.payer(), timestamp, status });
+        let receipts = self.transfers.iter().map(|it| Receipt::new(it.payer(), timestamp, status));
         Ok((record.outcome == Outcome::Committed).then(|| receipts.collect()))
     }
 
@@ -161,10 +160,10 @@ impl AtomicBatch {
     }
 }
 
-/// The key and the memo of each record that a transaction makes, but not its pointers.
+/// The key and the memo of a transaction's own record, and of each transfer that it claims.
 pub(crate) fn records(transaction: &Transaction) -> impl Iterator<Item = (&Key, &[u8])> {
     let claims = transaction.ops.iter().filter_map(|op| match &op.action {
-        Action::ClaimId(memo) if pointer::target(memo).is_none() => Some((&op.key, &memo[..])),
+        Action::ClaimId(memo) if !memo::is_special(memo) => Some((&op.key, &memo[..])),
         _ => None,
     });
     std::iter::once((&transaction.id, &transaction.memo[..])).chain(claims)
@@ -200,10 +199,13 @@ fn check(transfers: &[Transfer]) -> Result<(), Invalid> {
     Err(Invalid::new("transfers", problem))
 }
 
-/// Blames the first transfer that can only be a [retry](crate::retry).
-fn unfit(transfers: &[Transfer]) -> Option<Invalid> {
+/// Blames the first transfer that fails a `check`.
+fn first_at_fault(
+    transfers: &[Transfer],
+    check: fn(&Transfer) -> Result<(), Invalid>,
+) -> Option<Invalid> {
     transfers.iter().enumerate().find_map(|(place, transfer)| {
-        let Invalid { field, problem, .. } = transfer.fitness().err()?;
+        let Invalid { field, problem, .. } = check(transfer).err()?;
         Some(Invalid::new(format!("transfers[{place}].{field}"), problem))
     })
 }
@@ -212,7 +214,8 @@ fn unfit(transfers: &[Transfer]) -> Option<Invalid> {
 fn clash(transfers: &[Transfer]) -> Option<Invalid> {
     let mut taken = BTreeSet::new();
     transfers.iter().enumerate().find_map(|(place, transfer)| {
-        let mut debits = transfer.legs().iter().filter(|leg| leg.amount < 0);
+        let mut debits =
+            transfer.debits().chunk_by(|a, b| a.account == b.account).map(|own| own[0]);
         let shared = debits.find(|leg| !taken.insert((leg.account, transfer.id())))?.account;
         let problem = format!("is in the batch twice, and both debit account {shared}");
         Some(Invalid::new(format!("transfers[{place}].id"), problem))
@@ -238,7 +241,21 @@ fn by_row(transfers: &[Transfer]) -> Vec<Vec<Part>> {
             rows[number].push(Part { op, place: (place, own) });
         }
     }
+    if !transfers.iter().all(Transfer::has_plain_legs) {
+        // A transfer's credits to an account come before its debits.
+        rows.iter_mut()
+            .for_each(|row| row.sort_by_key(|it| (it.place.0, it.op.action.delta() < 0)));
+    }
     rows
+}
+
+/// One operation for each row of a single transfer, with the number of one of its own operations there.
+pub(crate) fn join_own(transfer: &Transfer) -> impl Iterator<Item = (Op, usize)> {
+    let ids = [keys::transfer(transfer.payer(), transfer.id())];
+    let rows = by_row(std::slice::from_ref(transfer)).into_iter();
+    rows.map(move |parts| {
+        (join(&parts, &ids).expect("its legs were checked"), parts[0].place.1 as usize)
+    })
 }
 
 /// Makes one operation of all those on a row, in which each is a step.

@@ -12,8 +12,8 @@ use tally_types::{
 };
 
 use crate::{
-    Account, AccountId, AsOf, Currency, Difference, Error, Invalid, Receipt, State, Status,
-    TransferId,
+    Account, AccountId, AsOf, Currency, Difference, Error, Invalid, Reason, Receipt, State, Status,
+    Transfer, TransferId,
     actions::Operation,
     check_metadata, hold,
     keys::{self, Step},
@@ -36,6 +36,9 @@ pub enum Change {
     CreditLimit(i64),
     /// Replace its metadata.
     Metadata(String),
+    /// Move its balance to this account and close it, as one. It must not be frozen, below zero, or have
+    /// anything held. The money moves in a [sweep](Transfer::up_to) that has the change's id.
+    CloseInto(AccountId),
 }
 
 /// A change to one account, made at most once for each id.
@@ -80,8 +83,19 @@ impl Amendment {
         match &self.change {
             Change::CreditLimit(..0) => Err(Invalid::new("credit_limit", "must not be negative")),
             Change::Metadata(text) => check_metadata(text).map(|()| self),
+            Change::CloseInto(to) => self.sweep_into(*to).map(|_| self),
             _ => Ok(self),
         }
+    }
+
+    fn sweep_into(&self, to: AccountId) -> Result<Transfer, Invalid> {
+        Transfer::closing(self.id.clone(), self.account, to, self.currency)
+    }
+
+    /// The transfer that makes it, if it closes the account with a sweep.
+    fn sweep(&self) -> Option<Transfer> {
+        let Change::CloseInto(to) = self.change else { return None };
+        Some(self.sweep_into(to).expect("it was checked"))
     }
 
     pub(crate) fn from_memo(
@@ -94,18 +108,6 @@ impl Amendment {
         };
         let currency = currency.parse()?;
         Self { account, currency, id, change }.checked()
-    }
-
-    /// The amendment that `transaction` claims to make, if any.
-    #[inline]
-    pub(crate) fn of(transaction: &Transaction) -> Option<Self> {
-        if !memo::is_special(&transaction.memo) {
-            return None;
-        }
-        let (account, id, Some(Step::Change)) = keys::parse_record(&transaction.id)? else {
-            return None;
-        };
-        Self::from_memo(account, id, &transaction.memo).ok()
     }
 
     /// What the action log keeps of it.
@@ -123,13 +125,16 @@ impl Amendment {
             Change::Freeze => [State::Frozen, State::Open],
             Change::Unfreeze => [State::Open, State::Frozen],
             Change::Close => [State::Closed, State::Open],
-            Change::CreditLimit(_) | Change::Metadata(_) => return None,
+            Change::CreditLimit(_) | Change::Metadata(_) | Change::CloseInto(_) => return None,
         };
         Some(states.map(|state| row_value(self.currency, state)))
     }
 
     /// The transaction that it stands for, whatever its metadata.
     pub fn transaction(&self) -> Transaction {
+        if let Some(sweep) = self.sweep() {
+            return sweep.transaction();
+        }
         let on_account = |expect, action| Op { key: keys::account(self.account), expect, action };
         let unclosed = Expect::OtherThan(row_value(self.currency, State::Closed));
         let ops = match (&self.change, self.states()) {
@@ -167,6 +172,9 @@ impl Amendment {
 
     /// Reads the answer to [`Self::request`]. To find the account in the state wanted is success.
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
+        if let Some(sweep) = self.sweep() {
+            return self.receipt_of_sweep(&sweep, response);
+        }
         retry::refuse_if_new(&response, || metadata::check(self.new_metadata()))?;
         let record = hold::record(response)?.ok_or(Error::Unintelligible)?;
         let first = Self::from_memo(self.account, self.id.clone(), &record.memo);
@@ -177,16 +185,24 @@ impl Amendment {
             (Outcome::Refused { why: Refusal::Mismatch { value, .. }, .. }, Some([wanted, _]))
                 if *value == wanted =>
             {
-                Ok(Receipt {
-                    payer: self.account,
-                    timestamp: record.timestamp,
-                    status: Status::Committed,
-                })
+                Ok(Receipt::new(self.account, record.timestamp, Status::Committed))
             }
             _ => {
                 Receipt::from_record(&record, self.account, std::iter::repeat(self.account.into()))
             }
         }
+    }
+
+    fn receipt_of_sweep(&self, sweep: &Transfer, response: Response) -> Result<Receipt, Error> {
+        if let Response::IdTaken(_) = response {
+            return Err(Error::IdConflict(Difference::Change));
+        }
+        let receipt = sweep.receipt(response)?;
+        let was_closed = Status::Declined { account: self.account, reason: Reason::AccountClosed };
+        if receipt.status == was_closed {
+            return Ok(Receipt { status: Status::Committed, swept: Some(0), ..receipt });
+        }
+        Ok(receipt)
     }
 }
 

@@ -28,9 +28,10 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 pub use self::unlisted::Exposure;
 use self::unlisted::Traces;
 use crate::{
-    Amendment, Error, Hold, HoldEnding, Invalid, Opening, Transfer, actions, batch, keys,
+    Adjustment, Amendment, Error, Hold, HoldEnding, Invalid, Opening, Transfer, actions, batch,
+    keys,
     memo::{self, Special},
-    pointer,
+    pointer, sweep,
     user_keys::{self, KeysWritten},
 };
 
@@ -177,7 +178,7 @@ impl CrossCheck {
         if pointer::backfill::is_backfilled(&record.memo) {
             return Ok(());
         }
-        if pointer::target(&record.memo).is_some() {
+        if pointer::target(&record.memo).is_some() || sweep::is_claimed_closing(&record.memo) {
             let found = pointer_hash(key, &record.memo);
             self.change(record.timestamp, |parts| {
                 parts.id.get_or_insert_with(|| key.clone());
@@ -189,13 +190,11 @@ impl CrossCheck {
             return self.add_decline(key, record);
         }
         let written = user_keys::keys_written(key, record);
-        let is_change = matches!(keys::parse_record(key), Some((_, _, Some(keys::Step::Change))))
-            || Opening::of(key, &record.memo).is_some_and(|it| it.operation().is_some());
+        let is_change = actions::Operation::of_record(key, &record.memo).is_some();
         let (ops, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
         self.change(record.timestamp, |parts| {
-            for op in ops.iter().filter(|op| op.action != Action::Check && !op.action.is_claim()) {
-                parts.difference = parts.difference.wrapping_add(hash(&op.key, op.action.delta()));
-            }
+            parts.difference =
+                ops.iter().map(hash_of_writes).fold(parts.difference, u128::wrapping_add);
             (parts.id, parts.has_commit) = (Some(key.clone()), true);
             parts.traces.is_general |= written.is_some();
             if let Some(KeysWritten { count, read_others }) = written {
@@ -306,6 +305,17 @@ fn hash(key: &[u8], delta: i64) -> u128 {
     }
 }
 
+/// The sum of the hashes of the writes that an operation makes.
+fn hash_of_writes(Op { key, action, .. }: &Op) -> u128 {
+    match (action, action.additions()) {
+        (Action::Check | Action::CheckBefore(_) | Action::ClaimId(_), _) => 0,
+        (_, Some(all)) => {
+            all.iter().map(|(delta, _)| hash(key, *delta)).fold(0, u128::wrapping_add)
+        }
+        (_, None) => hash(key, action.delta()),
+    }
+}
+
 fn pointer_hash(key: &[u8], memo: &[u8]) -> u128 {
     xxh3_128_with_seed(&[key, memo].concat(), 0)
 }
@@ -324,7 +334,10 @@ fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), In
     }
     let transaction = match Special::decode(memo).ok_or_else(memo::malformed)? {
         Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
-        Special::Ending(ending) => HoldEnding::from_memo(id, ending)?.transaction(),
+        ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
+            HoldEnding::of(id, ending)?.transaction()
+        }
+        Special::Adjustment(memo) => Adjustment::from_memo(memo)?.transaction(),
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
         Special::Opening(opening) => Opening::from_memo(account, opening)?.transaction(&id),
         Special::Pointer { .. } => return Err(memo::malformed()),

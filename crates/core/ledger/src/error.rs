@@ -49,8 +49,14 @@ pub enum Difference {
     NameTaken(AccountId),
     #[error("by another change to this account")]
     Change,
-    #[error("by a capture of other amounts, or of another hold, or with another `final`")]
+    #[error("by a capture of other amounts, or of another hold, or with another `final` or `over`")]
     Capture,
+    #[error("by an adjustment with other legs, or another `expires_in_ms`")]
+    Adjustment,
+    #[error("with another `force`")]
+    Force,
+    #[error("with another `up_to` or `sweep_to`")]
+    Sweep,
     #[error("by a transfer that was not in this very batch; look the ids up to see which")]
     Batch,
     #[error(

@@ -9,15 +9,11 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tally_types::{
-    Action, DataRequest, Expect, Map, Op, Request, Response, Timestamp, Value, When,
-};
+use tally_types::{Action, DataRequest, Expect, Op, Request, Response, Timestamp, Value, When};
 
 use crate::{
     AccountId, AsOf, Error, Invalid, Leg, MAX_ID_BYTES, Reason, Transfer, TransferId,
-    batch::Membership,
-    keys::{self, Allowance},
-    receipt::Blame,
+    batch::Membership, keys, receipt::Blame, reversal::Reversal, sweep::Sweep,
 };
 
 /// A name for a transfer or a hold that is unique in the whole ledger, such as an order's number.
@@ -100,14 +96,11 @@ pub(crate) struct Options {
     pub tags: Vec<String>,
     /// The first account of the tenant whose reference and tags these are.
     pub tenant: Option<AccountId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reversal {
-    original: TransferKey,
-    /// What the original moved on each of the reversal's legs. If the original has two legs, they
-    /// are equal, and only the first is listed.
-    allowances: Vec<u64>,
+    pub is_forced: bool,
+    pub sweep: Option<Sweep>,
+    /// The accounts that a reversal credits, and that its original credited too. Their debits have
+    /// allowances of their own.
+    pub two_sided: Vec<AccountId>,
 }
 
 impl Transfer {
@@ -126,28 +119,30 @@ impl Transfer {
         Ok(self)
     }
 
-    /// Makes it a reversal of `original`, which must have committed. That is part of its identity.
-    /// Each leg must run against the original's on the same account, and it is declined if all the
-    /// reversals together would exceed that leg.
-    pub fn reversing(mut self, original: &Transfer) -> Result<Self, Invalid> {
-        let moved: Map<_, _> =
-            original.legs().iter().map(|leg| ((leg.account, leg.currency), leg.amount)).collect();
-        let mut allowances = Vec::new();
-        for leg in self.legs() {
-            let amount = moved.get(&(leg.account, leg.currency));
-            let Some(amount) = amount.filter(|amount| (**amount < 0) != (leg.amount < 0)) else {
-                let problem =
-                    format!("must run against the original's, but not on account {}", leg.account);
-                return Err(Invalid::new("legs", problem));
-            };
-            allowances.push(amount.unsigned_abs());
+    /// Has it pass its accounts' limits and freezes, which is part of its identity. Only a treasurer or an
+    /// admin may send it, and it goes in the action log. A closed account still declines it.
+    pub fn forced(mut self) -> Result<Self, Invalid> {
+        if self.is_sweep() {
+            return Err(Invalid::new("force", "cannot go with `up_to`"));
         }
-        if original.legs().len() == 2 {
-            allowances.truncate(1);
-        }
-        let reversal = Reversal { original: original.key(), allowances };
-        self.extras.get_or_insert_default().reversal = Some(reversal);
+        self.extras.get_or_insert_default().options.is_forced = true;
         Ok(self)
+    }
+
+    /// Whether it is [forced](Self::forced), or is a forced capture.
+    pub fn is_forced(&self) -> bool {
+        self.extras.as_ref().is_some_and(|extras| extras.options.is_forced)
+    }
+
+    /// Checks that it can share a transaction, as in an atomic batch or with users' keys.
+    pub(crate) fn check_shares(&self) -> Result<(), Invalid> {
+        let alone = [("force", self.is_forced()), ("up_to", self.is_sweep())];
+        match alone.into_iter().find(|(_, is_set)| *is_set) {
+            Some((field, _)) => {
+                Err(Invalid::new(field, "is only for a transfer that commits by itself"))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Its identity.
@@ -158,11 +153,6 @@ impl Transfer {
     /// Its reference, if it has one.
     pub fn reference(&self) -> Option<&Reference> {
         self.extras.as_ref()?.reference.as_ref()
-    }
-
-    /// The transfer that it reverses, if any.
-    pub fn reverses(&self) -> Option<&TransferKey> {
-        Some(&self.extras.as_ref()?.reversal.as_ref()?.original)
     }
 
     /// Its business date, if it has one.
@@ -195,15 +185,15 @@ impl Transfer {
             let op = Op { key: keys::reference(reference), expect: Expect::Absent, action };
             all.push((op, Blame { account: self.payer(), shortfall: Reason::ReferenceTaken }));
         }
-        if let Some(Reversal { original, allowances }) = &extras.reversal {
-            for (leg, &allowance) in self.legs().iter().zip(allowances) {
-                let key =
-                    keys::allowance(original.payer, &original.id, Allowance::Reversed(leg.account));
-                let amount = leg.amount.unsigned_abs();
-                let action = Action::Spend { amount, allowance, deadline: Timestamp::MAX };
-                let blame = Blame { account: leg.account, shortfall: Reason::ExceedsOriginal };
-                all.push((Op { key, expect: Expect::Anything, action }, blame));
-            }
+        for (place, key, allowance) in self.allowances() {
+            let Leg { account, amount, .. } = self.legs()[place];
+            let action = Action::Spend {
+                amount: amount.unsigned_abs(),
+                allowance,
+                deadline: Timestamp::MAX,
+            };
+            let blame = Blame { account, shortfall: Reason::ExceedsOriginal };
+            all.push((Op { key, expect: Expect::Anything, action }, blame));
         }
         all
     }
@@ -227,7 +217,7 @@ fn check_date(date: Timestamp) -> Result<(), Invalid> {
 
 /// Every count of seconds, milliseconds or microseconds, and every date that is written as digits, is a
 /// moment in 1970 if it is read as nanoseconds. So that year is refused, however it was written.
-fn check_new_date(date: Timestamp) -> Result<(), Invalid> {
+pub(crate) fn check_new_date(date: Timestamp) -> Result<(), Invalid> {
     const START_OF_1971: Timestamp = Timestamp(365 * 24 * 3600 * 1_000_000_000);
     if date >= START_OF_1971 {
         return check_date(date);

@@ -1,17 +1,24 @@
 //! Holds: transfers that are authorized now, and captured later or not at all.
 //!
 //! Placing a hold reserves each of its debits in that account's row. Its captures and its void are
-//! in `ending`. Each of these is a transaction with its own record, which makes it idempotent.
+//! in `ending`, and changes to it in `adjustment`. Each of these is a transaction with its own record, which makes it idempotent.
 //! Expiry is no transaction at all.
 
+mod adjustment;
 mod ending;
+mod terms;
 
 use std::{sync::Arc, time::Duration};
 
 use tally_types::{Action, Map, Record, Request, Response, Timestamp, Transaction};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::ending::{Capture, HoldEnding, MAX_CAPTURES, Portion};
+pub(crate) use self::terms::Adjusted;
+pub use self::{
+    adjustment::Adjustment,
+    ending::{Capture, CaptureOptions, HoldEnding, MAX_CAPTURES, Portion},
+    terms::HoldTerms,
+};
 use crate::{
     Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId, keys,
     memo::Special, pointer, retry,
@@ -30,18 +37,15 @@ pub struct Hold {
 impl Hold {
     /// A hold that expires `lasts` after its own timestamp. As with metadata, that is no part of
     /// its identity: a retry with another duration gets the first outcome.
+    ///
+    /// A hold has one leg for each account: the sum of those that the transfer has there.
     pub fn new(transfer: Transfer, lasts: Duration) -> Result<Self, Invalid> {
-        if !(Duration::from_millis(1)..=MAX_HOLD_DURATION).contains(&lasts) {
-            let problem = format!("must be 1 to {}", MAX_HOLD_DURATION.as_millis());
-            return Err(Invalid::new("expires_in_ms", problem));
+        check_duration(lasts)?;
+        let dated = transfer.effective_at().map(|_| "effective_at".into());
+        match dated.or(transfer.check_shares().err().map(|invalid| invalid.field)) {
+            Some(field) => Err(Invalid::new(field, "is not for a hold")),
+            None => Ok(Self { transfer: transfer.netted()?, lasts }),
         }
-        if transfer.reverses().is_some() {
-            return Err(Invalid::new("reverses", "is not for a hold"));
-        }
-        if transfer.effective_at().is_some() {
-            return Err(Invalid::new("effective_at", "is not for a hold"));
-        }
-        Ok(Self { transfer, lasts })
     }
 
     /// What a capture of the whole would do.
@@ -62,15 +66,20 @@ impl Hold {
     /// The transaction that it stands for, whatever its metadata.
     pub fn transaction(&self) -> Transaction {
         let Self { transfer, lasts } = self;
-        let owner = self.owner();
-        let mut ops = transfer.ops(|leg| match leg.amount {
-            ..0 => leg.doing(Action::Reserve {
+        let (owner, is_all_zero) = (self.owner(), transfer.legs()[0].amount == 0);
+        let mut ops = transfer.ops(|leg| match leg.amount < 0 || is_all_zero {
+            true => leg.doing(Action::Reserve {
                 owner,
                 amount: leg.amount.unsigned_abs(),
                 lasts: *lasts,
             }),
-            _ => leg.doing(Action::Check),
+            false => leg.doing(Action::Check),
         });
+        for op in &mut ops[..transfer.preconditions().len()] {
+            if let Action::Spend { amount, allowance, .. } = op.action {
+                op.action = Action::ReserveAllowance { owner, amount, lasts: *lasts, allowance };
+            }
+        }
         ops.extend(transfer.claims());
         let memo = Special::Hold { lasts: *lasts, transfer: transfer.memo() }.encode();
         Transaction {
@@ -106,9 +115,22 @@ impl Hold {
         legs.map(move |leg| Leg { amount: sums.get(&leg.account).copied().unwrap_or(0), ..*leg })
     }
 
+    /// Each of its legs, with what these `endings` have captured there as its amount.
+    fn captured(&self, endings: &[(HoldEnding, Receipt)]) -> Vec<Leg> {
+        let taken = Vec::from_iter(done_by(Timestamp::MAX, endings).flat_map(|(it, _)| it.taken()));
+        self.total(taken.iter()).collect()
+    }
+
     pub(crate) fn from_memo(id: TransferId, lasts: Duration, memo: &[u8]) -> Result<Self, Invalid> {
         Self::new(Transfer::from_memo(id, memo)?, lasts)
     }
+}
+
+fn check_duration(lasts: Duration) -> Result<(), Invalid> {
+    if (Duration::from_millis(1)..=MAX_HOLD_DURATION).contains(&lasts) {
+        return Ok(());
+    }
+    Err(Invalid::new("expires_in_ms", format!("must be 1 to {}", MAX_HOLD_DURATION.as_millis())))
 }
 
 /// A hold, and the first and only outcome of placing it.
@@ -132,30 +154,30 @@ impl Placed {
         Ok(Some(Self { hold, receipt }))
     }
 
-    /// The first timestamp at which it has expired, unless it has ended by then.
+    /// The first timestamp at which it has expired, unless it has ended or been adjusted by then.
     pub fn expires(&self) -> Timestamp {
         self.receipt.timestamp + self.hold.lasts
     }
 
-    /// What had become of the hold by `at`, given its captures and its void, as looked up after a
-    /// read of the payer at `at`. `None` if it had not been placed by then.
-    pub fn state(&self, at: Timestamp, endings: &[(HoldEnding, Receipt)]) -> Option<HoldState> {
+    /// What had become of the hold by `at`, given its `terms` then, and its captures and its void as
+    /// looked up after a read of the payer at `at`. `None` if it had not been placed by then.
+    pub fn as_of(
+        self,
+        at: Timestamp,
+        terms: HoldTerms,
+        endings: &[(HoldEnding, Receipt)],
+    ) -> Option<FoundHold> {
         let last = done_by(at, endings).find(|(ending, _)| ending.is_final());
-        Some(match (self.receipt.status, last) {
+        let state = match (self.receipt.status, last) {
             _ if at < self.receipt.timestamp => return None,
             (Status::Declined { reason, .. }, _) => HoldState::Declined(reason),
             (_, Some((ending, end))) if ending.is_void() => HoldState::Voided(end.timestamp),
             (_, Some((_, end))) => HoldState::Captured(end.timestamp),
-            _ if at >= self.expires() => HoldState::Expired,
+            _ if at >= terms.expires() => HoldState::Expired,
             _ => HoldState::Held,
-        })
-    }
-
-    /// As [`Self::state`], with the captures.
-    pub fn as_of(self, at: Timestamp, endings: &[(HoldEnding, Receipt)]) -> Option<FoundHold> {
-        let state = self.state(at, endings)?;
+        };
         let captures = done_by(at, endings).filter_map(|(it, receipt)| it.captured(*receipt));
-        Some(FoundHold { placed: self, state, captures: captures.collect() })
+        Some(FoundHold { placed: self, terms, state, captures: captures.collect() })
     }
 }
 
@@ -171,6 +193,8 @@ fn done_by(
 pub struct FoundHold {
     /// The hold.
     pub placed: Placed,
+    /// Its amounts and its expiry, as last adjusted.
+    pub terms: HoldTerms,
     /// What had become of it.
     pub state: HoldState,
     /// The captures that had committed, oldest first.

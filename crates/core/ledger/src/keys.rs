@@ -7,6 +7,7 @@
 //! 01 | account, big-endian | 00 | id | ff 01    that of the hold's void
 //! 01 | account, big-endian | 00 | id | ff 02    that of a change to the account
 //! 01 | account, big-endian | 00 | id | ff 03    that of its opening, unless that was a lone write
+//! 01 | account, big-endian | 00 | id | ff 04    that of an adjustment; this id is a digest of its own and its hold's
 //! 01 | account, big-endian | 01                 the account's row, and behind it its history
 //! 02 | account, big-endian                      a row with its metadata
 //! 03                                            a row that says how far the backfill of pointers has got
@@ -14,6 +15,8 @@
 //! 04 | payer, big-endian | 00 | id | ff | leg   an allowance: what is reversed of a transfer's leg
 //! 04 | payer, big-endian | 01 | id | ff | leg   what is captured of a hold's credit
 //! 04 | payer, big-endian | 02 | id              how many named captures a hold has had
+//! 04 | payer, big-endian | 03 | id              a hold's terms, if it has been adjusted
+//! 04 | payer, big-endian | 04 | id | ff | leg   what is reversed of the debits of an account that was credited too
 //! 06 | name                                     a row with the number of the account that has the name
 //! 06 | name | 00 | namespace                    the same, for a tenant's name
 //! 07 | account, big-endian                      a row with its name, and its first credit limit
@@ -53,6 +56,7 @@ pub(crate) enum Step {
     Void = 1,
     Change = 2,
     Open = 3,
+    Adjustment = 4,
 }
 
 /// What an allowance bounds.
@@ -64,6 +68,10 @@ pub(crate) enum Allowance {
     Captured(AccountId),
     /// The number of a hold's named captures. This row's history is also the list of them.
     Captures,
+    /// No allowance, but the row beside them that has a hold's terms.
+    Terms,
+    /// As `Reversed`, for the debits of an account that the transfer also credited.
+    ReversedDebits(AccountId),
 }
 
 /// All accounts and records.
@@ -157,6 +165,8 @@ pub(crate) fn allowance(payer: AccountId, id: &TransferId, allowance: Allowance)
         Allowance::Reversed(account) => (0, Some(account)),
         Allowance::Captured(account) => (1, Some(account)),
         Allowance::Captures => (2, None),
+        Allowance::Terms => (3, None),
+        Allowance::ReversedDebits(account) => (4, Some(account)),
     };
     let leg = leg.map(|account| [&[STEP][..], &account.0.to_be_bytes()].concat());
     let stem = stem(payer, kind);
@@ -215,8 +225,8 @@ pub fn parse_transfer(key: &[u8]) -> Option<(AccountId, TransferId)> {
 pub(crate) fn parse_record(key: &[u8]) -> Option<(AccountId, TransferId, Option<Step>)> {
     let (key, step) = match key.split_last_chunk() {
         Some((rest, [STEP, step])) if rest.len() > 10 => {
-            let steps = [Step::Capture, Step::Void, Step::Change, Step::Open];
-            (rest, Some(*steps.get(usize::from(*step))?))
+            let steps = [Step::Capture, Step::Void, Step::Change, Step::Open, Step::Adjustment];
+            (rest, Some(steps.into_iter().find(|it| *it as u8 == *step)?))
         }
         _ => (key, None),
     };

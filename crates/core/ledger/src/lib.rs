@@ -40,6 +40,8 @@
 //! | [`Receipt`] | The transaction's record, which lies next to the payer's row |
 //! | A [`pointer`](mod@pointer) | The record of an id that the transaction claims under another debited account |
 //! | [`Hold`] | A reservation in each row that it debits |
+//! | [`Adjustment`] | A transaction that revises those reservations, and a row with the hold's new terms |
+//! | A [sweep](Transfer::up_to) | A transfer whose payer's row measures the amount |
 //! | [`Reference`] | A row that the transfer makes, and that must not exist before |
 //! | A [reversal](Transfer::reversing) | A transfer that also spends from its original's allowances |
 //! | [`AtomicBatch`] | One transaction, which gives its outcome to the ids of all its transfers |
@@ -95,8 +97,6 @@
 //! requests to [`admit()`], and then checks the request's [`Premise`] if it has one. This is
 //! validation, and has nothing to do with the node's admission queue.
 //!
-//! Left out: extending a hold.
-//!
 //! [helland]: https://doi.org/10.1145/2181796.2187821
 //! [oneil]: https://doi.org/10.1145/7239.7265
 
@@ -120,8 +120,10 @@ pub mod pointer;
 mod premise;
 mod receipt;
 mod retry;
+mod reversal;
 mod sequence;
 mod statement;
+mod sweep;
 mod transfer;
 pub mod user_keys;
 

@@ -16,8 +16,9 @@ use smallvec::SmallVec;
 use tally_types::{Timestamp, Value, wire};
 
 use crate::{
-    AccountId, Change, Currency, Invalid, Leg, Legs, MAX_LEGS, TransferId,
+    AccountId, CaptureOptions, Change, Currency, Invalid, Leg, Legs, MAX_LEGS, TransferId,
     extras::{Extras, Options},
+    hold::Adjusted,
     opening::OpeningMemo,
 };
 
@@ -109,6 +110,17 @@ pub(crate) fn take_extras(memo: &mut &[u8]) -> Result<Option<Box<Extras>>, Inval
     Ok(Some(extras))
 }
 
+/// Takes the amount that moved off the end of a sweep's memo.
+pub(crate) fn take_swept(memo: &mut &[u8]) -> Result<i64, Invalid> {
+    let (rest, amount) = memo.split_last_chunk().ok_or_else(malformed)?;
+    *memo = rest;
+    Ok(i64::from_le_bytes(*amount))
+}
+
+pub(crate) fn has_options(memo: &[u8]) -> bool {
+    memo.first() == Some(&HAS_OPTIONS)
+}
+
 pub(crate) fn has_extras(memo: &[u8]) -> bool {
     matches!(memo.first(), Some(&(HAS_EXTRAS | HAS_OPTIONS)))
 }
@@ -122,9 +134,25 @@ pub(crate) enum Special {
     Change { currency: String, change: Change },
     Pointer { payer: u64, is_backfilled: bool },
     Opening(OpeningMemo),
+    EndingWith(EndingMemo, Option<Adjusted>, CaptureOptions),
+    Adjustment(AdjustmentMemo),
 }
 
-/// The memo of a capture or a void.
+/// The memo of an adjustment. It begins with the hold, and the terms that it replaces.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AdjustmentMemo {
+    pub hold: TransferId,
+    pub since: Timestamp,
+    pub lasts: Duration,
+    pub transfer: Value,
+    pub adjusted: Option<Adjusted>,
+    pub id: TransferId,
+    pub amounts: Option<Vec<i64>>,
+    pub now_lasts: Option<Duration>,
+    pub captured: Vec<u64>,
+}
+
+/// The memo of a capture or a void, as far as format 9 had it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct EndingMemo {
     /// The hold's id, if the record lies under the capture's own.

@@ -21,20 +21,15 @@ use tally_types::{Action, Expect, Op, Record, Response};
 
 use crate::{AccountId, Difference, Error, Leg, TransferId, keys, memo::Special};
 
-/// The claims of a request with this `id` and these `legs`, which are in canonical order.
-pub(crate) fn claims<'a>(id: &'a TransferId, legs: &'a [Leg]) -> impl Iterator<Item = Op> + 'a {
-    other_debited(legs).map(move |account| Op {
-        key: keys::transfer(account, id),
+/// The claims of a request with this `id` and these `debits`, which are in canonical order.
+pub(crate) fn claims<'a>(id: &'a TransferId, debits: &'a [Leg]) -> impl Iterator<Item = Op> + 'a {
+    debits.chunk_by(|a, b| a.account == b.account).skip(1).map(move |own| Op {
+        key: keys::transfer(own[0].account, id),
         expect: Expect::Anything,
         action: Action::ClaimId(
-            Special::Pointer { payer: legs[0].account.0, is_backfilled: false }.encode(),
+            Special::Pointer { payer: debits[0].account.0, is_backfilled: false }.encode(),
         ),
     })
-}
-
-/// The accounts besides the payer that these `legs` debit. They are in canonical order.
-pub(crate) fn other_debited(legs: &[Leg]) -> impl Iterator<Item = AccountId> {
-    legs.iter().skip(1).take_while(|leg| leg.amount < 0).map(|leg| leg.account)
 }
 
 /// The payer that a record with this memo points to, if the record is a pointer.

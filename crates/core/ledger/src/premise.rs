@@ -8,7 +8,8 @@
 use tally_types::{DataRequest, Head, Request, Response, Timestamp, When};
 
 use crate::{
-    Account, Amendment, HoldEnding, Invalid, Placed, Status, Transfer, TransferKey, batch, keys,
+    Account, Adjustment, Amendment, HoldEnding, HoldTerms, Invalid, Placed, Status, Transfer,
+    TransferKey, batch, keys,
     memo::{self, Special},
 };
 
@@ -18,7 +19,10 @@ pub struct Premise(Write);
 
 #[derive(Debug)]
 enum Write {
-    Ending(HoldEnding),
+    /// A capture, a void or an adjustment.
+    OfHold(HoldTerms),
+    /// The same, of a hold that has been adjusted.
+    OfTerms(HoldTerms),
     Amendment(Amendment),
     Reversal(Transfer),
 }
@@ -34,21 +38,32 @@ impl Premise {
             {
                 batch::records(transaction)
                     .filter_map(|(key, memo)| Self::of_memo(key, memo))
+                    .flat_map(|premise| [premise.of_terms(), Some(premise)])
+                    .flatten()
                     .collect()
             }
             _ => Vec::new(),
         }
     }
 
+    fn of_terms(&self) -> Option<Self> {
+        let Write::OfHold(terms) = &self.0 else { return None };
+        terms.adjusted_at().map(|_| Self(Write::OfTerms(terms.clone())))
+    }
+
     fn of_memo(key: &[u8], memo: &[u8]) -> Option<Self> {
         const ADMITTED: &str = "it was admitted";
         let (account, id, _) = keys::parse_record(key)?;
         Some(Self(match Special::decode(memo) {
-            Some(Special::Hold { .. } | Special::Pointer { .. } | Special::Opening(_)) => {
+            Some(Special::Pointer { .. } | Special::Opening(_)) => {
                 return None;
             }
-            Some(Special::Ending(it)) => {
-                Write::Ending(HoldEnding::from_memo(id, it).expect(ADMITTED))
+            Some(Special::Hold { transfer, .. }) => return Self::of_memo(key, &transfer),
+            Some(it @ (Special::Ending(_) | Special::EndingWith(..))) => {
+                Write::OfHold(HoldEnding::of(id, it).expect(ADMITTED).terms().clone())
+            }
+            Some(Special::Adjustment(it)) => {
+                Write::OfHold(Adjustment::from_memo(it).expect(ADMITTED).before().clone())
             }
             Some(Special::Change { .. }) => {
                 Write::Amendment(Amendment::from_memo(account, id, memo).expect(ADMITTED))
@@ -65,9 +80,13 @@ impl Premise {
     /// unnamed capture lies under a key of its own.
     pub fn requests(&self) -> Vec<Request> {
         match &self.0 {
-            Write::Ending(ending) => {
-                let held = ending.hold().transfer();
+            Write::OfHold(terms) => {
+                let held = terms.hold().transfer();
                 vec![Transfer::find_request(held.payer(), held.id())]
+            }
+            Write::OfTerms(terms) => {
+                let (held, at) = (terms.hold().transfer(), terms.adjusted_at().unwrap_or_default());
+                vec![HoldTerms::request(held.payer(), held.id(), When::At(at))]
             }
             Write::Amendment(amendment) => vec![Account::request(amendment.account(), When::Now)],
             Write::Reversal(reversal) => {
@@ -83,7 +102,8 @@ impl Premise {
             return Ok(());
         }
         let problem = match self.0 {
-            Write::Ending(_) => "quotes no hold that was placed",
+            Write::OfHold(_) => "quotes no hold that was placed",
+            Write::OfTerms(_) => "quotes no adjustment that was made",
             Write::Amendment(_) => "does not suit the account",
             Write::Reversal(_) => "quotes no transfer that committed",
         };
@@ -92,11 +112,12 @@ impl Premise {
 
     fn is_borne_out(&self, response: Response) -> bool {
         match &self.0 {
-            Write::Ending(ending) => {
-                let placed = Placed::found(ending.hold().transfer().id(), response).ok().flatten();
+            Write::OfHold(terms) => {
+                let placed = Placed::found(terms.hold().transfer().id(), response).ok().flatten();
                 let held = placed.filter(|placed| placed.receipt.status == Status::Committed);
-                held.is_some_and(|held| ending.ends(&held))
+                held.is_some_and(|it| it.hold == terms.hold && it.receipt.timestamp == terms.since)
             }
+            Write::OfTerms(terms) => terms.as_read(response).as_ref() == Ok(terms),
             Write::Amendment(amendment) => {
                 let Response::Row { head: Head { row: Some(row), .. }, .. } = response else {
                     return false;

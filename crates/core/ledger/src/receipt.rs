@@ -15,6 +15,8 @@ pub struct Receipt {
     pub timestamp: Timestamp,
     /// Whether the write committed or was declined.
     pub status: Status,
+    /// How much it moved, if it is a sweep that committed.
+    pub swept: Option<i64>,
 }
 
 /// How a write ended.
@@ -62,7 +64,8 @@ pub enum Reason {
     ReferenceTaken,
     /// With the earlier reversals, this one would undo more than the original did to the account.
     ExceedsOriginal,
-    /// With the earlier captures, this one would move more than was held for the account.
+    /// With the earlier captures, this one would move more than is held for the account. Or an
+    /// adjustment would hold less than they have moved.
     ExceedsHold,
     /// The hold has had as many captures as it can. The account is the payer.
     TooManyCaptures,
@@ -87,7 +90,9 @@ impl From<AccountId> for Blame {
 
 impl Blame {
     pub fn decline(self, refusal: &Refusal) -> Result<Status, Error> {
+        let (_, refusal) = refusal.step();
         let reason = match (refusal, self.shortfall) {
+            (Refusal::Overflow, reason @ Reason::ExceedsOriginal) => reason,
             (Refusal::BelowMinimum, reason) | (_, reason @ Reason::ReferenceTaken) => reason,
             _ => Reason::of(refusal)?,
         };
@@ -108,7 +113,23 @@ impl Receipt {
                 blames.nth(*op as usize).ok_or(Error::Unintelligible)?.decline(why)?
             }
         };
-        Ok(Self { payer, timestamp: record.timestamp, status })
+        Ok(Self::new(payer, record.timestamp, status))
+    }
+
+    /// That of anything but a sweep that committed.
+    pub fn new(payer: AccountId, timestamp: Timestamp, status: Status) -> Self {
+        Self { payer, timestamp, status, swept: None }
+    }
+
+    /// A forced write passes a freeze, so a frozen account can only have declined it for its currency.
+    pub(crate) fn forced_if(mut self, is_forced: bool) -> Self {
+        if is_forced
+            && let Status::Declined { reason: reason @ Reason::AccountFrozen, .. } =
+                &mut self.status
+        {
+            *reason = Reason::CurrencyMismatch;
+        }
+        self
     }
 }
 

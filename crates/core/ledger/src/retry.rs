@@ -1,4 +1,5 @@
-//! Writes that release 0.1.0 took, and that are refused if they are new.
+//! Writes that were once taken, and that are refused if they are new: those that only release 0.1.0 allowed,
+//! and captures of more than their holds have since been lowered to.
 //!
 //! Such a write may be the retry of one that is stored, and a refusal would then tell its sender that no
 //! money had moved. So it is sent as a look-up of its id, and is refused only if that finds nothing.

@@ -99,10 +99,8 @@ impl<'a> Sequence<'a> {
         match *response {
             Response::Sequenced(commit) => {
                 let leads = (0..=last as u16).rev().map(Lead);
-                let receipts = self.transfers.iter().zip(leads).map(|(transfer, lead)| Receipt {
-                    payer: transfer.payer(),
-                    timestamp: lead.before(commit),
-                    status: Status::Committed,
+                let receipts = self.transfers.iter().zip(leads).map(|(transfer, lead)| {
+                    Receipt::new(transfer.payer(), lead.before(commit), Status::Committed)
                 });
                 Ok(Sequenced::Committed(receipts.collect()))
             }

@@ -1,6 +1,6 @@
 //! Transfers: their rules, and their outcomes.
 
-use std::{fmt, sync::Arc};
+use std::{borrow::Cow, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -9,8 +9,8 @@ use tally_types::{
 };
 
 use crate::{
-    AccountId, Currency, Difference, Error, HoldEnding, Invalid, Receipt, State,
-    batch::Membership,
+    AccountId, Currency, Difference, Error, HoldEnding, Invalid, Receipt, State, Status,
+    batch::{self, Membership},
     extras::Extras,
     keys::{self, Step},
     memo, metadata, pointer,
@@ -94,8 +94,8 @@ impl Leg {
         Self { account, amount, currency: Currency::USD }
     }
 
-    fn canonical_place(&self) -> (bool, AccountId) {
-        (self.amount > 0, self.account)
+    fn canonical_place(&self) -> (bool, AccountId, i64) {
+        (self.amount >= 0, self.account, self.amount)
     }
 
     pub(crate) fn op(&self) -> Op {
@@ -110,20 +110,29 @@ impl Leg {
             action,
         }
     }
+
+    /// As [`Self::doing`], but the account may be frozen.
+    pub(crate) fn forcing(&self, action: Action) -> Op {
+        let values = [State::Open, State::Frozen].map(|state| row_value(self.currency, state));
+        Op { key: keys::account(self.account), expect: Expect::Either(values.into()), action }
+    }
 }
 
 pub(crate) type Legs = SmallVec<[Leg; 3]>;
 
-/// A valid double-entry transfer: 2 to [`MAX_LEGS`] non-zero legs on distinct accounts, which sum
-/// to zero in each currency.
+/// A valid double-entry transfer: 2 to [`MAX_LEGS`] legs on at least two accounts, which sum
+/// to zero in each currency. A leg may be zero. An account may be in several legs, each of which
+/// is an entry of its own, and its credits then come before its debits.
 ///
 /// The legs are kept in a canonical order: the debits and then the credits, each by account. So the
 /// order in which they were given has no effect on the transfer's identity, request or outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
     id: TransferId,
-    legs: Legs,
+    pub(crate) legs: Legs,
     metadata: String,
+    /// Whether an account is in several legs.
+    has_repeats: bool,
     pub(crate) extras: Option<Box<Extras>>,
 }
 
@@ -131,9 +140,29 @@ impl Transfer {
     /// Checks the rules. The legs may come in any order, and an error counts them in that order.
     pub fn new(id: TransferId, legs: impl IntoIterator<Item = Leg>) -> Result<Self, Invalid> {
         let mut legs: Legs = legs.into_iter().collect();
-        check(&legs)?;
+        let has_repeats = check(&legs)?;
         legs.sort_unstable_by_key(Leg::canonical_place);
-        Ok(Self { id, legs, metadata: String::new(), extras: None })
+        Ok(Self { id, legs, metadata: String::new(), has_repeats, extras: None })
+    }
+
+    /// The same transfer with one leg for each account: the sum of those that it has there.
+    pub(crate) fn netted(mut self) -> Result<Self, Invalid> {
+        if !self.has_repeats {
+            return Ok(self);
+        }
+        if self.reverses().is_some() {
+            return Err(Invalid::new(
+                "legs",
+                "must name each account once, in a hold that reverses",
+            ));
+        }
+        self.legs.sort_unstable_by_key(|leg| leg.account);
+        let accounts = self.legs.chunk_by(|a, b| a.account == b.account);
+        self.legs = accounts
+            .map(|all| Leg { amount: all.iter().map(|leg| leg.amount).sum(), ..all[0] })
+            .collect();
+        self.legs.sort_unstable_by_key(Leg::canonical_place);
+        Ok(Self { has_repeats: false, ..self })
     }
 
     /// Attaches text that is kept with the transfer. It is no part of the transfer's identity: a
@@ -149,12 +178,13 @@ impl Transfer {
         &self.id
     }
 
-    /// The debited account with the lowest number. A capture has its hold's payer.
+    /// The debited account with the lowest number. A capture has its hold's payer. If every leg is
+    /// zero, every account counts as debited.
     pub fn payer(&self) -> AccountId {
         self.payers_leg().account
     }
 
-    /// The payer's debit. Only a capture's can be zero, and it is then not among the legs.
+    /// The payer's debit, or the largest of several. If a capture's is zero, it is not among the legs.
     pub fn payers_leg(&self) -> &Leg {
         match self.extras.as_ref().and_then(|extras| extras.hold.as_ref()) {
             Some((_, leg)) => leg,
@@ -163,8 +193,38 @@ impl Transfer {
     }
 
     /// What a capture makes of a held transfer. The `legs` are valid and in order, or there are none.
-    pub(crate) fn part(&self, id: TransferId, legs: Vec<Leg>, extras: Extras) -> Self {
-        Self { id, legs: legs.into(), metadata: self.metadata.clone(), extras: Some(extras.into()) }
+    pub(crate) fn part(
+        &self,
+        id: TransferId,
+        legs: Vec<Leg>,
+        metadata: Option<&str>,
+        extras: Extras,
+    ) -> Self {
+        let (metadata, extras) = (metadata.unwrap_or(&self.metadata).into(), Some(extras.into()));
+        Self { id, legs: legs.into(), metadata, has_repeats: false, extras }
+    }
+
+    /// The legs that count as debits, which come first.
+    pub fn debits(&self) -> &[Leg] {
+        match self.legs.partition_point(|leg| leg.amount < 0) {
+            0 if self.is_sweep() => &self.legs[..1],
+            0 => &self.legs,
+            count => &self.legs[..count],
+        }
+    }
+
+    /// Its legs as they were sent. Only a sweep's can differ from those that moved.
+    pub fn asked_legs(&self) -> Cow<'_, [Leg]> {
+        match self.sweep() {
+            Some(sweep) => self.clone().moving(sweep.most).legs.into_vec().into(),
+            None => self.legs().into(),
+        }
+    }
+
+    /// The same sweep, with legs of this amount.
+    fn moving(mut self, amount: i64) -> Self {
+        (self.legs[0].amount, self.legs[1].amount) = (-amount, amount);
+        self
     }
 
     /// Its legs, in canonical order. A capture of a hold that had nothing left has none.
@@ -186,7 +246,10 @@ impl Transfer {
 
     /// Its memo, as part of this `batch` or of none. Where it was found plays no part.
     pub(crate) fn memo_in(&self, batch: Option<Membership>) -> Value {
-        let plain = memo::encode(&self.legs, &self.metadata);
+        let mut plain = memo::encode(&self.asked_legs(), &self.metadata);
+        if self.is_sweep() {
+            plain = Value::concat(&[&plain, &self.legs[1].amount.to_le_bytes()]);
+        }
         let own = self.extras.as_deref().cloned().unwrap_or_default();
         let extras = Extras { batch, hold: None, ..own };
         if extras == Extras::default() { plain } else { memo::extend(&extras, &plain) }
@@ -203,12 +266,48 @@ impl Transfer {
 
     /// The operations that take its id under the other accounts that it debits.
     pub(crate) fn claims(&self) -> impl Iterator<Item = Op> {
-        pointer::claims(&self.id, &self.legs)
+        pointer::claims(&self.id, self.debits())
+    }
+
+    /// Whether each leg is one plain addition to a row of its own.
+    #[inline]
+    pub(crate) fn has_plain_legs(&self) -> bool {
+        !self.has_repeats && (self.extras.is_none() || self.check_shares().is_ok())
+    }
+
+    /// Its operations if its legs are not [plain](Self::has_plain_legs): one for each row.
+    #[cold]
+    fn ops_by_row(&self) -> Vec<(Op, Blame)> {
+        let (blames, first_leg) = (Vec::from_iter(self.blames()), self.preconditions().len());
+        let mut ops = Vec::new();
+        for (op, first) in batch::join_own(self) {
+            let leg = first.checked_sub(first_leg).and_then(|place| self.legs.get(place));
+            let op = match (op.action, leg) {
+                (Action::AddEach(all), Some(leg)) if self.is_forced() => {
+                    leg.forcing(Action::Force(all))
+                }
+                (action, _) => Op { action, ..op },
+            };
+            ops.push((op, blames[first]));
+        }
+        if let Some(sweep) = self.sweep_op() {
+            (ops[first_leg].0, ops[first_leg + 1].0) = (sweep, self.legs[1].op());
+            ops[..=first_leg].rotate_right(1);
+        }
+        ops
     }
 
     /// The transaction that it stands for, whatever its metadata.
     pub fn transaction(&self) -> Transaction {
-        let mut ops = self.ops(Leg::op);
+        let mut ops = match self.has_plain_legs() {
+            true => self.ops(Leg::op),
+            false => self
+                .ops_by_row()
+                .into_iter()
+                .map(|(op, _)| op)
+                .chain(self.closing_claim())
+                .collect(),
+        };
         ops.extend(self.claims());
         let id = keys::transfer(self.payer(), &self.id);
         Transaction { id, memo: self.memo(), ops, scanned: None }
@@ -248,8 +347,13 @@ impl Transfer {
 
     /// Checks that it is a retry of `first`, which has the same payer and id.
     pub(crate) fn check_repeats(&self, first: &Self) -> Result<(), Error> {
-        let difference = if self.legs != first.legs {
+        let closes = |it: &Self| it.sweep().map(|sweep| sweep.closes);
+        let difference = if closes(self) != closes(first) {
+            Difference::Sweep
+        } else if self.asked_legs() != first.asked_legs() {
             Difference::Legs
+        } else if self.is_forced() != first.is_forced() {
+            Difference::Force
         } else if self.reference() != first.reference() {
             Difference::Reference
         } else if self.reverses() != first.reverses() {
@@ -284,7 +388,7 @@ impl Transfer {
         match keys::parse_record(key).ok_or(Error::Unintelligible)? {
             (_, id, None) => Self::under_own_id(id, record),
             (_, id, Some(Step::Capture)) => Self::captured(id, record),
-            (_, _, Some(Step::Void | Step::Change | Step::Open)) => Ok(None),
+            (_, _, Some(Step::Void | Step::Adjustment | Step::Change | Step::Open)) => Ok(None),
         }
     }
 
@@ -299,14 +403,27 @@ impl Transfer {
         }
         let transfer = Self::from_memo(id, &record.memo).or(Err(Error::Unintelligible))?;
         let receipt = transfer.receipt_from(record)?;
-        Ok(Some((transfer, receipt)))
+        // A sweep may be measured before another row declines it.
+        match transfer.sweep().filter(|_| receipt.swept.is_none()) {
+            Some(declined) => Ok(Some((transfer.moving(declined.most), receipt))),
+            None => Ok(Some((transfer, receipt))),
+        }
     }
 
     /// Reads the record of a transaction whose operations are as [`Self::ops`] makes them, or of
     /// the batch that the transfer's memo names.
     pub(crate) fn receipt_from(&self, record: &Record) -> Result<Receipt, Error> {
         match self.extras.as_ref().and_then(|extras| extras.batch.as_ref()) {
-            None => Receipt::from_record(record, self.payer(), self.blames()),
+            None if self.has_plain_legs() => {
+                Receipt::from_record(record, self.payer(), self.blames())
+            }
+            None => {
+                let blames = self.ops_by_row().into_iter().map(|(_, blame)| blame);
+                let receipt = Receipt::from_record(record, self.payer(), blames)?;
+                let has_swept = self.is_sweep() && receipt.status == Status::Committed;
+                let swept = has_swept.then(|| self.legs[1].amount);
+                Ok(Receipt { swept, ..receipt.forced_if(self.is_forced()) })
+            }
             Some(membership) => membership.receipt(self, record),
         }
     }
@@ -318,17 +435,27 @@ impl Transfer {
 
     /// The transfer that a transaction or a record with this memo stands for.
     pub fn from_memo(id: TransferId, mut memo: &[u8]) -> Result<Self, Invalid> {
-        let extras = memo::take_extras(&mut memo)?;
+        let mut extras = memo::take_extras(&mut memo)?;
         extras.as_deref().map_or(Ok(()), Extras::check)?;
+        let sweep = extras.as_mut().and_then(|extras| extras.options.sweep.take());
+        let swept = sweep.map(|_| memo::take_swept(&mut memo)).transpose()?;
         let (legs, metadata) = memo::decode(memo).ok_or_else(memo::malformed)?;
-        check(&legs)?;
+        let has_repeats = check(&legs)?;
         if !legs.is_sorted_by_key(Leg::canonical_place) {
             return Err(Invalid::new(
                 "legs",
                 "must be the debits and then the credits, by account",
             ));
         }
-        Self { id, legs, metadata: String::new(), extras }.with_metadata(metadata)
+        let asked = Self { id, legs, metadata: String::new(), has_repeats, extras }
+            .with_metadata(metadata)?;
+        match sweep.zip(swept) {
+            None => Ok(asked),
+            Some((sweep, swept)) if (0..=asked.legs[1].amount).contains(&swept) => {
+                Ok(asked.sweeping(sweep.closes)?.moving(swept))
+            }
+            Some(_) => Err(memo::malformed()),
+        }
     }
 }
 
@@ -342,21 +469,18 @@ pub(crate) fn check_metadata(metadata: &str) -> Result<(), Invalid> {
     }
 }
 
-fn check(legs: &[Leg]) -> Result<(), Invalid> {
+/// Checks the rules, and returns whether an account is in several legs.
+fn check(legs: &[Leg]) -> Result<bool, Invalid> {
     if !(2..=MAX_LEGS).contains(&legs.len()) {
         return Err(Invalid::new("legs", format!("there must be 2 to {MAX_LEGS}")));
-    }
-    if let Some(index) = legs.iter().position(|leg| leg.amount == 0) {
-        return Err(Invalid::new(format!("legs[{index}].amount"), "must not be zero"));
     }
 
     let mut sorted = Legs::from_slice(legs);
     sorted.sort_unstable_by_key(|leg| leg.account);
-    if let Some(pair) = sorted.windows(2).find(|pair| pair[0].account == pair[1].account) {
-        let account = pair[0].account;
-        let index = legs.iter().rposition(|leg| leg.account == account).unwrap_or_default();
-        let problem = format!("account {account} is in more than one leg");
-        return Err(Invalid::new(format!("legs[{index}].account"), problem));
+    let has_repeats = sorted.windows(2).any(|pair| pair[0].account == pair[1].account);
+    if has_repeats {
+        let mut accounts = sorted.chunk_by(|a, b| a.account == b.account);
+        accounts.try_for_each(|own| check_account(own, legs))?;
     }
 
     sorted.sort_unstable_by_key(|leg| leg.currency);
@@ -367,5 +491,25 @@ fn check(legs: &[Leg]) -> Result<(), Invalid> {
             return Err(Invalid::new("legs", problem));
         }
     }
-    Ok(())
+    Ok(has_repeats)
+}
+
+/// Checks the legs that one account has among `all`.
+#[cold]
+fn check_account(own: &[Leg], all: &[Leg]) -> Result<(), Invalid> {
+    let Leg { account, currency, .. } = own[0];
+    let sum = |part: fn(i64, i64) -> i64| {
+        own.iter().try_fold(0, |sum, leg| part(leg.amount, 0).checked_add(sum))
+    };
+    let problem = if own.len() == all.len() {
+        "is in every leg"
+    } else if own.iter().any(|leg| leg.currency != currency) {
+        "is given two currencies"
+    } else if sum(i64::min).and(sum(i64::max)).is_none() {
+        "is moved by more than 64 bits"
+    } else {
+        return Ok(());
+    };
+    let index = all.iter().rposition(|leg| leg.account == account).unwrap_or_default();
+    Err(Invalid::new(format!("legs[{index}].account"), format!("account {account} {problem}")))
 }

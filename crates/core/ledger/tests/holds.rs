@@ -21,6 +21,7 @@ fn placed() -> Placed {
             payer: AccountId(1),
             timestamp: Timestamp(9),
             status: Status::Committed,
+            swept: None,
         },
     }
 }
@@ -74,7 +75,7 @@ fn a_large_hold_has_fewer_captures() {
         let hold = Hold::new(transfer, Duration::from_secs(1)).unwrap();
         let parcel = Capture::Partial(TransferId::new("parcel").unwrap());
         let parcel = Placed { hold, ..placed() }.capture_as(parcel, &Portion::Whole).unwrap();
-        let counting = transaction(parcel.request()).ops.pop().unwrap();
+        let counting = transaction(parcel.request()).ops.into_iter().nth_back(1).unwrap();
         let Action::Spend { allowance, .. } = counting.action else { panic!("{counting:?}") };
         allowance
     };

@@ -25,8 +25,12 @@ fn requests() -> Vec<Request> {
     let sale = named(pay("sale", 1, 2, 70)).with_effective_at(Timestamp(1 << 60)).unwrap();
     let refund = |id| pay(id, 2, 1, 30).reversing(&sale).unwrap();
     let hold = Hold::new(named(pay("hold", 1, 2, 70)), Duration::from_secs(1)).unwrap();
-    let receipt =
-        Receipt { payer: AccountId(1), timestamp: Timestamp(9), status: Status::Committed };
+    let receipt = Receipt {
+        payer: AccountId(1),
+        timestamp: Timestamp(9),
+        status: Status::Committed,
+        swept: None,
+    };
     let parcel = Capture::Partial(TransferId::new("parcel").unwrap());
     let parcel = Placed { hold: hold.clone(), receipt }.capture_as(parcel, &Portion::Amount(7));
     let batch = AtomicBatch::new(vec![named(pay("a", 3, 2, 9)), refund("b"), refund("c")]);

@@ -40,9 +40,9 @@ fn a_bad_transfer_names_the_field_at_fault() {
         (&too_many, "legs"),
         (&[(1, -5), (2, 4)], "legs"),
         (&[(1, i64::MIN), (2, i64::MIN)], "legs"),
-        (&[(1, -5), (2, 5), (3, 0)], "legs[2].amount"),
-        (&[(2, 5), (1, 0), (3, -5)], "legs[1].amount"),
-        (&[(1, -5), (2, 3), (1, 2)], "legs[2].account"),
+        (&[(1, -5), (1, 5)], "legs[1].account"),
+        (&[(1, i64::MIN), (1, -1), (2, i64::MAX), (3, 2)], "legs[1].account"),
+        (&[(1, i64::MAX), (2, i64::MIN), (1, 1)], "legs[2].account"),
     ];
     for (legs, field) in cases {
         assert_eq!(transfer(legs).unwrap_err().field, field);

@@ -36,8 +36,8 @@ impl Transaction {
         self.ops[0].action.is_sweep()
     }
 
-    /// What a sweep becomes once its first row has [measured](Vote::Measured) the `amount`. Every other
-    /// operation that moves anything moves that much, and the last eight bytes of the memo say so.
+    /// What a sweep becomes once its first row has [measured](Vote::Measured) the `amount`. Each of its
+    /// `Add`s, `Tally`s and `SpendEach`es moves that much, and the last eight bytes of the memo say so.
     pub fn measured(&self, amount: i64, deadline: Timestamp) -> Self {
         let mut measured = self.clone();
         let resize = |delta: &mut i64| *delta = delta.signum() * amount;
@@ -50,7 +50,7 @@ impl Transaction {
                 Action::Tally { additions, .. } => {
                     additions.iter_mut().for_each(|it| resize(&mut it.0))
                 }
-                Action::Spend { amount: most @ 1.., .. } => *most = amount.unsigned_abs(),
+                Action::SpendEach { amounts, .. } => amounts.fill(amount.unsigned_abs()),
                 _ => {}
             }
         }

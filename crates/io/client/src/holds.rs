@@ -2,11 +2,14 @@
 
 use std::borrow::Cow;
 
-use futures::future::try_join;
+use futures::{
+    TryFutureExt,
+    future::{try_join, try_join3},
+};
 use tally_ledger::{
-    AccountId, Amendment, AsOf, Capture, Change, Difference, Error, FoundHold, Hold, HoldEnding,
-    MAX_CAPTURES, Placed, Portion, Reason, Receipt, Reference, Status, Transfer, TransferId,
-    TransferKey, keys, metadata_from_response, metadata_request,
+    AccountId, Amendment, AsOf, Capture, CaptureOptions, Change, Difference, Error, FoundHold,
+    Hold, HoldEnding, HoldTerms, MAX_CAPTURES, Placed, Portion, Reason, Receipt, Reference, Status,
+    Transfer, TransferId, TransferKey, keys, metadata_from_response, metadata_request,
 };
 use tally_types::{Key, Position, Response, ScanKind, Span, Timestamp, When};
 
@@ -48,10 +51,28 @@ impl<C: Cluster> Client<C> {
         capture: Capture,
         portion: &Portion,
     ) -> Result<Receipt, Error> {
-        match self.held(account, id).await? {
-            Ok(placed) => self.end_hold(&placed.capture_as(capture, portion)?).await,
-            Err(unknown_hold) => Ok(unknown_hold),
-        }
+        self.capture_with(account, id, capture, portion, CaptureOptions::default()).await
+    }
+
+    /// As [`Self::capture_as`], but the capture may exceed the hold, be forced, or have its own date and metadata.
+    pub async fn capture_with(
+        &self,
+        account: AccountId,
+        id: &TransferId,
+        capture: Capture,
+        portion: &Portion,
+        options: CaptureOptions,
+    ) -> Result<Receipt, Error> {
+        let placed = match self.held(account, id).await? {
+            Ok(placed) => placed,
+            Err(unknown_hold) => return Ok(unknown_hold),
+        };
+        // Few holds are ever adjusted, so the terms are read only if the capture does not fit those that were placed.
+        let ending = match placed.terms().capture(capture.clone(), portion, options.clone()) {
+            Ok(ending) => ending,
+            Err(_) => self.terms_now(&placed).await?.capture(capture, portion, options)?,
+        };
+        self.end_hold(&ending).await
     }
 
     /// Gives back all that is left of a hold. Like a capture, it keeps its first outcome.
@@ -62,8 +83,23 @@ impl<C: Cluster> Client<C> {
         }
     }
 
+    pub(crate) async fn terms_now(&self, placed: &Placed) -> Result<HoldTerms, Error> {
+        let TransferKey { payer, id } = placed.hold.transfer().key();
+        placed.terms().as_read(self.call(HoldTerms::request(payer, &id, When::Now)).await?)
+    }
+
+    /// A hold's terms and its named captures, at one moment after every step of it that has been acknowledged.
+    pub(crate) async fn standing(&self, old: &HoldTerms) -> Result<(HoldTerms, Endings), Error> {
+        let TransferKey { payer, id } = old.hold().transfer().key();
+        let then = When::At(self.read_account(payer, When::Now).await?.timestamp);
+        let terms = self.call(HoldTerms::request(payer, &id, then));
+        let (terms, captures) =
+            try_join(terms, self.named_captures(payer, &id, then, MAX_CAPTURES)).await?;
+        Ok((old.as_read(terms)?, captures))
+    }
+
     /// A hold that was placed and not declined, or else the decline of whatever needed it.
-    async fn held(
+    pub(crate) async fn held(
         &self,
         account: AccountId,
         id: &TransferId,
@@ -79,6 +115,7 @@ impl<C: Cluster> Client<C> {
             payer: account,
             timestamp,
             status,
+            swept: None,
         }))
     }
 
@@ -86,7 +123,7 @@ impl<C: Cluster> Client<C> {
     pub async fn end_hold(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
         let (mut ending, mut response) =
             (Cow::Borrowed(ending), self.call(ending.request()).await?);
-        // Each conflict means that another capture has committed.
+        // Each conflict means that another capture or an adjustment has committed.
         for _ in 0..=MAX_CAPTURES {
             if !matches!(response, Response::Conflict) {
                 let mut receipt = self.receipt_of(&ending, response).await?;
@@ -102,11 +139,10 @@ impl<C: Cluster> Client<C> {
         Err(Error::OutcomeUnknown)
     }
 
-    /// Works out a capture of the rest again, and sends it.
+    /// Works an ending out again, and sends it.
     async fn send_anew(&self, ending: &HoldEnding) -> Result<(HoldEnding, Response), Error> {
-        let held = ending.hold().transfer();
-        let earlier = self.named_captures(held.payer(), held.id(), When::Now, MAX_CAPTURES).await?;
-        let ending = ending.after(&earlier)?;
+        let (terms, earlier) = self.standing(ending.terms()).await?;
+        let ending = ending.after(terms, &earlier);
         let response = self.call(ending.request()).await?;
         Ok((ending, response))
     }
@@ -116,11 +152,10 @@ impl<C: Cluster> Client<C> {
     async fn receipt_of(&self, ending: &HoldEnding, response: Response) -> Result<Receipt, Error> {
         let receipt = ending.receipt(response.clone())?;
         let Status::Declined { reason, .. } = receipt.status else { return Ok(receipt) };
+        let (first, _) =
+            HoldEnding::found(ending.id(), response.clone())?.ok_or(Error::Unintelligible)?;
         // That the hold was over is true of any amounts.
-        if reason == Reason::HoldExpired
-            || !ending.is_rest()
-            || HoldEnding::found(ending.id(), response.clone())?.is_some_and(|it| it.0.is_rest())
-        {
+        if reason == Reason::HoldExpired || !ending.is_rest() || first.is_rest() {
             return Ok(receipt);
         }
         let (hold, then) = (ending.hold().transfer().id(), receipt.timestamp);
@@ -134,7 +169,7 @@ impl<C: Cluster> Client<C> {
         if had_ended {
             return Err(Error::IdConflict(Difference::Capture));
         }
-        ending.after(&earlier)?.receipt(response)
+        ending.after(first.terms().clone(), &earlier).receipt(response)
     }
 
     /// If a capture or a void was declined because its hold was no longer in force, says why that was.
@@ -214,9 +249,14 @@ impl<C: Cluster> Client<C> {
             self.read_account(payer, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
         }
         let named = self.named_captures(payer, &id, When::At(at), MAX_CAPTURES);
-        let (mut endings, unnamed) = try_join(named, self.unnamed_endings(payer, &id)).await?;
+        let terms = self
+            .call(HoldTerms::request(payer, &id, When::At(at)))
+            .map_err(Error::at_picked_timestamp);
+        let (mut endings, unnamed, terms) =
+            try_join3(named, self.unnamed_endings(payer, &id), terms).await?;
         endings.extend(unnamed);
-        Ok(placed.as_of(at, &endings))
+        let terms = placed.terms().as_read(terms)?;
+        Ok(placed.as_of(at, terms, &endings))
     }
 
     /// Looks up the hold that was placed with this reference, as it is now.

@@ -42,6 +42,7 @@
 //!   own links for its gateway.
 
 mod actions;
+mod adjustments;
 mod admin;
 mod audit;
 mod backfill;
@@ -70,6 +71,7 @@ mod statements;
 mod transaction;
 
 pub use actions::ActionPage;
+pub use adjustments::Adjusted;
 pub use admin::{Comparison, RangeInfo};
 pub use backfill::Backfill;
 pub use cluster::{Client, Cluster, Via};
@@ -86,10 +88,10 @@ pub use session::{Session, Settings};
 pub use tally_ledger::cross_check::{Findings, Torn};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
-    Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, Capture, Change,
-    Currency, Difference, Entry, Error, FoundHold, Hold, HoldEnding, HoldState, Invalid, Leg,
-    NewAccount, Opened, Opening, Placed, Portion, Reason, Receipt, Reference, State, Statement,
-    Status, Transfer, TransferId, TransferKey,
+    Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, Capture,
+    CaptureOptions, Change, Currency, Difference, Entry, Error, FoundHold, Hold, HoldEnding,
+    HoldState, HoldTerms, Invalid, Leg, NewAccount, Opened, Opening, Placed, Portion, Reason,
+    Receipt, Reference, State, Statement, Status, Transfer, TransferId, TransferKey,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

@@ -111,7 +111,7 @@ macro_rules! service {
 service!(Ledger {
     open_account(NewAccount) for Caller -> OpenedAccount = Api::open_account;
     open_accounts(OpenAccountsRequest) for Caller -> OpenAccountsResponse = Api::open_accounts;
-    create_transfer(Transfer) -> Receipt = Api::create_transfer;
+    create_transfer(Transfer) for Caller -> Receipt = Api::create_transfer;
     create_transfers(CreateTransfersRequest) for Caller -> CreateTransfersResponse = Api::create_transfers;
     get_transfer(GetTransferRequest) -> RecordedTransfer = Api::get_transfer;
     find_transfer(FindRequest) -> RecordedTransfer = Api::find_transfer;
@@ -122,7 +122,8 @@ service!(Ledger {
     list_entries(ListEntriesRequest) -> Statement = Api::list_entries;
     run_audit(AuditRequest) for Caller -> Audit = Api::run_audit;
     place_hold(Hold) -> HoldReceipt = Api::place_hold;
-    capture_hold(CaptureHoldRequest) -> Receipt = Api::capture_hold;
+    adjust_hold(AdjustHoldRequest) -> HoldReceipt = Api::adjust_hold;
+    capture_hold(CaptureHoldRequest) for Caller -> Receipt = Api::capture_hold;
     void_hold(VoidHoldRequest) -> Receipt = Api::void_hold;
     get_hold(GetHoldRequest) -> RecordedHold = Api::get_hold;
     find_hold(FindRequest) -> RecordedHold = Api::find_hold;

@@ -2,17 +2,20 @@
 
 mod accounts;
 
+mod holds;
+
 use std::sync::Arc;
 
 use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext};
 use futures::FutureExt;
 use tally_client::RangeInfo;
 use tally_ledger::{
-    AccountId, Currency, Entry, Error, HoldEnding, HoldState, Leg, Placed, Receipt, Status,
-    Transfer, TransferKey, actions::LoggedAction, keys, parse_row_value,
+    AccountId, Currency, Entry, Error, Receipt, Status, Transfer, actions::LoggedAction, keys,
+    parse_row_value,
 };
-use tally_types::{Duty, Key, NodeStatus, Record, Response, ScanKind, Scanned, Timestamp};
+use tally_types::{Duty, Key, NodeStatus, Record, ScanKind, Scanned, Timestamp};
 
+use self::holds::{hold_legs, holds};
 use crate::table::{
     Column::{
         Amount, Flag, Id, MaybeId, MaybeNumber, MaybeText, MaybeTime, Metadata, Number, Numbers,
@@ -30,7 +33,7 @@ pub async fn register(context: &SessionContext) -> Result<()> {
         Arc::new(ENTRIES),
         Arc::new(TRANSFERS),
         holds(context).await?,
-        Arc::new(HOLD_LEGS),
+        hold_legs(context).await?,
         Arc::new(ACTIONS),
         Arc::new(RANGES),
         Arc::new(NODES),
@@ -96,6 +99,8 @@ const TRANSFERS: Table<(Transfer, Receipt)> = Table {
         ("effective_at", MaybeTime(|(it, _)| it.effective_at())),
         ("hold", MaybeText(|(it, _)| Some(it.hold()?.as_str()))),
         ("position", Number(|(it, _)| it.place_in_batch().unwrap_or(0).into())),
+        ("force", Flag(|(it, _)| it.is_forced())),
+        ("up_to", Flag(|(it, _)| it.is_sweep())),
     ],
     source: Source::Scan {
         key: "payer",
@@ -125,104 +130,6 @@ fn records<T>(
     let Scanned::Records(records) = page else { return Err(Error::Unintelligible) };
     records.into_iter().filter_map(|(key, record)| read(key, record).transpose()).collect()
 }
-
-/// A hold and its endings are separate records, which need not be on one page, or in one range.
-async fn holds(context: &SessionContext) -> Result<Arc<dyn TableProvider>> {
-    const VIEW: &str = "
-        SELECT p.payer, p.id, CASE WHEN e.status IS NULL THEN p.status ELSE e.status END AS status,
-            reason, currency, amount, captured, legs, metadata, timestamp, time, expires,
-            CASE WHEN e.status IS NULL AND p.status = 'expired' THEN expires ELSE ended END AS ended,
-            reference
-        FROM placed p LEFT JOIN (
-            SELECT payer, id, max(status) AS status, max(ended) AS ended,
-                CAST(sum(captured) AS DECIMAL(20, 0)) AS captured
-            FROM endings GROUP BY payer, id
-        ) e ON p.payer = e.payer AND p.id = e.id";
-    context.register_table("placed", Arc::new(PLACED))?;
-    context.register_table("endings", Arc::new(ENDINGS))?;
-    let view = context.sql(VIEW).await?.into_view();
-    context.deregister_table("placed")?;
-    context.deregister_table("endings")?;
-    Ok(view)
-}
-
-/// Each comes with the state that it would be in if nobody had ended it.
-const PLACED: Table<(Placed, HoldState)> = Table {
-    columns: &[
-        ("payer", Id(|(it, _)| it.hold.transfer().payer().0)),
-        ("id", Text(|(it, _)| it.hold.transfer().id().as_str())),
-        ("status", Text(|(_, state)| state.as_str())),
-        ("reason", MaybeText(|(it, _)| reason(&it.receipt))),
-        ("currency", Text(|(it, _)| it.hold.transfer().legs()[0].currency.as_str())),
-        ("amount", Id(|(it, _)| it.hold.transfer().legs()[0].amount.unsigned_abs())),
-        ("legs", Number(|(it, _)| it.hold.transfer().legs().len() as u64)),
-        ("metadata", Metadata(|(it, _)| it.hold.transfer().metadata())),
-        ("timestamp", Number(|(it, _)| it.receipt.timestamp.0)),
-        ("time", Time(|(it, _)| it.receipt.timestamp)),
-        ("expires", Time(|(it, _)| it.expires())),
-        ("reference", MaybeText(|(it, _)| Some(it.hold.transfer().reference()?.as_str()))),
-    ],
-    source: Source::Scan {
-        key: "payer",
-        kind: ScanKind::Records,
-        read: |page, at| {
-            let placed = records(page, placed)?.into_iter();
-            Ok(placed.filter_map(|it| it.state(at, &[]).map(|state| (it, state))).collect())
-        },
-    },
-};
-
-/// These find a hold under every account that it debits or credits, while `holds` has it once.
-const HOLD_LEGS: Table<(TransferKey, Leg)> = Table {
-    columns: &[
-        ("payer", Id(|(hold, _)| hold.payer.0)),
-        ("id", Text(|(hold, _)| hold.id.as_str())),
-        ("account", Id(|(_, leg)| leg.account.0)),
-        ("currency", Text(|(_, leg)| leg.currency.as_str())),
-        ("amount", Amount(|(_, leg)| leg.amount)),
-    ],
-    source: Source::Scan {
-        key: "payer",
-        kind: ScanKind::Records,
-        read: |page, _| {
-            let placed = records(page, placed)?;
-            let held = placed.iter().map(|it| it.hold.transfer());
-            Ok(held.flat_map(|it| it.legs().iter().map(|leg| (it.key(), *leg))).collect())
-        },
-    },
-};
-
-fn placed(key: Key, record: Record) -> Result<Option<Placed>, Error> {
-    let Some((_, id)) = keys::parse_transfer(&key) else { return Ok(None) };
-    Placed::found(&id, Response::Record(Some(record)))
-}
-
-/// The captures and voids that committed. Only a hold's final one has a status.
-const ENDINGS: Table<(HoldEnding, Receipt)> = Table {
-    columns: &[
-        ("payer", Id(|(it, _)| it.hold().transfer().payer().0)),
-        ("id", Text(|(it, _)| it.hold().transfer().id().as_str())),
-        (
-            "status",
-            MaybeText(|(it, _)| {
-                it.is_final().then_some(if it.is_void() { "voided" } else { "captured" })
-            }),
-        ),
-        (
-            "captured",
-            MaybeId(|(it, _)| (!it.is_void()).then(|| it.payers_leg().amount.unsigned_abs())),
-        ),
-        ("ended", MaybeTime(|(it, receipt)| it.is_final().then_some(receipt.timestamp))),
-    ],
-    source: Source::Scan {
-        key: "payer",
-        kind: ScanKind::Records,
-        read: |page, _| {
-            let won = |(_, receipt): &(_, Receipt)| receipt.status == Status::Committed;
-            records(page, |key, record| Ok(HoldEnding::scanned(&key, &record)?.filter(won)))
-        },
-    },
-};
 
 /// Each comes with its details.
 const ACTIONS: Table<(LoggedAction, String)> = Table {

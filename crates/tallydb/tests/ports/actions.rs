@@ -68,7 +68,7 @@ async fn every_action_is_logged_with_its_caller_and_outlives_a_blackout() {
 
     let address = secure.0.node(3).grpc.to_string();
     let channel = async |token| grpc::channel(&address, Some(&secure.credentials(token))).await;
-    let unfreeze = ChangeStateRequest { account: 2, id: Some("c".into()) };
+    let unfreeze = ChangeStateRequest { account: 2, id: Some("c".into()), sweep_to: None };
     LedgerClient::new(channel(till).await.unwrap()).unfreeze_account(unfreeze).await.unwrap();
 
     let routing = secure.connect(&alice).await.unwrap();

@@ -159,11 +159,18 @@ async fn grpc_holds_money_and_freezes_accounts() {
     let cluster = Cluster::start(1);
     let mut ledger = LedgerClient::new(connect(&cluster).await);
     let Transfer { id, legs, metadata, .. } = pay("room", 600, 600);
-    let hold = Hold { id: id.clone(), legs, metadata, expires_in_ms: 3_600_000, reference: None };
+    let hold = Hold {
+        id: id.clone(),
+        legs,
+        metadata,
+        expires_in_ms: 3_600_000,
+        reference: None,
+        reverses: None,
+    };
     let held = settle(async || ledger.place_hold(hold.clone()).await).await.unwrap();
     assert_eq!(held.expires_at(), held.timestamp + 3_600_000_000_000);
 
-    let freeze = ChangeStateRequest { account: 300, id: Some("fraud".into()) };
+    let freeze = ChangeStateRequest { account: 300, id: Some("fraud".into()), sweep_to: None };
     settle(async || ledger.freeze_account(freeze.clone()).await).await.unwrap();
     let capture = CaptureHoldRequest { payer: 2, id: id.clone(), ..Default::default() };
     let captured = settle(async || ledger.capture_hold(capture.clone()).await).await.unwrap();

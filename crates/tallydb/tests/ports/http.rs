@@ -105,7 +105,7 @@ fn bad_input_is_named_and_changes_nothing() {
         ("transfers", legs(&wide), "legs"),
         ("transfers", legs(&[(1, i64::MIN), (2, i64::MIN)]), "legs"),
         ("transfers", legs(&[(300, 5), (2, 5)]), "legs"),
-        ("transfers", legs(&[(2, -5), (300, 5), (1, 0)]), "legs[2].amount"),
+        ("transfers", legs(&[(2, i64::MAX), (2, 1), (300, i64::MIN)]), "legs[1].account"),
         ("transfers", legs(&[(2, -5), (2, 5)]), "legs[1].account"),
         ("transfers", transfer("", 2, 300, 5), "id"),
         ("transfers", transfer(&"x".repeat(129), 2, 300, 5), "id"),
@@ -186,7 +186,7 @@ fn the_openapi_document_describes_what_is_served() {
     }
     let document = document.ok();
     assert_eq!(document["components"]["schemas"]["Leg"]["properties"]["amount"]["type"], "string");
-    assert_eq!(document["paths"].as_object().unwrap().len(), 37);
+    assert_eq!(document["paths"].as_object().unwrap().len(), 38);
     assert!(cluster.get("/").text.contains("<title>TallyDB"));
     cluster.get("/healthz").ok();
     cluster.get("/readyz").ok();

@@ -3,6 +3,7 @@
 mod actions;
 mod archive;
 mod backup;
+mod cards;
 mod changes;
 mod commands;
 mod costly_calls;

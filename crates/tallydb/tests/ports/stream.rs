@@ -120,7 +120,14 @@ async fn every_call_works_on_a_stream_and_a_bad_one_fails_alone() {
     let mut stream = Exchange::open(&cluster.node(1), None).await;
     let hold = |id: &str| {
         let Transfer { id, legs, metadata, .. } = pay(id, 100, 100);
-        Call::PlaceHold(Hold { id, legs, metadata, expires_in_ms: 3_600_000, reference: None })
+        Call::PlaceHold(Hold {
+            id,
+            legs,
+            metadata,
+            expires_in_ms: 3_600_000,
+            reference: None,
+            reverses: None,
+        })
     };
     let (payer, id) = (2, String::from);
     for (call, expected) in [

@@ -88,10 +88,16 @@ pub struct Links {
     pub reference: Option<u64>,
     /// The transfer that it reverses.
     pub reverses: Option<TransferId>,
-    /// The hold that it captures from, and whether it gives the rest back.
+    /// The hold that it adjusts or captures from, and whether it gives the rest back.
     pub captures: Option<(TransferId, bool)>,
     /// Whether that capture is of all that is left. Its request then has the hold's legs.
     pub is_rest: bool,
+    /// Whether that capture may exceed its hold.
+    pub is_over: bool,
+    /// Whether it passes limits and freezes.
+    pub is_forced: bool,
+    /// Whether it moves only what is available, and if so, whether it also closes its payer.
+    pub sweeps: Option<bool>,
 }
 
 /// What the change feed said took effect above one timestamp, and up to another.
@@ -146,6 +152,11 @@ pub enum Act {
     Limit(i64),
     /// Setting the metadata, to something with this digest.
     Annotate(u64),
+    /// An adjustment, whose hold then lasts this many nanoseconds, unless that is zero. It has all the
+    /// hold's legs, in the hold's order, or only one if they are to stay as they are.
+    Adjust {
+        lasts: u64,
+    },
 }
 
 impl Act {
@@ -155,6 +166,7 @@ impl Act {
             Self::Pay | Self::Hold { .. } => 0,
             Self::Capture => 1,
             Self::Void => 2,
+            Self::Adjust { .. } => 4,
             _ => 3,
         }
     }
@@ -178,6 +190,10 @@ pub enum Fact {
     UnknownHold { id: TransferId, account: u64 },
     /// How many holds were in force against an account, and what they still held there.
     OpenHolds { account: u64, count: u32, held: i128 },
+    /// A hold's leg on its payer, and its expiry, as last adjusted.
+    HoldTerms { id: TransferId, amount: i64, expires: u64 },
+    /// How much a sweep had moved.
+    Swept { id: TransferId, amount: Option<i64> },
 }
 
 impl Fact {
@@ -187,7 +203,10 @@ impl Fact {
             | Self::Metadata { account, .. }
             | Self::OpenHolds { account, .. }
             | Self::UnknownHold { account, .. } => account,
-            Self::Hold { id, .. } | Self::Captures { id, .. } => id.payer,
+            Self::Hold { id, .. }
+            | Self::Captures { id, .. }
+            | Self::HoldTerms { id, .. }
+            | Self::Swept { id, .. } => id.payer,
             Self::Reference { owner, .. } => owner.map_or(0, |owner| owner.payer),
         }
     }

@@ -56,7 +56,9 @@ impl Mention {
     fn accounts(&self) -> impl Iterator<Item = u64> {
         let debits = self.legs.iter().filter(|leg| leg.amount < 0 && self.act.namespace() == 0);
         let others = debits.map(|leg| leg.account).filter(|account| *account != self.id.payer);
-        std::iter::once(self.id.payer).chain(others)
+        let mut accounts = Vec::from_iter(std::iter::once(self.id.payer).chain(others));
+        accounts.dedup();
+        accounts.into_iter()
     }
 
     fn asks_as(&self, other: &Self) -> bool {

@@ -1,5 +1,6 @@
 //! The third stage: a model of the books, taken through the steps in timestamp order.
 
+mod cards;
 mod feed;
 mod lifecycle;
 mod links;
@@ -14,7 +15,7 @@ use self::{
     links::Linked,
 };
 use crate::{
-    Act, Entry, LatestStart, Leg, Legs, Reason, Report, State, Terms, TransferId, Violation,
+    Act, Entry, LatestStart, Leg, Legs, Links, Reason, Report, State, Terms, TransferId, Violation,
     step::{Assertion, Context, Step},
     survey::Survey,
 };
@@ -35,10 +36,11 @@ struct Account {
 
 impl Account {
     /// What this account has against `leg`.
-    fn objection(&self, lifecycle: &Lifecycle, leg: &Leg) -> Option<Reason> {
+    fn objection(&self, lifecycle: &Lifecycle, leg: &Leg, links: &Links) -> Option<Reason> {
         use Reason::*;
         [AccountFrozen, AccountClosed, CurrencyMismatch, InsufficientFunds, Overflow]
             .into_iter()
+            .filter(|reason| !links.passes(*reason))
             .find(|reason| self.objects(lifecycle, 0, leg, *reason) == Some(true))
     }
 
@@ -104,6 +106,10 @@ pub struct Replay {
     /// An account's entries that came before another with the same timestamp, oldest first.
     tied: HashMap<u64, Vec<Entry>, FixedState>,
     feeds: Feeds,
+    /// Those of the write that is being taken.
+    links: Links,
+    /// What each sweep has moved.
+    swept: HashMap<TransferId, i64, FixedState>,
 }
 
 impl Replay {
@@ -134,6 +140,8 @@ impl Replay {
             linked: Linked::new(originals),
             tied: HashMap::default(),
             feeds: Feeds::default(),
+            links: Links::default(),
+            swept: HashMap::default(),
         };
         for (account, terms, balance) in inherited {
             replay.insert(account, Account { terms, balance, ..Account::default() });
@@ -176,19 +184,26 @@ impl Replay {
         if wrote {
             self.known_by(step.end, step.account(), (at, self.latest_start));
         }
-        let rest = self.rest_taken_by(&step.assertion);
+        self.links = step.links();
+        if self.closes_again(&step.assertion) {
+            return;
+        }
+        let rest = self.unnamed_legs(&step.assertion);
         self.compare_with_feed(step, rest.as_ref());
         match &step.assertion {
             Assertion::Created { account, terms } => self.create(*account, *terms, at),
             Assertion::Existed { account, terms } => self.existed(*account, *terms, at),
-            Assertion::Transfer { id, act, legs, declined: None, context, .. } => {
+            Assertion::Transfer { id, act, legs, declined: None, .. } => {
                 let legs = rest.as_ref().unwrap_or(legs);
-                let links = context.as_ref().map(|context| context.links).unwrap_or_default();
-                self.link(*id, *act, legs, links, at);
-                match links.captures {
-                    Some((hold, is_final)) => self.end_hold(hold, Some((*id, legs)), is_final, at),
-                    None => self.act(*id, *act, legs, at),
+                self.link(*id, *act, legs, at);
+                match (self.links.captures, *act) {
+                    (Some((hold, _)), Act::Adjust { lasts }) => self.adjust(hold, legs, lasts, at),
+                    (Some((hold, is_final)), _) => {
+                        self.end_hold(hold, Some((*id, legs)), is_final, at)
+                    }
+                    (None, _) => self.act(*id, *act, legs, at),
                 }
+                self.finish_write(*id, legs, at);
             }
             Assertion::Transfer { id, act, legs, declined: Some(reason), blamed, context } => {
                 let decline = Decline { id: *id, act: *act, reason: *reason, blamed: *blamed };
@@ -204,13 +219,6 @@ impl Replay {
             Assertion::Audit { accounts } => self.audit(*accounts, at),
             Assertion::Feed(_) | Assertion::FedOpening { .. } | Assertion::FedThrough => {}
         }
-    }
-
-    /// The legs of a capture of all that is left, which its request does not name.
-    fn rest_taken_by(&self, assertion: &Assertion) -> Option<Legs> {
-        let Assertion::Transfer { context: Some(context), .. } = assertion else { return None };
-        let (hold, _) = context.links.captures.filter(|_| context.links.is_rest)?;
-        Some(self.lifecycles.rest(hold))
     }
 
     /// A client knew of a write at `known`, so nothing at or below it may have started later.
@@ -255,7 +263,7 @@ impl Replay {
 
     fn pay(&mut self, id: TransferId, legs: &[Leg], at: u64) {
         self.report.counts.committed += 1;
-        for leg in legs {
+        for leg in in_turn(legs) {
             self.post(id, leg, leg.amount, at);
         }
     }
@@ -263,7 +271,7 @@ impl Replay {
     /// Adds `amount` to the account of `leg`, which is what the account is tested against.
     fn post(&mut self, transfer: TransferId, leg: &Leg, amount: i64, at: u64) {
         let changed = (at, self.latest_start);
-        let Some(account) = self.admit(transfer, leg, at) else { return };
+        let Some(account) = self.admit(transfer, leg, at).filter(|_| amount != 0) else { return };
         (account.balance, account.changed) = (account.balance.wrapping_add(amount), changed);
         let entry = Entry { transfer, amount, balance: account.balance, timestamp: at };
         if let Some(before) = account.newest.replace(entry).filter(|it| it.timestamp == at) {
@@ -278,7 +286,7 @@ impl Replay {
         let mut known = self.accounts.get_mut(&leg.account);
         let objection = known.as_mut().map_or(Some(Reason::UnknownAccount), |account| {
             self.doubtful -= u64::from(std::mem::take(&mut account.doubtful));
-            let objection = account.objection(&self.lifecycles.of(leg.account), leg);
+            let objection = account.objection(&self.lifecycles.of(leg.account), leg, &self.links);
             // Nothing can be held against an account whose terms are not known.
             if self.ambiguous.contains(&leg.account) { None } else { objection }
         });
@@ -301,9 +309,24 @@ impl Replay {
             None => self.may_decline(id, act, &suspects, reason),
             Some(context) => self.may_decline_linked(decline, &suspects, context),
         };
-        if !may_be_true {
+        if !may_be_true || self.links.passes(reason) {
             self.report.add(Violation::WrongDecline { id, at, reason });
         }
+    }
+
+    /// Whether `reason` may be true of any of these legs, after those before it and whatever is `pending`.
+    fn may_object_in_turn(
+        &self,
+        pending: impl Fn(u64) -> i128,
+        legs: &[Leg],
+        reason: Reason,
+    ) -> bool {
+        let mut sums = HashMap::<_, _, FixedState>::default();
+        in_turn(legs).any(|leg| {
+            let sum = sums.entry(leg.account).or_insert_with(|| pending(leg.account));
+            let before = std::mem::replace(sum, *sum + i128::from(leg.amount));
+            self.may_object(before, leg, reason)
+        })
     }
 
     fn may_object(&self, pending: i128, leg: &Leg, reason: Reason) -> bool {
@@ -378,4 +401,10 @@ impl Replay {
             self.report.add(Violation::WrongCount { at, found, least, most });
         }
     }
+}
+
+/// The legs in the order in which their accounts take them: a transfer's credits before its debits.
+fn in_turn(legs: &[Leg]) -> impl Iterator<Item = &Leg> {
+    let (debits, credits) = legs.split_at(legs.partition_point(|leg| leg.amount < 0));
+    credits.iter().chain(debits)
 }

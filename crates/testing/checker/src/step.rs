@@ -92,6 +92,14 @@ impl Step {
         (self.timestamp, phase, place, Reverse(self.start))
     }
 
+    /// Those of its write, if it is one.
+    pub fn links(&self) -> Links {
+        match &self.assertion {
+            Assertion::Transfer { context: Some(context), .. } => context.links,
+            _ => Links::default(),
+        }
+    }
+
     /// The first account that it names, to help a reader find the operation.
     pub fn account(&self) -> u64 {
         match &self.assertion {

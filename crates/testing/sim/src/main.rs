@@ -61,6 +61,9 @@ struct Args {
     // users' keys or the cache of rows. See journal/bug-84-old-values-of-deletes.md.
     #[arg(long)]
     large_values: bool,
+    /// Adds a card issuer's requests: adjustments, disputes, forced transfers, sweeps and the like.
+    #[arg(long)]
+    cards: bool,
     /// Has clients use the ledger's indexes too.
     // Gains a check of every answer that comes from an index. Off because it gives each seed another
     // run; its cost was not measured. Turn it on after a change to an index, or to scans. See
@@ -109,6 +112,9 @@ impl Args {
         }
         if self.indexes {
             plan = plan.with_indexes();
+        }
+        if self.cards {
+            plan = plan.with_cards();
         }
         plan.bug = self.plant;
         plan.trace = [Trace::Off, Trace::Story, Trace::Messages][usize::from(self.trace.min(2))];

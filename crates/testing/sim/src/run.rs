@@ -114,6 +114,13 @@ impl Plan {
         self
     }
 
+    /// The same plan, but many requests are a card issuer's. Those multiply amounts, so none is huge.
+    pub fn with_cards(mut self) -> Self {
+        self.workload.cards = self.rng.pick(&[0.3, 0.6, 0.9]);
+        self.workload.largest = self.workload.largest.min(1000);
+        self
+    }
+
     /// Runs it on the calling thread.
     pub fn run(&self) -> Outcome {
         testhooks::plant(self.bug);

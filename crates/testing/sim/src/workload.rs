@@ -5,12 +5,16 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use futures::future::join_all;
 use tally_client::{AccountId, Currency, Leg, NewAccount, Transfer, TransferId};
 use tally_types::{Timestamp, When};
-use tally_workload::recorder::{self, AccountOp, AccountOpGenerator, PaymentOpGenerator};
+use tally_workload::recorder::{
+    self, AccountOp, AccountOpGenerator, CardOpGenerator, PaymentOpGenerator,
+};
 
 use crate::{RecordingClient, Rng};
 
 /// The account that money comes from.
 pub const BANK: AccountId = AccountId(1);
+/// The one account that a sweep may close.
+const CLOSABLE: AccountId = AccountId(2);
 /// Arrivals are dropped while this many are unanswered.
 const MAX_OPEN: usize = 96;
 
@@ -34,6 +38,8 @@ pub struct Workload {
     pub heavy: f64,
     /// The share of requests that are composed payments: batches, reversals and the like.
     pub payments: f64,
+    /// The share that are a card issuer's: adjustments, disputes, forced transfers, sweeps and the like.
+    pub cards: f64,
 }
 
 impl Workload {
@@ -47,6 +53,7 @@ impl Workload {
             account_ops: rng.pick(&[0.0, 0.0, 0.3, 0.7]),
             heavy: rng.pick(&[0.0, 0.0, 0.05, 0.2]),
             payments: rng.pick(&[0.0, 0.0, 0.0, 0.2, 0.6]),
+            cards: 0.0,
         }
     }
 
@@ -54,9 +61,18 @@ impl Workload {
     pub(crate) async fn run(self, clients: Vec<RecordingClient>, rng: Rng, end: Timestamp) {
         let runtime = clients[0].runtime().clone();
         let gap = self.gap;
-        let (recent, moments, account_ops, payments, lent) = Default::default();
-        let generator =
-            Generator { shape: self, clients, rng, recent, moments, account_ops, payments, lent };
+        let (recent, moments, account_ops, payments, cards, lent) = Default::default();
+        let generator = Generator {
+            shape: self,
+            clients,
+            rng,
+            recent,
+            moments,
+            account_ops,
+            payments,
+            cards,
+            lent,
+        };
         let generator = Rc::new(RefCell::new(generator));
         let openings = generator.borrow_mut().openings();
         for action in openings {
@@ -144,6 +160,7 @@ struct Generator {
     moments: Vec<Timestamp>,
     account_ops: AccountOpGenerator,
     payments: PaymentOpGenerator,
+    cards: CardOpGenerator,
     /// How many ids have gone to account operations.
     lent: u64,
 }
@@ -162,6 +179,10 @@ impl Generator {
     }
 
     fn action(&mut self, time: Timestamp) -> Action {
+        if self.shape.cards > 0.0 && self.rng.chance(self.shape.cards) {
+            let (fresh, when) = (std::array::from_fn(|_| self.lend()), self.when(time));
+            return Action::AccountOp(self.cards.next(self.rng.inner(), fresh, CLOSABLE, when));
+        }
         if self.shape.payments > 0.0 && self.rng.chance(self.shape.payments) {
             let fresh = std::array::from_fn(|_| self.lend());
             return Action::AccountOp(self.payments.next(self.rng.inner(), fresh));

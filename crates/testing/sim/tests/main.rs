@@ -7,6 +7,7 @@ mod boots;
 mod broken_links;
 mod busy_archive;
 mod captures;
+mod cards;
 mod change_feed;
 mod copies;
 mod crowds;

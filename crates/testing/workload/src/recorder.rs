@@ -5,10 +5,12 @@
 //! [`AccountOpGenerator`], and their composed payments from a [`PaymentOpGenerator`].
 
 mod account_op;
+mod card_op;
 mod payment_op;
 
 pub use account_op::{AccountOp, AccountOpGenerator, AccountOpResult};
 use account_op::{act, only};
+pub use card_op::{CardOp, CardOpGenerator};
 pub use payment_op::{Draft, PaymentOp, PaymentOpGenerator};
 use tally_checker::{self as check, Act, Failure, Op, Outcome};
 use tally_client::{
@@ -41,7 +43,9 @@ pub fn transfer(transfer: &Transfer, answer: &Result<Receipt, Error>) -> Op {
 
 /// The accounts that a transfer debits. The first is its payer, unless it is a capture.
 pub fn debited(transfer: &Transfer) -> Vec<AccountId> {
-    transfer.legs().iter().filter(|leg| leg.amount < 0).map(|leg| leg.account).collect()
+    let mut accounts = Vec::from_iter(transfer.debits().iter().map(|leg| leg.account));
+    accounts.dedup();
+    accounts
 }
 
 /// The account that stands in for a transfer's payer, to show that any debited account will do.
@@ -111,6 +115,11 @@ pub fn change(event: &Event) -> (u64, check::Change) {
             let lasts = hold.lasts().as_nanos() as u64;
             of(hold.transfer(), Act::Hold { lasts }, legs(hold.transfer()))
         }
+        Kind::Adjustment(made) => check::Change::Act {
+            id: identity(event.account(), made.id()),
+            act: card_op::adjusting(made.lasts()),
+            legs: translate_legs(&made.terms_at(event.timestamp).legs()),
+        },
         Kind::Void(hold) => of(hold.transfer(), Act::Void, only(event.account())),
         Kind::Opening(new) => check::Change::Open {
             account: new.id.0,

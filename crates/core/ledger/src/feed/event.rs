@@ -3,8 +3,8 @@
 use tally_types::{Committed, CommittedBody, Timestamp};
 
 use crate::{
-    Account, AccountId, Amendment, Error, Hold, HoldEnding, Invalid, MAX_ID_BYTES, NewAccount,
-    Opening, Transfer, keys,
+    Account, AccountId, Adjustment, Amendment, Error, Hold, HoldEnding, Invalid, MAX_ID_BYTES,
+    NewAccount, Opening, Transfer, keys,
     memo::{self, Special},
 };
 
@@ -32,7 +32,9 @@ pub enum Kind {
         /// Whether this ended the hold, and gave back what was left of it.
         is_final: bool,
     },
-    /// What was left of this hold was given back.
+    /// A hold was raised, lowered, extended or shortened.
+    Adjustment(Box<Adjustment>),
+    /// What was left of this hold was given back. Its legs are as last adjusted.
     Void(Hold),
     /// An account was opened.
     Opening(Opening),
@@ -68,12 +70,17 @@ impl Event {
             Kind::Amendment(amendment) => amendment.account(),
             Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => transfer.payer(),
             Kind::Hold(hold) | Kind::Void(hold) => hold.transfer().payer(),
+            Kind::Adjustment(adjustment) => adjustment.before().hold().transfer().payer(),
         }
     }
 
+    /// Its place among the events with its timestamp. A closing comes after its sweep.
     pub(super) fn place_in_batch(&self) -> Option<u32> {
-        let Kind::Transfer(transfer) = &self.kind else { return None };
-        transfer.place_in_batch()
+        match &self.kind {
+            Kind::Transfer(transfer) => transfer.place_in_batch(),
+            Kind::Amendment(_) => Some(u32::MAX),
+            _ => None,
+        }
     }
 
     /// A little more than it takes in a gRPC message. Pages are bounded by this.
@@ -89,6 +96,7 @@ impl Event {
             + match &self.kind {
                 Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => of(transfer),
                 Kind::Hold(hold) | Kind::Void(hold) => of(hold.transfer()),
+                Kind::Adjustment(it) => MAX_ID_BYTES + of(it.before().hold().transfer()),
                 Kind::Opening(opening) => {
                     opening.name.as_ref().map_or(0, |name| name.as_str().len())
                         + opening.metadata.len()
@@ -102,18 +110,19 @@ impl Event {
 }
 
 impl Kind {
-    fn of_record(key: &[u8], memo: &[u8]) -> Result<Self, Invalid> {
+    pub(crate) fn of_record(key: &[u8], memo: &[u8]) -> Result<Self, Invalid> {
         let (account, id, _) = keys::parse_record(key).ok_or_else(memo::malformed)?;
         if !memo::is_special(memo) {
             return Ok(Self::Transfer(Transfer::from_memo(id, memo)?));
         }
         Ok(match Special::decode(memo).ok_or_else(memo::malformed)? {
             Special::Hold { lasts, transfer } => Self::Hold(Hold::from_memo(id, lasts, &transfer)?),
-            Special::Ending(ending) => {
-                let ending = HoldEnding::from_memo(id, ending)?;
+            Special::Adjustment(memo) => Self::Adjustment(Adjustment::from_memo(memo)?.into()),
+            ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
+                let ending = HoldEnding::of(id, ending)?;
                 match ending.transfer() {
                     Some(transfer) => Self::Capture { transfer, is_final: ending.is_final() },
-                    None => Self::Void(ending.hold().clone()),
+                    None => Self::Void(ending.terms().as_adjusted()),
                 }
             }
             Special::Change { .. } => Self::Amendment(Amendment::from_memo(account, id, memo)?),

@@ -12,6 +12,8 @@
 //! Reservations bound what the captures debit. That bounds the credit too, unless the hold has
 //! several credits, which then have an allowance each.
 //!
+//! A capture with `over` has no such bounds. Each row judges what exceeds its reservation as a debit.
+//!
 //! Every ending belongs to the hold's payer and writes the payer's row, even if it takes nothing from
 //! there. So a hold's endings come one after another.
 //!
@@ -21,19 +23,21 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, DataRequest, Expect, Key, Map, Op, Record, Request, Reservation, Response, Timestamp,
-    Transaction, When,
+    Action, DataRequest, Expect, Key, Op, Record, Request, Response, Timestamp, Transaction, When,
 };
 
-use super::{Hold, Placed, done_by, record};
+use super::{Hold, HoldTerms, Placed, done_by, record, terms::leg_field};
 use crate::{
     AccountId, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId,
-    extras::Extras,
+    check_metadata,
+    extras::{Extras, check_new_date},
     keys::{self, Allowance, Step},
     memo::{self, EndingMemo, Special},
-    pointer,
+    metadata, pointer,
     receipt::Blame,
+    retry,
 };
 
 /// The most named captures that one hold can have.
@@ -86,11 +90,30 @@ impl Capture {
     }
 }
 
-impl Hold {
-    /// How many named captures it can have.
-    fn max_captures(&self) -> u64 {
-        let bytes = self.transfer.legs().len() * BYTES_PER_LEG + self.transfer.metadata().len();
-        ((MAX_CAPTURES_BYTES / bytes) as u64).min(MAX_CAPTURES.into())
+/// What a capture may have besides its amounts. A retry must have the same `over` and `force`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CaptureOptions {
+    /// Lets a final capture move more than is left of the hold. The excess is judged as a debit.
+    pub over: bool,
+    /// As for a [forced transfer](Transfer::forced). The hold must still be in force.
+    pub force: bool,
+    /// In place of the hold's.
+    pub metadata: Option<String>,
+    /// Its business date.
+    pub effective_at: Option<Timestamp>,
+}
+
+impl CaptureOptions {
+    fn check(&self, capture: &Capture, is_rest: bool) -> Result<(), Invalid> {
+        if self.over && is_rest {
+            return Err(Invalid::new("over", "needs `amount` or `legs`"));
+        }
+        if self.over && matches!(capture, Capture::Partial(_)) {
+            return Err(Invalid::new("over", "is only for a final capture"));
+        }
+        let text = self.metadata.as_deref().unwrap_or_default();
+        check_metadata(text).and_then(|()| metadata::check(text))?;
+        self.effective_at.map_or(Ok(()), check_new_date)
     }
 }
 
@@ -100,124 +123,188 @@ impl Placed {
         self.capture_as(Capture::Unnamed, portion)
     }
 
-    /// Any capture. [`Portion::Whole`] supposes that there has been no other: see [`HoldEnding::after`].
+    /// Any capture with no options, within the amounts that were placed. See [`HoldTerms::capture`].
     pub fn capture_as(&self, capture: Capture, portion: &Portion) -> Result<HoldEnding, Invalid> {
-        let taken = match (portion, self.hold.transfer.legs()) {
-            (Portion::Whole, legs) => legs.to_vec(),
-            (&Portion::Amount(amount), &[debit, credit])
-                if (1..=credit.amount).contains(&amount) =>
-            {
-                vec![Leg { amount: -amount, ..debit }, Leg { amount, ..credit }]
-            }
-            (Portion::Amount(_), [_, credit]) => {
-                return Err(Invalid::new("amount", format!("must be 1 to {}", credit.amount)));
-            }
-            (Portion::Amount(_), _) => {
-                return Err(Invalid::new("amount", "is only for holds of two legs: give `legs`"));
-            }
-            (Portion::Legs(legs), _) => legs.clone(),
-        };
-        HoldEnding { capture, is_rest: *portion == Portion::Whole, ..self.void() }.taking(&taken)
+        self.terms().capture(capture, portion, CaptureOptions::default())
     }
 
     /// The void of the hold.
     pub fn void(&self) -> HoldEnding {
-        HoldEnding::void(self.hold.clone(), self.receipt.timestamp)
+        self.terms().void()
+    }
+}
+
+impl HoldTerms {
+    /// Any capture. [`Portion::Whole`] supposes that there has been no other: see [`HoldEnding::after`].
+    pub fn capture(
+        self,
+        capture: Capture,
+        portion: &Portion,
+        options: CaptureOptions,
+    ) -> Result<HoldEnding, Invalid> {
+        let held = self.legs();
+        let amounts = match (portion, &held[..]) {
+            (Portion::Whole, _) => held.iter().map(|leg| leg.amount).collect(),
+            (&Portion::Amount(amount @ 1..), [_, _]) if self.hold.transfer.debits().len() == 1 => {
+                vec![-amount, amount]
+            }
+            (Portion::Amount(_), [_, credit]) => return Err(not_within(portion, credit)),
+            (Portion::Amount(_), _) => {
+                return Err(Invalid::new("amount", "is only for holds of two legs: give `legs`"));
+            }
+            (Portion::Legs(legs), _) => self.hold.amounts_of(legs)?,
+        };
+        let is_rest = *portion == Portion::Whole;
+        let mut ending =
+            HoldEnding { amounts, capture, is_rest, options, ..self.void() }.checked()?;
+        ending.excess = ending.exceeded().map(|leg| not_within(portion, &leg));
+        match &ending.excess {
+            Some(excess) if ending.terms.adjusted.is_none() => Err(excess.clone()),
+            _ => Ok(ending),
+        }
+    }
+
+    /// The void of the hold.
+    pub fn void(self) -> HoldEnding {
+        HoldEnding {
+            amounts: vec![0; self.hold.transfer.legs().len()],
+            terms: self,
+            capture: Capture::Unnamed,
+            is_rest: false,
+            options: CaptureOptions::default(),
+            excess: None,
+        }
+    }
+}
+
+/// Blames a portion that does not lie within this leg of its hold.
+fn not_within(portion: &Portion, held: &Leg) -> Invalid {
+    let most = held.amount;
+    match portion {
+        Portion::Legs(legs) => Invalid::new(
+            leg_field(legs, held, ".amount"),
+            format!("must lie between 0 and the {most} that was held"),
+        ),
+        Portion::Whole => Invalid::new(
+            "legs",
+            format!("exceed the {most} that is now held for account {}", held.account),
+        ),
+        Portion::Amount(_) if most == 0 => {
+            Invalid::new("amount", "is more than is held, which is nothing")
+        }
+        Portion::Amount(_) => Invalid::new("amount", format!("must be 1 to {most}")),
     }
 }
 
 /// A capture or a void of a hold that was placed. It ends the hold if it [is final](Self::is_final).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HoldEnding {
-    hold: Hold,
-    since: Timestamp,
+    terms: HoldTerms,
     /// What moves on each of the hold's legs. In a void, nothing.
     amounts: Vec<i64>,
     /// A void counts as unnamed.
     capture: Capture,
     /// Whether it was asked for as [`Portion::Whole`], whose amounts depend on the earlier captures.
     is_rest: bool,
+    options: CaptureOptions,
+    /// Set if it exceeds a hold that has been adjusted. It can then only be a retry, and must not use up the
+    /// one capture that needs no id.
+    excess: Option<Invalid>,
 }
 
 impl HoldEnding {
-    fn void(hold: Hold, since: Timestamp) -> Self {
-        let amounts = vec![0; hold.transfer.legs().len()];
-        Self { hold, since, amounts, capture: Capture::Unnamed, is_rest: false }
+    /// The same ending, of a hold that has these `terms` and has had the `earlier` captures. It is for one
+    /// that has met a conflict.
+    pub fn after(&self, terms: HoldTerms, earlier: &[(Self, Receipt)]) -> Self {
+        let mut next = Self { terms, ..self.clone() };
+        if self.is_rest && done_by(Timestamp::MAX, earlier).any(|(it, _)| it.is_final()) {
+            // Nothing is left, though that capture may have taken more or less than was held.
+            next.amounts.fill(0);
+        } else if self.is_rest {
+            let left = next.terms.legs().into_iter().zip(next.terms.hold.captured(earlier));
+            next.amounts =
+                left.map(|(all, taken)| all.amount.saturating_sub(taken.amount)).collect();
+        }
+        next.excess = next.exceeded().map(|leg| not_within(&Portion::Whole, &leg));
+        next
     }
 
-    /// The same capture, but of what the `earlier` ones have left. It is for a capture of
-    /// [`Portion::Whole`] that has met a conflict.
-    pub fn after(&self, earlier: &[(Self, Receipt)]) -> Result<Self, Invalid> {
-        let held = self.hold.transfer.legs();
-        let taken: Vec<_> =
-            done_by(Timestamp::MAX, earlier).flat_map(|(it, _)| it.taken()).collect();
-        let left = held.iter().zip(self.hold.total(taken.iter()));
-        let left: Vec<_> =
-            left.map(|(all, taken)| all.amount.saturating_sub(taken.amount)).collect();
-        Self { amounts: vec![0; held.len()], ..self.clone() }.taking(&moved(held, &left))
-    }
-
-    /// Makes a capture of what moves nothing yet.
-    fn taking(mut self, taken: &[Leg]) -> Result<Self, Invalid> {
-        let (id, held) = (self.hold.transfer.id(), self.hold.transfer.legs());
-        if self.capture.id() == Some(id) {
+    /// Checks a capture, but not against its hold's amounts.
+    fn checked(self) -> Result<Self, Invalid> {
+        if self.capture.id() == Some(self.hold().transfer.id()) {
             return Err(Invalid::new("id", "must not be the hold's own"));
         }
-        if !(self.is_rest && taken.is_empty()) {
-            Transfer::new(id.clone(), taken.to_vec())?;
+        if self.is_void() {
+            return Err(Invalid::new("legs", "must move something: void the hold instead"));
         }
-        let places: Map<_, _> = held
-            .iter()
-            .enumerate()
-            .map(|(place, leg)| ((leg.account, leg.currency), place))
-            .collect();
-        for (index, leg) in taken.iter().enumerate() {
-            let place = *places.get(&(leg.account, leg.currency)).ok_or_else(|| {
-                Invalid::new(format!("legs[{index}]"), "is not among the hold's legs")
-            })?;
-            let most = held[place].amount;
-            if !(most.min(0)..=most.max(0)).contains(&leg.amount) {
-                let problem = format!("must lie between 0 and the {most} that was held");
-                return Err(Invalid::new(format!("legs[{index}].amount"), problem));
-            }
-            self.amounts[place] = leg.amount;
-        }
-        Ok(self)
+        self.options.check(&self.capture, self.is_rest).map(|()| self)
     }
 
-    /// `id` is the one in the record's key.
-    pub(crate) fn from_memo(id: TransferId, memo: EndingMemo) -> Result<Self, Invalid> {
+    /// The first of the hold's legs that it exceeds, unless its rows are to judge that. They do if it has an id and
+    /// the hold has been adjusted: it may have fitted when it was first sent, and so is owed an outcome.
+    fn exceeded(&self) -> Option<Leg> {
+        let mut legs = self.terms.legs().into_iter().zip(&self.amounts);
+        let (leg, _) =
+            legs.find(|(leg, amount)| amount.unsigned_abs() > leg.amount.unsigned_abs())?;
+        let is_for_rows =
+            self.options.over || self.terms.adjusted.is_some() && self.capture.id().is_some();
+        (!is_for_rows).then_some(leg)
+    }
+
+    /// `id` is the one in the record's key. `None` unless the memo is that of a capture or a void.
+    pub(crate) fn from_memo(id: TransferId, memo: Special) -> Result<Option<Self>, Invalid> {
+        let (memo, adjusted, options) = match memo {
+            Special::Ending(memo) => (memo, None, CaptureOptions::default()),
+            Special::EndingWith(memo, adjusted, options) => (memo, adjusted, options),
+            _ => return Ok(None),
+        };
         let EndingMemo { hold, since, lasts, transfer, amounts, is_final, is_rest } = memo;
         let capture = Capture::new(hold.is_some().then(|| id.clone()), is_final)?;
-        let void = Self::void(Hold::from_memo(hold.unwrap_or(id), lasts, &transfer)?, since);
-        let taken = moved(void.hold.transfer.legs(), &amounts);
-        if taken.is_empty() && capture == Capture::Unnamed && !is_rest {
-            return Ok(void);
+        let hold = Hold::from_memo(hold.unwrap_or(id), lasts, &transfer)?;
+        hold.check_amounts(&amounts)?;
+        let void = HoldTerms::quoted(hold, since, adjusted)?.void();
+        if amounts == void.amounts && capture == Capture::Unnamed && !is_rest {
+            return Ok(Some(void));
         }
-        Self { capture, is_rest, ..void }.taking(&taken)
+        let ending = Self { amounts, capture, is_rest, options, ..void }.checked()?;
+        ending.exceeded().map_or(Ok(Some(ending)), |leg| Err(not_within(&Portion::Whole, &leg)))
     }
 
-    fn memo(&self) -> EndingMemo {
-        let Hold { transfer, lasts } = &self.hold;
-        EndingMemo {
+    /// As [`Self::from_memo`], for a memo that is known to be of an ending.
+    pub(crate) fn of(id: TransferId, memo: Special) -> Result<Self, Invalid> {
+        Self::from_memo(id, memo)?.ok_or_else(memo::malformed)
+    }
+
+    fn memo(&self) -> Special {
+        let HoldTerms { hold: Hold { transfer, lasts }, since, adjusted } = &self.terms;
+        let memo = EndingMemo {
             hold: self.capture.id().map(|_| transfer.id().clone()),
-            since: self.since,
+            since: *since,
             lasts: *lasts,
             transfer: transfer.memo(),
             amounts: self.amounts.clone(),
             is_final: self.is_final(),
             is_rest: self.is_rest,
+        };
+        if adjusted.is_none() && self.options == CaptureOptions::default() {
+            return Special::Ending(memo);
         }
+        Special::EndingWith(memo, adjusted.clone(), self.options.clone())
     }
 
-    /// The hold that it belongs to.
+    /// The hold that it belongs to, as that was placed.
     pub fn hold(&self) -> &Hold {
-        &self.hold
+        &self.terms.hold
+    }
+
+    /// The terms that it quotes.
+    pub fn terms(&self) -> &HoldTerms {
+        &self.terms
     }
 
     /// The id that its record has: its own, or else the hold's.
     pub fn id(&self) -> &TransferId {
-        self.capture.id().unwrap_or(self.hold.transfer.id())
+        self.capture.id().unwrap_or(self.hold().transfer.id())
     }
 
     /// Whether it gives back whatever it does not move.
@@ -237,12 +324,12 @@ impl HoldEnding {
 
     /// What it moves on the leg of the hold's payer, which may be nothing.
     pub fn payers_leg(&self) -> Leg {
-        Leg { amount: self.amounts[0], ..*self.hold.transfer.payers_leg() }
+        Leg { amount: self.amounts[0], ..*self.hold().transfer.payers_leg() }
     }
 
     /// The legs that it moves, in the hold's order. A void has none.
     pub fn taken(&self) -> Vec<Leg> {
-        moved(self.hold.transfer.legs(), &self.amounts)
+        moved(self.hold().transfer.legs(), &self.amounts)
     }
 
     /// The transfer that this ending made, if the ending is a capture and `receipt` says that it
@@ -256,19 +343,24 @@ impl HoldEnding {
         self.capture.id().and_then(|_| self.transfer())
     }
 
-    /// What a capture makes. It has the hold's metadata, and its reference too if it has the hold's id.
+    /// What a capture makes. It has the hold's metadata unless it has its own, and the hold's reference
+    /// if it has the hold's id.
     pub(crate) fn transfer(&self) -> Option<Transfer> {
-        let held = &self.hold.transfer;
-        let extras = Extras {
+        let (held, options) = (&self.hold().transfer, &self.options);
+        let mut extras = Extras {
             hold: Some((held.id().clone(), self.payers_leg())),
             reference: held.reference().filter(|_| self.capture == Capture::Unnamed).cloned(),
-            ..Extras::default()
+            effective_at: options.effective_at,
+            ..held.extras.as_deref().cloned().unwrap_or_default()
         };
-        (!self.is_void()).then(|| held.part(self.id().clone(), self.taken(), extras))
+        extras.options.is_forced = options.force;
+        (!self.is_void()).then(|| {
+            held.part(self.id().clone(), self.taken(), options.metadata.as_deref(), extras)
+        })
     }
 
     fn key(&self) -> Key {
-        let payer = self.hold.transfer.payer();
+        let payer = self.hold().transfer.payer();
         match self.capture {
             _ if self.is_void() => keys::step(payer, self.id(), Step::Void),
             Capture::Unnamed => keys::step(payer, self.id(), Step::Capture),
@@ -276,52 +368,78 @@ impl HoldEnding {
         }
     }
 
-    /// Its operations, which all have the hold's deadline.
+    /// What it does to the reservation for one of the hold's legs, from which it is `taking` this much.
+    fn on_reservation(&self, leg: &Leg, taking: u64, is_forced: bool) -> Action {
+        let (reservation, is_rest) = (self.terms.reservation(leg), self.is_rest);
+        match self.is_final() {
+            true if self.options.over => Action::Overrun { reservation, taking, is_forced },
+            true => Action::Release { reservation, taking, is_rest },
+            false => Action::Take { reservation, taking, is_rest },
+        }
+    }
+
+    /// How many named captures its hold can have, if they are as large as this one.
+    fn max_captures(&self) -> u64 {
+        let (held, own) =
+            (&self.hold().transfer, self.options.metadata.as_ref().map_or(0, String::len));
+        let bytes = held.legs().len() * BYTES_PER_LEG + held.metadata().len() + own;
+        ((MAX_CAPTURES_BYTES / bytes) as u64).min(MAX_CAPTURES.into())
+    }
+
+    /// Its operations, which all have the hold's deadline. A stored decline names one by its number, so a
+    /// new kind must go last.
     fn ops(&self) -> Vec<(Op, Blame)> {
-        let (held, since, until) = (&self.hold.transfer, self.since, self.since + self.hold.lasts);
-        let spend = |kind, amount, allowance| Op {
-            key: keys::allowance(held.payer(), held.id(), kind),
-            expect: Expect::Anything,
-            action: Action::Spend { amount, allowance, deadline: until },
+        let (terms, held, is_forced) = (&self.terms, &self.hold().transfer, self.options.force);
+        let (legs, debits, deadline) = (terms.legs(), held.debits().len(), terms.expires());
+        let blame = |leg: &Leg, if_over| Blame {
+            account: leg.account,
+            shortfall: if self.options.over { if_over } else { Reason::ExceedsHold },
         };
-        let has_several_credits = held.legs().iter().filter(|leg| leg.amount > 0).count() > 1;
-        let (owner, mut ops) = (self.hold.owner(), Vec::new());
-        for (leg, &amount) in held.legs().iter().zip(&self.amounts) {
-            let (most, taking) = (leg.amount.unsigned_abs(), amount.unsigned_abs());
-            let reservation = Reservation { owner, since, until, amount: most };
-            let (is_rest, is_debit) = (self.is_rest, leg.amount < 0);
-            let action = match (is_debit, self.is_final()) {
-                (true, true) => Action::Release { reservation, taking, is_rest },
-                (true, false) if taking > 0 || leg.account == held.payer() => {
-                    Action::Take { reservation, taking, is_rest }
+        let mut ops = Vec::new();
+        for (place, (leg, &amount)) in legs.iter().zip(&self.amounts).enumerate() {
+            let (taking, blame) = (amount.unsigned_abs(), blame(leg, Reason::InsufficientFunds));
+            let action = match place < debits {
+                true if self.is_final() || taking > 0 || place == 0 => {
+                    self.on_reservation(leg, taking, is_forced)
                 }
-                (false, _) if taking > 0 => Action::AddBefore { delta: amount, deadline: until },
+                false if taking > 0 => Action::AddBefore { delta: amount, deadline },
                 _ => continue,
             };
-            let blame = Blame { account: leg.account, shortfall: Reason::ExceedsHold };
             let op = match taking {
                 // Even a frozen account gets its own money back.
                 0 => Op { expect: Expect::Anything, ..leg.doing(action) },
+                _ if is_forced => leg.forcing(action),
                 _ => leg.doing(action),
             };
             ops.push((op, blame));
-            if amount > 0 && has_several_credits {
-                ops.push((spend(Allowance::Captured(leg.account), taking, most), blame));
+            if amount > 0 && terms.hold.has_several_credits() && !self.options.over {
+                ops.push((terms.capturing(leg, taking), blame));
             }
         }
         if self.capture.id().is_some() {
-            let blame = Blame { account: held.payer(), shortfall: Reason::TooManyCaptures };
-            ops.push((spend(Allowance::Captures, 1, self.hold.max_captures()), blame));
+            let action = Action::Spend { amount: 1, allowance: self.max_captures(), deadline };
+            let op =
+                Op { key: terms.key_of(Allowance::Captures), expect: Expect::Anything, action };
+            ops.push((op, Blame { account: held.payer(), shortfall: Reason::TooManyCaptures }));
         }
+        for (place, key, _) in held.allowances() {
+            let action =
+                self.on_reservation(&legs[place], self.amounts[place].unsigned_abs(), false);
+            ops.push((
+                Op { key, expect: Expect::Anything, action },
+                blame(&legs[place], Reason::ExceedsOriginal),
+            ));
+        }
+        ops.push(terms.unchanged(Action::CheckBefore(deadline)));
         ops
     }
 
     pub(crate) fn transaction(&self) -> Transaction {
-        let held = self.hold.transfer.legs();
-        let claims = self.capture.id().into_iter().flat_map(|id| pointer::claims(id, held));
+        let debits = self.hold().transfer.debits();
+        let claims = self.capture.id().into_iter().flat_map(|id| pointer::claims(id, debits));
         Transaction {
             id: self.key(),
-            memo: Special::Ending(self.memo()).encode(),
+            memo: self.memo().encode(),
             ops: self.ops().into_iter().map(|(op, _)| op).chain(claims).collect(),
             scanned: None,
         }
@@ -329,7 +447,11 @@ impl HoldEnding {
 
     /// The request that commits it.
     pub fn request(&self) -> Request {
-        DataRequest::Commit(Arc::new(self.transaction())).into()
+        retry::request(Arc::new(self.transaction()), self.fitness())
+    }
+
+    fn fitness(&self) -> Result<(), Invalid> {
+        self.excess.clone().map_or(Ok(()), Err)
     }
 
     /// Reads the answer to [`Self::request`]. A row knows only that a reservation is gone, so a
@@ -337,13 +459,20 @@ impl HoldEnding {
     /// is judged by the amounts that it names, so it must have been worked out [anew](Self::after)
     /// before it can trust the decline of a capture that was not of the rest.
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
-        let record = pointer::own_record(self.hold.transfer.payer(), response)?;
+        retry::refuse_if_new(&response, || self.fitness())?;
+        let record = pointer::own_record(self.hold().transfer.payer(), response)?;
         let (first, receipt) = Self::from_record(self.id().clone(), &record)?
             .ok_or(Error::IdConflict(Difference::Kind))?;
-        let takes_the_same = first.amounts == self.amounts || first.is_rest && self.is_rest;
-        let is_retry =
-            (&first.hold, &first.capture) == (&self.hold, &self.capture) && takes_the_same;
-        if is_retry { Ok(receipt) } else { Err(Error::IdConflict(Difference::Capture)) }
+        let is_stale = self.is_rest && self.terms != first.terms;
+        let own = if is_stale { &self.after(first.terms.clone(), &[]) } else { self };
+        let takes_the_same = first.amounts == own.amounts || first.is_rest && self.is_rest;
+        let is_retry = (first.hold(), &first.capture, first.options.over)
+            == (self.hold(), &self.capture, self.options.over);
+        match is_retry && takes_the_same {
+            true if first.options.force == self.options.force => Ok(receipt),
+            true => Err(Error::IdConflict(Difference::Force)),
+            false => Err(Error::IdConflict(Difference::Capture)),
+        }
     }
 
     /// Why a hold was no longer in force, given its void and its captures, or at least the last of those.
@@ -390,10 +519,6 @@ impl HoldEnding {
         }
     }
 
-    pub(crate) fn ends(&self, placed: &Placed) -> bool {
-        self.hold == placed.hold && self.since == placed.receipt.timestamp
-    }
-
     pub(crate) fn from_record(
         id: TransferId,
         record: &Record,
@@ -401,13 +526,13 @@ impl HoldEnding {
         if !memo::is_special(&record.memo) {
             return Ok(None);
         }
-        let Special::Ending(memo) = Special::decode(&record.memo).ok_or(Error::Unintelligible)?
-        else {
+        let memo = Special::decode(&record.memo).ok_or(Error::Unintelligible)?;
+        let Some(ending) = Self::from_memo(id, memo).or(Err(Error::Unintelligible))? else {
             return Ok(None);
         };
-        let ending = Self::from_memo(id, memo).or(Err(Error::Unintelligible))?;
         let blames = ending.ops().into_iter().map(|(_, blame)| blame);
-        let receipt = Receipt::from_record(record, ending.hold.transfer.payer(), blames)?;
+        let receipt = Receipt::from_record(record, ending.hold().transfer.payer(), blames)?;
+        let receipt = receipt.forced_if(ending.options.force);
         Ok(Some((ending, receipt)))
     }
 }

@@ -92,7 +92,7 @@ pub fn requests_of_commit(committed: &Committed) -> Result<Vec<Request>, Error> 
     let legs = match &event.kind {
         Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => transfer.legs(),
         Kind::Hold(hold) => hold.transfer().legs(),
-        Kind::Void(_) | Kind::Opening(_) | Kind::Amendment(_) => &[],
+        Kind::Adjustment(_) | Kind::Void(_) | Kind::Opening(_) | Kind::Amendment(_) => &[],
     };
     let others = legs.iter().filter(|leg| leg.amount < 0 && leg.account != payer);
     Ok(others.map(|leg| request(leg.account, payer, &id)).collect())

@@ -48,6 +48,7 @@ impl Commit {
         ops: Vec<Op>,
         scanned: Option<Box<ScannedSpans>>,
     ) -> Result<Self, Invalid> {
+        transfer.as_ref().map_or(Ok(()), Transfer::check_shares)?;
         let mut transaction = match transfer.as_ref().map(Transfer::transaction) {
             Some(transaction) => transaction,
             None => {

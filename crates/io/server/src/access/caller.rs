@@ -14,7 +14,7 @@ use axum::{
     extract::{ConnectInfo, FromRequestParts},
     http::{Extensions, request::Parts},
 };
-use tally_client::{Client, Cluster, Error, NameCache, Runtime, Via};
+use tally_client::{Client, Cluster, Error, NameCache, Receipt, Runtime, Transfer, Via};
 use tally_ledger::actions::{Actor, LoggedAction, Operation};
 use tally_security::{Permission, Role};
 use tally_types::{DataRequest, Denial, Failure, Refusal, Request, Response};
@@ -68,6 +68,18 @@ impl Caller {
         Client::over(OnBehalf { caller: self.clone(), gateway })
     }
 
+    /// Sends a transfer through `gateway`, by way of the action log if it is forced.
+    pub async fn transfer(&self, gateway: &Client, transfer: &Transfer) -> Result<Receipt, Error> {
+        if transfer.is_forced() {
+            // Boxed, so that the future of a plain transfer stays small.
+            return Box::pin(async {
+                self.acting_through(gateway.clone()).transfer(transfer).await
+            })
+            .await;
+        }
+        gateway.transfer(transfer).await
+    }
+
     /// Sees to it that `request` takes no effect without being logged, if it is of a kind that the
     /// log records. `is_repeat` is its client's word that it has sent the request before.
     pub async fn account_for(
@@ -82,7 +94,9 @@ impl Caller {
         }
         match (&operation, request) {
             (_, Request::Data(DataRequest::Commit(transaction))) => {
-                Arc::make_mut(transaction).ops.push(operation.logging(&self.actor(), 0));
+                let ops = &mut Arc::make_mut(transaction).ops;
+                let first_claim = ops.partition_point(|op| !op.action.is_claim());
+                ops.insert(first_claim, operation.logging(&self.actor(), 0));
                 Ok(())
             }
             (Operation::Backup, _) => {

@@ -55,6 +55,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/transfers/batch",                      "Ledger/CreateTransfers",  Write),
     ("POST /v1/holds",                                "Ledger/PlaceHold",        Write),
     ("POST /v1/accounts/{payer}/holds/{id}/capture",  "Ledger/CaptureHold",      Write),
+    ("POST /v1/accounts/{payer}/holds/{id}/adjust",   "Ledger/AdjustHold",       Write),
     ("POST /v1/accounts/{payer}/holds/{id}/void",     "Ledger/VoidHold",         Write),
     ("POST /v1/accounts/{account}/freeze",            "Ledger/FreezeAccount",    Write),
     ("POST /v1/accounts/{account}/unfreeze",          "Ledger/UnfreezeAccount",  Write),
@@ -132,6 +133,8 @@ pub fn of_stream_call(call: &Call) -> Permission {
         | Call::OpenAccount(_)
         | Call::PlaceHold(_)
         | Call::CaptureHold(_)
+        | Call::AdjustHold(_)
+        | Call::CloseAccount(_)
         | Call::VoidHold(_) => Write,
     }
 }

@@ -26,7 +26,7 @@ use tokio::{
 
 use super::{
     Api, LONG_TIMEOUT_FACTOR, Result,
-    convert::{legs, metadata},
+    convert::{flag, legs, metadata},
 };
 use crate::{
     access::Grant,
@@ -278,6 +278,8 @@ impl From<&Event> for Change {
             reverses: transfer.reverses().map(TransferKey::from),
             effective_at: transfer.effective_at().map(|date| date.0),
             hold: transfer.hold().map(ToString::to_string),
+            force: flag(transfer.is_forced()),
+            up_to: flag(transfer.is_sweep()),
             ..Self::default()
         };
         let of_account =
@@ -290,6 +292,19 @@ impl From<&Event> for Change {
             Kind::Hold(hold) => {
                 let expires_at = Some((event.timestamp + hold.lasts()).0);
                 Self { expires_at, ..paid("hold", hold.transfer()) }
+            }
+            Kind::Adjustment(adjustment) => {
+                let terms = adjustment.terms_at(event.timestamp);
+                Self {
+                    kind: "hold_adjusted".into(),
+                    timestamp,
+                    payer: account,
+                    id: Some(adjustment.id().to_string()),
+                    hold: Some(terms.hold().transfer().id().to_string()),
+                    legs: legs(&terms.legs()),
+                    expires_at: Some(terms.expires().0),
+                    ..Self::default()
+                }
             }
             Kind::Void(hold) => paid("void", hold.transfer()),
             Kind::Opening(opened) => Self {
@@ -304,7 +319,9 @@ impl From<&Event> for Change {
                 let change = match amendment.change() {
                     client::Change::Freeze => of_account("account_frozen"),
                     client::Change::Unfreeze => of_account("account_unfrozen"),
-                    client::Change::Close => of_account("account_closed"),
+                    client::Change::Close | client::Change::CloseInto(_) => {
+                        of_account("account_closed")
+                    }
                     client::Change::CreditLimit(limit) => {
                         Self { credit_limit: Some(*limit), ..of_account("credit_limit_set") }
                     }

@@ -15,12 +15,19 @@ impl TryFrom<Transfer> for client::Transfer {
 
     /// A reversal or a name needs a look-up, and so `Transfer::resolve`.
     fn try_from(transfer: Transfer) -> Result<Self, Invalid> {
-        let Transfer { id, legs, metadata, reference, reverses, effective_at } = transfer;
+        let Transfer { id, legs, metadata, reference, reverses, effective_at, force, up_to } =
+            transfer;
         assert!(reverses.is_none(), "a reversal would be sent as a plain transfer");
         let mut made = Self::new(TransferId::new(&id)?, parse_legs(legs)?)?
             .with_metadata(metadata.unwrap_or_default())?;
         if let Some(reference) = reference {
             made = made.with_reference(Reference::try_from(reference)?);
+        }
+        if force == Some(true) {
+            made = made.forced()?;
+        }
+        if up_to == Some(true) {
+            made = made.up_to()?;
         }
         match effective_at {
             Some(date) => made.with_effective_at(Timestamp(date)),
@@ -95,6 +102,11 @@ pub fn metadata(text: &str) -> Option<String> {
     (!text.is_empty()).then(|| text.to_owned())
 }
 
+/// A flag that is present only if it is true.
+pub fn flag(is_set: bool) -> Option<bool> {
+    is_set.then_some(true)
+}
+
 impl Receipt {
     /// `done` is the status, unless it was declined.
     pub fn new(done: &str, receipt: client::Receipt) -> Self {
@@ -105,7 +117,7 @@ impl Receipt {
             }
         };
         let (timestamp, payer) = (receipt.timestamp.0, Some(receipt.payer.0));
-        Self { status: status.into(), timestamp, reason, payer, account }
+        Self { status: status.into(), timestamp, reason, payer, account, amount: receipt.swept }
     }
 
     /// That of a change to an account, which nobody pays.
@@ -131,24 +143,43 @@ impl RecordedTransfer {
             reverses: transfer.reverses().map(TransferKey::from),
             effective_at: transfer.effective_at().map(|date| date.0),
             hold: transfer.hold().map(TransferId::to_string),
+            force: flag(transfer.is_forced()),
+            up_to: flag(transfer.is_sweep()),
+            amount: receipt.swept,
         }
+    }
+}
+
+impl HoldReceipt {
+    fn new(done: &str, receipt: client::Receipt, expires: Option<Timestamp>) -> Self {
+        let Receipt { status, timestamp, reason, account, .. } = Receipt::new(done, receipt);
+        let expires_at = expires.filter(|_| reason.is_none()).map(|expires| expires.0);
+        Self { status, timestamp, reason, expires_at, payer: receipt.payer.0, account }
     }
 }
 
 impl From<&Placed> for HoldReceipt {
     fn from(placed: &Placed) -> Self {
-        let Receipt { status, timestamp, reason, account, .. } =
-            Receipt::new("held", placed.receipt);
-        let expires_at = reason.is_none().then_some(placed.expires().0);
-        Self { status, timestamp, reason, expires_at, payer: placed.receipt.payer.0, account }
+        Self::new("held", placed.receipt, Some(placed.expires()))
+    }
+}
+
+impl From<&client::Adjusted> for HoldReceipt {
+    fn from(adjusted: &client::Adjusted) -> Self {
+        Self::new(
+            "adjusted",
+            adjusted.receipt,
+            adjusted.terms.as_ref().map(|terms| terms.expires()),
+        )
     }
 }
 
 impl RecordedHold {
     /// A hold that was looked up as of `at`.
     pub fn new(found: &FoundHold, at: Timestamp) -> Self {
-        let FoundHold { placed, state, captures } = found;
-        let HoldReceipt { timestamp, reason, expires_at, payer, account, .. } = placed.into();
+        let FoundHold { placed, terms, state, captures } = found;
+        let HoldReceipt { timestamp, reason, expires_at, payer, account, .. } =
+            HoldReceipt::new("held", placed.receipt, Some(terms.expires()));
         let ended_at = match state {
             HoldState::Declined(_) | HoldState::Held => None,
             HoldState::Captured(at) | HoldState::Voided(at) => Some(at.0),
@@ -167,7 +198,9 @@ impl RecordedHold {
             reason,
             expires_at,
             ended_at,
-            legs: legs(transfer.legs()),
+            legs: legs(&terms.legs()),
+            reverses: transfer.reverses().map(TransferKey::from),
+            adjusted_at: terms.adjusted_at().map(|at| at.0),
             captured: legs(&found.captured()),
             captures: captures.collect(),
             id: transfer.id().to_string(),

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tally_client::{
-    self as client, AccountId, Change, Portion, Reference, Timestamp, TransferId, When,
+    self as client, AccountId, CaptureOptions, Change, Portion, Reference, Timestamp, TransferId,
+    When,
 };
 
 use super::{
@@ -15,8 +16,9 @@ use crate::{access::Caller, proto::*};
 impl Api {
     pub async fn place_hold(&self, hold: Hold) -> Result<HoldReceipt> {
         let place = async {
-            let Hold { id, legs, expires_in_ms, metadata, reference } = hold;
-            let transfer = Transfer { id, legs, metadata, reference, ..Transfer::default() };
+            let Hold { id, legs, expires_in_ms, metadata, reference, reverses } = hold;
+            let transfer =
+                Transfer { id, legs, metadata, reference, reverses, ..Transfer::default() };
             let client = self.client();
             let transfer = transfer.resolve(&client).await?;
             let hold = client::Hold::new(transfer, Duration::from_millis(expires_in_ms))?;
@@ -25,10 +27,20 @@ impl Api {
         Ok(HoldReceipt::from(&self.metrics.observe("place_hold", place).await?))
     }
 
-    pub async fn capture_hold(&self, mut request: CaptureHoldRequest) -> Result<Receipt> {
+    pub async fn capture_hold(
+        &self,
+        caller: &Caller,
+        mut request: CaptureHoldRequest,
+    ) -> Result<Receipt> {
         let capture = async {
             let client = self.client();
             accounts::resolve(&client, &mut request.legs).await?;
+            let options = CaptureOptions {
+                over: request.over(),
+                force: request.force(),
+                metadata: request.metadata,
+                effective_at: request.effective_at.map(Timestamp),
+            };
             let portion = match (request.amount, request.legs) {
                 (None, legs) if legs.is_empty() => Portion::Whole,
                 (Some(amount), legs) if legs.is_empty() => Portion::Amount(amount),
@@ -38,10 +50,30 @@ impl Api {
             let (payer, id) = (AccountId(request.payer), TransferId::new(&request.id)?);
             let own_id = request.capture_id.as_deref().map(TransferId::new).transpose()?;
             let capture = client::Capture::new(own_id, request.r#final.unwrap_or(true))?;
-            let receipt = client.capture_as(payer, &id, capture, &portion).await?;
+            let receipt = if options.force {
+                caller
+                    .acting_through(client)
+                    .capture_with(payer, &id, capture, &portion, options)
+                    .await?
+            } else {
+                client.capture_with(payer, &id, capture, &portion, options).await?
+            };
             Ok(Receipt::new("captured", receipt))
         };
         self.metrics.observe("capture_hold", capture).await
+    }
+
+    pub async fn adjust_hold(&self, request: AdjustHoldRequest) -> Result<HoldReceipt> {
+        let adjust = async {
+            let AdjustHoldRequest { payer, id, adjustment_id, mut legs, expires_in_ms } = request;
+            let (client, hold, id) =
+                (self.client(), TransferId::new(&id)?, TransferId::new(&adjustment_id)?);
+            accounts::resolve(&client, &mut legs).await?;
+            let legs = Some(parse_legs(legs)?).filter(|legs| !legs.is_empty());
+            let lasts = expires_in_ms.map(Duration::from_millis);
+            Ok(client.adjust((AccountId(payer), &hold), &id, legs.as_deref(), lasts).await?)
+        };
+        Ok(HoldReceipt::from(&self.metrics.observe("adjust_hold", adjust).await?))
     }
 
     pub async fn void_hold(&self, request: VoidHoldRequest) -> Result<Receipt> {
@@ -93,7 +125,7 @@ impl Api {
         caller: &Caller,
         request: ChangeStateRequest,
     ) -> Result<Receipt> {
-        self.change(caller, "freeze_account", request.account, request.id, Change::Freeze).await
+        self.change_state(caller, "freeze_account", request, Change::Freeze).await
     }
 
     pub async fn unfreeze_account(
@@ -101,7 +133,7 @@ impl Api {
         caller: &Caller,
         request: ChangeStateRequest,
     ) -> Result<Receipt> {
-        self.change(caller, "unfreeze_account", request.account, request.id, Change::Unfreeze).await
+        self.change_state(caller, "unfreeze_account", request, Change::Unfreeze).await
     }
 
     pub async fn close_account(
@@ -109,7 +141,22 @@ impl Api {
         caller: &Caller,
         request: ChangeStateRequest,
     ) -> Result<Receipt> {
-        self.change(caller, "close_account", request.account, request.id, Change::Close).await
+        self.change_state(caller, "close_account", request, Change::Close).await
+    }
+
+    async fn change_state(
+        &self,
+        caller: &Caller,
+        operation: &'static str,
+        request: ChangeStateRequest,
+        change: Change,
+    ) -> Result<Receipt> {
+        let change = match (change, request.sweep_to) {
+            (change, None) => change,
+            (Change::Close, Some(to)) => Change::CloseInto(AccountId(to)),
+            (_, Some(_)) => return Err(Problem::invalid("sweep_to", "is only for a closing")),
+        };
+        self.change(caller, operation, request.account, request.id, change).await
     }
 
     pub async fn set_credit_limit(

@@ -68,7 +68,7 @@ impl Api {
                 Ending::Committed(at) => done("committed", at),
                 Ending::Duplicate(at) => done("duplicate", at),
                 Ending::Declined(declined) => {
-                    let Receipt { status, timestamp, reason, payer, account } =
+                    let Receipt { status, timestamp, reason, payer, account, .. } =
                         Receipt::new("committed", declined);
                     Ok(CommitResponse { status, timestamp, reason, payer, account })
                 }

@@ -61,19 +61,20 @@ impl Api {
         Ok(OpenAccountsResponse { results })
     }
 
-    pub async fn create_transfer(&self, transfer: Transfer) -> Result<Receipt> {
-        let create = async { Ok(self.commit(&self.client(), transfer).await?) };
+    pub async fn create_transfer(&self, caller: &Caller, transfer: Transfer) -> Result<Receipt> {
+        let create = async { Ok(self.commit(caller, &self.client(), transfer).await?) };
         self.metrics.observe("create_transfer", create).await
     }
 
     async fn commit(
         &self,
+        caller: &Caller,
         client: &Client,
         transfer: Transfer,
     ) -> std::result::Result<Receipt, Error> {
         let start = Instant::now();
         let transfer = transfer.resolve(client).await?;
-        let receipt = client.transfer(&transfer).await;
+        let receipt = caller.transfer(client, &transfer).await;
         self.slow.note(&transfer, receipt.as_ref(), start, RequestContext::current);
         Ok(Receipt::new("committed", receipt?))
     }
@@ -101,7 +102,7 @@ impl Api {
                     limit("transfers", transfers.len(), MAX_ORDERED)?;
                     Ok(self.create_in_order(caller, transfers).await)
                 }
-                Some("atomic") => self.create_atomically(transfers).await,
+                Some("atomic") => self.create_atomically(caller, transfers).await,
                 Some(_) => Err(Problem::invalid("mode", "must be independent, ordered or atomic")),
             }
         };
@@ -124,7 +125,7 @@ impl Api {
         });
         let run = |transfer, deadline| async move {
             self.may_go_on(caller)?;
-            Ok(self.commit(&self.client_until(deadline), transfer).await?)
+            Ok(self.commit(caller, &self.client_until(deadline), transfer).await?)
         };
         Ok(batch::each(weighed, &self.batches, self.timeout, run).await)
     }
@@ -132,6 +133,7 @@ impl Api {
     /// Whatever is wrong with one transfer fails them all.
     async fn create_atomically(
         &self,
+        caller: &Caller,
         transfers: impl ExactSizeIterator<Item = Result<Transfer>>,
     ) -> Result<Vec<Result<Receipt>>> {
         limit("transfers", transfers.len(), MAX_BATCH_TRANSFERS)?;
@@ -146,7 +148,7 @@ impl Api {
         let receipts = match &transfers[..] {
             [] => Vec::new(),
             [only] => {
-                let receipt = client.transfer(only).await;
+                let receipt = caller.transfer(client, only).await;
                 self.slow.note(only, receipt.as_ref(), start, RequestContext::current);
                 vec![receipt.map_err(|error| Problem::from(error).within("transfers[0]"))?]
             }

@@ -1,6 +1,6 @@
 //! The requests of one `LedgerStream` call: starting them, and gathering their answers.
 //!
-//! Strong reads, and transfers that need no look-up, go to the gateway with a callback, which costs no
+//! Strong reads, and transfers that need no look-up and are not forced, go to the gateway with a callback, which costs no
 //! task and no future. Every other request is a task that calls the same method of [`Api`] as its unary call does.
 //!
 //! A request stays in the stream's *window* from its start until its answer has been taken for
@@ -145,7 +145,9 @@ impl Window {
         let ticket = self.ticket(tag, call.as_ref().map_or(1, weight));
         let needs_no_lookup = match &mut call {
             Some(Call::CreateTransfer(it)) => {
-                it.reverses.is_none() && resolve_cached(&self.api.gateway, &mut it.legs)
+                it.reverses.is_none()
+                    && !it.force()
+                    && resolve_cached(&self.api.gateway, &mut it.legs)
             }
             _ => false,
         };
@@ -242,7 +244,9 @@ impl Window {
 
 async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
     Ok(match call {
-        Call::CreateTransfer(request) => Reply::Receipt(api.create_transfer(request).await?),
+        Call::CreateTransfer(request) => {
+            Reply::Receipt(api.create_transfer(caller, request).await?)
+        }
         Call::GetAccount(request) => Reply::Account(api.get_account(request).await?),
         Call::FreezeAccount(request) => Reply::Receipt(api.freeze_account(caller, request).await?),
         Call::UnfreezeAccount(request) => {
@@ -259,7 +263,9 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
         Call::ListEntries(request) => Reply::Statement(api.list_entries(request).await?),
         Call::OpenAccount(request) => Reply::Opened(api.open_account(caller, request).await?),
         Call::PlaceHold(request) => Reply::HoldReceipt(api.place_hold(request).await?),
-        Call::CaptureHold(request) => Reply::Receipt(api.capture_hold(request).await?),
+        Call::CaptureHold(request) => Reply::Receipt(api.capture_hold(caller, request).await?),
+        Call::AdjustHold(request) => Reply::HoldReceipt(api.adjust_hold(request).await?),
+        Call::CloseAccount(request) => Reply::Receipt(api.close_account(caller, request).await?),
         Call::VoidHold(request) => Reply::Receipt(api.void_hold(request).await?),
         Call::GetHold(request) => Reply::Hold(api.get_hold(request).await?),
         Call::CreateTransfers(request) => {
@@ -299,6 +305,8 @@ fn weight(call: &Call) -> usize {
         | Call::FindTransfer(_)
         | Call::FindHold(_)
         | Call::CaptureHold(_)
+        | Call::AdjustHold(_)
+        | Call::CloseAccount(_)
         | Call::VoidHold(_)
         | Call::GetHold(_) => UNKNOWN_WEIGHT,
     }

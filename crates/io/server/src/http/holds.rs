@@ -25,6 +25,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(place_hold, find_hold))
         .routes(routes!(capture_hold))
+        .routes(routes!(adjust_hold))
         .routes(routes!(void_hold))
         .routes(routes!(get_hold))
         .routes(routes!(list_holds))
@@ -53,6 +54,34 @@ struct NewCapture {
     /// Whether the rest is given back, as it is by default. Otherwise the rest stays held, and the
     /// capture needs an id.
     r#final: Option<bool>,
+    /// Lets the `amount` or the `legs` of a final capture exceed what is left of the hold. The excess is
+    /// judged as a debit.
+    over: Option<bool>,
+    /// Passes credit limits and freezes. It needs a treasurer's or an admin's token.
+    force: Option<bool>,
+    /// Any JSON value of up to 16 KiB, in place of the hold's.
+    #[serde(default, with = "verbatim")]
+    #[schema(value_type = Option<serde_json::Value>)]
+    metadata: Option<String>,
+    /// The business date: a day such as 2026-12-31, an RFC 3339 time or a timestamp.
+    #[serde(default, with = "json::date")]
+    #[schema(value_type = Option<String>)]
+    effective_at: Option<u64>,
+}
+
+/// A change to a hold. It needs `legs`, `expires_in_ms` or both.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewAdjustment {
+    /// Names the adjustment among those of its hold, so that it is made once however often it is sent.
+    id: String,
+    /// The hold's new amounts, which include whatever has been captured. An increase is judged as a debit.
+    #[serde(default, deserialize_with = "some_legs")]
+    #[schema(min_items = 2)]
+    legs: Vec<Leg>,
+    /// From the adjustment's timestamp; at most 366 days.
+    #[serde(default, deserialize_with = "decimal::deserialize")]
+    expires_in_ms: Option<u64>,
 }
 
 /// A null would pass for no amount at all, and so capture everything. JavaScript sends one for NaN.
@@ -76,6 +105,18 @@ struct StateChange {
     /// Names the change, so that it is made once however often it is sent.
     #[schema(value_type = String, required)]
     id: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Closing {
+    /// Names the change, so that it is made once however often it is sent.
+    #[schema(value_type = String, required)]
+    id: Option<String>,
+    /// Moves the balance to this account, in a transfer with the same `id`.
+    #[serde(default, with = "decimal")]
+    #[schema(value_type = Option<String>, pattern = "^[0-9]{1,20}$")]
+    sweep_to: Option<u64>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -126,11 +167,42 @@ async fn place_hold(
 async fn capture_hold(
     State(api): State<Arc<Api>>,
     Segments((payer, id)): Segments<(String, String)>,
-    Payload(NewCapture { amount, legs, id: capture_id, r#final }): Payload<NewCapture>,
+    caller: Caller,
+    Payload(capture): Payload<NewCapture>,
 ) -> Outcome<Receipt> {
+    let NewCapture { amount, legs, id: capture_id, r#final, over, force, metadata, effective_at } =
+        capture;
     let payer = number("payer", &payer)?;
-    let request = CaptureHoldRequest { payer, id, amount, legs, capture_id, r#final };
-    api.capture_hold(request).await.map(outcome)
+    let request = CaptureHoldRequest {
+        payer,
+        id,
+        amount,
+        legs,
+        capture_id,
+        r#final,
+        over,
+        force,
+        metadata,
+        effective_at,
+    };
+    api.capture_hold(&caller, request).await.map(outcome)
+}
+
+/// Raises, lowers, extends or shortens a hold, once however often it is sent.
+#[utoipa::path(post, path = "/v1/accounts/{payer}/holds/{id}/adjust", request_body = NewAdjustment,
+    params(("payer" = String, Path), ("id" = String, Path)), responses(
+    (status = 200, body = HoldReceipt, description = "Adjusted, whatever has become of the hold since."),
+    (status = 422, body = HoldReceipt, description = "Declined. The hold stays as it was.")))]
+async fn adjust_hold(
+    State(api): State<Arc<Api>>,
+    Segments((payer, id)): Segments<(String, String)>,
+    Payload(NewAdjustment { id: adjustment_id, legs, expires_in_ms }): Payload<NewAdjustment>,
+) -> Outcome<HoldReceipt> {
+    let payer = number("payer", &payer)?;
+    let receipt = api
+        .adjust_hold(AdjustHoldRequest { payer, id, adjustment_id, legs, expires_in_ms })
+        .await?;
+    Ok((status_of(&receipt.reason), Json(receipt)))
 }
 
 /// Gives back what is left of a hold.
@@ -199,7 +271,7 @@ macro_rules! state_change {
             Payload(StateChange { id }): Payload<StateChange>,
         ) -> Outcome<Receipt> {
             let account = number("account", &account)?;
-            api.$name(&caller, ChangeStateRequest { account, id }).await.map(outcome)
+            api.$name(&caller, ChangeStateRequest { account, id, sweep_to: None }).await.map(outcome)
         }
     };
 }
@@ -214,9 +286,19 @@ state_change! {
     unfreeze_account, "/v1/accounts/{account}/unfreeze"
 }
 
-state_change! {
-    /// Closes an account for good, if its balance is zero and it has nothing held.
-    close_account, "/v1/accounts/{account}/close"
+/// Closes an account for good, if it has nothing held, and its balance is zero or is swept away.
+#[utoipa::path(post, path = "/v1/accounts/{account}/close", request_body = Closing,
+    params(("account" = String, Path)), responses(
+    (status = 200, body = Receipt, description = "It is so, or already was."),
+    (status = 422, body = Receipt, description = "Declined.")))]
+async fn close_account(
+    State(api): State<Arc<Api>>,
+    Segments(account): Segments<String>,
+    caller: Caller,
+    Payload(Closing { id, sweep_to }): Payload<Closing>,
+) -> Outcome<Receipt> {
+    let account = number("account", &account)?;
+    api.close_account(&caller, ChangeStateRequest { account, id, sweep_to }).await.map(outcome)
 }
 
 /// Sets how far an account may be overdrawn.

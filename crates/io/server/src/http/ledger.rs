@@ -127,9 +127,10 @@ async fn open_accounts(
     (status = 422, body = Receipt, description = "Declined, for good.")))]
 async fn create_transfer(
     State(api): State<Arc<Api>>,
+    caller: Caller,
     Payload(transfer): Payload<Transfer>,
 ) -> Outcome<Receipt> {
-    let receipt = api.create_transfer(transfer).await?;
+    let receipt = api.create_transfer(&caller, transfer).await?;
     Ok((status_of(&receipt.reason), Json(receipt)))
 }
 

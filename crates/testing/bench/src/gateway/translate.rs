@@ -26,7 +26,7 @@ pub fn receipt(transfer: &Transfer, reply: Reply) -> Result<Receipt, Error> {
     let Reply::Receipt(it) = reply else { return Err(error(reply)) };
     require(it.payer == Some(transfer.payer().0))?;
     let status = status(&it.status, it.reason, it.account)?;
-    Ok(Receipt { payer: transfer.payer(), timestamp: Timestamp(it.timestamp), status })
+    Ok(Receipt { payer: transfer.payer(), timestamp: Timestamp(it.timestamp), status, swept: None })
 }
 
 pub fn open_account(account: NewAccount) -> Call {
@@ -63,7 +63,7 @@ pub fn lookup(payer: AccountId, id: &TransferId, reply: Reply) -> Result<Op, Err
     let transfer = Transfer::try_from(transfer).map_err(|_| Error::Unintelligible)?;
     require(it.payer == payer.0)?;
     let status = status(&it.status, it.reason, it.account)?;
-    let receipt = Receipt { payer, timestamp: Timestamp(it.timestamp), status };
+    let receipt = Receipt { payer, timestamp: Timestamp(it.timestamp), status, swept: None };
     Ok(record::lookup(payer, id, Some((transfer, receipt))))
 }
 

@@ -6,7 +6,7 @@ use foldhash::fast::FixedState;
 
 use super::Replay;
 use crate::{
-    Act, Change, Legs, Report, State, Terms, Violation,
+    Act, Change, Currency, Leg, Legs, Report, State, Terms, Violation,
     step::{Assertion, Step},
 };
 
@@ -62,7 +62,7 @@ impl Feeds {
 }
 
 impl Replay {
-    /// Takes a step before the model does. `rest` has its legs, if it captures all that is left.
+    /// Takes a step before the model does. `rest` has its legs, if its request does not name them.
     pub(super) fn compare_with_feed(&mut self, step: &Step, rest: Option<&Legs>) {
         let at = step.timestamp;
         self.feeds.pass(at, &mut self.report);
@@ -87,6 +87,18 @@ impl Replay {
             Assertion::Transfer { id, act, ref legs, declined: None, .. }
                 if !self.feeds.pages.is_empty() && !self.changes_nothing(id.payer, act) =>
             {
+                if self.links.sweeps == Some(true) {
+                    let legs = Legs::from_slice(&[Leg {
+                        account: id.payer,
+                        amount: 0,
+                        currency: Currency::USD,
+                    }]);
+                    self.feeds.strike(
+                        at,
+                        &Change::Act { id, act: Act::Close, legs },
+                        &mut self.report,
+                    );
+                }
                 Change::Act { id, act, legs: rest.unwrap_or(legs).clone() }
             }
             _ => return,

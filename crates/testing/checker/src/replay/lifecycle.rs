@@ -28,12 +28,15 @@ pub struct Lifecycle {
     freed: (u64, LatestStart),
 }
 
-struct Hold {
+pub(super) struct Hold {
     /// Each leg, and how much of it has been captured.
-    legs: SmallVec<[(Leg, i64); 2]>,
+    pub legs: SmallVec<[(Leg, i64); 2]>,
+    /// How many of them are debits, even if they have been lowered to zero.
+    debits: usize,
     captures: u32,
-    expires: u64,
+    pub expires: u64,
     stage: Stage,
+    pub reverses: Option<TransferId>,
 }
 
 impl Hold {
@@ -45,9 +48,16 @@ impl Hold {
         })
     }
 
+    /// How much of `part` lies beyond what is left of the leg on its account.
+    pub fn excess(&self, part: &Leg) -> Leg {
+        let own = self.legs.iter().find(|(leg, _)| leg.account == part.account);
+        let beyond = part.amount - own.map_or(0, |(leg, taken)| leg.amount - taken);
+        Leg { amount: beyond.clamp(part.amount.min(0), part.amount.max(0)), ..*part }
+    }
+
     /// The accounts that it debits, each with what it still holds there.
     fn held(&self) -> impl Iterator<Item = (u64, i128)> {
-        let debits = self.legs.iter().filter(|(leg, _)| leg.amount < 0);
+        let debits = self.legs[..self.debits].iter();
         debits.map(|(leg, taken)| (leg.account, i128::from(*taken) - i128::from(leg.amount)))
     }
 }
@@ -55,7 +65,7 @@ impl Hold {
 #[derive(Default)]
 pub struct Lifecycles {
     accounts: HashMap<u64, Lifecycle, FixedState>,
-    holds: HashMap<TransferId, Hold, FixedState>,
+    pub(super) holds: HashMap<TransferId, Hold, FixedState>,
     /// The holds in force, by when they expire.
     due: BTreeSet<(u64, TransferId)>,
 }
@@ -65,7 +75,7 @@ impl Lifecycles {
         self.accounts.get(&account).copied().unwrap_or_default()
     }
 
-    fn stage(&self, id: TransferId) -> Option<Stage> {
+    pub fn stage(&self, id: TransferId) -> Option<Stage> {
         self.holds.get(&id).map(|hold| hold.stage)
     }
 
@@ -74,6 +84,27 @@ impl Lifecycles {
         let legs = self.holds.get(&id).into_iter().flat_map(|hold| &hold.legs);
         let left = legs.map(|(leg, taken)| Leg { amount: leg.amount.wrapping_sub(*taken), ..*leg });
         left.filter(|leg| leg.amount != 0).collect()
+    }
+
+    /// The same, but nothing once the hold has ended.
+    pub fn rest_in_force(&self, id: TransferId) -> Legs {
+        if self.stage(id) == Some(Stage::Held) { self.rest(id) } else { Legs::new() }
+    }
+
+    /// Gives a hold that is in force these legs and this expiry, and returns the accounts that it debits.
+    pub fn revise(&mut self, id: TransferId, legs: &[Leg], expires: Option<u64>) -> Vec<u64> {
+        let hold = self.holds.get_mut(&id).expect("it is in force");
+        for (place, ((old, _), new)) in hold.legs.iter_mut().zip(legs).enumerate() {
+            if place < hold.debits {
+                self.accounts.entry(old.account).or_default().held +=
+                    i128::from(old.amount - new.amount);
+            }
+            old.amount = new.amount;
+        }
+        self.due.remove(&(hold.expires, id));
+        hold.expires = expires.unwrap_or(hold.expires);
+        self.due.insert((hold.expires, id));
+        hold.held().map(|(account, _)| account).collect()
     }
 
     /// Ends a hold that is in force, and returns the accounts that it debits.
@@ -111,12 +142,14 @@ impl Lifecycles {
     }
 }
 
+/// If no leg is below zero, all count as debits.
 fn debits(legs: &[Leg]) -> impl Iterator<Item = &Leg> {
-    legs.iter().filter(|leg| leg.amount < 0)
+    let is_all_zero = legs.iter().all(|leg| leg.amount == 0);
+    legs.iter().filter(move |leg| leg.amount < 0 || is_all_zero)
 }
 
 /// Why a hold at this stage cannot be ended.
-fn over(stage: Option<Stage>) -> Option<Reason> {
+pub(super) fn over(stage: Option<Stage>) -> Option<Reason> {
     match stage {
         None => Some(Reason::UnknownHold),
         Some(Stage::Held) => None,
@@ -139,7 +172,7 @@ impl Replay {
         self.report.counts.acts += 1;
     }
 
-    fn touch(&mut self, accounts: impl IntoIterator<Item = u64>, at: u64) {
+    pub(super) fn touch(&mut self, accounts: impl IntoIterator<Item = u64>, at: u64) {
         let changed = (at, self.latest_start);
         for account in accounts {
             self.accounts.entry(account).and_modify(|account| account.changed = changed);
@@ -156,8 +189,10 @@ impl Replay {
                 (lifecycle.held - i128::from(leg.amount), lifecycle.holds + 1);
         }
         self.touch(debits(legs).map(|leg| leg.account), at);
+        let (debits, reverses) = (debits(legs).count(), self.links.reverses);
         let legs = legs.iter().map(|leg| (*leg, 0)).collect();
-        self.lifecycles.holds.insert(id, Hold { legs, captures: 0, expires, stage: Stage::Held });
+        let hold = Hold { legs, debits, captures: 0, expires, stage: Stage::Held, reverses };
+        self.lifecycles.holds.insert(id, hold);
         self.lifecycles.due.insert((expires, id));
     }
 
@@ -178,7 +213,13 @@ impl Replay {
         if let Some((transfer, legs)) = capture {
             self.lifecycles.holds.entry(id).and_modify(|hold| hold.captures += 1);
             for leg in legs {
-                if !self.lifecycles.take(id, leg) {
+                let mut held = *leg;
+                if self.links.is_over {
+                    let excess = self.lifecycles.holds[&id].excess(leg);
+                    self.admit(transfer, &Leg { amount: excess.amount.min(0), ..excess }, at);
+                    held.amount -= excess.amount;
+                }
+                if !self.lifecycles.take(id, &held) {
                     self.report.add(Violation::Overcaptured { id, at, account: leg.account });
                 }
                 // Its debits were tested when they were set aside.
@@ -207,7 +248,7 @@ impl Replay {
         }
     }
 
-    fn amend(&mut self, id: TransferId, act: Act, at: u64) {
+    pub(super) fn amend(&mut self, id: TransferId, act: Act, at: u64) {
         let (account, changed) = (id.payer, (at, self.latest_start));
         if let Some(reason) = self.obstacle(account, act) {
             return self.report.add(Violation::WrongCommit { id, at, account, reason });
@@ -220,7 +261,7 @@ impl Replay {
             Act::Close => lifecycle.state = State::Closed,
             Act::Limit(limit) => lifecycle.credit_limit = limit,
             Act::Annotate(digest) => lifecycle.metadata = digest,
-            Act::Pay | Act::Hold { .. } | Act::Capture | Act::Void => unreachable!("not a change"),
+            _ => unreachable!("not a change"),
         }
         let differs = before != (lifecycle.state, lifecycle.credit_limit);
         if let Some(known) = self.seen(account)
@@ -243,7 +284,7 @@ impl Replay {
             legs.any(|leg| self.may_object(0, &leg, reason))
         };
         match act {
-            Act::Pay => any(|amount| amount),
+            Act::Pay => self.may_object_in_turn(|_| 0, legs, reason),
             Act::Hold { .. } if reason == Reason::TooManyHolds => {
                 debits(legs).any(|leg| self.lifecycles.of(leg.account).holds >= MAX_HOLDS)
             }
@@ -272,6 +313,12 @@ impl Replay {
                 let (count, taken) = hold.map_or((0, 0), |it| (it.captures, it.legs[0].1));
                 Fact::Captures { id, count, taken: taken.wrapping_neg() }
             }
+            Fact::HoldTerms { id, .. } => {
+                let hold = self.lifecycles.holds.get(&id);
+                let (amount, expires) = hold.map_or((0, 0), |it| (it.legs[0].0.amount, it.expires));
+                Fact::HoldTerms { id, amount, expires }
+            }
+            Fact::Swept { id, .. } => Fact::Swept { id, amount: self.swept.get(&id).copied() },
             Fact::Reference { digest, .. } => {
                 Fact::Reference { digest, owner: self.linked.owner_of(digest) }
             }

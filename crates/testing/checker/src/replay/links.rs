@@ -5,20 +5,34 @@ use std::collections::HashMap;
 use foldhash::fast::FixedState;
 
 use super::{Decline, Replay};
-use crate::{
-    Act, LatestStart, Leg, Legs, Links, Reason, Request, TransferId, Violation, step::Context,
-};
+use crate::{Act, LatestStart, Leg, Legs, Reason, Request, TransferId, Violation, step::Context};
 
 pub struct Linked {
     /// Each reference's owner, with its timestamp and the [`LatestStart`] as of then.
     references: HashMap<u64, (TransferId, (u64, LatestStart)), FixedState>,
-    /// What is left to reverse of each original's legs. It has none until it commits.
-    originals: HashMap<TransferId, Legs, FixedState>,
+    /// What is left to reverse of each original. That is nothing until it commits.
+    originals: HashMap<TransferId, Original, FixedState>,
+}
+
+#[derive(Default)]
+struct Original {
+    /// By account, and by whether a reversal would debit it.
+    left: HashMap<(u64, bool), i128, FixedState>,
+    /// The holds that reverse it, whether or not they are in force.
+    disputes: Vec<TransferId>,
+}
+
+fn side(leg: &Leg) -> (u64, bool) {
+    (leg.account, leg.amount < 0)
+}
+
+fn size(leg: &Leg) -> i128 {
+    leg.amount.unsigned_abs().into()
 }
 
 impl Linked {
     pub fn new(originals: Vec<TransferId>) -> Self {
-        let originals = originals.into_iter().map(|id| (id, Legs::new())).collect();
+        let originals = originals.into_iter().map(|id| (id, Original::default())).collect();
         Self { references: HashMap::default(), originals }
     }
 
@@ -30,36 +44,52 @@ impl Linked {
     pub fn taken(&self, reference: u64) -> (u64, LatestStart) {
         self.references.get(&reference).map(|(_, taken)| *taken).unwrap_or_default()
     }
-
-    /// Whether a reversal can add `amount` to `account`.
-    fn covers(&self, original: TransferId, account: u64, amount: i128) -> bool {
-        let left = self.originals[&original].iter().find(|leg| leg.account == account);
-        let left = left.map_or(0, |leg| i128::from(leg.amount));
-        (left.min(0)..=left.max(0)).contains(&-amount)
-    }
 }
 
 impl Replay {
+    /// How much more can be reversed of an original, on the same account and in the same direction as `leg`.
+    fn left_to_reverse(&self, original: TransferId, leg: &Leg) -> i128 {
+        let Original { left, disputes } = &self.linked.originals[&original];
+        let held = disputes.iter().flat_map(|hold| self.lifecycles.rest_in_force(*hold));
+        let held: i128 = held.filter(|it| side(it) == side(leg)).map(|it| size(&it)).sum();
+        left.get(&side(leg)).unwrap_or(&0) - held
+    }
+
+    /// What the present write reverses, by itself or through its hold.
+    fn original(&self) -> Option<TransferId> {
+        self.links.reverses.or_else(|| self.lifecycles.holds.get(&self.links.captures?.0)?.reverses)
+    }
+
+    /// Checks that a write with these legs, which has been taken, has not reversed too much.
+    pub(super) fn check_reversed(&mut self, id: TransferId, legs: &Legs, at: u64) {
+        let Some(original) = self.original() else { return };
+        for leg in legs.iter().filter(|leg| leg.amount != 0) {
+            if self.left_to_reverse(original, leg) < 0 {
+                self.report.add(Violation::Overreversed { id, at, account: leg.account });
+            }
+        }
+    }
+
     /// Takes the links of an act that took effect.
-    pub(super) fn link(&mut self, id: TransferId, act: Act, legs: &Legs, links: Links, at: u64) {
-        let (taken, Self { linked, report, .. }) = ((at, self.latest_start), self);
+    pub(super) fn link(&mut self, id: TransferId, act: Act, legs: &Legs, at: u64) {
+        let (taken, original) = ((at, self.latest_start), self.original());
+        let Self { linked, report, links, .. } = self;
         if let Some((owner, _)) =
             links.reference.and_then(|it| linked.references.insert(it, (id, taken)))
         {
             report.add(Violation::ReferenceReused { id, at, owner });
         }
-        if let Some(original) = links.reverses {
-            for Leg { account, amount, .. } in legs.iter().copied() {
-                if !linked.covers(original, account, amount.into()) {
-                    report.add(Violation::Overreversed { id, at, account });
-                    continue;
-                }
-                let left = linked.originals.get_mut(&original).into_iter().flatten();
-                left.filter(|leg| leg.account == account).for_each(|leg| leg.amount += amount);
-            }
+        match (act, original.and_then(|it| linked.originals.get_mut(&it))) {
+            (_, None) | (Act::Adjust { .. }, _) => {}
+            (Act::Hold { .. }, Some(original)) => original.disputes.push(id),
+            (_, Some(original)) => legs
+                .iter()
+                .for_each(|leg| *original.left.entry(side(leg)).or_default() -= size(leg)),
         }
-        if let (Act::Pay | Act::Capture, Some(left)) = (act, linked.originals.get_mut(&id)) {
-            left.clone_from(legs);
+        if let (Act::Pay | Act::Capture, Some(own)) = (act, linked.originals.get_mut(&id)) {
+            legs.iter().for_each(|leg| {
+                *own.left.entry((leg.account, leg.amount > 0)).or_default() += size(leg)
+            });
         }
     }
 
@@ -79,19 +109,32 @@ impl Replay {
             (Reason::ReferenceTaken, _) => {
                 names_payer && links.reference.is_some_and(|it| self.linked.owner_of(it).is_some())
             }
-            (Reason::ExceedsOriginal, _) => links.reverses.is_some_and(|original| {
-                let rivals = earlier.iter().filter(|it| it.links.reverses == links.reverses);
-                suspects.iter().any(|leg| {
-                    let amount = sum(rivals.clone(), leg.account) + i128::from(leg.amount);
-                    !self.linked.covers(original, leg.account, amount)
-                })
-            }),
+            (_, Some((hold, _))) if links.is_over || matches!(act, Act::Adjust { .. }) => {
+                self.may_decline_change_of_hold(decline, hold, suspects)
+            }
             (_, Some((hold, _))) => self.may_decline(hold, Act::Capture, suspects, reason),
-            _ if !batch.is_empty() => suspects
-                .iter()
-                .any(|leg| self.may_object(sum(earlier.iter(), leg.account), leg, reason)),
+            (Reason::ExceedsOriginal, _) => {
+                let rivals = earlier.iter().filter(|it| it.links.reverses == links.reverses);
+                self.exceeds_original(
+                    suspects,
+                    &Vec::from_iter(rivals.flat_map(|it| it.legs.clone())),
+                )
+            }
+            _ if links.sweeps.is_some() => self.may_decline_sweep(decline, suspects),
+            _ if !batch.is_empty() => {
+                self.may_object_in_turn(|account| sum(earlier.iter(), account), suspects, reason)
+            }
             _ => self.may_decline(id, act, suspects, reason),
         }
+    }
+
+    /// Whether these `legs` would reverse too much of the present write's original, after the `earlier` ones.
+    pub(super) fn exceeds_original(&self, legs: &[Leg], earlier: &[Leg]) -> bool {
+        let Some(original) = self.original() else { return false };
+        legs.iter().any(|leg| {
+            let alike = legs.iter().chain(earlier).filter(|it| side(it) == side(leg));
+            alike.map(size).sum::<i128>() > self.left_to_reverse(original, leg)
+        })
     }
 }
 

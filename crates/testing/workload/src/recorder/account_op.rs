@@ -33,6 +33,7 @@ pub enum AccountOp {
     Balance(AccountId, When),
     Metadata(AccountId, When),
     Payment(PaymentOp),
+    Card(Box<super::CardOp>),
 }
 
 /// How an [`AccountOp`] ended.
@@ -76,6 +77,7 @@ impl AccountOp {
                 (identity(*account, id), act(change), only(*account), result)
             }
             Self::Payment(payment) => return payment.run(client).await,
+            Self::Card(card) => return card.run(client).await,
             Self::OpenHolds(account) => {
                 let seen = open_holds(*account, client).await;
                 return AccountOpResult {
@@ -160,7 +162,7 @@ async fn open_holds<C: Cluster>(account: AccountId, client: &Client<C>) -> Resul
         let transfer = found.placed.hold.transfer();
         let id = identity(transfer.payer(), transfer.id());
         facts.push(Fact::Hold { id, stage: Some(Stage::Held) });
-        held += own(&found.captured()) - own(transfer.legs());
+        held += own(&found.captured()) - own(&found.terms.legs());
     }
     if page.next.is_none() {
         facts.push(Fact::OpenHolds { account: account.0, count: page.holds.len() as u32, held });
@@ -187,7 +189,7 @@ pub(super) fn act(change: &Change) -> Act {
     match change {
         Change::Freeze => Act::Freeze,
         Change::Unfreeze => Act::Unfreeze,
-        Change::Close => Act::Close,
+        Change::Close | Change::CloseInto(_) => Act::Close,
         Change::CreditLimit(limit) => Act::Limit(*limit),
         Change::Metadata(text) => Act::Annotate(digest(text)),
     }

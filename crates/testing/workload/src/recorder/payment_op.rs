@@ -13,7 +13,7 @@ use tally_client::{
 use super::{
     AccountOp, AccountOpResult,
     account_op::{HOLD_DURATIONS_MS, digest},
-    debited, entry, failure, identity, last_debited, legs, outcome, payer_behind,
+    debited, entry, failure, identity, last_debited, legs, outcome, payer_behind, translate_legs,
 };
 
 /// How many of each kind of thing are kept for later operations to meet.
@@ -62,7 +62,7 @@ impl From<Transfer> for Draft {
 }
 
 impl Draft {
-    async fn resolve<C: Cluster>(&self, client: &Client<C>) -> Result<Transfer, Error> {
+    pub(super) async fn resolve<C: Cluster>(&self, client: &Client<C>) -> Result<Transfer, Error> {
         match &self.reverses {
             Some(original) => {
                 // Whatever a reversal credits, its original debited.
@@ -78,26 +78,55 @@ impl Draft {
         client.transfer(&self.resolve(client).await?).await
     }
 
-    fn request(&self) -> Request {
+    pub(super) fn request(&self) -> Request {
         let mut request = request(&self.transfer, Act::Pay);
         request.links.reverses = self.reverses.as_ref().map(key);
         request
     }
 }
 
-fn key(key: &TransferKey) -> check::TransferId {
+pub(super) fn key(key: &TransferKey) -> check::TransferId {
     identity(key.payer, &key.id)
 }
 
-fn request(transfer: &Transfer, act: Act) -> Request {
+pub(super) fn request(transfer: &Transfer, act: Act) -> Request {
     let reference = transfer.reference().map(|reference| digest(reference.as_str()));
-    let links = Links { reference, reverses: transfer.reverses().map(key), ..Links::default() };
-    Request { id: key(&transfer.key()), act, legs: legs(transfer), links }
+    let links = Links {
+        reference,
+        reverses: transfer.reverses().map(key),
+        is_forced: transfer.is_forced(),
+        sweeps: transfer.is_sweep().then_some(false),
+        ..Links::default()
+    };
+    Request { id: key(&transfer.key()), act, legs: translate_legs(&transfer.asked_legs()), links }
 }
 
-fn sent(request: Request, result: &Result<Receipt, Error>) -> Op {
+pub(super) fn sent(request: Request, result: &Result<Receipt, Error>) -> Op {
     let answer = result.as_ref().map(|receipt| vec![outcome(receipt)]).map_err(failure);
     Op::Send { requests: vec![request], answer }
+}
+
+/// What the answer to one write shows.
+pub(super) fn answered(request: Request, result: Result<Receipt, Error>) -> AccountOpResult {
+    let ops = match (result.clone(), request.links.captures) {
+        (
+            Ok(Receipt {
+                timestamp,
+                status: Status::Declined { reason: Reason::UnknownHold, account },
+                ..
+            }),
+            Some((id, _)),
+        ) => {
+            vec![seen(timestamp.0, Fact::UnknownHold { id, account: account.0 })]
+        }
+        (Ok(Receipt { timestamp, swept: amount @ Some(_), .. }), _) => {
+            let (when, fact) =
+                (check::When::At(timestamp.0), Fact::Swept { id: request.id, amount });
+            vec![sent(request, &result), Op::Seen { when, timestamp: timestamp.0, fact }]
+        }
+        _ => vec![sent(request, &result)],
+    };
+    AccountOpResult { ops, result: result.map(Some) }
 }
 
 impl PaymentOp {
@@ -143,18 +172,7 @@ impl PaymentOp {
                 };
             }
         };
-        let op = match (&result, request.links.captures) {
-            (
-                Ok(Receipt {
-                    timestamp,
-                    status: Status::Declined { reason: Reason::UnknownHold, account },
-                    ..
-                }),
-                Some((id, _)),
-            ) => seen(timestamp.0, Fact::UnknownHold { id, account: account.0 }),
-            _ => sent(request, &result),
-        };
-        AccountOpResult { ops: vec![op], result: result.map(Some) }
+        answered(request, result)
     }
 
     async fn look<C: Cluster>(&self, client: &Client<C>) -> Result<Op, Error> {
@@ -186,7 +204,7 @@ impl PaymentOp {
     }
 }
 
-fn seen(timestamp: u64, fact: Fact) -> Op {
+pub(super) fn seen(timestamp: u64, fact: Fact) -> Op {
     Op::Seen { when: check::When::Strong, timestamp, fact }
 }
 
@@ -273,13 +291,13 @@ pub struct PaymentOpGenerator {
     sent: Vec<PaymentOp>,
 }
 
-fn remember<T: Clone>(all: &mut Vec<T>, item: &T) {
+pub(super) fn remember<T: Clone>(all: &mut Vec<T>, item: &T) {
     all.drain(..all.len().saturating_sub(REMEMBERED));
     all.push(item.clone());
 }
 
 /// The last is the likeliest, since it may still be under way.
-fn recall<T: Clone>(all: &[T], rng: &mut impl Rng) -> Option<T> {
+pub(super) fn recall<T: Clone>(all: &[T], rng: &mut impl Rng) -> Option<T> {
     let back = rng.random_range(0..REMEMBERED) >> rng.random_range(0..4);
     all.iter().rev().nth(back).cloned()
 }
@@ -424,7 +442,12 @@ impl PaymentOpGenerator {
 
 /// A transfer with the id of `named`, which does part of what `whole` does between its payer and one
 /// payee. With a `sign` of -1 it goes the other way.
-fn part_of(whole: &Transfer, named: &Transfer, sign: i64, rng: &mut impl Rng) -> Transfer {
+pub(super) fn part_of(
+    whole: &Transfer,
+    named: &Transfer,
+    sign: i64,
+    rng: &mut impl Rng,
+) -> Transfer {
     let debit = whole.legs()[0];
     let credits =
         whole.legs().iter().filter(|leg| leg.amount > 0 && leg.currency == debit.currency);

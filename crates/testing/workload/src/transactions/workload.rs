@@ -253,9 +253,12 @@ impl Workload {
         };
         if let Some(transfer) = transfer {
             let answer = ending.and_then(|ending| match ending {
-                Ending::Committed(timestamp) | Ending::Duplicate(timestamp) => {
-                    Ok(Receipt { payer: transfer.payer(), timestamp, status: Status::Committed })
-                }
+                Ending::Committed(timestamp) | Ending::Duplicate(timestamp) => Ok(Receipt {
+                    payer: transfer.payer(),
+                    timestamp,
+                    status: Status::Committed,
+                    swept: None,
+                }),
                 Ending::Declined(receipt) => Ok(receipt),
                 Ending::Conflict => Err(Error::Unavailable),
             });

@@ -1,0 +1,218 @@
+//! Adjustments, which raise, lower, extend or shorten a hold.
+//!
+//! An adjustment revises each of the hold's reservations in place, so no debit can come between the old
+//! and the new. It also replaces the hold's [terms](super::terms). Like a capture of the rest, it quotes
+//! what has been captured, and is worked out again if that has changed.
+
+use std::{sync::Arc, time::Duration};
+
+use tally_types::{
+    Action, DataRequest, Expect, Key, Op, Record, Request, Response, Revision, Timestamp,
+    Transaction, wire,
+};
+
+use super::{
+    Hold, HoldEnding, HoldTerms, check_duration, record,
+    terms::{Expiry, NewTerms},
+};
+use crate::{
+    Difference, Error, Invalid, Leg, Reason, Receipt, TransferId,
+    keys::{self, Step},
+    memo::{self, AdjustmentMemo, Special},
+    receipt::Blame,
+};
+
+/// A change to a hold that is in force, made at most once for each id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Adjustment {
+    before: HoldTerms,
+    id: TransferId,
+    /// The new amount of each of the hold's legs, if they are to change.
+    amounts: Option<Vec<i64>>,
+    lasts: Option<Duration>,
+    /// What has been captured of each leg.
+    captured: Vec<u64>,
+}
+
+impl HoldTerms {
+    /// The adjustment that gives the hold new `legs`, or has it last this long from now on, or both. The legs
+    /// include whatever has been captured, and one that is left out falls to zero. It supposes that nothing
+    /// has been captured: see [`Adjustment::after`].
+    pub fn adjust(
+        &self,
+        id: TransferId,
+        legs: Option<&[Leg]>,
+        lasts: Option<Duration>,
+    ) -> Result<Adjustment, Invalid> {
+        let amounts = legs.map(|legs| self.hold.amounts_of(legs)).transpose()?;
+        let captured = vec![0; self.hold.transfer.legs().len()];
+        Adjustment { before: self.clone(), id, amounts, lasts, captured }.checked()
+    }
+}
+
+impl Adjustment {
+    fn checked(self) -> Result<Self, Invalid> {
+        if self.amounts.is_none() && self.lasts.is_none() {
+            return Err(Invalid::new("legs", "are required unless `expires_in_ms` is given"));
+        }
+        self.lasts.map_or(Ok(()), check_duration)?;
+        Ok(self)
+    }
+
+    /// The same adjustment, of a hold that has these `terms` and has had these captures.
+    pub fn after(&self, terms: HoldTerms, captures: &[(HoldEnding, Receipt)]) -> Self {
+        let captured =
+            terms.hold.captured(captures).iter().map(|leg| leg.amount.unsigned_abs()).collect();
+        Self { before: terms, captured, ..self.clone() }
+    }
+
+    /// Its id, which is unique among the adjustments of its hold.
+    pub fn id(&self) -> &TransferId {
+        &self.id
+    }
+
+    /// How long the hold is to last from the adjustment on, if that is to change.
+    pub fn lasts(&self) -> Option<Duration> {
+        self.lasts
+    }
+
+    /// The terms that it replaces.
+    pub fn before(&self) -> &HoldTerms {
+        &self.before
+    }
+
+    /// The terms that it leaves, if it commits at `at`.
+    pub fn terms_at(&self, at: Timestamp) -> HoldTerms {
+        self.before.revised(self.new_terms(), at)
+    }
+
+    fn new_terms(&self) -> NewTerms {
+        let old = || self.before.legs().iter().map(|leg| leg.amount).collect();
+        let expiry = self.lasts.map_or(Expiry::At(self.before.expires()), Expiry::After);
+        NewTerms { amounts: self.amounts.clone().unwrap_or_else(old), expiry }
+    }
+
+    pub(crate) fn from_memo(memo: AdjustmentMemo) -> Result<Self, Invalid> {
+        let AdjustmentMemo {
+            hold,
+            since,
+            lasts,
+            transfer,
+            adjusted,
+            id,
+            amounts,
+            now_lasts,
+            captured,
+        } = memo;
+        let before = HoldTerms::quoted(Hold::from_memo(hold, lasts, &transfer)?, since, adjusted)?;
+        amounts.as_ref().map_or(Ok(()), |amounts| before.hold.check_amounts(amounts))?;
+        if captured.len() != before.hold.transfer.legs().len() {
+            return Err(memo::malformed());
+        }
+        Self { before, id, amounts, lasts: now_lasts, captured }.checked()
+    }
+
+    fn memo(&self) -> AdjustmentMemo {
+        let Self { before: HoldTerms { hold, since, adjusted }, id, amounts, lasts, captured } =
+            self.clone();
+        AdjustmentMemo {
+            hold: hold.transfer.id().clone(),
+            since,
+            lasts: hold.lasts,
+            transfer: hold.transfer.memo(),
+            adjusted,
+            id,
+            amounts,
+            now_lasts: lasts,
+            captured,
+        }
+    }
+
+    /// Both ids together can be too long for a record's key, which therefore has their digest.
+    fn key(&self) -> Key {
+        let held = &self.before.hold.transfer;
+        let digest = u128::from_be_bytes(memo::digest(&wire::encode(&(held.id(), &self.id))));
+        let id = TransferId::new(&format!("{digest:032x}")).expect("it is short");
+        keys::step(held.payer(), &id, Step::Adjustment)
+    }
+
+    fn ops(&self) -> Vec<(Op, Blame)> {
+        let (before, new_terms) = (&self.before, self.new_terms());
+        let (old, new) = (before.legs(), before.hold.with_amounts(&new_terms.amounts));
+        let rises =
+            |place: usize| new[place].amount.unsigned_abs() > old[place].amount.unsigned_abs();
+        let revise = |place: usize| {
+            Action::Revise(Box::new(Revision {
+                reservation: before.reservation(&old[place]),
+                taken: self.captured[place],
+                amount: new[place].amount.unsigned_abs(),
+                lasts: self.lasts,
+            }))
+        };
+        let blame = |place: usize, if_it_rises| Blame {
+            account: new[place].account,
+            shortfall: if rises(place) { if_it_rises } else { Reason::ExceedsHold },
+        };
+        // Even a frozen account gets its own money back.
+        let only_lowers = self.lasts.is_none() && !(0..new.len()).any(rises);
+        let (debits, mut ops) = (before.hold.transfer.debits().len(), Vec::new());
+        for (place, leg) in new.iter().enumerate() {
+            let blame = blame(place, Reason::InsufficientFunds);
+            match (place < debits, only_lowers) {
+                (true, true) => {
+                    ops.push((Op { expect: Expect::Anything, ..leg.doing(revise(place)) }, blame))
+                }
+                (true, false) => ops.push((leg.doing(revise(place)), blame)),
+                (false, true) => {}
+                (false, false) => {
+                    ops.push((leg.doing(Action::CheckBefore(before.expires())), blame))
+                }
+            }
+            if place >= debits
+                && leg.amount < old[place].amount
+                && before.hold.has_several_credits()
+            {
+                ops.push((before.capturing(leg, 0), blame));
+            }
+        }
+        for (place, key, _) in before.hold.transfer.allowances() {
+            let op = Op { key, expect: Expect::Anything, action: revise(place) };
+            ops.push((op, blame(place, Reason::ExceedsOriginal)));
+        }
+        ops.push(before.replaced_by(&new_terms));
+        ops
+    }
+
+    pub(crate) fn transaction(&self) -> Transaction {
+        let (memo, ops) = (Special::Adjustment(self.memo()).encode(), self.ops().into_iter());
+        Transaction { id: self.key(), memo, ops: ops.map(|(op, _)| op).collect(), scanned: None }
+    }
+
+    /// The request that makes it.
+    pub fn request(&self) -> Request {
+        DataRequest::Commit(Arc::new(self.transaction())).into()
+    }
+
+    /// Reads the answer to [`Self::request`], unless that is a conflict: the adjustment as it was first
+    /// worked out, and its outcome. A decline for [`Reason::HoldExpired`] must go through [`HoldEnding::explain`].
+    pub fn receipt(&self, response: Response) -> Result<(Self, Receipt), Error> {
+        let first = Self::from_record(&record(response)?.ok_or(Error::Unintelligible)?)?;
+        let (first, receipt) = first.ok_or(Error::Unintelligible)?;
+        if (&first.amounts, first.lasts) != (&self.amounts, self.lasts) {
+            return Err(Error::IdConflict(Difference::Adjustment));
+        }
+        Ok((first, receipt))
+    }
+
+    /// Reads any record: `None` unless it is that of an adjustment.
+    pub fn from_record(record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
+        let Some(Special::Adjustment(memo)) = Special::decode(&record.memo) else {
+            return Ok(None);
+        };
+        let adjustment = Self::from_memo(memo).or(Err(Error::Unintelligible))?;
+        let blames = adjustment.ops().into_iter().map(|(_, blame)| blame);
+        let receipt =
+            Receipt::from_record(record, adjustment.before.hold.transfer.payer(), blames)?;
+        Ok(Some((adjustment, receipt)))
+    }
+}

@@ -1,0 +1,56 @@
+//! Raising, lowering, extending and shortening holds.
+
+use std::time::Duration;
+
+use tally_ledger::{
+    AccountId, Adjustment, Error, HoldTerms, Leg, MAX_CAPTURES, Receipt, Status, TransferId,
+};
+use tally_types::Response;
+
+use crate::{Client, Cluster};
+
+/// The first and only outcome of an adjustment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Adjusted {
+    /// Whether it committed, and when.
+    pub receipt: Receipt,
+    /// If it did, the terms that it left, whatever has become of the hold since.
+    pub terms: Option<HoldTerms>,
+}
+
+impl<C: Cluster> Client<C> {
+    /// Gives the `hold` of `account` new `legs`, or has it last this long from now on, or both. It does so once for
+    /// each `id`. The legs include whatever has been captured, and an increase is judged as a debit. If it is declined, the
+    /// hold stays as it was.
+    pub async fn adjust(
+        &self,
+        (account, hold): (AccountId, &TransferId),
+        id: &TransferId,
+        legs: Option<&[Leg]>,
+        lasts: Option<Duration>,
+    ) -> Result<Adjusted, Error> {
+        let adjustment = match self.held(account, hold).await? {
+            Ok(placed) => self.terms_now(&placed).await?.adjust(id.clone(), legs, lasts)?,
+            Err(receipt) => return Ok(Adjusted { receipt, terms: None }),
+        };
+        let mut response = self.call(adjustment.request()).await?;
+        // Each conflict means that a capture or another adjustment has committed.
+        for _ in 0..=MAX_CAPTURES {
+            if !matches!(response, Response::Conflict) {
+                let (first, mut receipt) = adjustment.receipt(response)?;
+                self.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
+                let terms = (receipt.status == Status::Committed)
+                    .then(|| first.terms_at(receipt.timestamp));
+                return Ok(Adjusted { receipt, terms });
+            }
+            // As with a capture, an unanswered copy may yet be declined under this id.
+            response = self.adjust_anew(&adjustment).await.or(Err(Error::OutcomeUnknown))?;
+        }
+        Err(Error::OutcomeUnknown)
+    }
+
+    async fn adjust_anew(&self, adjustment: &Adjustment) -> Result<Response, Error> {
+        let (terms, captures) = self.standing(adjustment.before()).await?;
+        self.call(adjustment.after(terms, &captures).request()).await
+    }
+}
