@@ -21,7 +21,7 @@
 //! |---|---|
 //! | A row or an audit, now or at any past moment | The last checkpoint before that moment, and the runs from there up to it |
 //! | A statement | The runs from that moment back, until the page is full; filters skip those without the row |
-//! | Whether an id has a record | Every run's filter, unless the id is above all of that run's |
+//! | Whether an id has a record | A few [`levels`] of old ids and each newer run's filter, unless the id is above all of theirs |
 //! | The history of a span of time | The runs that overlap that span |
 //!
 //! Only speed rests on the order of arrival. A replica that catches up, or a restore, writes old
@@ -48,7 +48,7 @@
 //! A [`sorter`] makes a run of each batch.
 //! [`buffer`] and [`layout`] say which runs there are. [`view`] and [`scan`] answer queries through
 //! [`cursor`]s, while [`compaction`] and [`snapshot`] write new runs. [`damage`] lists the places
-//! that cannot be read.
+//! that cannot be read. Filters and page indexes stay [`resident`] until a [`sweep`] evicts them.
 //!
 //! # Left out
 //!
@@ -69,26 +69,33 @@ mod filter;
 mod id_index;
 mod key_codec;
 mod layout;
+mod levels;
 mod options;
 mod overlap;
 pub(crate) mod page;
 mod rebuild;
+mod resident;
 mod retained;
 mod run;
 mod scan;
 mod scrub;
 mod snapshot;
 mod sorter;
+mod sweep;
 mod table;
 mod upload;
 mod varint;
 mod view;
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tally_types::{Key, Position, RangeId, Span, Timestamp, wire};
+use tally_types::{Key, Position, RangeId, Span, Timestamp};
 
 use self::{
     buffer::Buffer,
@@ -101,6 +108,7 @@ use self::{
     scrub::Verified,
     snapshot::{Area, Chunk, Written},
     sorter::Sorter,
+    sweep::{RESIZE_STEPS, Sweep},
     table::Tables,
     view::View,
 };
@@ -146,8 +154,8 @@ struct Writer {
 impl PagedEngine {
     /// Opens the engine that is in `store`, or starts one.
     pub fn open(store: Arc<dyn BlockStore>, mut options: Options) -> Result<Self> {
-        let manifest: Manifest = match store.manifest()? {
-            Some(manifest) => wire::decode(&manifest)?,
+        let manifest = match store.manifest()? {
+            Some(manifest) => Manifest::decode(&manifest)?,
             None => Manifest::new(options.hash_seed, &Layout::default(), &States::new()),
         };
         options.hash_seed = manifest.hash_seed;
@@ -183,7 +191,7 @@ impl PagedEngine {
 
     /// The ranges' states in a [saved manifest](BlockStore::save_manifest).
     pub fn states_in(manifest: &[u8]) -> Result<Vec<(RangeId, Vec<u8>)>> {
-        Ok(wire::decode::<Manifest>(manifest)?.states)
+        Ok(Manifest::decode(manifest)?.states)
     }
 
     /// Whether the write buffer is full, or retained runs can go. The owner should then flush,
@@ -201,6 +209,7 @@ impl PagedEngine {
     /// Does the most pressing compaction, if any is due. That can take many seconds, and holds up
     /// nothing. It has no effect until it is given to [`Self::commit`].
     pub fn compact(&self) -> Result<Option<Compaction>> {
+        self.tend_filters()?;
         let noted = self.tables.damage.noted();
         match self.compact_sound_partitions() {
             // The next call leaves that partition out.
@@ -219,7 +228,32 @@ impl PagedEngine {
             return Ok(Some(eviction));
         }
         let layout = Arc::clone(&self.view().layout);
-        Compaction::run(&damage.leave_out(&layout), &self.tables)
+        match Compaction::run(&damage.leave_out(&layout), &self.tables)? {
+            None => Compaction::level(&durable, &self.tables),
+            done => Ok(done),
+        }
+    }
+
+    /// Evicts filters and page indexes if their memory is short, and makes the levels' missing filters.
+    fn tend_filters(&self) -> Result<()> {
+        for _ in 0..=RESIZE_STEPS {
+            let may_have_more = self.sweep();
+            let levels = self.view().layout.levels.clone();
+            levels.into_iter().try_for_each(|level| level.make_missing_filters())?;
+            if !may_have_more {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether it evicted any filter of ids.
+    fn sweep(&self) -> bool {
+        let mut durable = self.durable.lock();
+        let Some(sweep) = Sweep::of(&self.view().layout, &self.tables.memory) else { return false };
+        self.change_view(|view| sweep.apply_to(Arc::make_mut(&mut view.layout)));
+        sweep.apply_to(Arc::make_mut(&mut durable.0));
+        sweep.evicts_id_filters()
     }
 
     /// Lets a compaction take effect, and frees the space of what it replaced.
@@ -228,6 +262,7 @@ impl PagedEngine {
         self.change_view(|view| compaction.apply_to(Arc::make_mut(&mut view.layout)));
         let (mut layout, states) = durable.clone();
         compaction.apply_to(Arc::make_mut(&mut layout));
+        layout.link_levels();
         drop(compaction);
         self.save(&mut durable, (layout, states))
     }
@@ -258,7 +293,7 @@ impl PagedEngine {
     /// The tables that only the old manifest names must outlive it, so it is dropped last.
     fn save(&self, durable: &mut (Arc<Layout>, States), new: (Arc<Layout>, States)) -> Result<()> {
         let manifest = Manifest::new(self.tables.options.hash_seed, &new.0, &new.1);
-        self.tables.store.save_manifest(&wire::encode(&manifest))?;
+        self.tables.store.save_manifest(&manifest.encode())?;
         *durable = new;
         self.tables.remove_unused()
     }
@@ -507,6 +542,7 @@ impl Engine for PagedEngine {
 
     fn flush(&self) -> Result<()> {
         let mut durable = self.durable.lock();
+        self.tables.memory.has_flushed.store(true, Relaxed);
         let mut buffer = Buffer::new(&self.tables.options);
         let (frozen, states) = {
             let mut writer = self.writer.lock();

@@ -1,15 +1,11 @@
 //! What reads cost, counted in blocks: it must not grow with the history.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-};
+mod common;
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use common::{CountingStore, key};
 use tally_storage::*;
 use tally_types::*;
 
@@ -17,48 +13,9 @@ const ROWS: u64 = 200;
 /// There is one transfer at each timestamp up to this.
 const END: u64 = 40_000;
 
-#[derive(Default)]
-struct CountingStore {
-    tables: Mutex<BTreeMap<u64, Vec<Bytes>>>,
-    reads: AtomicUsize,
-}
-
-impl BlockStore for CountingStore {
-    fn append(&self, table: u64, _: u32, blocks: Vec<Bytes>) -> Result<()> {
-        self.tables.lock().entry(table).or_default().extend(blocks);
-        Ok(())
-    }
-
-    fn read(&self, table: u64, block: u32, _: Access) -> Result<Bytes> {
-        self.reads.fetch_add(1, Relaxed);
-        Ok(self.tables.lock()[&table][block as usize].clone())
-    }
-
-    fn remove(&self, table: u64) -> Result<()> {
-        self.tables.lock().remove(&table);
-        Ok(())
-    }
-
-    fn tables(&self) -> Result<Vec<u64>> {
-        Ok(Vec::new())
-    }
-
-    fn save_manifest(&self, _: &[u8]) -> Result<()> {
-        Ok(())
-    }
-
-    fn manifest(&self) -> Result<Option<Bytes>> {
-        Ok(None)
-    }
-}
-
 struct Counted {
     engine: PagedEngine,
     store: Arc<CountingStore>,
-}
-
-fn key(row: u64, kind: u8, id: &str) -> Key {
-    Key::concat(&[&[1], &row.to_be_bytes(), &[kind], id.as_bytes()])
 }
 
 /// The key of a record whose id is ordered by time.

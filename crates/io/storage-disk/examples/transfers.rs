@@ -24,6 +24,8 @@ use tally_types::*;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BEGINNING: Timestamp = Timestamp(1_800_000_000_000_000_000);
+/// With `--stages`, a new id is looked up for one transfer in this many.
+const LED_SHARE: u64 = 4;
 
 #[derive(Parser)]
 struct Settings {
@@ -54,6 +56,10 @@ struct Settings {
     epoch_ratio: u64,
     #[arg(long, default_value_t = 1536)]
     memory_mib: usize,
+    /// Writes for `--seconds` this many times, and after each times the look-up of a new id. As it
+    /// writes it looks up some new ids too, as a leaseholder does.
+    #[arg(long)]
+    stages: Option<u64>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -73,6 +79,8 @@ struct Workload {
     balances: Vec<i64>,
     now: Timestamp,
     gap: Duration,
+    /// A few of the ids that have been written.
+    sample: Vec<Key>,
 }
 
 fn account_key(account: u64, kind: u8, id: &[u8]) -> Key {
@@ -88,6 +96,7 @@ impl Workload {
             balances: vec![100_000_000; settings.accounts as usize],
             now: BEGINNING,
             gap: Duration::from_nanos(1_000_000_000 / settings.rate),
+            sample: Vec::new(),
         }
     }
 
@@ -113,6 +122,11 @@ impl Workload {
         account_key(payer, 0, id.as_bytes())
     }
 
+    fn new_ids(&mut self, count: u64) -> Vec<Key> {
+        let payers: Vec<_> = (0..count).map(|_| self.account()).collect();
+        payers.into_iter().map(|payer| self.id(payer)).collect()
+    }
+
     fn add(&mut self, account: u64, delta: i64, cause: Option<Key>) -> Change {
         let total = &mut self.balances[account as usize];
         *total += delta;
@@ -135,6 +149,9 @@ impl Workload {
         // Two legs on one account would be two versions at one timestamp.
         if legs[1..].iter().any(|leg| leg.0 == payer) || payee == FEES % accounts {
             return self.transfer();
+        }
+        if self.rng.random_bool(0.0005) {
+            self.sample.push(id.clone());
         }
         // A busy payee often pushes the commit's timestamp up.
         let pushed = if payee == MERCHANT { self.rng.random_range(0..2_000_000) } else { 0 };
@@ -193,7 +210,7 @@ fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> R
     let per_batch = settings.rate * settings.batch_ms / 1000;
     let before = bytes_written();
     let (began, process) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
-    let [mut making, mut writing, mut slowest] = [Duration::ZERO; 3];
+    let [mut making, mut writing, mut looking, mut slowest] = [Duration::ZERO; 4];
     thread::scope(|scope| {
         let (flush, flushes) = mpsc::sync_channel(0);
         scope.spawn(move || flushes.iter().for_each(|()| engine.flush().expect("a flush works")));
@@ -206,6 +223,12 @@ fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> R
                 thread::sleep(due.saturating_duration_since(Instant::now()));
             }
             let idle = cpu(ClockId::ThreadCPUTime);
+            if settings.stages.is_some() {
+                let (ids, start) =
+                    (workload.new_ids(per_batch / LED_SHARE), cpu(ClockId::ThreadCPUTime));
+                look_up(engine, &ids)?;
+                looking += cpu(ClockId::ThreadCPUTime) - start;
+            }
             let batch = workload.batch(per_batch);
             let (made, start) = (cpu(ClockId::ThreadCPUTime), Instant::now());
             let written = engine.write(&batch);
@@ -225,6 +248,12 @@ fn write(engine: &dyn Engine, workload: &mut Workload, settings: &Settings) -> R
     let all = cpu(ClockId::ProcessCPUTime) - process - making;
     let [all, writing] = [all, writing].map(|time| time.as_secs_f64() * 1e6 / transfers);
     println!("per transfer: {all:.2} µs of CPU, {writing:.2} of them on the writer's thread");
+    if settings.stages.is_some() {
+        println!(
+            "a new id meanwhile: {:.2?} of CPU",
+            looking.mul_f64(LED_SHARE as f64 / transfers)
+        );
+    }
     let written = (bytes_written() - before) as f64 / transfers;
     println!("per transfer: {written:.0} bytes written");
     Ok(())
@@ -235,6 +264,41 @@ fn time(what: &str, count: u32, mut work: impl FnMut() -> Result<()>) -> Result<
     (0..count).try_for_each(|_| work())?;
     println!("{what}: {:.1?} of CPU", (cpu(ClockId::ThreadCPUTime) - start) / count);
     Ok(())
+}
+
+/// Checks new ids as commits do, in groups. Returns how many the record filter could not vouch for.
+fn look_up(engine: &dyn Engine, ids: &[Key]) -> Result<usize> {
+    let (filter, mut queries) = (engine.record_filter(), 0);
+    for group in ids.chunks(16) {
+        for (id, _) in
+            group.iter().zip(filter.are_absent(group)).filter(|(_, is_absent)| !is_absent)
+        {
+            assert_eq!(engine.query(&Query::Record(id.clone()))?, Answer::Record(None));
+            queries += 1;
+        }
+    }
+    Ok(queries)
+}
+
+/// Times the look-up of new ids, and checks that old ones are still found.
+fn time_ids(engine: &dyn Engine, workload: &mut Workload) -> Result<()> {
+    let (ids, mut queries) = (workload.new_ids(300_000), 0);
+    let mut groups = ids.chunks(1000);
+    time("1,000 new ids", 300, || {
+        queries += look_up(engine, groups.next().expect("there are so many"))?;
+        Ok(())
+    })?;
+    println!("{:.1}% of them needed a query", queries as f64 / 3000.0);
+    time("a missing record, by a query alone", 300_000, || {
+        let payer = workload.account();
+        engine.query(&Query::Record(workload.id(payer))).map(drop)
+    })?;
+    let mut old = workload.sample.iter();
+    time("an old id", old.len() as u32, || {
+        let found = engine.query(&Query::Record(old.next().expect("there are so many").clone()))?;
+        assert!(matches!(found, Answer::Record(Some(_))), "a stored id was missed");
+        Ok(())
+    })
 }
 
 fn audit(engine: &dyn Engine, at: Timestamp, expected: i128) -> Result<()> {
@@ -271,10 +335,8 @@ fn read(engine: &dyn Engine, workload: &mut Workload) -> Result<()> {
         limit: 21,
     })?;
     ask("measuring everything", 3, |_, _| Query::Measure(Span::of_prefix(1)))?;
-    let payers: Vec<_> = (0..300_000).map(|_| workload.account()).collect();
-    let (ids, filter) =
-        (payers.into_iter().map(|payer| workload.id(payer)), engine.record_filter());
-    let (mut ids, mut absent) = (ids.collect::<Vec<_>>().into_iter(), 0);
+    let (mut ids, filter, mut absent) =
+        (workload.new_ids(300_000).into_iter(), engine.record_filter(), 0);
     time("the record filter", 300_000, || {
         absent += u32::from(ids.next().is_some_and(|id| filter.is_absent(&id)));
         Ok(())
@@ -298,9 +360,17 @@ fn main() -> Result<()> {
     let mut workload = Workload::new(&settings);
     workload.open_accounts(&engine)?;
     let before = size_on_disk(dir.path());
-    write(&engine, &mut workload, &settings)?;
+    let mut transfers = 0;
+    for _ in 0..settings.stages.unwrap_or(1) {
+        write(&engine, &mut workload, &settings)?;
+        transfers += settings.rate * settings.seconds;
+        if settings.stages.is_some() {
+            println!("with {transfers} transfers stored:");
+            time_ids(&engine, &mut workload)?;
+        }
+    }
     read(&engine, &mut workload)?;
-    let kept = size_on_disk(dir.path()).saturating_sub(before) / (settings.rate * settings.seconds);
+    let kept = size_on_disk(dir.path()).saturating_sub(before) / transfers;
     println!("per transfer: {kept} bytes kept");
     let peak = Process::myself().and_then(|me| me.status()).expect("Linux has /proc").vmhwm;
     println!("peak resident memory: {} MiB", peak.unwrap_or(0) >> 10);

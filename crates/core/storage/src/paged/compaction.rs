@@ -1,6 +1,6 @@
 //! Compaction: which runs to rewrite, and the rewriting.
 //!
-//! There are five reasons to, and each bounds something:
+//! There are six reasons to, and each bounds something:
 //!
 //! | Work | When | What it bounds |
 //! |---|---|---|
@@ -9,6 +9,7 @@
 //! | Merge a tier | Many runs of like size have piled up | The number of runs |
 //! | Purge | Tombstones hide a third of the collected rows | The space of garbage |
 //! | Reclaim | A third of a table has been cleared or rewritten | The space of ranges that left |
+//! | [Level](super::levels) ids | Look-ups of new ids probe many sealed epochs | The time and memory for those |
 //!
 //! A sealed epoch is never merged again, so the work for each byte does not grow with the history.
 
@@ -21,6 +22,7 @@ use super::{
     cursor::{Merge, Wanted},
     eviction::Eviction,
     layout::{Layout, Partition},
+    levels::{self, Level},
     page::Entry,
     run::{Kind, Run, RunWriter},
     scrub::Verified,
@@ -57,10 +59,12 @@ struct Task {
 }
 
 /// Work that has been done in the store, and is still to take effect.
+#[derive(Default)]
 pub struct Compaction {
     /// Each input, and the runs that take its place.
     replacements: Vec<(Input, Vec<Arc<Run>>)>,
     evictions: Vec<Eviction>,
+    levels: Option<Vec<Level>>,
 }
 
 impl Compaction {
@@ -71,7 +75,13 @@ impl Compaction {
         tables: &Arc<Tables>,
     ) -> Result<Option<Self>> {
         let evictions = Eviction::run(durable, verified, tables)?;
-        Ok((!evictions.is_empty()).then_some(Self { replacements: Vec::new(), evictions }))
+        Ok((!evictions.is_empty()).then_some(Self { evictions, ..Self::default() }))
+    }
+
+    /// Merges ids into a level, or drops one, if that is due.
+    pub(super) fn level(durable: &Layout, tables: &Arc<Tables>) -> Result<Option<Self>> {
+        let levels = levels::next_levels(durable, tables)?;
+        Ok(levels.is_some().then(|| Self { levels, ..Self::default() }))
     }
 
     /// Does the most pressing other work, if any is due.
@@ -93,7 +103,7 @@ impl Compaction {
             let runs = runs.collect::<Result<Vec<_>>>()?;
             replacements.extend(task.inputs.into_iter().map(|input| (input, runs.clone())));
         }
-        Ok(Some(Self { replacements, evictions: Vec::new() }))
+        Ok(Some(Self { replacements, ..Self::default() }))
     }
 
     /// Takes effect wherever its inputs have not been cleared meanwhile.
@@ -102,6 +112,9 @@ impl Compaction {
             layout.replace(&input.span, &input.runs, runs);
         }
         self.evictions.iter().for_each(|eviction| eviction.apply_to(layout));
+        if let Some(levels) = &self.levels {
+            layout.levels.clone_from(levels);
+        }
     }
 }
 

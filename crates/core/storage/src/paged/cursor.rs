@@ -68,7 +68,7 @@ pub struct Cursor<'a> {
     entry: PageReader,
     run: &'a Run,
     section: usize,
-    pages: Cow<'a, Index<Page>>,
+    pages: Cow<'a, Arc<Index<Page>>>,
     /// The page of that section to read once `entry`'s is used up.
     next_page: usize,
     start: &'a Position,

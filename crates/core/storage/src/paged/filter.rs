@@ -1,13 +1,15 @@
 //! A split block Bloom filter (Putze, Sanders and Singler, *Cache-, Hash- and Space-Efficient Bloom
 //! Filters*, 2007), in the form that Parquet specifies. A look-up reads one cache line.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tally_types::prefetch;
 
 use crate::{Error, Result};
 
-/// With 16 bits for each key, about one absent key in 800 seems to be there.
-const KEYS_PER_BLOCK: usize = 16;
+/// In a stored filter. About one absent key in 800 then seems to be there.
+const BITS_PER_KEY: usize = 16;
 /// Odd numbers, each of which picks one bit in one word of a block.
 const SALTS: [u32; 8] = [
     0x47b6_137b,
@@ -26,28 +28,50 @@ struct Block([u32; 8]);
 
 /// A set of hashes, which may seem to have more than it was given, but never fewer.
 #[derive(Clone, Debug)]
-pub struct Filter(Box<[Block]>);
+pub struct Filter(Arc<[Block]>);
 
 impl Filter {
-    /// The stored form of a filter with these hashes.
-    pub fn encode(hashes: &[u64]) -> Bytes {
-        let mut blocks = vec![Block::default(); hashes.len().div_ceil(KEYS_PER_BLOCK).max(1)];
+    /// A filter with these hashes, of about this size.
+    pub fn new(hashes: &[u64], bytes: usize) -> Self {
+        let mut blocks = vec![Block::default(); (bytes / size_of::<Block>()).max(1)];
         for hash in hashes {
             let (block, bits) = place(*hash, blocks.len());
             blocks[block].0.iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
         }
-        let words = blocks.into_iter().flat_map(|block| block.0);
-        words.flat_map(u32::to_le_bytes).collect::<Vec<_>>().into()
+        Self(blocks.into())
     }
 
+    /// The size of a filter for this many keys.
+    pub fn bytes_for(keys: usize, bits_per_key: usize) -> usize {
+        (keys * bits_per_key / 8).max(1).next_multiple_of(size_of::<Block>())
+    }
+
+    /// The stored form of a filter with these hashes, cut into equal pieces of about `piece_bytes` at most.
+    pub fn encode(hashes: &[u64], piece_bytes: usize) -> Vec<Bytes> {
+        let bytes = Self::bytes_for(hashes.len(), BITS_PER_KEY);
+        let pieces = bytes.div_ceil(piece_bytes);
+        let filter = Self::new(hashes, bytes.next_multiple_of(pieces * size_of::<Block>()));
+        let encode = |piece: &[Block]| {
+            Vec::from_iter(piece.iter().flat_map(|block| block.0).flat_map(u32::to_le_bytes)).into()
+        };
+        filter.0.chunks(filter.0.len() / pieces).map(encode).collect()
+    }
+
+    /// Reads a stored filter's pieces, put together.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let (blocks @ [_, ..], []) = bytes.as_chunks::<32>() else {
-            return Err(Error::UnknownFormat("a filter has the wrong length".into()));
-        };
-        let block = |bytes: &[u8; 32]| {
-            Block(std::array::from_fn(|word| u32::from_le_bytes(bytes.as_chunks().0[word])))
-        };
-        Ok(Self(blocks.iter().map(block).collect()))
+        Ok(Self(stored_blocks(bytes)?.iter().map(Block::decode).collect()))
+    }
+
+    /// As [`Self::may_contain`], for a filter that is stored in this many pieces. It reads one of them.
+    pub fn probe_stored(
+        hash: u64,
+        pieces: usize,
+        read: impl FnOnce(usize) -> Result<Bytes>,
+    ) -> Result<bool> {
+        let piece = read(place(hash, pieces).0)?;
+        let blocks = stored_blocks(&piece)?;
+        let (block, bits) = place(hash, pieces * blocks.len());
+        Ok(Block::decode(&blocks[block % blocks.len()]).has(bits))
     }
 
     /// Prefetches what [`Self::may_contain`] will read.
@@ -59,7 +83,25 @@ impl Filter {
     #[inline]
     pub fn may_contain(&self, hash: u64) -> bool {
         let (block, bits) = place(hash, self.0.len());
-        self.0[block].0.iter().zip(bits).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
+        self.0[block].has(bits)
+    }
+}
+
+impl Block {
+    fn decode(bytes: &[u8; 32]) -> Self {
+        Self(std::array::from_fn(|word| u32::from_le_bytes(bytes.as_chunks().0[word])))
+    }
+
+    #[inline]
+    fn has(&self, bits: [u32; 8]) -> bool {
+        self.0.iter().zip(bits).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
+    }
+}
+
+fn stored_blocks(bytes: &[u8]) -> Result<&[[u8; 32]]> {
+    match bytes.as_chunks() {
+        (blocks @ [_, ..], []) => Ok(blocks),
+        _ => Err(Error::UnknownFormat("a filter has the wrong length".into())),
     }
 }
 
@@ -80,7 +122,10 @@ mod tests {
     fn it_has_all_that_it_was_given_and_little_else() {
         let hashes: Vec<_> = (0..110_000u32).map(|n| xxh3_64(&n.to_le_bytes())).collect();
         let (given, others) = hashes.split_at(10_000);
-        let filter = Filter::decode(&Filter::encode(given)).unwrap();
+        let pieces = Filter::encode(given, 1000);
+        let filter = Filter::decode(&pieces.concat()).unwrap();
+        let in_piece = |hash| Filter::probe_stored(hash, pieces.len(), |it| Ok(pieces[it].clone()));
+        assert!(hashes.iter().all(|hash| in_piece(*hash).unwrap() == filter.may_contain(*hash)));
         assert!(given.iter().all(|hash| filter.may_contain(*hash)));
         assert!(others.iter().filter(|hash| filter.may_contain(**hash)).count() < 200);
     }

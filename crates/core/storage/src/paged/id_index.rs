@@ -9,13 +9,18 @@
 //! Because the owner comes first, an index can be clipped to a span, apart from the owners at the
 //! span's ends, whose fingerprints it keeps whole unless it is [rebuilt](super::rebuild). Unlike
 //! Bloom filters, indexes can also be merged, so a look-up goes through a number of them that grows
-//! with the logarithm of the history.
+//! with the logarithm of the history. The [levels](super::levels) of ids that are still on the disk are
+//! such indexes too.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, VecDeque},
     mem,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -27,6 +32,7 @@ use super::{
     Options,
     filter::Filter,
     key_codec::name,
+    resident::{Slot, Usage},
     table::{Access, Table, TableWriter, Tables},
 };
 use crate::{ArchiveFile, Error, Result};
@@ -35,6 +41,8 @@ const OWNER_BYTES: usize = 9;
 const HASH_BITS: u32 = 40;
 /// For how many spans an index keeps what has been rebuilt of it.
 const MAX_REBUILT: usize = 16;
+/// About this many ids can be put in a filter in the time of a look-up that reads a page.
+const IDS_PER_READ: usize = 512;
 
 /// The same on every node, since indexes travel in snapshots. A client that crafts a collision
 /// gains only a trip to the archive, which any old id gives it too.
@@ -105,15 +113,32 @@ impl IdEncoder {
 }
 
 /// Reads what an [`IdEncoder`] wrote.
-pub fn decode_ids(mut page: &[u8], moments: &[Timestamp]) -> Result<Vec<Id>> {
-    let (mut ids, mut fingerprint) = (Vec::with_capacity(page.len() / 6), 0u128);
+pub fn decode_ids(page: &[u8], moments: &[Timestamp]) -> Result<Vec<Id>> {
+    let mut ids = Vec::with_capacity(page.len() / 6);
+    visit_ids(page, moments, |id| {
+        ids.push(id);
+        true
+    })?;
+    Ok(ids)
+}
+
+/// Gives a page's ids to `visit`, for as long as it wants more.
+#[inline]
+fn visit_ids(
+    mut page: &[u8],
+    moments: &[Timestamp],
+    mut visit: impl FnMut(Id) -> bool,
+) -> Result<()> {
+    let mut fingerprint = 0u128;
     while !page.is_empty() {
         let (difference, number): (u128, usize) = wire::take(&mut page)?;
         fingerprint = fingerprint.wrapping_add(difference);
         let unknown = || Error::UnknownFormat("an index of ids names an unknown moment".into());
-        ids.push((fingerprint, *moments.get(number).ok_or_else(unknown)?));
+        if !visit((fingerprint, *moments.get(number).ok_or_else(unknown)?)) {
+            break;
+        }
     }
-    Ok(ids)
+    Ok(())
 }
 
 /// Each page's first fingerprint, its block and its size.
@@ -126,10 +151,25 @@ struct Section {
     bytes: u64,
     pages_block: u32,
     #[serde(skip)]
-    pages: OnceLock<Pages>,
+    pages: Slot<Arc<Pages>>,
     /// Made from the pages when first needed, and never stored.
     #[serde(skip)]
-    filter: OnceLock<Filter>,
+    filter: Slot<Filter>,
+    /// How many look-ups have read a page for want of the filter.
+    #[serde(skip)]
+    unfiltered: AtomicUsize,
+}
+
+impl Section {
+    fn new(first: u128, bytes: u64, pages_block: u32) -> Self {
+        let (pages, filter, unfiltered) = Default::default();
+        Self { first, bytes, pages_block, pages, filter, unfiltered }
+    }
+
+    /// About how many ids it has.
+    fn ids(&self) -> usize {
+        self.bytes as usize * 2 / 13
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -231,24 +271,89 @@ impl IdIndex {
         }
         let pages = self.pages(section, Access::Point)?;
         let (_, block, _) = pages[pages.partition_point(|page| page.0 <= fingerprint) - 1];
-        let ids = self.read(block, Access::Point)?.into_iter();
-        Ok(ids.filter(|id| id.0 == fingerprint).map(|(_, moment)| moment).collect())
+        let mut moments = Vec::new();
+        visit_ids(&self.table.read(block, Access::Point)?, &self.root.moments, |id| {
+            moments.extend((id.0 == fingerprint).then_some(id.1));
+            id.0 <= fingerprint
+        })?;
+        Ok(moments)
     }
 
-    /// A section's filter, unless the memory for filters has run out.
+    /// A section's filter. It is made once the look-ups without it have cost about as much as that does,
+    /// and by one thread at a time, so that the others go on answering.
     fn filter<'a>(&self, section: &'a Section) -> Result<Option<&'a Filter>> {
-        if section.filter.get().is_some() || !self.table.has_room() {
-            return Ok(section.filter.get());
+        if section.filter.get().is_none()
+            && let Some(memory) = self.table.memory()
+            && section.unfiltered.fetch_add(1, Relaxed) >= section.ids() / IDS_PER_READ
+            && let Some(_alone) = memory.making_filter.try_lock()
+        {
+            self.make_filter(section)?;
         }
-        let mut hashes = Vec::new();
-        for (_, block, _) in self.pages(section, Access::Point)?.iter() {
-            hashes.extend(self.read(*block, Access::Scan)?.iter().map(|id| filter_hash(id.0)));
-        }
-        let encoded = Filter::encode(&hashes);
-        Ok(Some(self.table.keep(&section.filter, Filter::decode(&encoded)?, encoded.len())))
+        Ok(section.filter.get())
     }
 
-    fn pages<'a>(&self, it: &'a Section, access: Access) -> Result<std::borrow::Cow<'a, Pages>> {
+    /// Does nothing if there is no memory for it.
+    fn make_filter(&self, section: &Section) -> Result<()> {
+        let Some(memory) = self.table.memory().filter(|it| it.has_room_for_id_filter()) else {
+            return Ok(());
+        };
+        let mut hashes = Vec::with_capacity(section.ids());
+        for (_, block, _) in self.pages(section, Access::Point)?.iter() {
+            visit_ids(&self.table.read(*block, Access::Scan)?, &self.root.moments, |id| {
+                hashes.push(filter_hash(id.0));
+                true
+            })?;
+        }
+        let bytes = memory.sizing().filter_bytes(self.table.bytes, section.ids());
+        section.filter.keep(Filter::new(&hashes, bytes), Some(memory.id_filters.charge(bytes)));
+        Ok(())
+    }
+
+    /// Makes the filters for `spans`, so that no look-up need wait for that.
+    pub fn warm_up(&self, spans: &[Span]) -> Result<()> {
+        let sections = spans.iter().flat_map(|span| self.sections_in(&fingerprints_in(span)));
+        sections.filter(|it| it.filter.get().is_none()).try_for_each(|it| self.make_filter(it))
+    }
+
+    /// Makes the filters that are wanted and missing, as far as there is memory.
+    pub fn make_missing_filters(&self) -> Result<()> {
+        let is_missing =
+            |it: &&Section| it.filter.usage().is_in_use() && it.filter.usage().bytes == 0;
+        self.root.sections.iter().filter(is_missing).try_for_each(|it| self.make_filter(it))
+    }
+
+    /// Each section's filter, and about how many ids that is for.
+    pub fn filters(&self) -> impl Iterator<Item = (Usage, usize)> {
+        self.root.sections.iter().map(|section| (section.filter.usage(), section.ids()))
+    }
+
+    pub fn grow_older(&self) {
+        self.root.sections.iter().for_each(|section| section.filter.grow_older());
+    }
+
+    /// The same index, with nothing in memory of the sections whose [filters](Self::filters) `evicts` picks.
+    pub fn copy_without(&self, mut evicts: impl FnMut(Usage, usize) -> bool) -> Self {
+        let copy = |section: &Section| {
+            let is_evicted = evicts(section.filter.usage(), section.ids());
+            Section {
+                pages: section.pages.copy_unless(|_| is_evicted),
+                filter: section.filter.copy_unless(|_| is_evicted),
+                ..Section::new(section.first, section.bytes, section.pages_block)
+            }
+        };
+        let Root { files, moments, highest_id, sections } = &self.root;
+        let sections = sections.iter().map(copy).collect();
+        let root = Root {
+            files: files.clone(),
+            moments: moments.clone(),
+            highest_id: *highest_id,
+            sections,
+        };
+        let rebuilt = Mutex::new(self.rebuilt.lock().clone());
+        Self { root, table: Arc::clone(&self.table), rebuilt, ..*self }
+    }
+
+    fn pages<'a>(&self, it: &'a Section, access: Access) -> Result<Cow<'a, Arc<Pages>>> {
         self.table.resident(&it.pages, (it.pages_block, access), |block| {
             let pages: Pages = wire::decode(block)?;
             let bytes = size_of_val(&pages[..]);
@@ -404,13 +509,9 @@ impl IdIndexWriter {
 
     fn end_section(&mut self) -> Result<()> {
         let pages = mem::take(&mut self.pages);
-        self.root.sections.push(Section {
-            first: pages[0].0,
-            bytes: pages.iter().map(|page| u64::from(page.2)).sum(),
-            pages_block: self.table.add(wire::encode(&pages).into())?,
-            pages: OnceLock::new(),
-            filter: OnceLock::new(),
-        });
+        let bytes = pages.iter().map(|page| u64::from(page.2)).sum();
+        let pages_block = self.table.add(wire::encode(&pages).into())?;
+        self.root.sections.push(Section::new(pages[0].0, bytes, pages_block));
         Ok(())
     }
 

@@ -9,11 +9,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{COLLECTED_PREFIX, Position, RangeId, Span, Timestamp, is_collected};
+use tally_types::{COLLECTED_PREFIX, Position, RangeId, Span, Timestamp, is_collected, wire};
 
 use super::{
     catalog::{Catalog, Progress},
     id_index::IdIndex,
+    levels::{Level, SavedLevel},
     retained::{Awaited, Retained},
     run::{Begins, Index, MISSING_BLOCK, Run},
     table::{Table, Tables},
@@ -69,6 +70,8 @@ pub struct Layout {
     /// In order. They cover the key space.
     partitions: Index<Partition>,
     pub retained: Vec<Arc<Retained>>,
+    /// Oldest first.
+    pub levels: Vec<Level>,
 }
 
 impl Default for Layout {
@@ -82,11 +85,16 @@ impl Default for Layout {
 
 impl Layout {
     fn of(partitions: Vec<Partition>) -> Self {
-        Self { partitions: Index::new(partitions), retained: Vec::new() }
+        Self { partitions: Index::new(partitions), retained: Vec::new(), levels: Vec::new() }
     }
 
     pub fn partitions(&self) -> &[Partition] {
         &self.partitions.items
+    }
+
+    /// The partitions' runs, by their ids.
+    pub fn runs(&self) -> BTreeMap<(u64, u32), &Arc<Run>> {
+        self.partitions().iter().flat_map(|it| &it.runs).map(|run| (run.id(), run)).collect()
     }
 
     /// The partitions, whose runs may be changed.
@@ -162,6 +170,9 @@ pub struct Manifest {
     pub tables: BTreeMap<u64, u64>,
     partitions: Vec<SavedPartition>,
     retained: Vec<SavedRetained>,
+    /// These follow all the rest, if there are any. Format 9 has none.
+    #[serde(skip)]
+    levels: Vec<SavedLevel>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -186,6 +197,7 @@ impl Manifest {
         let runs = layout.partitions().iter().flat_map(|partition| &partition.runs);
         let runs = runs.chain(layout.retained.iter().flat_map(|retained| &retained.runs));
         let indexes = layout.partitions().iter().flat_map(|partition| &partition.catalog.indexes);
+        let indexes = indexes.chain(layout.levels.iter().map(|level| &level.index));
         let tables = runs.map(|run| &run.table).chain(indexes.map(|index| &index.table));
         let list = |Partition { span, runs, catalog, .. }: &Partition| SavedPartition {
             span: span.clone(),
@@ -205,7 +217,22 @@ impl Manifest {
             tables: tables.map(|table| (table.id(), table.bytes)).collect(),
             partitions: layout.partitions().iter().map(list).collect(),
             retained: layout.retained.iter().map(list_retained).collect(),
+            levels: layout.levels.iter().map(Level::save).collect(),
         }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = wire::encode(self);
+        if !self.levels.is_empty() {
+            wire::append(&self.levels, &mut bytes);
+        }
+        bytes
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Result<Self> {
+        let manifest: Self = wire::take(&mut bytes)?;
+        let levels = if bytes.is_empty() { Vec::new() } else { wire::decode(bytes)? };
+        Ok(Self { levels, ..manifest })
     }
 
     /// Opens the runs and indexes that it names.
@@ -231,6 +258,11 @@ impl Manifest {
             let runs = open_each(&saved.runs, &tables, &mut runs, Run::recover)?;
             layout.retained.push(Arc::new(Retained::new(saved.span, runs, saved.awaited, store)));
         }
+        for SavedLevel { index, runs } in self.levels {
+            let index = open_each(&[index], &tables, &mut indexes, IdIndex::recover)?.pop();
+            layout.levels.extend(index.filter(|it| !it.is_lost).map(|it| Level::new(it, runs)));
+        }
+        layout.link_levels();
         Ok((layout, self.states.into_iter().map(|(range, it)| (range, it.into())).collect()))
     }
 }

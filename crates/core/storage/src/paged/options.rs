@@ -18,6 +18,12 @@ pub struct Options {
     /// The most filters that the [`RecordFilter`](crate::RecordFilter) probes for one id. Each is a
     /// cache miss that commits wait for.
     pub quick_filters: usize,
+    /// A stored filter is cut into pieces of this size, so that a probe need read only one.
+    pub filter_piece_bytes: usize,
+    /// The ids of sealed epochs are merged into a level once look-ups probe this many, at the latest.
+    pub loose_epochs: usize,
+    /// An epoch counts among those after this many look-ups.
+    pub loose_epoch_probes: u32,
     /// A page ends once it is this large. A point read decodes half a page on average.
     pub page_bytes: usize,
     /// How many pages share a filter and a page index.
@@ -53,6 +59,9 @@ impl Options {
         buffer_batches: 16,
         resident_bytes: 8 << 10,
         quick_filters: 4,
+        filter_piece_bytes: 32,
+        loose_epochs: 2,
+        loose_epoch_probes: 2,
         page_bytes: 128,
         section_pages: 3,
         append_bytes: 1 << 10,
@@ -77,6 +86,9 @@ impl Options {
             buffer_batches: 2048,
             resident_bytes: memory_bytes / 8 * 3,
             quick_filters: 64,
+            filter_piece_bytes: 4 << 10,
+            loose_epochs: 16,
+            loose_epoch_probes: 100_000,
             page_bytes: 4 << 10,
             section_pages: 256,
             append_bytes: memory_bytes / 48,

@@ -10,7 +10,10 @@ use std::{
     borrow::Cow,
     mem,
     ops::{Range, RangeInclusive},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +29,7 @@ use super::{
     filter::Filter,
     key_codec::name,
     page::{Body, Entry, Packed, Packer, PageWriter},
+    resident::{Slot, Usage},
     table::{Access, Table, TableWriter},
 };
 use crate::Result;
@@ -105,11 +109,12 @@ pub struct Section {
     /// As [`Summary::highest_id`].
     highest_id: u128,
     index_block: u32,
+    /// The first piece of its filter. The others follow, up to the index.
     filter_block: Option<u32>,
     #[serde(skip)]
-    index: OnceLock<Index<Page>>,
+    index: Slot<Arc<Index<Page>>>,
     #[serde(skip)]
-    filter: OnceLock<Filter>,
+    filter: Slot<Filter>,
 }
 
 impl Section {
@@ -148,12 +153,21 @@ pub struct Run {
     pub table: Arc<Table>,
     /// The block with the summary and the sections, by which the manifest names the run.
     pub root_block: u32,
+    /// The table of the newest [level](super::levels) that has its ids, or zero.
+    pub level: AtomicU64,
+    /// How many look-ups of records have needed its filters, until that is often.
+    probes: AtomicU32,
 }
 
 impl Run {
+    fn new(summary: Summary, sections: Vec<Section>, table: Arc<Table>, root_block: u32) -> Self {
+        let (level, probes) = Default::default();
+        Self { summary, sections: Index::new(sections), table, root_block, level, probes }
+    }
+
     pub fn open(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
         let (summary, sections) = wire::decode(&table.read(root_block, Access::Scan)?)?;
-        Ok(Arc::new(Self { summary, sections: Index::new(sections), table, root_block }))
+        Ok(Arc::new(Self::new(summary, sections, table, root_block)))
     }
 
     /// As [`Self::open`], but a run whose root cannot be read is opened too, as [lost](Self::lost).
@@ -198,7 +212,7 @@ impl Run {
         let (index, filter) = Default::default();
         let section =
             Section { first, bytes: 0, highest_id, index_block, filter_block: None, index, filter };
-        Self { summary, sections: Index::new(vec![section]), table, root_block: 0 }
+        Self::new(summary, vec![section], table, 0)
     }
 
     pub fn is_checkpoint(&self) -> bool {
@@ -211,7 +225,7 @@ impl Run {
     }
 
     /// The index of a section's pages.
-    pub fn pages(&self, section: usize, access: Access) -> Result<Cow<'_, Index<Page>>> {
+    pub fn pages(&self, section: usize, access: Access) -> Result<Cow<'_, Arc<Index<Page>>>> {
         let Section { index, index_block, .. } = &self.sections.items[section];
         self.table.resident(index, (*index_block, access), |block| {
             let pages: Vec<Page> = wire::decode(block)?;
@@ -244,9 +258,79 @@ impl Run {
     /// Whether a section may have the key with this hash.
     #[inline]
     pub fn may_have(&self, section: &Section, hash: u64) -> Result<bool> {
-        let Some(block) = section.filter_block else { return Ok(true) };
-        let decode = |block: &[u8]| Ok((Filter::decode(block)?, block.len()));
-        Ok(self.table.resident(&section.filter, (block, Access::Point), decode)?.may_contain(hash))
+        let Some(first) = section.filter_block else { return Ok(true) };
+        if let Some(filter) = section.filter.get() {
+            return Ok(filter.may_contain(hash));
+        }
+        let pieces = first..section.index_block;
+        if !self.table.has_room() {
+            let read = |piece| self.table.read(first + piece as u32, Access::Point);
+            return Filter::probe_stored(hash, pieces.len(), read);
+        }
+        let pieces = pieces.map(|block| self.table.read(block, Access::Scan));
+        let encoded = pieces.collect::<Result<Vec<_>>>()?.concat();
+        Ok(self
+            .table
+            .keep(&section.filter, Filter::decode(&encoded)?, encoded.len())
+            .may_contain(hash))
+    }
+
+    /// Counts a look-up of a record that needs one of its filters.
+    #[inline]
+    pub fn count_probe(&self, options: &Options) {
+        if !self.is_probed_often(options) {
+            self.probes.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[inline]
+    pub fn is_probed_often(&self, options: &Options) -> bool {
+        self.probes.load(Relaxed) >= options.loose_epoch_probes
+    }
+
+    /// The size of its pages.
+    pub fn bytes(&self) -> u64 {
+        self.sections.items.iter().map(|section| section.bytes).sum()
+    }
+
+    pub fn resident_filter_bytes(&self) -> usize {
+        self.sections.items.iter().map(|section| section.filter.usage().bytes).sum()
+    }
+
+    /// The spans of the sections whose filters have lately been wanted.
+    pub fn spans_in_use(&self) -> impl Iterator<Item = Span> {
+        let sections = &self.sections.items;
+        let ends = sections.iter().skip(1).map(|next| next.first.clone()).chain([Position::last()]);
+        let in_use = sections.iter().zip(ends).filter(|(it, _)| it.filter.usage().is_in_use());
+        in_use.map(|(section, end)| Span { start: section.first.clone(), end })
+    }
+
+    /// All its filters and page indexes.
+    pub fn slots(&self) -> impl Iterator<Item = Usage> {
+        self.sections.items.iter().flat_map(|it| [it.index.usage(), it.filter.usage()])
+    }
+
+    pub fn grow_older(&self) {
+        for section in &self.sections.items {
+            section.index.grow_older();
+            section.filter.grow_older();
+        }
+    }
+
+    /// The same run, without the filters and page indexes that `evicts` picks.
+    pub fn copy_without(&self, mut evicts: impl FnMut(Usage) -> bool) -> Self {
+        let copy = |section: &Section| Section {
+            first: section.first.clone(),
+            index: section.index.copy_unless(&mut evicts),
+            filter: section.filter.copy_unless(&mut evicts),
+            ..*section
+        };
+        let sections = self.sections.items.iter().map(copy).collect();
+        Self {
+            level: self.level.load(Relaxed).into(),
+            probes: self.probes.load(Relaxed).into(),
+            ..Self::new(self.summary, sections, Arc::clone(&self.table), self.root_block)
+        }
     }
 }
 
@@ -333,10 +417,12 @@ impl RunWriter {
     }
 
     fn end_section(&mut self, table: &mut TableWriter) -> Result<()> {
-        let filter_block = match self.summary.kind {
-            Kind::History => Some(table.add(Filter::encode(&self.hashes))?),
-            Kind::Batch | Kind::Checkpoint => None,
-        };
+        let mut filter_block = None;
+        if self.summary.kind == Kind::History {
+            for piece in Filter::encode(&self.hashes, self.options.filter_piece_bytes) {
+                filter_block.get_or_insert(table.add(piece)?);
+            }
+        }
         self.summary.highest_id = self.summary.highest_id.max(self.highest_id);
         self.sections.push(Section {
             first: self.pages[0].first.clone(),
@@ -344,8 +430,8 @@ impl RunWriter {
             highest_id: mem::take(&mut self.highest_id),
             index_block: table.add(wire::encode(&self.pages).into())?,
             filter_block,
-            index: OnceLock::new(),
-            filter: OnceLock::new(),
+            index: Slot::default(),
+            filter: Slot::default(),
         });
         self.pages.clear();
         self.hashes.clear();

@@ -4,8 +4,8 @@ use std::{
     borrow::Cow,
     mem,
     sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -13,7 +13,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tally_types::Position;
 
-use super::{Options, archived::ArchivedBlocks, damage::Damage};
+use super::{
+    Options,
+    archived::ArchivedBlocks,
+    damage::Damage,
+    resident::{Memory, Slot},
+};
 use crate::{Error, Result};
 
 /// What a [`PagedEngine`](super::PagedEngine) needs of a disk: files, checksums, a cache, and one
@@ -58,15 +63,15 @@ pub struct Tables {
     next_id: AtomicU64,
     /// Tables that nothing refers to any more.
     unused: Mutex<Vec<u64>>,
-    /// The memory that stored tables' filters and page indexes take.
-    resident_bytes: AtomicUsize,
+    /// For stored tables' filters and page indexes.
+    pub memory: Memory,
 }
 
 impl Tables {
     pub fn new(store: Arc<dyn BlockStore>, options: Options, next_id: u64) -> Arc<Self> {
-        let ((damage, rebuilding, unused, resident_bytes), next_id) =
-            (Default::default(), next_id.into());
-        Arc::new(Self { store, options, damage, rebuilding, next_id, unused, resident_bytes })
+        let ((damage, rebuilding, unused), next_id) = (Default::default(), next_id.into());
+        let memory = Memory::new(options.resident_bytes);
+        Arc::new(Self { store, options, damage, rebuilding, next_id, unused, memory })
     }
 
     /// Starts a table in the store.
@@ -81,7 +86,7 @@ impl Tables {
     }
 
     fn stored(self: &Arc<Self>, id: u64) -> Stored {
-        Stored { id, tables: Arc::clone(self), resident_bytes: AtomicUsize::new(0) }
+        Stored { id, tables: Arc::clone(self) }
     }
 
     /// Frees the space of the tables that no view and no manifest needs.
@@ -95,13 +100,10 @@ impl Tables {
 struct Stored {
     id: u64,
     tables: Arc<Tables>,
-    /// This table's part of [`Tables::resident_bytes`].
-    resident_bytes: AtomicUsize,
 }
 
 impl Drop for Stored {
     fn drop(&mut self) {
-        self.tables.resident_bytes.fetch_sub(*self.resident_bytes.get_mut(), Relaxed);
         self.tables.unused.lock().push(self.id);
     }
 }
@@ -148,42 +150,40 @@ impl Table {
         }
     }
 
-    /// Whether there is memory for one more filter or page index.
+    /// The memory that its filters and page indexes count in, if it is in the store.
+    pub fn memory(&self) -> Option<&Memory> {
+        let Blocks::Stored(Stored { tables, .. }) = &self.blocks else { return None };
+        Some(&tables.memory)
+    }
+
+    /// Whether there is memory for one more page index, or filter of a run.
     pub fn has_room(&self) -> bool {
-        let Blocks::Stored(Stored { tables, .. }) = &self.blocks else { return true };
-        tables.resident_bytes.load(Relaxed) < tables.options.resident_bytes
+        self.memory().is_none_or(Memory::has_room_for_other)
     }
 
     /// Puts something that takes `bytes` of that memory in `slot`, unless another thread has.
-    pub fn keep<'a, T>(&self, slot: &'a OnceLock<T>, value: T, bytes: usize) -> &'a T {
-        slot.get_or_init(|| {
-            if let Blocks::Stored(Stored { tables, resident_bytes, .. }) = &self.blocks {
-                tables.resident_bytes.fetch_add(bytes, Relaxed);
-                resident_bytes.fetch_add(bytes, Relaxed);
-            }
-            value
-        })
+    pub fn keep<'a, T: Clone>(&self, slot: &'a Slot<T>, value: T, bytes: usize) -> &'a T {
+        slot.keep(value, self.memory().map(|memory| memory.others.charge(bytes)))
     }
 
-    /// A filter or a page index. The first point read decodes it into `slot`, where it can be used
-    /// with no lock, unless the memory for that has run out. From then on the store's cache has to
-    /// do. `decode` also says how much memory its result takes.
+    /// A page index. The first point read decodes it into `slot`, where it can be used with no lock.
+    /// While there is no memory for that, the store's cache has to do. `decode` also says how much
+    /// memory its result takes.
     #[inline]
-    pub fn resident<'a, T: Clone>(
+    pub fn resident<'a, T>(
         &self,
-        slot: &'a OnceLock<T>,
+        slot: &'a Slot<Arc<T>>,
         (block, access): (u32, Access),
         decode: impl FnOnce(&[u8]) -> Result<(T, usize)>,
-    ) -> Result<Cow<'a, T>> {
+    ) -> Result<Cow<'a, Arc<T>>> {
         if let Some(decoded) = slot.get() {
             return Ok(Cow::Borrowed(decoded));
         }
-        if matches!(self.blocks, Blocks::Stored(_)) && (access == Access::Scan || !self.has_room())
-        {
-            return Ok(Cow::Owned(decode(&self.read(block, access)?)?.0));
+        if self.memory().is_some() && (access == Access::Scan || !self.has_room()) {
+            return Ok(Cow::Owned(Arc::new(decode(&self.read(block, access)?)?.0)));
         }
         let (decoded, bytes) = decode(&self.read(block, Access::Scan)?)?;
-        Ok(Cow::Borrowed(self.keep(slot, decoded, bytes)))
+        Ok(Cow::Borrowed(self.keep(slot, Arc::new(decoded), bytes)))
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
     cursor::{Cursor, Merge, Wanted},
     filter::Filter,
     layout::{Layout, Partition},
-    run::Run,
+    run::{Run, Section},
     table::Access,
 };
 use crate::{
@@ -88,14 +88,35 @@ impl View {
     #[inline]
     fn visit_record_filters<'a>(&'a self, key: &Key, mut visit: impl FnMut(&'a Filter)) -> bool {
         let partition = self.layout.find(key, Timestamp::MAX);
-        let runs = partition.runs.iter().filter(|run| !run.is_checkpoint());
-        for (visited, section) in runs.filter_map(|run| run.section_for_record(key)).enumerate() {
+        for (visited, (_, section)) in self.loose_sections(partition, key).enumerate() {
             match section.resident_filter() {
                 Some(filter) if visited < self.options.quick_filters => visit(filter),
                 _ => return false,
             }
         }
-        partition.catalog.indexes.iter().all(|index| index.surely_lacks(key))
+        let levels = self.layout.levels.iter().map(|level| &level.index);
+        levels.chain(&partition.catalog.indexes).all(|index| index.surely_lacks(key))
+    }
+
+    /// The sections that could have a record at `key`, in the runs that no level stands for. Newest first.
+    #[inline]
+    fn loose_sections<'a>(
+        &self,
+        partition: &'a Partition,
+        key: &Key,
+    ) -> impl Iterator<Item = (&'a Arc<Run>, &'a Section)> {
+        let mut is_sealed = false;
+        partition.runs.iter().rev().filter_map(move |run| {
+            is_sealed |= run.is_checkpoint();
+            if run.is_checkpoint() || (is_sealed && self.layout.has_level_for(run)) {
+                return None;
+            }
+            let section = run.section_for_record(key)?;
+            if is_sealed {
+                run.count_probe(&self.options);
+            }
+            Some((run, section))
+        })
     }
 
     /// Looks for a record. Nearly always there is none, and the filters say so.
@@ -107,14 +128,17 @@ impl View {
             }
         }
         // All the sections are found before any filter is read, so that the cache misses overlap.
-        let runs = partition.runs.iter().rev().filter(|run| !run.is_checkpoint());
-        let mut sections = Vec::with_capacity(partition.runs.len());
-        sections.extend(runs.filter_map(|run| Some((run, run.section_for_record(key)?))));
-        for (run, section) in sections {
+        for (run, section) in SmallVec::<[_; 32]>::from_iter(self.loose_sections(partition, key)) {
             if run.may_have(section, hash)?
                 && let Some(record) = record_in(run, key)?
             {
                 reached("record found in a stored run");
+                return Ok(Some(record));
+            }
+        }
+        for level in &self.layout.levels {
+            if let Some(record) = level.record(partition, key)? {
+                reached("record found through a level");
                 return Ok(Some(record));
             }
         }
