@@ -37,4 +37,7 @@ that stands at the beginning, which costs it one more call. The two consumers go
 Since the fix of [bug 175](bug-175-parked-feed-outlives-restore.md), neither gets one. That was one run of each of four builds. By reading, that fix adds a round trip before the first scan of every poll,
 and the check of [bug 190](bug-190-feed-in-another-history.md) adds more, which a dropped poll does not keep. Both stay, since a feed that skips changes is worse.
 
-No fix was tried. The second check may make the first needless. The case is expected to fail, and is too slow for `make test`.
+## Closed
+
+[The feed is pushed](pushed-feed.md), so a page takes a call for each node, and not for each range. Those calls outlive the poll that made them, and the next poll takes their answers.
+No reading of the clock and no look-up of ranges comes before them. `tests/faults/abandoned_polls.py` now also gives polls less than one round trip. It is too slow for `make test`.

@@ -2,7 +2,7 @@
 
 **Decision.** The feed scans every range for the commits in a window of time, and sorts them. Its cursor is a timestamp.
 
-**Status.** In use.
+**Status.** The cursor, the order and catching up are in use. A consumer that has caught up now [gets pushes](pushed-feed.md).
 
 **Prior art.** CockroachDB's changefeeds and their resolved timestamps; Spanner's change streams; the low watermarks of Akidau et al., "MillWheel" (2013).
 

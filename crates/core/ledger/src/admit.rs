@@ -1,9 +1,9 @@
 //! Validation of the requests that a routing client builds for itself.
 
 use tally_types::{
-    Action, COLLECTED_PREFIX, Contents, DataRequest, DirectoryRequest, Gap, NodeId, Op, Order,
-    OrderId, Position, RangeRequest, Request, Restore, ScanKind, Span, Timestamp, Transaction,
-    is_index,
+    Action, COLLECTED_PREFIX, Contents, DataRequest, DirectoryRequest, Follow, Gap, NodeId, Op,
+    Order, OrderId, Position, RangeRequest, Request, Restore, ScanKind, Span, Timestamp,
+    Transaction, is_index,
 };
 
 use crate::{
@@ -33,6 +33,12 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
         }
         Request::Range(request) => admit_range(request),
         Request::Directory(request) => admit_directory(request),
+        Request::Follow(follow) => {
+            admit_scan(&follow.span, ScanKind::Commits(follow.after))?;
+            admit_position(&follow.position)?;
+            require(follow.span.contains(&follow.position), "position", "is outside the span")?;
+            require(follow.max_bytes <= Follow::MAX_BYTES, "max_bytes", "is out of bounds")
+        }
         Request::Ping | Request::Name => Ok(()),
         Request::Protocol(_)
         | Request::Reshape { .. }

@@ -95,6 +95,7 @@ mod io;
 mod metrics;
 mod net;
 mod node;
+mod pushes;
 mod rejoin;
 mod renewals;
 mod replicas;

@@ -9,6 +9,7 @@ mod damage;
 mod directory;
 mod directory_leader;
 mod engine;
+mod feed;
 mod heartbeat;
 mod identity;
 mod install;
@@ -37,6 +38,7 @@ use self::{
     admission::Admission,
     archiver::Archiver,
     calls::{Calls, RequestPurpose},
+    feed::Feeds,
     heartbeat::HeartbeatCodec,
     lanes::LaneKeeper,
     relay::Relay,
@@ -110,6 +112,7 @@ pub struct Node {
     admission: Admission,
     relay: Relay,
     calls: Calls,
+    feeds: Feeds,
 
     // Messages going out.
     router: Router<RequestPurpose>,
@@ -190,6 +193,7 @@ impl Node {
             reassembly: Reassembly::default(),
             admission: Admission::new(&config.limits),
             calls: Calls::new(),
+            feeds: Feeds::default(),
             log: LogQueue::default(),
             engine: EngineQueue::new(config.limits.flush_bytes),
             queries: Queries::default(),
@@ -516,6 +520,9 @@ impl Node {
             || self.renewals.is_urgent(self.monitor.reading())
         {
             self.renew_leases();
+        }
+        if is_tick {
+            self.review_feeds();
         }
         if is_tick && self.is_idle() {
             self.timers.skip_idle_ticks(now, self.monitor.reading());

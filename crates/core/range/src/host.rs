@@ -11,7 +11,8 @@ use tally_types::{
 };
 
 use crate::{
-    Child, Fetch, LeaderChecks, Meetings, RaftMessage, RowAnswers, StoreId, Writes, timing,
+    Child, Fetch, LeaderChecks, Meetings, NodeCeiling, RaftMessage, RowAnswers, StoreId, Writes,
+    timing,
 };
 
 /// The node, as a replica sees it: the time, the progress of its stores, the state that its ranges
@@ -44,6 +45,8 @@ pub struct Host {
 
     /// The furthest lease end that the node may ever have promised, for any range.
     pub promised: Timestamp,
+    /// What a restart would know of those promises, whatever the clock said.
+    pub ceiling: NodeCeiling,
     /// The node's source of timestamps.
     pub timestamps: TimestampAllocator,
     /// Why the node takes no writes, if it has no lane, or no timestamps in it to give out at present.
@@ -96,6 +99,7 @@ impl Host {
             // Promises are not written to disk, so assume the furthest that an earlier incarnation
             // could have made.
             promised: incarnation.started + timing::max_lease_ahead(epsilon_limit),
+            ceiling: NodeCeiling::default(),
             timestamps: TimestampAllocator::new(None, run, stamped),
             stamp_refusal: None,
             directory_timestamps: TimestampAllocator::new(
@@ -118,6 +122,7 @@ impl Host {
         let stamped = started + timing::max_stamp_ahead(epsilon_limit);
         self.incarnation.started = started;
         self.promised = started + timing::max_lease_ahead(epsilon_limit);
+        self.ceiling.forget_promises();
         self.timestamps.correct_start(stamped);
         self.directory_timestamps.correct_start(stamped);
     }

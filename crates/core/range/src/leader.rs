@@ -293,7 +293,11 @@ impl Leader {
         }
         // Commits above the ceiling would be in the future, so it is waited out like a lease. One
         // that is further ahead than any honest clock put it could take for ever.
-        let read = self.lease.predecessors_reads(electorate, state.ceiling)?;
+        let mut read = self.lease.predecessors_reads(electorate, state.ceiling)?;
+        // The directory has no change feed.
+        if self.range != RangeId::DIRECTORY {
+            read = read.max(self.lease.inherited_node_ceiling(electorate)?);
+        }
         if end < read && clock.earliest <= read && !host.is_far_ahead(read, clock) {
             return None;
         }

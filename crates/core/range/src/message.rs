@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::StoredLog;
 use tally_types::{LogPoint, NodeId, RangeId, Timestamp, Uptime};
 
-use crate::{Admission, eras::Era, quorum::VoteTrust, safe_time::SafePoint};
+use crate::{Admission, Disk, eras::Era, quorum::VoteTrust, safe_time::SafePoint};
 
 /// A leader's request to extend its leases, common to all the heartbeats in one frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Renewal {
     pub duration: Duration,
     /// The leader's uptime when it asked, by which it times the response.
     pub sent: Uptime,
+    /// The [node ceiling](crate::NodeCeiling) that the leader asks for, or zero. In a response it is the one
+    /// that the follower has synced.
+    pub ceiling: Timestamp,
 }
 
 /// A leader's heartbeat for one range.
@@ -113,6 +116,10 @@ pub struct FollowerStatus {
     pub(crate) is_damaged: bool,
     /// A bound on the reads that rest on promises which the follower has forgotten, if it knows one.
     pub(crate) forgotten: Option<Timestamp>,
+    /// Its node's ceiling when that forgot its promises. See `node_ceiling.rs`.
+    pub(crate) inherited_ceiling: Timestamp,
+    /// What its store is to the range, and so what its node's ceiling is worth.
+    pub(crate) disk: Disk,
     /// Its node's count of defections from the leader's node. See `leader_checks.rs`.
     pub(crate) defections: u64,
 }

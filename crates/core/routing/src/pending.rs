@@ -164,6 +164,7 @@ impl<T> Pending<T> {
     ) -> Option<NodeId> {
         let (when, prefers_follower) = match &self.request {
             Request::Data(it) => (it.when(), it.awaits_safe_time() && !it.prefers_leader()),
+            Request::Follow(it) => (When::At(it.after), false),
             // It is about the past, so that any replica is likely to know.
             Request::Range(RangeRequest::Beginning(_)) => (When::At(Timestamp::ZERO), false),
             _ => return None,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Outcome, Record, Row, Timestamp, Value, Version};
+use crate::{Key, Outcome, Position, Record, Row, Timestamp, Value, Version};
 
 /// A transaction that committed, or a lone write that was done. Each is stored at exactly one
 /// position, however many rows it changed, so scans of disjoint spans find it once.
@@ -40,6 +40,14 @@ impl Committed {
         }
         let body = CommittedBody::Write(version.head.row.map(Box::new));
         Some(Self { timestamp: version.head.written, key, body })
+    }
+
+    /// Where it is stored.
+    pub fn position(&self) -> Position {
+        match self.body {
+            CommittedBody::Write(_) => Position { key: self.key.clone(), at: self.timestamp },
+            CommittedBody::Memo(_) => Position::of(self.key.clone()),
+        }
     }
 
     /// About how much memory it takes.

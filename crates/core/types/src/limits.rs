@@ -110,6 +110,8 @@ impl Request {
                 kind: ScanKind::Versions(_) | ScanKind::Records(_) | ScanKind::Commits(_),
                 ..
             }) => page(MAX_WEIGHED_ITEMS),
+            // Its answer lists the node's leases too.
+            Self::Follow(it) => (it.max_bytes as usize).clamp(page(160), page(MAX_WEIGHED_ITEMS)),
             Self::Salvage(_) => page(MAX_WEIGHED_ITEMS),
             Self::Range(RangeRequest::Restore(step)) => wire::size::<Restore>(step),
             _ => 0,

@@ -7,10 +7,11 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Head, History, Interval, Key,
-    Lead, NodeId, NodeStatus, Op, Overload, Position, RangeStatus, RankedOp, Record, Refusal,
-    Report, ReportResponse, Reshape, Restore, Route, Row, Span, Timestamp, Transaction, Value,
-    Version, Vote, is_collected, is_index, limits::ITEM_BYTES, testhooks::reached,
+    Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Follow, Followed, Head,
+    History, Interval, Key, Lead, NodeId, NodeStatus, Op, Overload, Position, RangeStatus,
+    RankedOp, Record, Refusal, Report, ReportResponse, Reshape, Restore, Route, Row, Span,
+    Timestamp, Transaction, Value, Version, Vote, is_collected, is_index, limits::ITEM_BYTES,
+    testhooks::reached,
 };
 
 /// A request, numbered by its sender.
@@ -94,6 +95,7 @@ impl Response {
             Self::Row { head, .. } => head.row.as_ref().map_or(0, Row::bytes),
             Self::History { versions, .. } => Version::bytes_of_page(versions),
             Self::Scanned { result, .. } => result.bytes(),
+            Self::Followed(push) => push.bytes(),
             _ => 0,
         }
     }
@@ -168,6 +170,8 @@ pub enum Request {
     /// From a client: a read that a range serves although it is
     /// [unverified](crate::Descriptor::is_unverified), and so may have parts of torn transactions.
     Salvage(Box<DataRequest>),
+    /// From a consumer of the change feed, to a node with leases. Answered with `Followed`.
+    Follow(Box<Follow>),
 }
 
 /// A read or a write of rows and records.
@@ -259,6 +263,7 @@ impl Request {
             }
             Self::Range(request) => request.position(),
             Self::Reshape { position, .. } => position,
+            Self::Follow(follow) => &follow.position,
         };
         (&position.key, position.at)
     }
@@ -272,6 +277,7 @@ impl Request {
             Self::Directory(it) => matches!(**it, DirectoryRequest::Order(..)),
             Self::Protocol(it) => matches!(it, ProtocolRequest::Prepare { .. }),
             Self::Reshape { .. } => true,
+            Self::Follow(_) => false,
             Self::Ping | Self::Name | Self::Report(_) | Self::VerifyFile(_) => false,
         }
     }
@@ -346,7 +352,7 @@ impl DataRequest {
     }
 
     /// Whether it is a scan that should wait for the safe time at the leader, where that comes a
-    /// heartbeat sooner than at a follower. The change feed's scans are.
+    /// heartbeat sooner than at a follower. The change feed's catch-up scans are.
     pub fn prefers_leader(&self) -> bool {
         matches!(self, Self::Scan { kind: ScanKind::Commits(_), .. })
     }
@@ -501,6 +507,8 @@ pub enum Response {
     /// This id, which a transaction claims, has another's record. So no copy of the transaction will
     /// ever have an effect, and its other ids are still free.
     IdTaken(Key),
+    /// A push of the change feed.
+    Followed(Box<Followed>),
     /// This very [sequence](crate::Turn) has just committed, at this timestamp.
     Sequenced(Timestamp),
     /// This copy of a sequence left nothing: the member `at` would have been refused, or else the sequence's id has

@@ -1,7 +1,9 @@
 //! The client of real programs: a handle on a router that a tokio task drives.
 
 use std::{
+    pin::Pin,
     sync::{Arc, OnceLock},
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -15,6 +17,7 @@ use tokio::{sync::Semaphore, time::Instant};
 use crate::{
     Backfill, Client, Cluster, Credentials, Expected, Inbox, NameCache, Transport, Via,
     driver::{self, Completion, Lane, Submission},
+    feed::Detach,
 };
 
 /// What a pool of clients is told when it starts.
@@ -161,6 +164,34 @@ impl Cluster for Session {
     fn large_reads(&self) -> Option<&Semaphore> {
         static FOR_THE_PROCESS: Semaphore = Semaphore::const_new(16);
         Some(&FOR_THE_PROCESS)
+    }
+}
+
+impl Detach for Session {
+    type Call = Begun;
+
+    /// Its answer does not count as [untaken](Settings::max_untaken_bytes), since it may wait for long. The
+    /// caller must bound it.
+    fn begin(&self, request: Request, via: Via) -> Begun {
+        let (lost, (sender, receiver)) = (lost(&request), oneshot::channel());
+        self.submit(request, via, Completion::Call(Box::new(|result| _ = sender.send(result))));
+        Begun { receiver, lost }
+    }
+}
+
+/// A [`Session`]'s request that is under way.
+#[derive(Debug)]
+pub struct Begun {
+    receiver: oneshot::Receiver<Result<Response, Failure>>,
+    lost: Failure,
+}
+
+impl Future for Begun {
+    type Output = Result<Response, Failure>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
+        let received = Pin::new(&mut self.receiver).poll(context);
+        received.map(|result| result.unwrap_or_else(|_| Err(self.lost.clone())))
     }
 }
 

@@ -15,10 +15,10 @@ use futures::{
     FutureExt,
     channel::oneshot,
     executor::{LocalPool, LocalSpawner},
-    future::RemoteHandle,
+    future::{LocalBoxFuture, RemoteHandle},
     task::LocalSpawnExt,
 };
-use tally_client::{Cluster, Runtime, Via};
+use tally_client::{Cluster, Runtime, Via, feed::Detach};
 use tally_node::ClientId;
 use tally_routing::{Relays, Router};
 use tally_types::{Call, Failure, NodeId, Reply, Request, Response, Timestamp, Uptime};
@@ -84,6 +84,15 @@ impl Cluster for SimClient {
         let timeout = via.timeout().min(self.timeout.unwrap_or(Duration::MAX));
         self.shared.borrow_mut().requests.push((self.number, request, via, timeout, done));
         result.await.expect("a router finishes every request")
+    }
+}
+
+impl Detach for SimClient {
+    type Call = LocalBoxFuture<'static, Result<Response, Failure>>;
+
+    fn begin(&self, request: Request, via: Via) -> Self::Call {
+        let cluster = self.clone();
+        Box::pin(async move { cluster.call(request, via).await })
     }
 }
 

@@ -3,7 +3,11 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use tally_client::{Client, Cluster, Error, Runtime, Via, feed::ALL_ACCOUNTS};
+use futures::future::LocalBoxFuture;
+use tally_client::{
+    Client, Cluster, Error, Runtime, Via,
+    feed::{ALL_ACCOUNTS, Detach},
+};
 use tally_sim::{Layout, Scene, SimClient, ms};
 use tally_types::{ArchiveFault, DataRequest, Failure, Request, Response, Timestamp};
 
@@ -26,7 +30,13 @@ struct Busy {
 impl Cluster for Busy {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
         if !matches!(request, Request::Data(DataRequest::Scan { .. })) {
-            return self.cluster.call(request, via).await;
+            let mut response = self.cluster.call(request, via).await?;
+            // A node leaves archived history to the consumer's scans.
+            if let Response::Followed(push) = &mut response {
+                push.unscanned.append(&mut push.complete);
+                push.commits.clear();
+            }
+            return Ok(response);
         }
         self.asked.update(|it| it + 1);
         if let Some(failure) = (self.refusal)(self.asked.get(), self.running.get()) {
@@ -37,6 +47,15 @@ impl Cluster for Busy {
         self.pause(ms(400)).await;
         self.running.update(|it| it - 1);
         self.cluster.call(request, via).await
+    }
+}
+
+impl Detach for Busy {
+    type Call = LocalBoxFuture<'static, Result<Response, Failure>>;
+
+    fn begin(&self, request: Request, via: Via) -> Self::Call {
+        let cluster = self.clone();
+        Box::pin(async move { cluster.call(request, via).await })
     }
 }
 

@@ -29,6 +29,7 @@ mod outlasted;
 mod overload;
 mod packets;
 mod placement;
+mod pushed_feed;
 mod put_back;
 mod readiness;
 mod reads_and_clocks;

@@ -94,7 +94,14 @@ impl Cursor {
             self.shorten_stride();
         }
         let (after, through) = (self.resolved, until.min(self.resolved + self.stride));
-        Window { after, through: through.max(after), commits: Vec::new(), bytes: 0, max_bytes }
+        Window {
+            after,
+            through: through.max(after),
+            commits: Vec::new(),
+            bytes: 0,
+            max_bytes,
+            passed: (Duration::ZERO, 0),
+        }
     }
 
     /// Cuts a window whose scans have failed to the length that a new one would have. Unlike a new
@@ -104,19 +111,33 @@ impl Cursor {
         window.end_by(window.after + self.stride);
     }
 
-    /// Takes a window for which every range has been scanned.
-    pub fn resolve(&mut self, window: Window) {
-        let Window { after, through, commits, bytes, max_bytes } = window;
-        assert_eq!(after, self.resolved, "the feed's windows must leave no gap");
+    /// Takes the beginning of a window, which every range has been read for up to `through`.
+    pub fn resolve_part(&mut self, window: &mut Window, through: Timestamp) {
+        assert_eq!(window.after, self.resolved, "the feed's windows must leave no gap");
+        if through <= window.after {
+            return;
+        }
+        let commits = Vec::from_iter(window.commits.extract_if(.., |it| it.timestamp <= through));
+        let bytes: usize = commits.iter().map(Committed::bytes).sum();
+        self.ahead.append(&mut commits.into_iter().map(OldestFirst).collect());
+        (self.resolved, self.ahead_bytes) = (through, self.ahead_bytes + bytes);
+        window.passed = (window.passed.0 + (through - window.after), window.passed.1 + bytes);
+        (window.after, window.bytes) = (through, window.bytes - bytes);
+        window.commits.shrink_to(2 * window.commits.len());
+    }
+
+    /// Takes a window for which every range has been read.
+    pub fn resolve(&mut self, mut window: Window) {
+        let through = window.through;
+        self.resolve_part(&mut window, through);
         self.is_scanning = false;
-        let growth = (PLANNED_FILL * max_bytes as f64 / bytes as f64).min(MAX_GROWTH);
-        let stride = Duration::from_nanos(((through - after).as_nanos() as f64 * growth) as u64);
-        // A window that the present cut short says little, unless it was full even so.
+        let (length, bytes) = window.passed;
+        let growth = (PLANNED_FILL * window.max_bytes as f64 / bytes as f64).min(MAX_GROWTH);
+        let stride = Duration::from_nanos((length.as_nanos() as f64 * growth) as u64);
+        // A window that was cut short says little, unless it was full even so.
         if growth < 1.0 || stride > self.stride {
             self.stride = stride.max(Duration::from_micros(1));
         }
-        self.ahead.append(&mut commits.into_iter().map(OldestFirst).collect());
-        (self.resolved, self.ahead_bytes) = (through, self.ahead_bytes + bytes);
     }
 
     /// Goes on to `after` without a page, if that much is resolved and not given out yet.

@@ -1,5 +1,7 @@
 //! The commits of one span of time, gathered from all ranges in bounded memory.
 
+use std::time::Duration;
+
 use tally_types::{
     Committed, CommittedBody, ScanKind, Timestamp,
     testhooks::{Bug, planted, reached},
@@ -7,9 +9,9 @@ use tally_types::{
 
 use crate::pointer;
 
-/// The commits above one timestamp and up to another, as far as scans have found them.
+/// The commits above one timestamp and up to another, as far as pushes and scans have brought them.
 ///
-/// Scans come in order of key, so nobody knows beforehand how much a window holds. One that
+/// They come node by node, so nobody knows beforehand how much a window holds. One that
 /// outgrows its memory gives up its newest commits, and ends before them. What was scanned up to
 /// the old end includes all that lies up to the new one.
 #[derive(Debug)]
@@ -19,6 +21,8 @@ pub struct Window {
     pub(super) commits: Vec<Committed>,
     pub(super) bytes: usize,
     pub(super) max_bytes: usize,
+    /// The length and the bytes of its beginning, which has been resolved already.
+    pub(super) passed: (Duration, usize),
 }
 
 impl Window {

@@ -60,7 +60,10 @@ impl Node {
     /// Serves the calls that need not wait, and queues the rest.
     pub(super) fn take_arrival(&mut self, Arrival { client, mut calls, at }: Arrival) {
         let now = self.host.uptime;
-        self.timers.note_activity(now);
+        // A consumer of the feed needs only the heartbeats, and leaves an idle node idle.
+        if !calls.iter().all(|call| matches!(call.request, Request::Follow(_))) {
+            self.timers.note_activity(now);
+        }
         let prefetch = |node: &Self, calls: &[Call]| {
             if node.admission.queue.has_time() {
                 node.prefetch_calls(calls);

@@ -157,6 +157,7 @@ impl Node {
                 Ok(Response::Name(self.config.cluster.clone())),
                 Reveals::NOTHING,
             ),
+            (Request::Follow(follow), _) => self.take_follow(caller, follow),
             (Request::VerifyFile(file), _) => self.verify_file(caller, &file),
             (Request::Range(request @ RangeRequest::Beginning(_)), range) => {
                 self.tell_history(caller, request, range);
@@ -235,7 +236,7 @@ impl Node {
 
     /// How long a read above the safe time must wait, if the leaseholder cannot take it as it is.
     /// `is_early` says that it cannot be served before the safe time has reached it.
-    fn delay(
+    pub(super) fn delay(
         &self,
         moment: Option<Timestamp>,
         is_early: bool,

@@ -57,23 +57,41 @@ impl Node {
         historical: HistoricalRead,
         needs: u64,
     ) {
-        if self.queries.reads() >= self.config.limits.engine_reads {
-            return self.reject(caller, Rejection::Overloaded(Overload::EngineReads));
-        }
         let hosted = self.replicas.get(range).expect("it was just found");
         let (read, query) = PlannedRead::plan(hosted, caller, historical);
+        if !self.start_read(read, query, needs) {
+            self.reject(caller, Rejection::Overloaded(Overload::EngineReads));
+        }
+    }
+
+    /// Returns false if there is no room for the read.
+    pub(super) fn start_read(&mut self, read: PlannedRead, query: Query, needs: u64) -> bool {
+        if self.queries.reads() >= self.config.limits.engine_reads {
+            return false;
+        }
+        let (origin, read) = (read.caller.origin, Box::new(read));
         let queue = match query.urgency() {
             Urgency::Scan => 0,
             Urgency::Audit => 1,
-            _ => return self.ask_once_written(range, needs, query, Job::Read(Box::new(read))),
+            _ => {
+                self.ask_once_written(read.shape.range, needs, query, Job::Read(read));
+                return true;
+            }
         };
-        let scan = WaitingScan { read: Box::new(read), query, needs };
-        if let Some(flow) = self.admission.sessions.flow_of(caller.origin)
-            && self.admission.scans[queue].push(self.host.uptime, flow, scan).is_ok()
-        {
-            self.start_scans(queue);
-        } else {
-            self.reject(caller, Rejection::Overloaded(Overload::EngineReads));
+        let Some(flow) = self.admission.sessions.flow_of(origin) else { return false };
+        let scan = WaitingScan { read, query, needs };
+        if self.admission.scans[queue].push(self.host.uptime, flow, scan).is_err() {
+            return false;
+        }
+        self.start_scans(queue);
+        true
+    }
+
+    /// Gives up a read whose range has changed, or cannot be read here.
+    fn send_read_elsewhere(&mut self, read: &PlannedRead) {
+        match read.part_of_push {
+            Some(part) => self.part_scanned(part, None),
+            None => self.refer(read.caller, Referral::Redirect, read.shape.range),
         }
     }
 
@@ -81,14 +99,15 @@ impl Node {
     fn start_scans(&mut self, queue: usize) {
         while let Some(dequeued) = self.next_scan(queue) {
             match dequeued {
-                Dequeued::Refuse(WaitingScan { read, .. }) => {
-                    self.reject(read.caller, Rejection::Overloaded(Overload::EngineReads));
-                }
+                Dequeued::Refuse(WaitingScan { read, .. }) => match read.part_of_push {
+                    Some(part) => self.part_scanned(part, None),
+                    None => self.reject(read.caller, Rejection::Overloaded(Overload::EngineReads)),
+                },
                 Dequeued::Start(flow, WaitingScan { read, .. })
                     if self.replicas.unchanged(read.shape).is_none() =>
                 {
                     self.admission.scans[queue].finish(flow);
-                    self.refer(read.caller, Referral::Redirect, read.shape.range);
+                    self.send_read_elsewhere(&read);
                 }
                 Dequeued::Start(flow, WaitingScan { mut read, query, needs }) => {
                     read.scan_queue = Some((queue, flow));
@@ -122,10 +141,14 @@ impl Node {
         let Some(replica) = self.replicas.unchanged(read.shape) else {
             // The data may have been cleared under the query.
             reached("replica changed under a read");
-            return self.refer(caller, Referral::Redirect, read.shape.range);
+            return self.send_read_elsewhere(&read);
         };
         if matches!(answer, Answer::Damaged) {
-            return self.refer(caller, Referral::Redirect, read.shape.range);
+            return self.send_read_elsewhere(&read);
+        }
+        if let Some(part) = read.part_of_push {
+            let response = read.respond(answer, replica.state(), &self.host);
+            return self.part_scanned(part, response.ok().map(|(response, _)| response));
         }
         match read.respond(answer, replica.state(), &self.host) {
             Ok((response, _)) if planted(Bug::ReadSkipsCommitWait) => {

@@ -163,7 +163,9 @@ impl Node {
             asked: clock.earliest,
             duration,
             sent: now,
+            ceiling: self.ceiling_for_feeds(),
         };
+        self.raise_node_ceiling(renewal.ceiling);
         let mut heartbeats = BTreeMap::<NodeId, Vec<Heartbeat>>::new();
         let mut successors = Vec::new();
         for range in ranges {
@@ -215,6 +217,9 @@ impl Node {
             reached("promise withheld");
             heartbeats.clear();
         }
+        if !heartbeats.is_empty() {
+            self.raise_node_ceiling(renewal.ceiling);
+        }
         let responses = heartbeats.iter().map(|heartbeat| {
             let response = self.with(heartbeat.range, |replica, host| {
                 replica.answer_heartbeat(from, heartbeat, renewal, host)
@@ -228,7 +233,7 @@ impl Node {
         });
         let responses = responses.collect();
         let coalesced = CoalescedHeartbeatResponse {
-            renewal,
+            renewal: Renewal { ceiling: self.host.ceiling.synced(), ..renewal },
             has_noted,
             responses: self.heartbeat_codec.following(from).send(responses),
             sample: self.health_sample(),

@@ -134,10 +134,13 @@ impl Node {
         self.review_confirmation();
         self.host.meetings.is_doubted = self.replicas.iter().any(|it| !it.is_confirmed());
         let has_written = self.log.last_done > self.identity.last_batch;
-        let is_due = has_written || self.host.uptime - self.marked_at >= IDLE_MARK_EVERY;
+        let is_due = has_written
+            || self.host.ceiling.is_urgent()
+            || self.host.uptime - self.marked_at >= IDLE_MARK_EVERY;
         if is_due && !self.identity.is_saving() {
             self.marked_at = self.host.uptime;
             self.extend_block();
+            *self.identity.ceiling_mut() = self.host.ceiling.save_in(self.host.out.log.number);
             self.identity.save_in_log(&mut self.host.out.log);
         }
     }

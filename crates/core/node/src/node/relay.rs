@@ -250,7 +250,8 @@ impl Node {
         if !request.is_decision() {
             neighbours.entry(to).or_default().owed += 1;
             id = first.plus(passed.len());
-            let is_scan = matches!(request, Request::Data(DataRequest::Scan { .. }));
+            let is_scan =
+                matches!(request, Request::Data(DataRequest::Scan { .. }) | Request::Follow(_));
             passed.push_back(Some(Passed { caller, to, at: self.host.uptime, is_scan }));
         }
         reached("call relayed");

@@ -10,7 +10,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tally_range::RaftMessage;
+use tally_range::{NodeCeiling, RaftMessage};
 use tally_txn::{BLOCK_LENGTH, TimestampBlocks};
 use tally_types::{NodeId, Rejection, testhooks::reached};
 
@@ -50,6 +50,7 @@ impl BlockKeeper {
 impl Node {
     /// Goes on from the store's earlier incarnations.
     pub(super) fn inherit_timestamps(&mut self) {
+        self.host.ceiling = NodeCeiling::inherit(*self.identity.ceiling_mut());
         let record = self.identity.timestamps();
         self.host.timestamps.inherit(&record.blocks);
         if let Some(grant) = record.grant {
@@ -106,6 +107,7 @@ impl Node {
     }
 
     pub(super) fn blocks_logged(&mut self, batch: u64) {
+        self.host.ceiling.logged(batch);
         while let Some((_, blocks)) = self.blocks.unsynced.pop_front_if(|next| next.0 <= batch) {
             self.host.timestamps.set_synced(blocks);
         }

@@ -135,6 +135,8 @@ pub(super) struct LogRecord {
     /// The peers that [know another past](tally_range::Sender::knows_another_past) of this store.
     pub strangers: Vec<NodeId>,
     timestamps: TimestampRecord,
+    /// See [`tally_range::NodeCeiling`]. Unlike the timestamps, it outlives a reboot.
+    ceiling: Timestamp,
 }
 
 impl LogRecord {
@@ -347,6 +349,7 @@ impl Identity {
             successors,
             strangers,
             timestamps: TimestampRecord::new(rng),
+            ceiling: Timestamp::ZERO,
         };
         let mut record = in_log.unwrap_or(first);
         if in_engine.is_none() || loss.is_some() {
@@ -413,6 +416,11 @@ impl Identity {
     /// A change is logged with the next mark.
     pub fn timestamps_mut(&mut self) -> &mut TimestampRecord {
         &mut self.record.timestamps
+    }
+
+    /// The node's ceiling. A change is logged with the next mark.
+    pub fn ceiling_mut(&mut self) -> &mut Timestamp {
+        &mut self.record.ceiling
     }
 
     /// Whether a leader has vouched for some replica in this run, and a restart would know that.

@@ -24,6 +24,11 @@ pub(crate) struct Shape {
     generation: u64,
 }
 
+#[cfg(test)]
+impl Shape {
+    pub const ANY: Self = Self { range: RangeId::FIRST_DATA, serial: 0, generation: 0 };
+}
+
 impl Hosted {
     pub fn shape(&self) -> Shape {
         let Descriptor { id, generation, .. } = **self.replica.descriptor();

@@ -23,6 +23,7 @@ use tally_types::{
 
 use crate::{
     admission::scans::FlowId,
+    pushes::PartId,
     replicas::table::{Hosted, Shape},
 };
 
@@ -36,6 +37,8 @@ pub(crate) struct PlannedRead {
     pub shape: Shape,
     /// The queue of clients' scans in which it counts as running, if any, and its flow there.
     pub scan_queue: Option<(usize, FlowId)>,
+    /// The push of the change feed that gets the answer, in place of the caller.
+    pub part_of_push: Option<PartId>,
     at: Timestamp,
     /// How many versions were asked for, if it lists them.
     limit: Option<u32>,
@@ -70,6 +73,7 @@ impl PlannedRead {
                 caller,
                 shape: hosted.shape(),
                 scan_queue: None,
+                part_of_push: None,
                 at,
                 limit,
                 beyond,
@@ -94,6 +98,7 @@ impl PlannedRead {
             caller,
             shape: hosted.shape(),
             scan_queue: None,
+            part_of_push: None,
             at,
             limit: None,
             beyond,

@@ -213,10 +213,12 @@ impl Leader {
             }
             RangeChange::Members(change) => {
                 self.promotion_marks.clear();
+                self.log_node_ceilings(ctx);
                 let promised = self.lease.asked;
                 self.log_within_tenure(ctx, |group| group.change_members(change, promised));
             }
             RangeChange::Admit(admission) => {
+                self.log_node_ceilings(ctx);
                 let admit = Command::Admit(admission);
                 self.last_admission =
                     self.log_within_tenure(ctx, |group| _ = group.propose(&admit));

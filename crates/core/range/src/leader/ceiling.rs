@@ -72,6 +72,19 @@ impl Leader {
         }
     }
 
+    /// Has the log cover all that was resolved on the voters' node ceilings. Call it before the range
+    /// counts on another disk, which lacks those.
+    pub(super) fn log_node_ceilings(&mut self, ctx: &mut LeaderContext) {
+        if self.lease.highest_node_ceiling <= ctx.state.covered() {
+            return;
+        }
+        self.take_back(ctx);
+        if let Some((floor, _)) = self.tenure().map(|(_, tenure)| tenure.served()) {
+            reached("node ceilings logged");
+            self.raise_ceiling(floor, ctx);
+        }
+    }
+
     /// Proposes a higher ceiling if a read at `at` needs one, or if reads soon will. A tenure must
     /// be running. One that is lent gets its ceiling when it is back.
     pub(super) fn raise_ceiling(&mut self, at: Timestamp, ctx: &mut LeaderContext) {

@@ -38,6 +38,8 @@ pub(crate) struct Lease {
     noted_round: u64,
     /// The furthest timestamp that any member was asked to promise.
     pub asked: Timestamp,
+    /// The highest node ceiling that any member has answered with.
+    pub highest_node_ceiling: Timestamp,
     /// Includes the leader's promise to itself.
     promises: BTreeMap<NodeId, Promise>,
 }
@@ -45,7 +47,16 @@ pub(crate) struct Lease {
 impl Lease {
     pub fn new(now: Uptime) -> Self {
         let (end, granted_round, noted_round, asked, promises) = Default::default();
-        Self { end, granted_round, noted_round, renewed: now, excused_until: now, asked, promises }
+        Self {
+            end,
+            granted_round,
+            noted_round,
+            renewed: now,
+            excused_until: now,
+            asked,
+            highest_node_ceiling: Timestamp::ZERO,
+            promises,
+        }
     }
 
     pub fn end(&self) -> Timestamp {
@@ -91,6 +102,7 @@ impl Lease {
         now: Uptime,
     ) {
         self.asked = self.asked.max(renewal.until);
+        self.highest_node_ceiling = self.highest_node_ceiling.max(renewal.ceiling);
         // Renewals are ordered by round, because `until` falls when a clock improves or steps back.
         if self.promises.get(&node).is_none_or(|promise| promise.renewal.round <= renewal.round) {
             let round_trip = self.round_trip(node).unwrap_or(Duration::MAX).min(now - renewal.sent);
@@ -150,6 +162,30 @@ impl Lease {
         };
         quorum::quorum_reached(electorate, |node| self.promises.get(&node).map(promised))
             .map(|lowest| lowest.0)
+    }
+
+    /// A timestamp at or below which no successor will stamp, by the voters' node ceilings.
+    pub fn node_ceiling(&self, electorate: Electorate) -> Timestamp {
+        let guarded = |it: &Promise| it.renewal.until.min(it.renewal.ceiling);
+        self.disks_reached(electorate, guarded).unwrap_or_default()
+    }
+
+    /// A bound on what earlier leaders resolved on promises that have been forgotten since.
+    pub fn inherited_node_ceiling(&self, electorate: Electorate) -> Option<Timestamp> {
+        let lowest = self.disks_reached(electorate, |it| Reverse(it.follower.inherited_ceiling))?;
+        Some(lowest.0)
+    }
+
+    /// The highest value that a quorum has reached, if each member counts for no more than its disk.
+    fn disks_reached<T: Ord + Copy>(
+        &self,
+        electorate: Electorate,
+        value: impl Fn(&Promise) -> T,
+    ) -> Option<T> {
+        quorum::quorum_reached(electorate, |node| {
+            let promise = self.promises.get(&node)?;
+            Some((value(promise), promise.follower.vote_trust.at_most(promise.follower.disk)))
+        })
     }
 
     /// The least time that a member has taken to answer a heartbeat.

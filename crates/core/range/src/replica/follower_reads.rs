@@ -1,6 +1,8 @@
 //! Follower reads: reads at or below the safe time. The MVCC versions that they ask for can no
 //! longer change, so any replica may serve them, with no lease.
 
+use std::time::Duration;
+
 use tally_txn::{HistoricalRead, HistoricalRow, HistoricalScan};
 use tally_types::{
     BLANK_FOR, Contents, DataRequest, Timestamp, When, is_collected,
@@ -8,12 +10,37 @@ use tally_types::{
 };
 
 use super::Replica;
-use crate::{Host, safe_time::SafePoint, timing::LEADER_SUSPICION_TIMEOUT};
+use crate::{Host, quorum::Electorate, safe_time::SafePoint, timing::LEADER_SUSPICION_TIMEOUT};
 
 impl Replica {
     /// The timestamp at and below which nothing in the range will change.
     pub fn safe_time(&self) -> Timestamp {
         self.safe.reached().time
+    }
+
+    /// The *resolved timestamp*: as much of the safe time as holds whatever any clock says. It comes with
+    /// the log index that the engine must have applied first. `None` while a restore may change the past.
+    pub fn resolved(&self, host: &Host) -> Option<(Timestamp, u64)> {
+        let (safe, mut fence) = (self.safe.reached(), self.state.high);
+        if let Some(leader) = self.leader.as_ref().filter(|it| it.tenure().is_some())
+            && fence < safe.time
+        {
+            fence = fence.max(leader.lease.node_ceiling(Electorate::new(self.descriptor(), host)));
+        }
+        (!self.may_be_restored(host)).then_some((safe.time.min(fence), safe.index))
+    }
+
+    /// Whether a restore is writing into the range's past, or may be without this replica's knowledge.
+    fn may_be_restored(&self, host: &Host) -> bool {
+        let contents = self.state.contents;
+        contents.is_shut()
+            || (contents == Contents::Blank && !self.is_recent(self.safe_time(), BLANK_FOR, host))
+    }
+
+    fn is_recent(&self, at: Timestamp, age: Duration, host: &Host) -> bool {
+        // A replica that has only just opened has a safe time of zero, which is no moment to pick.
+        self.state.founded.is_some_and(|founded| at >= founded)
+            && host.clock.is_some_and(|clock| clock.latest - at <= age)
     }
 
     /// If the safe time allows `request`, returns what to read, and the log index that the engine
@@ -47,15 +74,9 @@ impl Replica {
     fn below_safe_time(&self, request: &DataRequest, host: &Host) -> Option<(HistoricalRead, u64)> {
         let (SafePoint { time: safe, index }, span) =
             (self.safe.reached(), &self.state.descriptor.span);
-        // A replica that has only just opened has a safe time of zero, which is no moment to pick.
-        let has_begun = |at| self.state.founded.is_some_and(|founded| at >= founded);
-        let is_recent =
-            |at, age| has_begun(at) && host.clock.is_some_and(|clock| clock.latest - at <= age);
-        let is_within = |age| is_recent(safe, age);
         let covered = safe.min(self.state.covered());
         let is_leaderless = self.leaderless_for(host) > LEADER_SUSPICION_TIMEOUT;
-        let contents = self.state.contents;
-        if contents.is_shut() || (contents == Contents::Blank && !is_within(BLANK_FOR)) {
+        if self.may_be_restored(host) {
             return None;
         }
         let (key, when, limit, after) = match *request {
@@ -79,8 +100,8 @@ impl Replica {
             // leader has vouched for the replica, it may be the history of a copy of the cluster.
             When::At(at) if !span.contains_key(key) && self.group.trust.is_vouched() => at,
             // With no leader to raise the ceiling, an older moment must do.
-            When::Within(age) if is_leaderless && is_recent(covered, age) => covered,
-            When::Within(age) if is_within(age) => safe,
+            When::Within(age) if is_leaderless && self.is_recent(covered, age, host) => covered,
+            When::Within(age) if self.is_recent(safe, age, host) => safe,
             _ => return None,
         };
         // The caller could not read again at a moment that was picked in a gap.

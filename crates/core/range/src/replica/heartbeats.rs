@@ -137,6 +137,7 @@ impl Replica {
             return;
         }
         let own = self.promise(host.id, renewal.until, host);
+        let renewal = Renewal { ceiling: host.ceiling.synced(), ..renewal };
         let Self { leader: Some(leader), state, group, .. } = self else { return };
         let electorate = Electorate::new(&state.descriptor, host);
         leader.lease.record_promise(host.id, (renewal, true), own, electorate, host.uptime);
@@ -216,6 +217,8 @@ impl Replica {
         FollowerStatus {
             defections: host.checks.defections_from(leader),
             forgotten: self.promises.forgotten,
+            inherited_ceiling: host.ceiling.inherited(),
+            disk: self.group.disk,
             promised_before: self.promises.give(self.group.term(), until),
             vote_trust,
             confirmed: trust.is_confirmed() && self.is_admitted_for_good(host),

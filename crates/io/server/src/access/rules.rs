@@ -164,6 +164,7 @@ pub fn of_request(request: &Request) -> Permission {
         ) => Observe,
         Request::Range(RangeRequest::Backup(_) | RangeRequest::Archived(_)) => Audit,
         Request::Range(RangeRequest::Restore(_) | RangeRequest::Resume(..)) => Administer,
+        Request::Follow(_) => Read,
         Request::Salvage(read) => of_request(&Request::Data((**read).clone())),
         Request::Directory(request) => match **request {
             DirectoryRequest::Lookup { .. }

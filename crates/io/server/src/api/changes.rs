@@ -1,6 +1,6 @@
 //! The `Changes` service: the change feed, by long polling and as a stream.
 //!
-//! Each consumer has a [`Feed`], which scans only when the consumer asks for a page. So a slow
+//! Each consumer has a [`Feed`], which reads only when the consumer asks for a page. So a slow
 //! consumer costs only the memory of what was read ahead for it. Between two pages, of a poll or
 //! of a stream, a feed is *parked*, and the next page finds it by its cursor. That is only a cache,
 //! bounded in bytes: a consumer that finds no feed starts one.

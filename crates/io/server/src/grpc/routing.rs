@@ -161,6 +161,7 @@ fn operator_task(request: &tally_types::Request) -> Option<&'static str> {
         }),
         Range(RangeRequest::Resume(..)) => Some("opens a recovered cluster"),
         Salvage(_) => Some("reads a cluster that has yet to be verified"),
+        Follow(it) => it.is_salvage.then_some("follows a cluster that has yet to be verified"),
         // To compare replicas, or a backup with the cluster.
         Data(DataRequest::Scan { kind: ScanKind::Checksum, .. }) => Some("computes checksums"),
         Data(_)

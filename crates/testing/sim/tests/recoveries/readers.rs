@@ -2,9 +2,10 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
+use futures::future::LocalBoxFuture;
 use tally_client::{
     AccountId, Client, Cluster, Error, Runtime, Via, When,
-    feed::{ALL_ACCOUNTS, Feed, Page},
+    feed::{ALL_ACCOUNTS, Detach, Feed, Page},
 };
 use tally_sim::{BANK, Layout, Rng, Scene, SimClient, World, ms};
 use tally_types::{Failure, Request, Response};
@@ -27,6 +28,15 @@ impl Cluster for Addresses {
     }
 }
 
+impl Detach for Addresses {
+    type Call = LocalBoxFuture<'static, Result<Response, Failure>>;
+
+    fn begin(&self, request: Request, via: Via) -> Self::Call {
+        let cluster = self.clone();
+        Box::pin(async move { cluster.call(request, via).await })
+    }
+}
+
 impl Runtime for Addresses {
     async fn pause(&self, time: Duration) {
         self.client().sleep(time).await;
@@ -41,6 +51,8 @@ impl Runtime for Addresses {
 fn feed_that_is_behind(scene: &mut Scene) -> (Addresses, Feed<Addresses>) {
     let addresses = Addresses(Rc::new(RefCell::new(scene.client.runtime().clone())));
     let paid = [1, 2, 3].map(|amount| scene.pay(BANK.0, CAROL, amount).result.unwrap().timestamp);
+    // One push then has all three.
+    scene.run_for(ms(200));
     let feed = Client::over(addresses.clone()).feed(ALL_ACCOUNTS, Some(paid[0].previous()));
     let (feed, page) = next(scene, feed.unwrap());
     assert_eq!(page.unwrap().through, paid[0]);

@@ -39,6 +39,7 @@ impl From<format9::LogRecord> for LogRecord {
             successors: old.successors.into_iter().map(successor).collect(),
             strangers: old.strangers,
             timestamps: TimestampRecord::default(),
+            ceiling: tally_types::Timestamp::ZERO,
         }
     }
 }

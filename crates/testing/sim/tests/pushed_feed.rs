@@ -1,0 +1,232 @@
+//! The feed's pushes: what they cost, and that their resolved timestamps hold whatever is forgotten.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use futures::future::{LocalBoxFuture, RemoteHandle};
+use tally_client::{
+    AccountId, Client, Cluster, Error, Runtime, Via,
+    feed::{ALL_ACCOUNTS, Detach, MAX_CHANGES},
+};
+use tally_sim::{Disk, Layout, Scene, SimClient, ms};
+use tally_types::{Failure, NodeId, Request, Response, Timestamp, testhooks};
+
+const ALICE: u64 = 10;
+const CAROL: u64 = 11;
+const BOB: u64 = 20;
+/// Serves Alice and Carol at first.
+const LEADER: NodeId = NodeId(2);
+/// A node stamps nothing in a time through which it has run. This one is kept down while the feed is read.
+const ABSENT: NodeId = NodeId(5);
+const RANGES: u64 = 60;
+
+/// Counts its requests.
+#[derive(Clone)]
+struct Counted(SimClient, Rc<Cell<u32>>);
+
+impl Cluster for Counted {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        self.1.update(|it| it + 1);
+        self.0.call(request, via).await
+    }
+}
+
+impl Detach for Counted {
+    type Call = LocalBoxFuture<'static, Result<Response, Failure>>;
+
+    fn begin(&self, request: Request, via: Via) -> Self::Call {
+        self.1.update(|it| it + 1);
+        self.0.begin(request, via)
+    }
+}
+
+impl Runtime for Counted {
+    async fn pause(&self, time: Duration) {
+        self.0.pause(time).await;
+    }
+
+    fn random(&self) -> u128 {
+        self.0.random()
+    }
+}
+
+/// A consumer that follows the feed from the present.
+struct Consumer {
+    requests: Rc<Cell<u32>>,
+    changes: Rc<Cell<usize>>,
+    /// The longest time from a commit's timestamp to its page.
+    lag: Rc<Cell<Duration>>,
+    _task: RemoteHandle<()>,
+}
+
+impl Consumer {
+    fn start(scene: &mut Scene) -> Self {
+        let (runtime, requests) =
+            (scene.client(None).runtime().clone(), Rc::<Cell<u32>>::default());
+        let (changes, lag) = (Rc::<Cell<usize>>::default(), Rc::<Cell<Duration>>::default());
+        let (client, seen) = (
+            Client::over(Counted(runtime.clone(), requests.clone())),
+            (changes.clone(), lag.clone()),
+        );
+        let _task = runtime.clone().spawn(async move {
+            let mut feed = client.feed(ALL_ACCOUNTS, Some(runtime.time())).unwrap();
+            loop {
+                for event in feed.next(MAX_CHANGES, ms(1000)).await.unwrap().events {
+                    seen.0.update(|it| it + 1);
+                    seen.1.update(|it| it.max(runtime.time() - event.timestamp));
+                }
+            }
+        });
+        scene.run_for(ms(3000));
+        Self { requests, changes, lag, _task }
+    }
+}
+
+fn many_ranges() -> Scene {
+    let accounts = Vec::from_iter((1..=RANGES).map(|it| (it * 1000, it as u16 % 5 + 1)));
+    Scene::new(&Layout::plain(5), &accounts)
+}
+
+#[test]
+fn an_idle_range_costs_a_consumer_no_call_and_no_log_entry() {
+    let entries_in_four_seconds = |scene: &mut Scene| {
+        let logged = |scene: &Scene| {
+            (1..=RANGES)
+                .map(|it| scene.serving(it * 1000).unwrap().1.state().applied.index)
+                .sum::<u64>()
+        };
+        let before = logged(scene);
+        scene.run_for(ms(4000));
+        logged(scene) - before
+    };
+    let (mut followed, mut alone) = (many_ranges(), many_ranges());
+    let consumer = Consumer::start(&mut followed);
+    alone.run_for(ms(3000));
+    consumer.requests.take();
+    assert_eq!(entries_in_four_seconds(&mut followed), entries_in_four_seconds(&mut alone));
+    let for_each_node_and_second = consumer.requests.get() / 5 / 4;
+    assert!((9..=13).contains(&for_each_node_and_second), "{for_each_node_and_second}");
+}
+
+#[test]
+fn commits_are_pushed_within_two_heartbeats_with_no_scan_by_the_consumer() {
+    let mut scene = many_ranges();
+    let consumer = Consumer::start(&mut scene);
+    testhooks::take_reached();
+    for payer in 2..=RANGES {
+        scene.pay(payer * 1000, 1000, 1).result.unwrap();
+    }
+    scene.run_for(ms(200));
+    assert_eq!(consumer.changes.get() as u64, RANGES - 1);
+    assert!(consumer.lag.get() < ms(200), "{:?}", consumer.lag);
+    assert!(!testhooks::was_reached("feed caught up by a scan"));
+}
+
+#[test]
+fn a_stream_follows_its_leases_through_a_failover() {
+    let mut scene = many_ranges();
+    let consumer = Consumer::start(&mut scene);
+    let leaseholder = scene.leaseholder(1000).unwrap();
+    scene.pay(1000, 2000, 1).result.unwrap();
+    scene.cut_power(leaseholder);
+    scene.pay(1000, 2000, 1).result.unwrap();
+    scene.run_for(ms(1000));
+    assert_eq!(consumer.changes.get(), 2);
+    assert!(consumer.lag.get() < ms(1000), "{:?}", consumer.lag);
+}
+
+#[test]
+fn a_consumer_that_is_behind_reads_the_past_of_a_range_with_no_majority() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    let paid = [0; 2].map(|_| scene.pay(ALICE, BOB, 1).result.unwrap().timestamp);
+    scene.run_for(ms(1000));
+    (1..=3).for_each(|node| scene.kill(NodeId(node)));
+    scene.run_for(ms(500));
+    let page = scene.ask(async move |client| {
+        let mut feed =
+            client.raw.feed(AccountId(ALICE)..=AccountId(ALICE), Some(paid[0].previous()))?;
+        feed.next(1, ms(1000)).await
+    });
+    assert_eq!(page.events[0].timestamp, paid[0]);
+}
+
+#[test]
+fn a_cursor_that_is_far_ahead_is_invalid() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    for after in [scene.time() + ms(60_000), Timestamp::MAX] {
+        let mut feed = scene.client.raw.feed(ALL_ACCOUNTS, Some(after)).unwrap();
+        let page = scene.finish(async move { feed.next(1, Duration::ZERO).await });
+        assert!(matches!(&page, Err(Error::Invalid(it)) if it.field == "after"), "{page:?}");
+    }
+}
+
+fn restart_a_minute_slow(scene: &mut Scene, nodes: &[u16]) {
+    for &node in nodes {
+        scene.kill(NodeId(node));
+        scene.falsify_clock(NodeId(node), -60_000_000_000);
+        scene.start(NodeId(node));
+    }
+    scene.run_for(ms(5000));
+}
+
+fn hand_leases_to_the_absent(scene: &mut Scene) {
+    scene.hand_lease(ALICE, ABSENT);
+    scene.hand_lease(CAROL, ABSENT);
+}
+
+/// Follows an idle feed for longer than the clocks will go back. After `forget`, a payment must still come after that page.
+fn assert_a_page_outlives(forget: impl FnOnce(&mut Scene)) {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (CAROL, 2)]);
+    scene.kill(ABSENT);
+    scene.run_for(ms(5000));
+    scene.kill(NodeId(4));
+    let now = scene.time();
+    let page =
+        scene.ask(async move |it| it.raw.feed(ALL_ACCOUNTS, Some(now))?.next(1, ms(100_000)).await);
+    forget(&mut scene);
+    let payment = scene.begin_paying(ALICE, CAROL, 5);
+    scene.run_for(ms(1000));
+    scene.heal_clocks();
+    drop(scene.finish(payment));
+    scene.nodes().into_iter().for_each(|node| scene.start(node));
+    scene.settle();
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS - 5);
+    let next = scene
+        .ask(async move |it| it.raw.feed(ALL_ACCOUNTS, Some(page.through))?.next(9, ms(0)).await);
+    assert_eq!(next.events.len(), 1, "the feed skipped a transfer");
+}
+
+#[test]
+fn nothing_is_stamped_below_a_resolved_timestamp_after_restarts_on_slow_clocks() {
+    for restarts in 1..=2 {
+        assert_a_page_outlives(|scene| {
+            (0..restarts).for_each(|_| restart_a_minute_slow(scene, &[1, 2, 3, 4, 5]));
+            hand_leases_to_the_absent(scene);
+        });
+    }
+}
+
+#[test]
+fn nothing_is_stamped_below_a_resolved_timestamp_after_a_blackout_that_loses_two_disks() {
+    assert_a_page_outlives(|scene| {
+        scene.nodes().into_iter().for_each(|node| scene.cut_power(node));
+        scene.swap_disk(LEADER, Disk::default());
+        scene.swap_disk(NodeId(3), Disk::default());
+        restart_a_minute_slow(scene, &[1, 2, 3, 4, 5]);
+        scene.run_for(ms(10_000));
+    });
+}
+
+/// Only nodes 1 to 3 saved a ceiling, and each loses its disk in turn.
+#[test]
+fn nothing_is_stamped_below_a_resolved_timestamp_once_every_disk_that_guarded_it_is_gone() {
+    assert_a_page_outlives(|scene| {
+        restart_a_minute_slow(scene, &[1, 2, 3, 4, 5]);
+        for node in (1..=3).map(NodeId) {
+            scene.swap_disk(node, Disk::default());
+            scene.start(node);
+            scene.run_for(ms(8000));
+        }
+        restart_a_minute_slow(scene, &[1, 2, 3, 4, 5]);
+        hand_leases_to_the_absent(scene);
+    });
+}
