@@ -47,6 +47,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [undoing-merges.md](undoing-merges.md): a merge as a two-phase commit, and answers that rest on the log
 - [stalled-leaders.md](stalled-leaders.md): stepping down when heartbeats get through and entries do not
 - [history-by-time.md](history-by-time.md): pages, epochs and checkpoints
+- [id-levels.md](id-levels.md): random ids with no cliff
 - [archive.md](archive.md): moving old history to Parquet files, and remembering its ids
 - [archived-reads.md](archived-reads.md): decoding one account's rows of a file, and a library that was never optimised
 - [storage-engine.md](storage-engine.md): RocksDB, sorted batches and tiers, which they replaced
@@ -98,6 +99,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [backup.md](backup.md): how a restore writes into the past, and goes back to any moment
 - [backup-by-nodes.md](backup-by-nodes.md): backups and restores as tasks for the nodes, resuming, and layers that cost what has changed
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own
+- [pushed-feed.md](pushed-feed.md): a stream from each node, and a ceiling on each disk
 - [errors-for-operators.md](errors-for-operators.md): what the tools say with no majority, or with no `init`
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters
 - [counting-refusals.md](counting-refusals.md): one counter that no limit can miss
