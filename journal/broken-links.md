@@ -86,3 +86,15 @@ twelve ranges 50 MB behind on such a link, no transfer over it fails, the slowes
 - A link that is slow, or loses only some packets, is not avoided.
 - A detour is the shortest path, whatever the load on it. In a bridge, one node carries all that crosses.
 - A relay forgets a call after 2.5 s, so a scan that takes longer cannot be made through a router's detour.
+
+## Pacing on detours
+
+`a_chain` allows a read 50 ms through a chain of broken links. With relays its slowest took 48.5 ms, and 50.1 once heartbeats had grown by a few bytes. The same run took 40 ms without relays, so the
+margin had gone to a large cluster's pacing: each message of the read waited up to 3 ms for its link. The cadence already stops waiting while frames take detours. Now the pacer's intervals fall to a third then.
+
+| Slowest read with relays, ms | World seed 0 | Seeds 1 to 8 |
+|---|---|---|
+| 3 ms for each link | 50.1 | 33 to 46 |
+| 1 ms while there are detours | 41.6 | 27 to 42, and less on each |
+
+The cost is up to three times the packets from a cell that has a broken link. That was not measured on real nodes.

@@ -6,6 +6,8 @@
 //! The node's *cell* is the peers with which it shares ranges. In a large cluster the links to the
 //! cell are a few among many, yet a transfer waits on them at six of its nine hops. So those links
 //! have the shortest interval.
+//!
+//! Detours round a broken link use up the time that pacing could otherwise spend. So a cell that has any sends more often.
 
 use std::time::Duration;
 
@@ -14,6 +16,8 @@ use tally_types::{Map, NodeId, Uptime};
 
 /// The link interval in a large cluster, unless one is configured.
 const LARGE_CLUSTER_LINK_INTERVAL: Duration = Duration::from_millis(3);
+/// The same while frames take detours.
+const DETOURED_LINK_INTERVAL: Duration = Duration::from_millis(1);
 /// Send rounds in one link interval, in a large cluster. Links to the cell may send in each.
 const ROUNDS_PER_LINK_INTERVAL: u32 = 3;
 /// The peers in a whole cell. If there are more, they share the packets that these would get.
@@ -23,6 +27,8 @@ const CELL_PEERS: usize = 4;
 pub(crate) struct Pacer {
     /// The configured link interval, or zero.
     setting: Duration,
+    is_large: bool,
+    has_detours: bool,
     /// The least time between two sends on one link.
     link_interval: Duration,
     /// The least time between rounds.
@@ -39,6 +45,8 @@ impl Pacer {
         let (next_round, cell, next_send) = Default::default();
         Self {
             setting: send_every,
+            is_large: false,
+            has_detours: false,
             link_interval: send_every,
             round_interval: send_every,
             next_round,
@@ -49,12 +57,23 @@ impl Pacer {
 
     /// Says whether the cluster is large enough for relays.
     pub fn set_large(&mut self, is_large: bool) {
-        self.link_interval = if is_large && self.setting.is_zero() {
-            LARGE_CLUSTER_LINK_INTERVAL
+        self.is_large = is_large;
+        self.choose_intervals();
+    }
+
+    /// Says whether frames go round a broken link between two nodes of the cell that are up.
+    pub fn set_detours(&mut self, has_detours: bool) {
+        self.has_detours = has_detours;
+        self.choose_intervals();
+    }
+
+    fn choose_intervals(&mut self) {
+        self.link_interval = if self.is_large && self.setting.is_zero() {
+            if self.has_detours { DETOURED_LINK_INTERVAL } else { LARGE_CLUSTER_LINK_INTERVAL }
         } else {
             self.setting
         };
-        self.round_interval = if is_large {
+        self.round_interval = if self.is_large {
             self.link_interval / ROUNDS_PER_LINK_INTERVAL
         } else {
             self.link_interval

@@ -134,6 +134,7 @@ impl Node {
         self.host.farthest_peer = self.monitor.peer_timer.farthest();
         self.monitor.range_peers = (self.replicas.len() > 0).then(|| cell.clone());
         self.outbox.pacer.set_cell(cell);
+        self.outbox.pacer.set_detours(self.links.has_detours());
     }
 
     /// Sends heartbeats for all ranges, and returns the nodes that they go to.
