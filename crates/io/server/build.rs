@@ -129,7 +129,7 @@ fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
         || LEFT_OUT.contains(&field.name());
     if optional && (is_left_out || is_sparse) {
         serde.push(r#"skip_serializing_if = "Option::is_none""#);
-    } else if repeated && is_sparse {
+    } else if repeated && (is_sparse || field.name() == "tags") {
         serde.push(r#"default, skip_serializing_if = "Vec::is_empty""#);
     }
     let pattern = match field.r#type() {

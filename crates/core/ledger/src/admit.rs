@@ -182,9 +182,10 @@ fn is_about_account(key: &[u8]) -> bool {
         || keys::parse_name(key).is_some()
 }
 
-/// Passes the key of an account, a reference or an allowance.
+/// Passes the key of an account, a reference, an allowance or a tag.
 fn admit_row(key: &[u8]) -> Result<(), Invalid> {
-    if let Some(&(keys::REFERENCE_PREFIX | keys::ALLOWANCE_PREFIX)) = key.first() {
+    if let Some(&(keys::REFERENCE_PREFIX | keys::ALLOWANCE_PREFIX | keys::TAG_PREFIX)) = key.first()
+    {
         return require(key.len() <= MAX_KEY_BYTES, "key", "is too long");
     }
     require(keys::parse_account(key).is_some(), "key", "does not name an account")

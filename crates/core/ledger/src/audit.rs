@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tally_types::{Sum, Timestamp};
 
-use crate::{Currency, Error, parse_row_value};
+use crate::{Account, Currency, Error, parse_row_value};
 
 /// The sum of all stored balances at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,12 @@ impl Audit {
         self.accounts += sum.rows;
         *self.totals.entry(currency).or_default() += sum.total;
         Ok(())
+    }
+
+    /// Counts one account.
+    pub fn add_account(&mut self, account: &Account) {
+        self.accounts += 1;
+        *self.totals.entry(account.currency).or_default() += i128::from(account.balance);
     }
 
     /// Whether every currency sums to zero.

@@ -16,7 +16,7 @@ use tally_types::{
 };
 
 use crate::{
-    Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo,
+    Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo, tag,
 };
 
 /// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.
@@ -83,6 +83,7 @@ impl AtomicBatch {
                 steps[*transfer].insert(*own, (number, step));
             }
         }
+        ops.extend(tag::batch_tagging(&transfers, &ids));
         let memos = transfers.iter().zip(steps).zip(0..).map(|((it, steps), place)| {
             it.memo_in(Some(Membership { digest, place, steps: steps.into_values().collect() }))
         });
@@ -187,6 +188,8 @@ fn check(transfers: &[Transfer]) -> Result<(), Invalid> {
         format!("there must be 2 to {MAX_BATCH_TRANSFERS}")
     } else if total(|it| it.legs().len()) > MAX_LEGS {
         format!("must have at most {MAX_LEGS} legs together")
+    } else if total(|it| it.tags().len()) > MAX_LEGS {
+        format!("must have at most {MAX_LEGS} tags together")
     } else if total(|it| it.metadata().len()) > MAX_BATCH_METADATA_BYTES {
         format!("must have at most {MAX_BATCH_METADATA_BYTES} bytes of metadata together")
     } else {

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tally_types::{Action, DataRequest, Expect, Op, Request, Response, Timestamp, Value, When};
 
 use crate::{
-    AccountId, AsOf, Error, Invalid, Leg, MAX_ID_BYTES, Reason, Transfer, TransferId,
-    batch::Membership, keys, receipt::Blame, reversal::Reversal, sweep::Sweep,
+    AccountId, AsOf, Error, Invalid, Leg, MAX_ID_BYTES, Reason, Tag, Transfer, TransferId,
+    batch::Membership, keys, receipt::Blame, reversal::Reversal, sweep::Sweep, tag,
 };
 
 /// A name for a transfer or a hold that is unique in the whole ledger, such as an order's number.
@@ -93,9 +93,7 @@ pub(crate) struct Extras {
 /// The extras that format 9 did not have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Options {
-    pub tags: Vec<String>,
-    /// The first account of the tenant whose reference and tags these are.
-    pub tenant: Option<AccountId>,
+    pub tags: Vec<Tag>,
     pub is_forced: bool,
     pub sweep: Option<Sweep>,
     /// The accounts that a reversal credits, and that its original credited too. Their debits have
@@ -203,6 +201,7 @@ impl Extras {
     /// Checks extras that were read from a memo, which may have been stored with a date in 1970. Whether
     /// a reversal quotes its original correctly is left to its [`Premise`](crate::Premise).
     pub fn check(&self) -> Result<(), Invalid> {
+        tag::check(&self.options.tags)?;
         self.effective_at.map_or(Ok(()), check_date)
     }
 }

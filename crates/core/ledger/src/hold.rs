@@ -20,7 +20,7 @@ pub use self::{
     terms::HoldTerms,
 };
 use crate::{
-    Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId, keys,
+    Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged, Transfer, TransferId, keys,
     memo::Special, pointer, retry,
 };
 
@@ -80,6 +80,7 @@ impl Hold {
                 op.action = Action::ReserveAllowance { owner, amount, lasts: *lasts, allowance };
             }
         }
+        ops.extend(transfer.tagging(Tagged::Holds, Timestamp::MAX));
         ops.extend(transfer.claims());
         let memo = Special::Hold { lasts: *lasts, transfer: transfer.memo() }.encode();
         Transaction {

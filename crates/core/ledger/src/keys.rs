@@ -20,6 +20,7 @@
 //! 06 | name                                     a row with the number of the account that has the name
 //! 06 | name | 00 | namespace                    the same, for a tenant's name
 //! 07 | account, big-endian                      a row with its name, and its first credit limit
+//! 08 | 00 or 01 | tag                           a row whose history lists the transfers, or the holds
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
@@ -44,6 +45,11 @@ pub const ALLOWANCE_PREFIX: u8 = 4;
 pub const NAME_PREFIX: u8 = 6;
 /// The first byte of the keys of [`OpeningTerms`](crate::OpeningTerms).
 pub const TERMS_PREFIX: u8 = 7;
+/// The first byte of the keys of tags.
+pub const TAG_PREFIX: u8 = 8;
+
+/// A byte that no text has.
+pub(crate) const NOT_TEXT: u8 = 0xff;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
@@ -138,7 +144,7 @@ pub fn parse_name(key: &[u8]) -> Option<(AccountName, Option<AccountId>)> {
 
 /// The names that start with `prefix`, in all namespaces.
 pub fn names_starting(prefix: &str) -> Span {
-    continuations(name(prefix, None), 0xff)
+    continuations(name(prefix, None), NOT_TEXT)
 }
 
 /// One name, in all namespaces.
@@ -158,6 +164,14 @@ pub(crate) fn backfill() -> Key {
 
 pub(crate) fn reference(reference: &Reference) -> Key {
     Key::concat(&[&[REFERENCE_PREFIX], reference.as_str().as_bytes()])
+}
+
+/// The rows of a reference: that of unconfined callers, and those of tenants.
+pub fn reference_rows(text: &Reference) -> [Span; 2] {
+    let key = reference(text);
+    let [start, end] =
+        [1, 10].map(|count| Position::of(Key::concat(&[&key, &[NOT_TEXT; 10][..count]])));
+    [continuations(key, 0), Span { start, end }]
 }
 
 pub(crate) fn allowance(payer: AccountId, id: &TransferId, allowance: Allowance) -> Key {

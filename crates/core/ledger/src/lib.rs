@@ -43,6 +43,7 @@
 //! | [`Adjustment`] | A transaction that revises those reservations, and a row with the hold's new terms |
 //! | A [sweep](Transfer::up_to) | A transfer whose payer's row measures the amount |
 //! | [`Reference`] | A row that the transfer makes, and that must not exist before |
+//! | [`Tag`] | A row that the transfer adds one to, and whose versions are the list |
 //! | A [reversal](Transfer::reversing) | A transfer that also spends from its original's allowances |
 //! | [`AtomicBatch`] | One transaction, which gives its outcome to the ids of all its transfers |
 //! | [`Sequence`] | One transaction, whose transfers each get a timestamp of their own |
@@ -124,6 +125,7 @@ mod reversal;
 mod sequence;
 mod statement;
 mod sweep;
+mod tag;
 mod transfer;
 pub mod user_keys;
 
@@ -142,4 +144,5 @@ pub use premise::*;
 pub use receipt::*;
 pub use sequence::{Sequence, Sequenced};
 pub use statement::*;
+pub use tag::{MAX_TAGS, Posting, Tag, Tagged};
 pub use transfer::*;

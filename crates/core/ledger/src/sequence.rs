@@ -41,7 +41,7 @@ impl<'a> Sequence<'a> {
         let (mut rows, mut members) = (Rows::default(), Vec::new());
         let (mut legs, mut metadata) = (0, 0);
         for transfer in transfers.into_iter().take(MAX_BATCH_TRANSFERS) {
-            legs += transfer.legs().len();
+            legs += transfer.legs().len() + transfer.tags().len();
             metadata += transfer.metadata().len();
             if legs > MAX_LEGS || metadata > MAX_BATCH_METADATA_BYTES {
                 break;

@@ -5,11 +5,12 @@ use std::{borrow::Cow, fmt, sync::Arc};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tally_types::{
-    Action, DataRequest, Expect, Op, Record, Request, Response, SmallBytes, Transaction, Value,
+    Action, DataRequest, Expect, Op, Record, Request, Response, SmallBytes, Timestamp, Transaction,
+    Value,
 };
 
 use crate::{
-    AccountId, Currency, Difference, Error, HoldEnding, Invalid, Receipt, State, Status,
+    AccountId, Currency, Difference, Error, HoldEnding, Invalid, Receipt, State, Status, Tagged,
     batch::{self, Membership},
     extras::Extras,
     keys::{self, Step},
@@ -308,6 +309,10 @@ impl Transfer {
                 .chain(self.closing_claim())
                 .collect(),
         };
+        if !self.tags().is_empty() {
+            let first_claim = ops.partition_point(|op| !op.action.is_claim());
+            ops.splice(first_claim..first_claim, self.tagging(Tagged::Transfers, Timestamp::MAX));
+        }
         ops.extend(self.claims());
         let id = keys::transfer(self.payer(), &self.id);
         Transaction { id, memo: self.memo(), ops, scanned: None }

@@ -115,6 +115,9 @@ fn judge_given(
             Judgement::Refuse(Refusal::Mismatch { value: row.value.clone(), minimum: row.minimum })
         }
         _ if !is_expected => Judgement::Refuse(Refusal::Absent),
+        (action, None) if only_credits(action) => {
+            judge_rise(action.delta().into(), &Row::new(Value::default(), 0, 0), escrow)
+        }
         (Action::Add(delta) | Action::AddBefore { delta, .. }, Some(row)) => {
             judge_addition((*delta).into(), held, row, escrow)
         }
@@ -175,6 +178,15 @@ fn judge_given(
         | (_, Some(_)) => Judgement::Admit,
         (action @ Action::InTurn(_), None) if action.is_exclusive() => Judgement::Admit,
         (_, None) => Judgement::Refuse(Refusal::Absent),
+    }
+}
+
+fn only_credits(action: &Action) -> bool {
+    match action {
+        Action::Add(delta) | Action::AddBefore { delta, .. } => *delta > 0,
+        Action::AddEach(additions) => additions.iter().all(|(delta, _)| *delta > 0),
+        Action::InTurn(turns) => turns.iter().all(|turn| turn.action.addition() > Some(0)),
+        _ => false,
     }
 }
 
@@ -367,9 +379,13 @@ pub(crate) fn perform(
         }
         (Action::Delete, row) => *row = None,
         (Action::Put { value, minimum }, row @ None) => *row = Some(Row::new(value, 0, minimum)),
-        (Action::Spend { .. } | Action::SpendEach { .. }, row @ None) => {
-            *row = Some(Row::new(Value::default(), delta, 0))
-        }
+        (
+            Action::Add(_)
+            | Action::AddBefore { .. }
+            | Action::Spend { .. }
+            | Action::SpendEach { .. },
+            row @ None,
+        ) => *row = Some(Row::new(Value::default(), delta, 0)),
         (action, row) => {
             change(row.as_mut().expect("an intent keeps its row"), action, (at, is_tied), index)
         }

@@ -132,7 +132,7 @@ pub enum Expect {
 pub enum Action {
     /// Changes nothing: only the condition matters.
     Check,
-    /// Adds to the counter of a row that exists, within its bounds.
+    /// Adds to the counter, within its bounds. If the condition lets the row be absent, a credit makes it.
     Add(i64),
     /// Sets the value and the minimum. A new row's counter is zero; an old row's is kept.
     Put {

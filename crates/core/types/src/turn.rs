@@ -51,7 +51,9 @@ impl TurnAction {
     /// The same action for a turn, if a turn can have it.
     pub fn of(action: Action) -> Option<Self> {
         match action {
-            Action::Add(delta) => Some(Self::Add(delta)),
+            Action::Add(delta) | Action::AddBefore { delta, deadline: Timestamp::MAX } => {
+                Some(Self::Add(delta))
+            }
             Action::Put { value, minimum: 0 } => Some(Self::Put(value)),
             Action::ClaimId(memo) => Some(Self::ClaimId(memo)),
             _ => None,

@@ -68,6 +68,7 @@ mod retry;
 mod scan_limit;
 mod session;
 mod statements;
+mod tags;
 mod transaction;
 
 pub use actions::ActionPage;
@@ -85,13 +86,14 @@ pub use ordered::{in_order, stops_an_ordered_batch};
 pub use recovery::Verification;
 pub use retry::with_retries;
 pub use session::{Session, Settings};
+pub use tags::TagPage;
 pub use tally_ledger::cross_check::{Findings, Torn};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
     Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, Capture,
     CaptureOptions, Change, Currency, Difference, Entry, Error, FoundHold, Hold, HoldEnding,
     HoldState, HoldTerms, Invalid, Leg, NewAccount, Opened, Opening, Placed, Portion, Reason,
-    Receipt, Reference, State, Statement, Status, Transfer, TransferId, TransferKey,
+    Receipt, Reference, State, Statement, Status, Tag, Transfer, TransferId, TransferKey,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

@@ -2,13 +2,15 @@
 
 use std::ops::RangeInclusive;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use quick_cache::{Weighter, sync::Cache};
 use tally_ledger::{
-    Account, AccountId, AccountName, AsOf, Error, MAX_PAGE, NameEntry, OpeningTerms, keys,
+    Account, AccountId, AccountName, AsOf, Audit, Error, MAX_PAGE, NameEntry, OpeningTerms, keys,
     metadata_from_response,
 };
-use tally_types::{DataRequest, Head, Key, Response, ScanKind, Scanned, Span, Timestamp, When};
+use tally_types::{
+    DataRequest, Head, Key, Position, Response, ScanKind, Scanned, Span, Timestamp, When,
+};
 
 use crate::{Client, Cluster, Via, cluster::WINDOW, statements::check_limit};
 
@@ -105,32 +107,61 @@ impl<C: Cluster> Client<C> {
     ) -> Result<AsOf<AccountPage>, Error> {
         check_limit(limit)?;
         let span = NameEntry::span(prefix, cursor)?;
-        let start = span.start.clone();
+        self.read_index(span.start.clone(), chosen, |at| async move {
+            let mut entries =
+                NameEntry::from_rows(&self.rows(span, at, limit as usize + 1).await?)?;
+            let next = entries.get(limit as usize).map(NameEntry::cursor);
+            entries.truncate(limit as usize);
+            Ok(AccountPage { accounts: self.accounts_of(entries, at).await?, next })
+        })
+        .await
+    }
+
+    /// As [`Self::audit`], for the accounts whose names start with `prefix`. It reads each of them.
+    pub async fn audit_prefix(
+        &self,
+        prefix: &str,
+        chosen: Option<Timestamp>,
+    ) -> Result<Audit, Error> {
+        let span = NameEntry::span(prefix, None)?;
+        let read = self.read_index(span.start.clone(), chosen, |at| async move {
+            let (mut audit, mut rest) = (Audit::new(at), Some(span));
+            while let Some(span) = rest {
+                let page =
+                    self.scan(span, at, ScanKind::Rows(MAX_PAGE), Via::RouteWithRetries).await?;
+                let (Scanned::Rows(rows), more) = page else { return Err(Error::Unintelligible) };
+                let mut reads = Vec::new();
+                for rows in rows.chunks(WINDOW) {
+                    reads.push(self.accounts_of(NameEntry::from_rows(rows)?, at));
+                }
+                try_join_all(reads)
+                    .await?
+                    .iter()
+                    .flatten()
+                    .for_each(|(_, it)| audit.add_account(it));
+                rest = more;
+            }
+            Ok(audit)
+        });
+        Ok(read.await?.value)
+    }
+
+    /// Runs `read` at `chosen`, or else at a moment that the index's range at `start` picks.
+    async fn read_index<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        start: Position,
+        chosen: Option<Timestamp>,
+        read: impl FnOnce(Timestamp) -> F,
+    ) -> Result<AsOf<T>, Error> {
         let at = match chosen {
             Some(at) => at,
             None => self.clock_at(start.clone()).await?.latest,
         };
-        let page = async {
-            let mut entries = self.name_entries(span, at, limit + 1).await?;
-            let next = entries.get(limit as usize).map(NameEntry::cursor);
-            entries.truncate(limit as usize);
-            Ok::<_, Error>(AccountPage { accounts: self.accounts_of(entries, at).await?, next })
-        };
-        let value = page.await.map_err(|error| error.at_timestamp(chosen.is_some()))?;
+        let value = read(at).await.map_err(|error| error.at_timestamp(chosen.is_some()))?;
         if chosen.is_some() {
             self.check_moment_near(start, "at", at).await?;
         }
         Ok(AsOf { timestamp: at, value })
-    }
-
-    /// The first `limit` entries that a span of the index of names had at `at`.
-    pub async fn name_entries(
-        &self,
-        span: Span,
-        at: Timestamp,
-        limit: u32,
-    ) -> Result<Vec<NameEntry>, Error> {
-        NameEntry::from_rows(&self.rows(span, at, limit as usize).await?)
     }
 
     /// Reads the accounts of entries that the index had at `at`.

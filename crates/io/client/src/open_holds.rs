@@ -94,7 +94,7 @@ impl<C: Cluster> Client<C> {
 }
 
 /// Each capture repeats the hold's metadata.
-fn size_in_memory(found: &FoundHold) -> usize {
+pub(crate) fn size_in_memory(found: &FoundHold) -> usize {
     let captures = found.captures.iter().map(|(capture, _)| capture);
     let all = captures.chain([found.placed.hold.transfer()]);
     all.map(|it| size_of_val(it) + it.metadata().len() + size_of_val(it.legs())).sum()

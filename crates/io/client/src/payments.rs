@@ -73,6 +73,26 @@ impl<C: Cluster> Client<C> {
         }))
     }
 
+    /// The transfers that had committed with this reference by `at`. Each tenant may have one.
+    pub async fn transfers_with(
+        &self,
+        reference: &Reference,
+        at: Timestamp,
+    ) -> Result<Vec<(Transfer, Receipt)>, Error> {
+        let [common, of_tenants] =
+            keys::reference_rows(reference).map(|it| self.rows(it, at, usize::MAX));
+        let (mut rows, more) = futures::future::try_join(common, of_tenants).await?;
+        rows.extend(more);
+        let mut found = Vec::new();
+        for (_, head) in rows {
+            let owner = Reference::owner(Response::Row { at, head })?.value;
+            let TransferKey { payer, id } = owner.ok_or(Error::Unintelligible)?;
+            // If the owner is a hold, its capture may have come later.
+            found.extend(self.find_transfer(payer, &id).await?.filter(|it| it.1.timestamp <= at));
+        }
+        Ok(found)
+    }
+
     /// The transfer or hold that committed with this reference.
     pub async fn owner_of(
         &self,

@@ -13,6 +13,7 @@ mod metered;
 mod ordered;
 mod problem;
 mod stream;
+mod tags;
 mod tokens;
 mod windows;
 

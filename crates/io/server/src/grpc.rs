@@ -116,6 +116,8 @@ service!(Ledger {
     get_transfer(GetTransferRequest) -> RecordedTransfer = Api::get_transfer;
     find_transfer(FindRequest) -> RecordedTransfer = Api::find_transfer;
     get_account(GetAccountRequest) -> Account = Api::get_account;
+    list_tagged_transfers(ListTaggedRequest) -> TransferPage = Api::list_tagged_transfers;
+    list_tagged_holds(ListTaggedRequest) -> HoldPage = Api::list_tagged_holds;
     find_account(FindAccountRequest) -> Account = Api::find_account;
     list_accounts(ListAccountsRequest) for Caller -> AccountPage = Api::list_accounts;
     get_balances(GetBalancesRequest) -> Balances = Api::get_balances;

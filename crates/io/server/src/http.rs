@@ -7,6 +7,7 @@ pub mod extract;
 mod holds;
 pub mod json;
 mod ledger;
+mod lookups;
 mod openapi;
 mod query;
 mod shortcut;
@@ -47,6 +48,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::with_openapi(Document::openapi())
         .merge(ledger::routes())
         .merge(holds::routes())
+        .merge(lookups::routes())
         .merge(changes::routes())
         .merge(cluster::routes())
         .merge(tokens::routes())

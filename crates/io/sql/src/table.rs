@@ -27,7 +27,7 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use tally_client::{AccountId, Client, Error, Timestamp};
+use tally_client::{AccountId, Client, Error, Tag, Timestamp};
 use tally_ledger::{actions, keys, metadata};
 use tally_types::{ScanKind, Scanned, Span};
 
@@ -35,6 +35,8 @@ use crate::{bounds, error::from_scan, session::Snapshot};
 
 /// How many ranges one scan reads at once. Each has one page on its way.
 const PARALLEL_SCANS: usize = 8;
+/// How many look-ups in an index one scan has under way.
+pub const LOOKUP_WINDOW: usize = 16;
 
 /// A column's type, and how to get it from a `T`.
 pub enum Column<T> {
@@ -48,6 +50,8 @@ pub enum Column<T> {
     MaybeText(fn(&T) -> Option<&str>),
     /// Null if it is empty.
     Metadata(fn(&T) -> &str),
+    /// A JSON array of strings, or null if there are none.
+    Tags(fn(&T) -> &[Tag]),
     Flag(fn(&T) -> bool),
     Time(fn(&T) -> Timestamp),
     MaybeTime(fn(&T) -> Option<Timestamp>),
@@ -75,6 +79,10 @@ impl<T> Column<T> {
             Self::Metadata(get) => Arc::new(StringArray::from_iter(
                 rows.map(get).map(|text| (!text.is_empty()).then(|| metadata::searchable(text))),
             )),
+            Self::Tags(get) => Arc::new(StringArray::from_iter(
+                rows.map(get)
+                    .map(|tags| (!tags.is_empty()).then(|| serde_json::json!(tags).to_string())),
+            )),
             Self::Flag(get) => Arc::new(BooleanArray::from_iter(rows.map(|it| Some(get(it))))),
             Self::MaybeTime(get) => {
                 let times = rows.map(|it| get(it).map(|time| number(time.0 / 1000)));
@@ -94,6 +102,7 @@ impl<T> Column<T> {
                 | Self::MaybeNumber(_)
                 | Self::MaybeText(_)
                 | Self::Metadata(_)
+                | Self::Tags(_)
                 | Self::MaybeTime(_)
         );
         Field::new(name, self.array(&[]).data_type().clone(), nullable)

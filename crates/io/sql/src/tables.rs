@@ -1,6 +1,7 @@
 //! The tables and their columns.
 
 mod accounts;
+mod lookups;
 
 mod holds;
 
@@ -10,8 +11,8 @@ use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext
 use futures::FutureExt;
 use tally_client::RangeInfo;
 use tally_ledger::{
-    AccountId, Currency, Entry, Error, Receipt, Status, Transfer, actions::LoggedAction, keys,
-    parse_row_value,
+    AccountId, Currency, Entry, Error, Placed, Posting, Receipt, Status, Tag, Transfer,
+    actions::LoggedAction, keys, parse_row_value,
 };
 use tally_types::{Duty, Key, NodeStatus, Record, ScanKind, Scanned, Timestamp};
 
@@ -19,13 +20,23 @@ use self::holds::{hold_legs, holds};
 use crate::table::{
     Column::{
         Amount, Flag, Id, MaybeId, MaybeNumber, MaybeText, MaybeTime, Metadata, Number, Numbers,
-        Text, Time,
+        Tags, Text, Time,
     },
     Source, Table,
 };
 
-pub const NAMES: [&str; 8] =
-    ["accounts", "entries", "transfers", "holds", "hold_legs", "actions", "ranges", "nodes"];
+pub const NAMES: [&str; 10] = [
+    "accounts",
+    "entries",
+    "transfers",
+    "holds",
+    "hold_legs",
+    "tagged_transfers",
+    "tagged_holds",
+    "actions",
+    "ranges",
+    "nodes",
+];
 
 pub async fn register(context: &SessionContext) -> Result<()> {
     let tables: [Arc<dyn TableProvider>; NAMES.len()] = [
@@ -34,6 +45,8 @@ pub async fn register(context: &SessionContext) -> Result<()> {
         Arc::new(TRANSFERS),
         holds(context).await?,
         hold_legs(context).await?,
+        Arc::new(TAGGED_TRANSFERS),
+        Arc::new(TAGGED_HOLDS),
         Arc::new(ACTIONS),
         Arc::new(RANGES),
         Arc::new(NODES),
@@ -81,6 +94,19 @@ fn entries(page: Scanned, _: Timestamp) -> Result<Vec<EntryRow>, Error> {
 }
 
 const TRANSFERS: Table<(Transfer, Receipt)> = Table {
+    columns: TAGGED_TRANSFERS.columns.split_last().expect("the last is the tag").1,
+    source: Source::Indexed {
+        look_up: lookups::by_reference,
+        otherwise: &Source::Scan { key: "payer", kind: ScanKind::Records, read: transfers },
+    },
+};
+
+fn transfers(page: Scanned, _: Timestamp) -> Result<Vec<(Transfer, Receipt)>, Error> {
+    records(page, |key, record| Transfer::from_record(&key, &record))
+}
+
+/// A transfer that committed has a row for each of its tags, in which that tag is its first.
+const TAGGED_TRANSFERS: Table<(Transfer, Receipt)> = Table {
     columns: &[
         ("payer", Id(|(it, _)| it.payer().0)),
         ("id", Text(|(it, _)| it.id().as_str())),
@@ -101,13 +127,47 @@ const TRANSFERS: Table<(Transfer, Receipt)> = Table {
         ("position", Number(|(it, _)| it.place_in_batch().unwrap_or(0).into())),
         ("force", Flag(|(it, _)| it.is_forced())),
         ("up_to", Flag(|(it, _)| it.is_sweep())),
+        ("tags", Tags(|(it, _)| it.tags())),
+        ("tag", Text(|(it, _)| it.tags()[0].as_str())),
     ],
-    source: Source::Scan {
-        key: "payer",
-        kind: ScanKind::Records,
-        read: |page, _| records(page, |key, record| Transfer::from_record(&key, &record)),
+    source: Source::Indexed {
+        look_up: lookups::transfers_by_tag,
+        otherwise: &Source::Scan {
+            key: "payer",
+            kind: ScanKind::Records,
+            read: |page, at| {
+                let all = transfers(page, at)?;
+                let committed = all.iter().filter(|(_, it)| it.status == Status::Committed);
+                Ok(committed.flat_map(lookups::for_each_tag).collect())
+            },
+        },
     },
 };
+
+const TAGGED_HOLDS: Table<(Tag, Posting)> = Table {
+    columns: &[
+        ("payer", Id(|(_, it)| it.key.payer.0)),
+        ("id", Text(|(_, it)| it.key.id.as_str())),
+        ("timestamp", Number(|(_, it)| it.timestamp.0)),
+        ("time", Time(|(_, it)| it.timestamp)),
+        ("tag", Text(|(tag, _)| tag.as_str())),
+    ],
+    source: Source::Indexed {
+        look_up: lookups::holds_by_tag,
+        otherwise: &Source::Scan { key: "payer", kind: ScanKind::Records, read: tagged_holds },
+    },
+};
+
+fn tagged_holds(page: Scanned, _: Timestamp) -> Result<Vec<(Tag, Posting)>, Error> {
+    let mut rows = Vec::new();
+    for Placed { hold, receipt } in records(page, holds::placed)? {
+        if receipt.status == Status::Committed {
+            let posting = Posting { key: hold.transfer().key(), timestamp: receipt.timestamp };
+            rows.extend(hold.transfer().tags().iter().map(|tag| (tag.clone(), posting.clone())));
+        }
+    }
+    Ok(rows)
+}
 
 fn reason(receipt: &Receipt) -> Option<&'static str> {
     match receipt.status {

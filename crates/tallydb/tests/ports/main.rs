@@ -33,6 +33,7 @@ mod slow_clients;
 #[cfg(feature = "sql")]
 mod sql;
 mod stream;
+mod tags;
 #[cfg(feature = "sql")]
 mod tutorial;
 

@@ -97,6 +97,7 @@ pub fn gist(reply: &Reply) -> String {
         Reply::Receipt(it) => it.reason.unwrap_or(it.status),
         Reply::Account(it) => it.available.to_string(),
         Reply::Accounts(it) => it.accounts.iter().map(Account::name).collect(),
+        Reply::Transfers(it) => it.transfers.into_iter().map(|transfer| transfer.id).collect(),
         Reply::Balances(it) => it.balances[0].balance().to_string(),
         Reply::Transfer(it) => it.status,
         Reply::Statement(it) => it.entries[0].id.clone(),

@@ -1,4 +1,4 @@
-//! The model of accounts' names.
+//! The model of accounts' names, and of tags.
 //!
 //! An index must agree with the commits. The replay shows that the change feed has exactly those, so this
 //! stage takes what the feed said for the truth, and holds every answer of an index to that. A history with
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, Opened, Report, Terms, Violation};
+use crate::{Failure, Opened, Report, Terms, TransferId, Violation};
 
 /// The first and the last account that a caller is confined to, if any.
 pub type Scope = Option<(u64, u64)>;
@@ -35,6 +35,16 @@ pub enum IndexOp {
     /// Listing the names with a prefix as of `at`, over one page or more. `complete` says that the last
     /// page claimed to be the last.
     List { scope: Scope, prefix: String, at: u64, names: Vec<(String, u64)>, complete: bool },
+    /// The feed told of a transfer, or a hold, that has tags.
+    FedTags { tags: Vec<String>, is_hold: bool, id: TransferId, at: u64 },
+    /// Listing what has a tag from now on, newest first, each with its timestamp.
+    Tagged {
+        scope: Scope,
+        tag: String,
+        is_hold: bool,
+        items: Vec<(u64, TransferId)>,
+        complete: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +59,8 @@ struct Model {
     names: BTreeMap<ScopedName, Named>,
     /// When a client first knew that each account had its name.
     known: BTreeMap<u64, u64>,
+    /// Each tag's transfers and its holds, and when the feed first told of each.
+    tagged: BTreeMap<(String, bool), BTreeMap<(u64, TransferId), u64>>,
 }
 
 /// Checks operations, each of which comes with its start and its end.
@@ -71,6 +83,12 @@ impl Model {
     fn learn(&mut self, end: u64, op: &IndexOp) {
         if let IndexOp::FedName { ref name, namespace, account, terms, at } = *op {
             self.names.entry((name.clone(), namespace)).or_insert(Named { account, terms, at });
+        }
+        if let IndexOp::FedTags { ref tags, is_hold, id, at } = *op {
+            for tag in tags {
+                let list = self.tagged.entry((tag.clone(), is_hold)).or_default();
+                list.entry((at, id)).and_modify(|known| *known = end.min(*known)).or_insert(end);
+            }
         }
         if let IndexOp::FedName { account, .. }
         | IndexOp::Open { answer: Ok((account, _)), .. }
@@ -118,6 +136,21 @@ impl Model {
             }
             IndexOp::Resolve { scope, ref name, account: None } => {
                 !self.meanings(scope, name).any(was_known)
+            }
+            IndexOp::FedTags { .. } => true,
+            IndexOp::Tagged { scope, ref tag, is_hold, ref items, complete } => {
+                let all = self.tagged.get(&(tag.clone(), is_hold)).into_iter().flatten();
+                let all = all.filter(|((_, id), _)| sees(scope, id.payer));
+                let newest = items.first().map_or(0, |(at, _)| *at);
+                let oldest = items.last().filter(|_| !complete).map_or(0, |(at, _)| *at);
+                let is_stale = all.clone().any(|((at, _), known)| *at > newest && *known < start);
+                let wanted =
+                    all.map(|(item, _)| item).filter(|(at, _)| (oldest..=newest).contains(at));
+                let mut found = items.clone();
+                found.sort();
+                let is_right =
+                    !is_stale && items.is_sorted_by(|a, b| a.0 >= b.0) && wanted.eq(&found);
+                is_right || (items.is_empty() && !complete)
             }
             IndexOp::List { scope, ref prefix, at, ref names, complete } => {
                 let listed = self.names.iter().filter(|((name, _), it)| {
@@ -171,6 +204,23 @@ mod tests {
         assert!(!list(None, 20, &[("a", 1)], true) && !list(None, 20, &[("ab", 2)], false));
         assert!(list(Some((2, 9)), 20, &[("ab", 2)], true));
         assert!(!list(Some((2, 9)), 20, &[("a", 1), ("ab", 2)], true));
+    }
+
+    #[test]
+    fn a_tag_lists_its_transfers_with_no_gap_and_misses_none_that_was_known() {
+        let lists = |found: &[u64], complete| {
+            let (id, is_hold) = (|id| TransferId { payer: 1, id }, false);
+            let fed =
+                |at| (0, at, IndexOp::FedTags { tags: vec!["t".into()], is_hold, id: id(at), at });
+            let items = found.iter().map(|at| (*at, id(*at))).collect();
+            let list = IndexOp::Tagged { scope: None, tag: "t".into(), is_hold, items, complete };
+            let mut report = Report::default();
+            check(&[fed(10), fed(20), fed(30), (25, 35, list)], &mut report);
+            report.passed()
+        };
+        assert!(lists(&[30, 20, 10], true) && lists(&[20, 10], true) && lists(&[30], false));
+        assert!(!lists(&[10], true) && !lists(&[30, 10], true) && !lists(&[30, 20], true));
+        assert!(!lists(&[10, 20], true) && !lists(&[20, 20, 10], true) && !lists(&[], true));
     }
 
     #[test]

@@ -1,11 +1,12 @@
-//! Traffic that uses the ledger's indexes: clients race for a few names, look them up and pay by them.
+//! Traffic that uses the ledger's indexes: clients race for a few names, look them up, pay by them,
+//! and list what has a few tags.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use tally_checker::{self as check, IndexOp, Op};
 use tally_client::{
-    AccountId, AccountName, AccountSpec, Client, Cluster, Error, Leg, Runtime, Transfer,
+    AccountId, AccountName, AccountSpec, Client, Cluster, Error, Leg, Runtime, Tag, Transfer,
     TransferId, Via,
     feed::{Event, Kind},
 };
@@ -20,9 +21,35 @@ const USERS: usize = 6;
 /// The ids that openings ask for begin here, above the other traffic's.
 const FIRST_ID: u64 = 1000;
 
+/// Most transfers have the first, and few the last.
+const TAGS: [(&str, u8); 3] = [("hot", 1), ("warm", 3), ("cold", 11)];
+
+/// Gives a transfer some tags, which depend only on its id.
+pub(crate) fn with_tags(transfer: Transfer) -> Transfer {
+    let number = transfer.id().as_bytes().iter().fold(0u8, |sum, byte| sum.wrapping_add(*byte));
+    let tags = TAGS.iter().filter(|(_, every)| number % every == 0 && number % 4 != 0);
+    transfer.with_tags(tags.flat_map(|(tag, _)| tag.parse()).collect()).expect("valid tags")
+}
+
+fn posting(transfer: &Transfer, at: Timestamp) -> (u64, check::TransferId) {
+    (at.0, check::TransferId::new(transfer.payer().0, transfer.id().as_bytes()))
+}
+
 /// What the model of the indexes must know of a change in the feed.
 pub(crate) fn fed(event: &Event) -> Option<Op> {
-    let Kind::Opening(opening) = &event.kind else { return None };
+    let tagged = |transfer: &Transfer, is_hold| {
+        let tags: Vec<_> = transfer.tags().iter().map(Tag::to_string).collect();
+        let (at, id) = posting(transfer, event.timestamp);
+        (!tags.is_empty()).then(|| Op::Index(Box::new(IndexOp::FedTags { tags, is_hold, id, at })))
+    };
+    let opening = match &event.kind {
+        Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => {
+            return tagged(transfer, false);
+        }
+        Kind::Hold(hold) => return tagged(hold.transfer(), true),
+        Kind::Opening(opening) => opening,
+        _ => return None,
+    };
     Some(Op::Index(Box::new(IndexOp::FedName {
         name: opening.name.as_ref()?.to_string(),
         namespace: opening.namespace.map(|first| first.0),
@@ -95,10 +122,11 @@ struct User<'a> {
 
 impl User<'_> {
     async fn step(&mut self) -> Result<(), Error> {
-        match self.rng.between(0..=9) {
+        match self.rng.between(0..=12) {
             0..=3 => self.open().await,
             4..=6 => self.pay_by_name().await,
-            _ => self.list().await,
+            7..=9 => self.list().await,
+            _ => self.list_tagged().await,
         }
     }
 
@@ -152,7 +180,34 @@ impl User<'_> {
         let id = TransferId::new(&format!("e{:015x}", self.rng.seed() >> 4))?;
         let amount = self.rng.pick(&[5, -1]);
         let transfer = Transfer::new(id, [Leg::new(BANK, -amount), Leg::new(account, amount)])?;
-        self.recording.transfer(&transfer).await.map(drop)
+        self.recording.transfer(&with_tags(transfer)).await.map(drop)
+    }
+
+    async fn list_tagged(&mut self) -> Result<(), Error> {
+        let (start, tag) = (self.now(), self.rng.pick(&TAGS).0.parse::<Tag>()?);
+        let (is_hold, limit) = (self.rng.chance(0.2), self.rng.pick(&[1, 3, 20]));
+        let (mut items, mut cursor) = (Vec::new(), None);
+        for _ in 0..3 {
+            cursor = if is_hold {
+                let page = self.client.tagged_holds(&tag, limit, cursor).await;
+                let page = page.map_err(Error::at_picked_timestamp)?;
+                let placed = page.items.iter().map(|found| &found.value.placed);
+                items.extend(placed.map(|it| posting(it.hold.transfer(), it.receipt.timestamp)));
+                page.next
+            } else {
+                let page = self.client.tagged_transfers(&tag, limit, cursor).await;
+                let page = page.map_err(Error::at_picked_timestamp)?;
+                items.extend(page.items.iter().map(|(it, receipt)| posting(it, receipt.timestamp)));
+                page.next
+            };
+            if cursor.is_none() {
+                break;
+            }
+        }
+        let (scope, tag, complete) = (self.scope(), tag.to_string(), cursor.is_none());
+        self.record(start, IndexOp::Tagged { scope, tag, is_hold, items, complete });
+        reached("a tag's list was checked");
+        Ok(())
     }
 
     async fn list(&mut self) -> Result<(), Error> {

@@ -110,7 +110,7 @@ impl Plan {
 
     /// The same plan, but clients also use the ledger's indexes.
     pub fn with_indexes(mut self) -> Self {
-        self.indexer = Some(self.rng.fork());
+        (self.indexer, self.workload.has_tags) = (Some(self.rng.fork()), true);
         self
     }
 

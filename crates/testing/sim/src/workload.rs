@@ -38,6 +38,8 @@ pub struct Workload {
     pub heavy: f64,
     /// The share of requests that are composed payments: batches, reversals and the like.
     pub payments: f64,
+    /// Whether most transfers and holds have tags.
+    pub has_tags: bool,
     /// The share that are a card issuer's: adjustments, disputes, forced transfers, sweeps and the like.
     pub cards: f64,
 }
@@ -53,6 +55,7 @@ impl Workload {
             account_ops: rng.pick(&[0.0, 0.0, 0.3, 0.7]),
             heavy: rng.pick(&[0.0, 0.0, 0.05, 0.2]),
             payments: rng.pick(&[0.0, 0.0, 0.0, 0.2, 0.6]),
+            has_tags: false,
             cards: 0.0,
         }
     }
@@ -217,7 +220,12 @@ impl Generator {
         let id = TransferId::new(&format!("c{:015x}", self.lent)).expect("a valid id");
         let count = self.rng.pick(&[2, 2, 2, 3, 3, 4]);
         let accounts = self.accounts(count);
-        Transfer::new(id, self.legs(&accounts)).expect("a valid transfer")
+        self.between(id, &accounts)
+    }
+
+    fn between(&mut self, id: TransferId, accounts: &[AccountId]) -> Transfer {
+        let transfer = Transfer::new(id, self.legs(accounts)).expect("a valid transfer");
+        if self.shape.has_tags { crate::indexes::with_tags(transfer) } else { transfer }
     }
 
     fn account_op(&mut self, time: Timestamp) -> AccountOp {
@@ -287,7 +295,7 @@ impl Generator {
         let place = accounts.iter().position(|account| *account == payer).unwrap_or(0);
         accounts[place] = accounts[0];
         accounts[0] = payer;
-        let mut transfer = Transfer::new(id, self.legs(&accounts)).expect("a valid transfer");
+        let mut transfer = self.between(id, &accounts);
         if self.is_heavy() {
             let metadata = "m".repeat(self.rng.pick(&[500, 2000, 6000]));
             transfer = transfer.with_metadata(metadata).expect("valid metadata");

@@ -90,7 +90,8 @@ impl Event {
         let of = |transfer: &Transfer| {
             let id = transfer.id().as_bytes().len();
             let extras = if transfer.extras.is_some() { 3 * MAX_ID_BYTES } else { 0 };
-            id + extras + LEG * transfer.legs().len() + transfer.metadata().len()
+            let tags: usize = transfer.tags().iter().map(|tag| 4 + tag.as_str().len()).sum();
+            id + extras + tags + LEG * transfer.legs().len() + transfer.metadata().len()
         };
         NAMES_AND_NUMBERS
             + match &self.kind {

@@ -30,8 +30,8 @@ use tally_types::{
 
 use super::{Hold, HoldTerms, Placed, done_by, record, terms::leg_field};
 use crate::{
-    AccountId, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Transfer, TransferId,
-    check_metadata,
+    AccountId, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged, Transfer,
+    TransferId, check_metadata,
     extras::{Extras, check_new_date},
     keys::{self, Allowance, Step},
     memo::{self, EndingMemo, Special},
@@ -431,6 +431,11 @@ impl HoldEnding {
             ));
         }
         ops.push(terms.unchanged(Action::CheckBefore(deadline)));
+        if !self.is_void() {
+            ops.extend(
+                held.tagging(Tagged::Transfers, deadline).map(|op| (op, held.payer().into())),
+            );
+        }
         ops
     }
 

@@ -45,6 +45,8 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("GET /v1/accounts/{id}/holds",                   "Ledger/ListHolds",        Read),
     ("GET /v1/transfers",                             "Ledger/FindTransfer",     Read),
     ("GET /v1/holds",                                 "Ledger/FindHold",         Read),
+    ("",                                              "Ledger/ListTaggedTransfers", Read),
+    ("",                                              "Ledger/ListTaggedHolds",  Read),
     ("GET /v1/accounts/{account}/metadata",           "Ledger/GetMetadata",      Read),
     ("GET /v1/changes",                               "Changes/ListChanges",     Read),
     ("",                                              "Changes/Follow",          Read),
@@ -117,6 +119,8 @@ pub fn of_stream_call(call: &Call) -> Permission {
         Call::GetAccount(_)
         | Call::FindAccount(_)
         | Call::ListAccounts(_)
+        | Call::ListTaggedTransfers(_)
+        | Call::ListTaggedHolds(_)
         | Call::GetBalances(_)
         | Call::GetTransfer(_)
         | Call::ListEntries(_)

@@ -26,7 +26,7 @@ use tokio::{
 
 use super::{
     Api, LONG_TIMEOUT_FACTOR, Result,
-    convert::{flag, legs, metadata},
+    convert::{flag, legs, metadata, tags},
 };
 use crate::{
     access::Grant,
@@ -278,6 +278,7 @@ impl From<&Event> for Change {
             reverses: transfer.reverses().map(TransferKey::from),
             effective_at: transfer.effective_at().map(|date| date.0),
             hold: transfer.hold().map(ToString::to_string),
+            tags: tags(transfer),
             force: flag(transfer.is_forced()),
             up_to: flag(transfer.is_sweep()),
             ..Self::default()

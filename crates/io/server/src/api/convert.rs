@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_client::{
     self as client, AccountId, Currency, FoundHold, HoldState, Invalid, Placed, Reference, Status,
-    Timestamp, TransferId, When,
+    Tag, Timestamp, TransferId, When,
 };
 use tally_types::limits::transaction_weight;
 
@@ -15,11 +15,12 @@ impl TryFrom<Transfer> for client::Transfer {
 
     /// A reversal or a name needs a look-up, and so `Transfer::resolve`.
     fn try_from(transfer: Transfer) -> Result<Self, Invalid> {
-        let Transfer { id, legs, metadata, reference, reverses, effective_at, force, up_to } =
+        let Transfer { id, legs, metadata, reference, reverses, effective_at, force, up_to, tags } =
             transfer;
         assert!(reverses.is_none(), "a reversal would be sent as a plain transfer");
         let mut made = Self::new(TransferId::new(&id)?, parse_legs(legs)?)?
-            .with_metadata(metadata.unwrap_or_default())?;
+            .with_metadata(metadata.unwrap_or_default())?
+            .with_tags(parse_tags(tags)?)?;
         if let Some(reference) = reference {
             made = made.with_reference(Reference::try_from(reference)?);
         }
@@ -53,7 +54,10 @@ impl Transfer {
     }
 
     pub(crate) fn weight(&self) -> usize {
-        transaction_weight(self.legs.len(), self.metadata.as_ref().map_or(0, String::len))
+        transaction_weight(
+            self.legs.len() + self.tags.len(),
+            self.metadata.as_ref().map_or(0, String::len),
+        )
     }
 }
 
@@ -73,6 +77,17 @@ pub fn parse_legs(legs: Vec<Leg>) -> Result<Vec<client::Leg>, Invalid> {
         Ok(client::Leg { account: AccountId(leg.account), amount: leg.amount, currency })
     });
     legs.collect()
+}
+
+fn parse_tags(tags: Vec<String>) -> Result<Vec<Tag>, Invalid> {
+    let tags = tags.into_iter().enumerate().map(|(index, tag)| {
+        Tag::try_from(tag).map_err(|wrong| Invalid::new(format!("tags[{index}]"), wrong.problem))
+    });
+    tags.collect()
+}
+
+pub fn tags(transfer: &client::Transfer) -> Vec<String> {
+    transfer.tags().iter().map(Tag::to_string).collect()
 }
 
 pub fn currency(code: Option<String>) -> Result<Currency, Invalid> {
@@ -143,6 +158,7 @@ impl RecordedTransfer {
             reverses: transfer.reverses().map(TransferKey::from),
             effective_at: transfer.effective_at().map(|date| date.0),
             hold: transfer.hold().map(TransferId::to_string),
+            tags: tags(transfer),
             force: flag(transfer.is_forced()),
             up_to: flag(transfer.is_sweep()),
             amount: receipt.swept,
@@ -203,6 +219,7 @@ impl RecordedHold {
             adjusted_at: terms.adjusted_at().map(|at| at.0),
             captured: legs(&found.captured()),
             captures: captures.collect(),
+            tags: tags(transfer),
             id: transfer.id().to_string(),
             reference: transfer.reference().map(Reference::to_string),
             payer,

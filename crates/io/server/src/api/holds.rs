@@ -16,9 +16,9 @@ use crate::{access::Caller, proto::*};
 impl Api {
     pub async fn place_hold(&self, hold: Hold) -> Result<HoldReceipt> {
         let place = async {
-            let Hold { id, legs, expires_in_ms, metadata, reference, reverses } = hold;
+            let Hold { id, legs, expires_in_ms, metadata, reference, reverses, tags } = hold;
             let transfer =
-                Transfer { id, legs, metadata, reference, reverses, ..Transfer::default() };
+                Transfer { id, legs, metadata, reference, reverses, tags, ..Transfer::default() };
             let client = self.client();
             let transfer = transfer.resolve(&client).await?;
             let hold = client::Hold::new(transfer, Duration::from_millis(expires_in_ms))?;

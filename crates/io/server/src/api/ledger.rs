@@ -222,7 +222,11 @@ impl Api {
     pub async fn run_audit(&self, caller: &Caller, request: AuditRequest) -> Result<Audit> {
         let run = async {
             let _slot = self.admit_scans(caller, AUDIT_SCANS)?;
-            Ok(self.long_running_client().audit(request.at.map(Timestamp)).await?)
+            let (client, at) = (self.long_running_client(), request.at.map(Timestamp));
+            Ok(match &request.prefix {
+                Some(prefix) => client.audit_prefix(prefix, at).await?,
+                None => client.audit(at).await?,
+            })
         };
         self.metrics.observe("run_audit", run).await.map(Audit::from)
     }

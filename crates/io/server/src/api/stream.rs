@@ -256,6 +256,10 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
             Reply::Receipt(api.set_credit_limit(caller, request).await?)
         }
         Call::SetMetadata(request) => Reply::Receipt(api.set_metadata(caller, request).await?),
+        Call::ListTaggedTransfers(request) => {
+            Reply::Transfers(api.list_tagged_transfers(request).await?)
+        }
+        Call::ListTaggedHolds(request) => Reply::Holds(api.list_tagged_holds(request).await?),
         Call::FindAccount(request) => Reply::Account(api.find_account(request).await?),
         Call::ListAccounts(request) => Reply::Accounts(api.list_accounts(caller, request).await?),
         Call::GetBalances(request) => Reply::Balances(api.get_balances(request).await?),
@@ -280,9 +284,9 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
 /// What a request takes of the window. This is at least one, and a plain transfer's is one.
 fn weight(call: &Call) -> usize {
     match call {
-        Call::CreateTransfer(Transfer { legs, metadata, .. })
-        | Call::PlaceHold(Hold { legs, metadata, .. }) => {
-            transaction_weight(legs.len(), metadata.as_ref().map_or(0, String::len))
+        Call::CreateTransfer(Transfer { legs, metadata, tags, .. })
+        | Call::PlaceHold(Hold { legs, metadata, tags, .. }) => {
+            transaction_weight(legs.len() + tags.len(), metadata.as_ref().map_or(0, String::len))
         }
         Call::CreateTransfers(batch) => {
             batch.transfers.iter().map(Transfer::weight).sum::<usize>().max(1)
@@ -291,6 +295,8 @@ fn weight(call: &Call) -> usize {
         Call::OpenAccount(account) => account.weight(),
         Call::GetBalances(request) => request.accounts.len().max(1),
         Call::ListEntries(ListEntriesRequest { limit, .. })
+        | Call::ListTaggedTransfers(ListTaggedRequest { limit, .. })
+        | Call::ListTaggedHolds(ListTaggedRequest { limit, .. })
         | Call::ListAccounts(ListAccountsRequest { limit, .. })
         | Call::ListHolds(ListHoldsRequest { limit, .. }) => {
             (limit.unwrap_or(DEFAULT_PAGE) as usize).clamp(1, MAX_PAGE_WEIGHT)

@@ -15,7 +15,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{Payload, Segments, moment, number, parameter, text},
+    extract::{Payload, Segments, moment, number, parameter},
     json::{self, decimal, verbatim},
     ledger::{Outcome, status_of},
 };
@@ -23,7 +23,7 @@ use crate::{access::Caller, api::Api, proto::*};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
-        .routes(routes!(place_hold, find_hold))
+        .routes(routes!(place_hold))
         .routes(routes!(capture_hold))
         .routes(routes!(adjust_hold))
         .routes(routes!(void_hold))
@@ -246,14 +246,6 @@ async fn list_holds(
     let (account, limit) = (number("id", &id)?, parameter(&query, "limit")?);
     let request = ListHoldsRequest { account, limit, cursor: moment(&query, "cursor")? };
     api.list_holds(request).await.map(Json)
-}
-
-/// Finds the hold that was placed with a reference.
-#[utoipa::path(get, path = "/v1/holds", params(("reference" = String, Query)),
-    responses((status = 200, body = RecordedHold, description = "Done.")))]
-async fn find_hold(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Answer<RecordedHold> {
-    let reference = text(&query, "reference").unwrap_or_default();
-    api.find_hold(FindRequest { reference }).await.map(Json)
 }
 
 /// Defines the route of a change of state.

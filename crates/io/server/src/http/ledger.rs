@@ -23,7 +23,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(open_account, find_accounts))
         .routes(routes!(open_accounts))
-        .routes(routes!(create_transfer, find_transfer))
+        .routes(routes!(create_transfer))
         .routes(routes!(create_transfers))
         .routes(routes!(get_transfer))
         .routes(routes!(get_account))
@@ -163,17 +163,6 @@ async fn get_transfer(
     Segments((payer, id)): Segments<(String, String)>,
 ) -> Answer<RecordedTransfer> {
     api.get_transfer(GetTransferRequest { payer: number("payer", &payer)?, id }).await.map(Json)
-}
-
-/// Finds the transfer that committed with a reference.
-#[utoipa::path(get, path = "/v1/transfers", params(("reference" = String, Query)),
-    responses((status = 200, body = RecordedTransfer, description = "Done.")))]
-async fn find_transfer(
-    State(api): State<Arc<Api>>,
-    RawQuery(query): RawQuery,
-) -> Answer<RecordedTransfer> {
-    let reference = text(&query, "reference").unwrap_or_default();
-    api.find_transfer(FindRequest { reference }).await.map(Json)
 }
 
 /// Reads an account, now or at a past timestamp.

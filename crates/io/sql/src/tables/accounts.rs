@@ -9,15 +9,13 @@ use crate::{
     bounds,
     table::{
         Column::{Amount, Flag, Id, MaybeText, Metadata, Text},
-        Pages, Reading, Source, Table,
+        LOOKUP_WINDOW, Pages, Reading, Source, Table,
     },
 };
 
 const PAGE: u32 = 8192;
 /// For rows that may each have 16 KiB of metadata, or that are read one by one.
 const SMALL_PAGE: u32 = 512;
-/// How many look-ups one query has under way.
-pub const LOOKUP_WINDOW: usize = 16;
 
 pub struct Row {
     account: Account,

@@ -83,7 +83,7 @@ const PLACED: Table<FoundHold> = Table {
     },
 };
 
-fn placed(key: Key, record: Record) -> Result<Option<Placed>, Error> {
+pub fn placed(key: Key, record: Record) -> Result<Option<Placed>, Error> {
     let Some((_, id)) = keys::parse_transfer(&key) else { return Ok(None) };
     Placed::found(&id, Response::Record(Some(record)))
 }

@@ -1,0 +1,82 @@
+//! Reading transfers and holds by way of the indexes of references and of tags.
+
+use datafusion::logical_expr::Expr;
+use futures::{StreamExt, stream};
+use tally_client::TagPage;
+use tally_ledger::{Error, MAX_ENTRIES, Posting, Receipt, Reference, Tag, Tagged, Transfer};
+use tally_types::Timestamp;
+
+use crate::{
+    bounds,
+    table::{LOOKUP_WINDOW, Pages, Reading},
+};
+
+/// A declined transfer has its reference in the table, but not in the index. So the index serves only the
+/// queries that leave those out.
+pub fn by_reference(reading: &Reading, filters: &[Expr]) -> Option<Pages<(Transfer, Receipt)>> {
+    bounds::texts("status", filters).filter(|statuses| !statuses.contains("declined"))?;
+    // Text that is no valid reference matches nothing.
+    let references = bounds::texts("reference", filters)?.into_iter().flat_map(Reference::new);
+    let Reading { client, at, .. } = reading.clone();
+    let lookups = stream::iter(Vec::from_iter(references)).map(move |reference| {
+        let client = client.clone();
+        async move { client.transfers_with(&reference, at).await }
+    });
+    Some(lookups.buffered(LOOKUP_WINDOW).boxed())
+}
+
+/// Makes a row for each of a transfer's tags, in which that tag comes first.
+pub fn for_each_tag(
+    (transfer, receipt): &(Transfer, Receipt),
+) -> impl Iterator<Item = (Transfer, Receipt)> {
+    (0..transfer.tags().len()).map(move |place| {
+        let mut tags = transfer.tags().to_vec();
+        tags[..=place].rotate_right(1);
+        (transfer.clone().with_tags(tags).expect("they are its own"), *receipt)
+    })
+}
+
+pub fn transfers_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<(Transfer, Receipt)>> {
+    let client = reading.client.clone();
+    by_tag(reading.at, filters, move |tag, cursor| {
+        let client = client.clone();
+        async move {
+            let TagPage { items, next } =
+                client.tagged_transfers(&tag, MAX_ENTRIES, Some(cursor)).await?;
+            let rows = items.iter().flat_map(for_each_tag).filter(|(it, _)| it.tags()[0] == tag);
+            Ok(TagPage { items: rows.collect(), next })
+        }
+    })
+}
+
+pub fn holds_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<(Tag, Posting)>> {
+    let client = reading.client.clone();
+    by_tag(reading.at, filters, move |tag, cursor| {
+        let client = client.clone();
+        async move {
+            let TagPage { items, next } =
+                client.postings(&tag, Tagged::Holds, MAX_ENTRIES, Some(cursor)).await?;
+            Ok(TagPage { items: items.into_iter().map(|it| (tag.clone(), it)).collect(), next })
+        }
+    })
+}
+
+/// Every `page` of each tag that the filters list, from `at` backwards.
+fn by_tag<T: Send + 'static, F: Future<Output = Result<TagPage<T>, Error>> + Send + 'static>(
+    at: Timestamp,
+    filters: &[Expr],
+    page: impl Fn(Tag, Timestamp) -> F + Clone + Send + 'static,
+) -> Option<Pages<T>> {
+    let tags: Vec<Tag> = bounds::texts("tag", filters)?.into_iter().flat_map(str::parse).collect();
+    let pages = stream::iter(tags).flat_map(move |tag| {
+        let page = page.clone();
+        stream::try_unfold(Some(at), move |cursor| {
+            let page = cursor.map(|cursor| page(tag.clone(), cursor));
+            async move {
+                let Some(page) = page else { return Ok(None) };
+                page.await.map(|TagPage { items, next }| Some((items, next)))
+            }
+        })
+    });
+    Some(pages.boxed())
+}
