@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use serde_json::json;
-use tally_client::{Client, grpc::Channel};
+use tally_client::{Client, Tenant, grpc::Channel};
 use tally_security::{Role, Token};
 use tally_server::proto::{
     ListTokensRequest, NewToken, RevokeTokenRequest, TokenHolder, tokens_client::TokensClient,
@@ -22,7 +22,7 @@ pub struct Tokens {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
-    /// List the tokens' names and roles (the default)
+    /// List the tokens' names, roles and accounts (the default)
     List,
     /// Make a token, and print it. It is never shown again
     Create {
@@ -31,6 +31,9 @@ enum Command {
         /// What it may do
         #[arg(long, value_enum)]
         role: Role,
+        /// Confine it to these accounts, such as 1000-1999
+        #[arg(long, value_name = "FIRST-LAST")]
+        accounts: Option<Tenant>,
         #[command(flatten)]
         id: IdOfOrder,
     },
@@ -58,12 +61,15 @@ impl Verb for Tokens {
         match self.command.unwrap_or(Command::List) {
             Command::List => {
                 let list = answer(service.list_tokens(ListTokensRequest {}).await)?;
-                let mut rows = table(["name", "role"]);
-                rows.add_rows(list.tokens.iter().map(|TokenHolder { name, role }| [name, role]));
+                let mut rows = table(["name", "role", "accounts"]);
+                rows.add_rows(list.tokens.iter().map(|TokenHolder { name, role, accounts }| {
+                    [name, role, accounts.as_deref().unwrap_or("all")]
+                }));
                 output.print(rows, json!(list))
             }
-            Command::Create { name, role, id } => {
-                let request = |id| NewToken { name, role: role.to_string(), id };
+            Command::Create { name, role, accounts, id } => {
+                let accounts = accounts.map(|tenant| tenant.to_string());
+                let request = |id| NewToken { name, role: role.to_string(), id, accounts };
                 let created =
                     id.send(async |id| answer(service.create_token(request(id)).await)).await?;
                 output.print(&created.token, json!(created))

@@ -25,7 +25,7 @@ use tally_types::{
 use crate::{AccountId, Change, Error, Opening, feed::Kind, keys, memo};
 
 /// The first byte of the keys of actions on accounts.
-const PREFIX: u8 = 5;
+pub(crate) const PREFIX: u8 = 5;
 const CLUSTER_PREFIX: [u8; 2] = [DIRECTORY_PREFIX, b'u'];
 
 /// The rows of all actions on accounts.

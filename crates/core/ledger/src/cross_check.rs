@@ -235,7 +235,8 @@ impl CrossCheck {
                 parts.traces.missing_keys -= i64::from(is_users);
                 parts.traces.is_in_action_log |= actions::is_on_account(key);
                 if is_in_memos {
-                    parts.difference = parts.difference.wrapping_sub(hash(key, delta));
+                    parts.difference =
+                        parts.difference.wrapping_sub(hash(keys::as_in_memo(key), delta));
                 }
             });
         }

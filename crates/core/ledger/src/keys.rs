@@ -12,6 +12,7 @@
 //! 02 | account, big-endian                      a row with its metadata
 //! 03                                            a row that says how far the backfill of pointers has got
 //! 03 | reference                                a row that names the transfer or hold that has it
+//! 03 | reference | ff | namespace               the same, for a tenant's reference
 //! 04 | payer, big-endian | 00 | id | ff | leg   an allowance: what is reversed of a transfer's leg
 //! 04 | payer, big-endian | 01 | id | ff | leg   what is captured of a hold's credit
 //! 04 | payer, big-endian | 02 | id              how many named captures a hold has had
@@ -174,6 +175,14 @@ pub fn reference_rows(text: &Reference) -> [Span; 2] {
     [continuations(key, 0), Span { start, end }]
 }
 
+/// The key that a transfer's memo stands for. A memo does not say in which namespace its reference lies.
+pub(crate) fn as_in_memo(key: &[u8]) -> &[u8] {
+    match key.split_last_chunk::<9>() {
+        Some((common @ [REFERENCE_PREFIX, ..], [NOT_TEXT, ..])) => common,
+        _ => key,
+    }
+}
+
 pub(crate) fn allowance(payer: AccountId, id: &TransferId, allowance: Allowance) -> Key {
     let (kind, leg) = match allowance {
         Allowance::Reversed(account) => (0, Some(account)),
@@ -213,8 +222,14 @@ pub fn start_of(account: AccountId) -> Position {
 
 /// All that belongs to the accounts from `first` to `last`.
 pub fn span_of(first: AccountId, last: AccountId) -> Span {
-    let next = last.0.checked_add(1).map(AccountId);
-    Span { start: start_of(first), end: next.map_or(span().end, start_of) }
+    under(PREFIX, first..=last)
+}
+
+/// The keys that start with `prefix`, and go on with one of these accounts.
+pub(crate) fn under(prefix: u8, accounts: RangeInclusive<AccountId>) -> Span {
+    let start = |account: u64| Position::of(Key::concat(&[&[prefix], &account.to_be_bytes()]));
+    let end = accounts.end().0.checked_add(1).map_or(Span::of_prefix(prefix).end, start);
+    Span { start: start(accounts.start().0), end }
 }
 
 /// The account that a key of the ledger belongs to, and the rest of the key.

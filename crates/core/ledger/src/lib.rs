@@ -126,6 +126,7 @@ mod sequence;
 mod statement;
 mod sweep;
 mod tag;
+mod tenant;
 mod transfer;
 pub mod user_keys;
 
@@ -145,4 +146,5 @@ pub use receipt::*;
 pub use sequence::{Sequence, Sequenced};
 pub use statement::*;
 pub use tag::{MAX_TAGS, Posting, Tag, Tagged};
+pub use tenant::{Access, Tenant};
 pub use transfer::*;

@@ -80,11 +80,16 @@ impl AccountSpec {
         is_plain.then_some(NewAccount { id: id?, currency, allow_negative })
     }
 
-    /// Checks that it asks for the `account` that has its name or its id.
-    pub fn check_repeats(&self, account: &Account, terms: &OpeningTerms) -> Result<(), Error> {
+    /// Checks that it asks for the `account` that has its name or its id. `namespace` is its sender's.
+    pub fn check_repeats(
+        &self,
+        account: &Account,
+        terms: &OpeningTerms,
+        namespace: Option<AccountId>,
+    ) -> Result<(), Error> {
         let difference = if self.id.is_some_and(|id| id != account.id) {
             Difference::NameTaken(account.id)
-        } else if self.name != terms.name {
+        } else if self.name != terms.name || ![None, namespace].contains(&terms.namespace) {
             Difference::Name
         } else if self.currency != account.currency {
             Difference::Currency
@@ -114,6 +119,8 @@ fn check_terms(allow_negative: bool, credit_limit: i64, metadata: &str) -> Resul
 pub struct OpeningTerms {
     /// Its name.
     pub name: Option<AccountName>,
+    /// The [namespace](keys::name) of its name.
+    pub namespace: Option<AccountId>,
     /// Its first credit limit.
     pub credit_limit: i64,
 }
@@ -151,7 +158,6 @@ pub(crate) struct OpeningMemo {
     currency: String,
     allow_negative: bool,
     terms: OpeningTerms,
-    namespace: Option<AccountId>,
     metadata: String,
 }
 
@@ -163,8 +169,8 @@ impl From<NewAccount> for Opening {
 
 impl Opening {
     pub(crate) fn from_memo(id: AccountId, memo: OpeningMemo) -> Result<Self, Invalid> {
-        let OpeningMemo { currency, allow_negative, terms, namespace, metadata } = memo;
-        let OpeningTerms { name, credit_limit } = terms;
+        let OpeningMemo { currency, allow_negative, terms, metadata } = memo;
+        let OpeningTerms { name, namespace, credit_limit } = terms;
         check_terms(allow_negative, credit_limit, &metadata)?;
         let currency = currency.parse()?;
         Ok(Self { id, currency, allow_negative, name, namespace, credit_limit, metadata })
@@ -195,7 +201,9 @@ impl Opening {
             action: Action::Put { value, minimum },
         };
         let minimum = if self.allow_negative { i64::MIN } else { -self.credit_limit };
-        let terms = OpeningTerms { name: self.name.clone(), credit_limit: self.credit_limit };
+        let namespace = self.namespace.filter(|_| self.name.is_some());
+        let terms =
+            OpeningTerms { name: self.name.clone(), namespace, credit_limit: self.credit_limit };
         let mut ops =
             vec![create(keys::account(self.id), row_value(self.currency, State::Open), minimum)];
         if let Some(name) = &self.name {
@@ -212,7 +220,6 @@ impl Opening {
             currency: self.currency.to_string(),
             allow_negative: self.allow_negative,
             terms,
-            namespace: self.namespace,
             metadata: self.metadata.clone(),
         });
         let id = keys::step(self.id, nonce, Step::Open);

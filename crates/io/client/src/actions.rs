@@ -33,6 +33,9 @@ impl<C: Cluster> Client<C> {
         if !(1..=MAX_ENTRIES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_ENTRIES}")).into());
         }
+        if account.is_some_and(|account| !self.reaches(account)) {
+            return Err(crate::Denial::Forbidden.into());
+        }
         if let Some(after) = after {
             self.check_place_in_log(account, after).await?;
         }

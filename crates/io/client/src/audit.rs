@@ -8,8 +8,8 @@ use std::{
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
-    DataRequest, DirectoryRequest, Interval, NodeId, Position, RangeRequest, Request, Response,
-    Scan, ScanKind, Scanned, Span, Sum, Timestamp,
+    DataRequest, Denial, DirectoryRequest, Interval, NodeId, Position, RangeRequest, Request,
+    Response, Scan, ScanKind, Scanned, Span, Sum, Timestamp,
 };
 
 use crate::{Client, Cluster, Via, scan_limit::ScanLimit};
@@ -176,14 +176,20 @@ impl<C: Cluster> Client<C> {
         Ok(all)
     }
 
-    /// Scans as much of `span` as one replica will, and returns what is left.
+    /// Scans as much of `span` as one replica will, and returns what is left. A tenant scans only its own part.
     pub async fn scan(
         &self,
-        span: Span,
+        mut span: Span,
         at: Timestamp,
         kind: ScanKind,
         via: Via,
     ) -> Result<(Scanned, Option<Span>), Error> {
+        if let Some(tenant) = self.cluster.tenant() {
+            match tenant.clip(&span) {
+                Some(own) => span = own,
+                None => return Ok((nothing(kind)?, None)),
+            }
+        }
         let request = DataRequest::Scan { span: Box::new(span.clone()), at, kind };
         let request =
             if self.is_salvaging { Request::Salvage(Box::new(request)) } else { request.into() };
@@ -219,4 +225,15 @@ fn take_turns(pieces: Vec<(Span, Option<NodeId>)>) -> (VecDeque<Span>, usize) {
     }
     numbered.sort_by_key(|(turn, _)| *turn);
     (numbered.into_iter().map(|(_, piece)| piece).collect(), turns.len())
+}
+
+/// What a scan finds where its tenant has no keys.
+fn nothing(kind: ScanKind) -> Result<Scanned, Denial> {
+    Ok(match kind {
+        ScanKind::Sum => Scanned::Sums(Vec::new()),
+        ScanKind::Rows(_) => Scanned::Rows(Vec::new()),
+        ScanKind::Versions(_) => Scanned::Versions(Vec::new()),
+        ScanKind::Records(_) => Scanned::Records(Vec::new()),
+        _ => return Err(Denial::Forbidden),
+    })
 }

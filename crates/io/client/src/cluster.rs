@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use tally_ledger::Error;
+use tally_ledger::{AccountId, Error, Tenant};
 use tally_types::{Failure, History, NodeId, Request, Response};
 use tokio::sync::Semaphore;
 
@@ -68,6 +68,11 @@ pub trait Cluster {
         None
     }
 
+    /// The accounts that its user is confined to, if any.
+    fn tenant(&self) -> Option<Tenant> {
+        None
+    }
+
     /// Permits for reads that turn out to be large once they have begun, if those are limited.
     fn large_reads(&self) -> Option<&Semaphore> {
         None
@@ -94,6 +99,11 @@ impl<C: Cluster> Client<C> {
     /// What it sends its requests through.
     pub fn cluster(&self) -> &C {
         &self.cluster
+    }
+
+    /// Whether its user may use this account.
+    pub(crate) fn reaches(&self, account: AccountId) -> bool {
+        self.cluster.tenant().is_none_or(|tenant| tenant.has(account))
     }
 
     pub(crate) async fn call(&self, request: impl Into<Request>) -> Result<Response, Error> {

@@ -83,12 +83,14 @@ pub struct Feed<C: Detach = Session> {
 
 impl<C: Detach> Client<C> {
     /// The changes above the timestamp `after`, or else since the books began, whose
-    /// [account](Event::account) is among `accounts`.
+    /// [account](Event::account) is among `accounts`. To a tenant, [`ALL_ACCOUNTS`] are its own.
     pub fn feed(
         &self,
         accounts: RangeInclusive<AccountId>,
         after: Option<Timestamp>,
     ) -> Result<Feed<C>, Invalid> {
+        let tenant = self.cluster.tenant().filter(|_| accounts == ALL_ACCOUNTS);
+        let accounts = tenant.map_or(accounts, |tenant| tenant.accounts());
         if accounts.is_empty() {
             return Err(Invalid::new("last_account", "must not be below `first_account`"));
         }

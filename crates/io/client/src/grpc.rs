@@ -33,7 +33,7 @@ pub use crate::channel::{
     tune_for_latency,
 };
 use crate::{
-    Client, Credentials, Inbox, Settings, Transport,
+    Client, Credentials, Inbox, Settings, Tenant, Transport,
     channel::{CONNECT_TIMEOUT, Trouble, stated_cluster, stated_node},
 };
 
@@ -116,12 +116,14 @@ impl Client {
         let refreshed = book.refresh().await;
         let seeds =
             refreshed.map_err(|source| ConnectError { addresses: book.given.clone(), source })?;
-        Ok(Self::start(Settings { seeds, ..settings }, |inbox| {
+        let tenant = book.tenant.get().copied();
+        let client = Self::start(Settings { seeds, ..settings }, |inbox| {
             inbox.set_zones(book.zones());
             let mut tasks = JoinSet::new();
             tasks.spawn(book.clone().keep_current(inbox.clone()));
             Streams { book, inbox, queues: Map::default(), tasks }
-        }))
+        });
+        Ok(client.of_tenant(tenant))
     }
 }
 
@@ -136,6 +138,8 @@ struct Book {
     shared: Mutex<Set<String>>,
     /// A node was not in the book, or not at its address.
     doubted: Notify,
+    /// What the nodes say that the token is confined to, if anything.
+    tenant: OnceLock<Tenant>,
     /// The cluster of the first node that answered.
     cluster: OnceLock<Option<Vec<u8>>>,
     /// The last time that the nodes were asked, some answered for another cluster, and none for this.
@@ -207,6 +211,9 @@ impl Book {
             return Err(OTHER_CLUSTER.into());
         }
         let answer = answer.into_inner();
+        if let Some(accounts) = &answer.accounts {
+            _ = self.tenant.set(accounts.parse()?);
+        }
         let is_its_own = !self.shared.lock().contains(&address);
         let members = answer.members.into_iter().map(|member| {
             // The address that has just worked beats the one that its node advertises.

@@ -48,6 +48,7 @@ mod audit;
 mod backfill;
 mod channel;
 mod cluster;
+mod confinement;
 mod cross_check;
 mod driver;
 pub mod feed;
@@ -76,6 +77,7 @@ pub use adjustments::Adjusted;
 pub use admin::{Comparison, RangeInfo};
 pub use backfill::Backfill;
 pub use cluster::{Client, Cluster, Via};
+pub use confinement::call_for;
 pub use driver::{Inbox, Transport};
 pub use history::Expected;
 pub use keys::Page;
@@ -93,7 +95,7 @@ pub use tally_ledger::{
     Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, Capture,
     CaptureOptions, Change, Currency, Difference, Entry, Error, FoundHold, Hold, HoldEnding,
     HoldState, HoldTerms, Invalid, Leg, NewAccount, Opened, Opening, Placed, Portion, Reason,
-    Receipt, Reference, State, Statement, Status, Tag, Transfer, TransferId, TransferKey,
+    Receipt, Reference, State, Statement, Status, Tag, Tenant, Transfer, TransferId, TransferKey,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use quick_cache::{Weighter, sync::Cache};
 use tally_ledger::{
-    Account, AccountId, AccountName, AsOf, Audit, Error, MAX_PAGE, NameEntry, OpeningTerms, keys,
-    metadata_from_response,
+    Account, AccountId, AccountName, AsOf, Audit, Error, MAX_PAGE, NameEntry, OpeningTerms, Tenant,
+    keys, metadata_from_response,
 };
 use tally_types::{
     DataRequest, Head, Key, Position, Response, ScanKind, Scanned, Span, Timestamp, When,
@@ -79,7 +79,8 @@ impl<C: Cluster> Client<C> {
         if name.contains('\0') {
             return None;
         }
-        self.cluster.names()?.0.get(&keys::name(name, self.namespace()))
+        let cached = self.cluster.names()?.0.get(&keys::name(name, self.namespace()));
+        cached.filter(|account| self.reaches(*account))
     }
 
     /// The name of an account that is known to exist.
@@ -207,7 +208,7 @@ impl<C: Cluster> Client<C> {
     }
 
     pub(crate) fn namespace(&self) -> Option<AccountId> {
-        None
+        self.cluster.tenant().map(Tenant::namespace)
     }
 
     async fn head(&self, key: Key, when: When) -> Result<Head, Error> {

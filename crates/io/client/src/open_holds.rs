@@ -82,7 +82,7 @@ impl<C: Cluster> Client<C> {
         };
         let placing = versions.first().ok_or(Error::Unintelligible)?;
         let causes = placing.writes().filter_map(|(_, cause)| keys::parse_transfer(cause?));
-        let causes: Vec<_> = causes.collect();
+        let causes: Vec<_> = causes.filter(|(payer, ..)| self.reaches(*payer)).collect();
         let mut holds = Vec::new();
         for (payer, id) in causes {
             let Some(placed) = self.placed(payer, &id).await? else { continue };

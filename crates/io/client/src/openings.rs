@@ -2,7 +2,8 @@
 
 use futures::{StreamExt, stream};
 use tally_ledger::{
-    AccountId, AccountSpec, Difference, Error, NewAccount, Opened, Opening, PICKED_IDS, State,
+    AccountId, AccountSpec, Difference, Error, Invalid, NewAccount, Opened, Opening, PICKED_IDS,
+    State,
 };
 use tally_types::{When, testhooks::reached};
 
@@ -10,6 +11,8 @@ use crate::{Client, Cluster, Runtime, cluster::WINDOW};
 
 /// How many ids an opening tries, if others keep taking the ones that it picks.
 const MAX_TRIES: usize = 16;
+/// How many of a tenant's ids are read at each try to find a free one.
+const RUNS_OF_IDS: [u128; 9] = [1, 1, 4, 16, 64, 256, 1024, 4096, 65_536];
 
 impl<C: Cluster> Client<C> {
     /// Opens an account, unless it is open already with the same settings, and no name.
@@ -77,13 +80,31 @@ impl<C: Runtime> Client<C> {
         let Some(id) = named.or(spec.id) else { return Ok(None) };
         let read = self.read_account(id, When::Now).await?;
         let Some(account) = read.value else { return Ok(None) };
-        spec.check_repeats(&account, &self.opening_terms(id, When::At(read.timestamp)).await?)?;
+        let terms = self.opening_terms(id, When::At(read.timestamp)).await?;
+        spec.check_repeats(&account, &terms, self.namespace())?;
         Ok(Some((id, Opened { timestamp: read.timestamp, created: false, state: account.state })))
     }
 
     /// An id that is likely to be free. Random ids spread new accounts over the ranges, and need no counter.
     async fn pick_id(&self) -> Result<AccountId, Error> {
-        let (first, last) = (PICKED_IDS.start().0, PICKED_IDS.end().0);
-        Ok(AccountId(first + (self.cluster.random() % (u128::from(last - first) + 1)) as u64))
+        let tenant = self.cluster.tenant();
+        let (first, last) = tenant.map_or(PICKED_IDS, |it| it.accounts()).into_inner();
+        let count = u128::from(last.0.saturating_sub(first.0)) + 1;
+        let id = |offset: u128| AccountId(first.0 + (offset % count) as u64);
+        if tenant.is_none() {
+            return Ok(id(self.cluster.random()));
+        }
+        // A tenant's span may be nearly full, so ever longer runs of it are read.
+        for length in RUNS_OF_IDS {
+            let start = self.cluster.random() % count;
+            let ids: Vec<_> = (start..start + count.min(length)).map(id).collect();
+            if let Some(free) =
+                self.balances(&ids, When::Now).await?.value.iter().position(Option::is_none)
+            {
+                return Ok(ids[free]);
+            }
+        }
+        Err(Invalid::new("id", "is required: no free one was found among the token's accounts")
+            .into())
     }
 }

@@ -9,13 +9,15 @@ use std::{
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tally_ledger::{Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Transfer};
+use tally_ledger::{
+    Access, Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Tenant, Transfer,
+};
 use tally_routing::Counters;
 use tally_types::{Failure, History, NodeId, Request, Response, When};
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    Backfill, Client, Cluster, Credentials, Expected, Inbox, NameCache, Transport, Via,
+    Backfill, Client, Cluster, Credentials, Expected, Inbox, NameCache, Transport, Via, call_for,
     driver::{self, Completion, Lane, Submission},
     feed::Detach,
 };
@@ -72,14 +74,29 @@ pub struct Session {
     timeout: Option<Duration>,
     deadline: Option<Instant>,
     expected: Option<Expected>,
+    tenant: Option<Tenant>,
+    /// Whether it enforces that confinement itself, as a gateway must. Otherwise the nodes do.
+    is_enforcing: bool,
 }
 
 impl Session {
     fn new(lane: Lane) -> Self {
-        Self { lane: Arc::new(lane), timeout: None, deadline: None, expected: None }
+        Self {
+            lane: Arc::new(lane),
+            timeout: None,
+            deadline: None,
+            expected: None,
+            tenant: None,
+            is_enforcing: false,
+        }
     }
 
     fn submit(&self, request: Request, via: Via, completion: Completion) {
+        if let Some(tenant) = self.tenant.filter(|_| self.is_enforcing)
+            && tenant.access(&request) != Access::Direct
+        {
+            return self.submit_for(tenant, request, via, completion);
+        }
         match self.lane.backfill().get() {
             Some(backfill) if backfill.holds_back(&request) => {
                 self.submit_after(backfill.clone(), request, via, completion);
@@ -89,9 +106,23 @@ impl Session {
     }
 
     #[cold]
-    fn submit_after(&self, backfill: Backfill, request: Request, via: Via, completion: Completion) {
+    fn submit_for(&self, tenant: Tenant, request: Request, via: Via, completion: Completion) {
+        let unconfined =
+            Self { tenant: None, deadline: Some(self.deadline_by(via)), ..self.clone() };
+        self.lane.runtime().spawn(async move {
+            completion.complete(call_for(tenant, &unconfined, request, via).await, None);
+        });
+    }
+
+    /// When a request that starts now must give up, however many others it takes.
+    fn deadline_by(&self, via: Via) -> Instant {
         let limit = Instant::now() + self.timeout.unwrap_or(via.timeout());
-        let deadline = self.deadline.map_or(limit, |deadline| deadline.min(limit));
+        self.deadline.map_or(limit, |deadline| deadline.min(limit))
+    }
+
+    #[cold]
+    fn submit_after(&self, backfill: Backfill, request: Request, via: Via, completion: Completion) {
+        let deadline = self.deadline_by(via);
         let session = Self { deadline: Some(deadline), ..self.clone() };
         self.lane.runtime().spawn(async move {
             match backfill.wait(&request, deadline).await {
@@ -159,6 +190,10 @@ impl Cluster for Session {
 
     fn names(&self) -> Option<&NameCache> {
         Some(self.lane.names())
+    }
+
+    fn tenant(&self) -> Option<Tenant> {
+        self.tenant
     }
 
     fn large_reads(&self) -> Option<&Semaphore> {
@@ -248,6 +283,18 @@ impl Client {
     /// [`Self::history`] to check that before a write.
     pub fn expecting(mut self, expected: Option<Expected>) -> Self {
         self.cluster.expected = expected;
+        self
+    }
+
+    /// The same client, which does only what `tenant` may, if there is one. This is for a node's gateway.
+    pub fn confined_to(mut self, tenant: Option<Tenant>) -> Self {
+        (self.cluster.tenant, self.cluster.is_enforcing) = (tenant, true);
+        self
+    }
+
+    /// The same client, which knows that the nodes confine it to `tenant`.
+    pub(crate) fn of_tenant(mut self, tenant: Option<Tenant>) -> Self {
+        self.cluster.tenant = tenant;
         self
     }
 

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use tally_ledger::{Account, AccountId, AsOf, Entry, Error, Invalid, MAX_ENTRIES, Statement, keys};
 use tally_types::{DataRequest, Position, RangeRequest, Response, Timestamp, Version, When};
 
-use crate::{Client, Cluster, Via};
+use crate::{Client, Cluster, Transfer, Via};
 
 /// A page with details ends once its transfers take this much memory.
 const MAX_DETAIL_BYTES: usize = 1 << 20;
@@ -153,25 +153,32 @@ impl<C: Cluster> Client<C> {
     }
 
     /// Gives each entry of a page its [transfer](Entry::transfer). If those are large, the page ends
-    /// sooner, and its cursor says where.
+    /// sooner, and its cursor says where. A tenant does not get the transfers that outsiders paid.
     pub async fn with_details(&self, page: Statement) -> Result<Statement, Error> {
         let Statement { mut entries, next, through } = page;
         let (mut done, mut bytes) = (0, 0);
         while done < entries.len() {
             let end = entries.len().min(done + DETAIL_WINDOW);
-            let lookups = (done..end).map(|i| self.find_transfer(entries[i].payer, &entries[i].id));
+            let lookups = (done..end).map(|i| self.transfer_of(&entries[i]));
             for found in try_join_all(lookups).await? {
                 let is_tied = done > 0 && entries[done].timestamp == entries[done - 1].timestamp;
                 if bytes >= MAX_DETAIL_BYTES && !is_tied {
                     return Ok(Statement { through, ..Statement::page(entries, done) });
                 }
-                let (transfer, _) = found.ok_or(Error::Unintelligible)?;
-                bytes += transfer.metadata().len() + size_of_val(transfer.legs());
-                entries[done].transfer = Some(Box::new(transfer));
+                bytes +=
+                    found.as_ref().map_or(0, |it| it.metadata().len() + size_of_val(it.legs()));
+                entries[done].transfer = found.map(Box::new);
                 done += 1;
             }
         }
         Ok(Statement { entries, next, through })
+    }
+
+    async fn transfer_of(&self, entry: &Entry) -> Result<Option<Transfer>, Error> {
+        if !self.reaches(entry.payer) {
+            return Ok(None);
+        }
+        Ok(Some(self.find_transfer(entry.payer, &entry.id).await?.ok_or(Error::Unintelligible)?.0))
     }
 
     /// Checks the cursor of a page about one account. A recovered cluster has entries in its gap, and so gives

@@ -17,6 +17,8 @@ pub enum Role {
     Auditor,
     /// As app, and may also let accounts go below zero, which creates money
     Treasurer,
+    /// Reads only metrics and health
+    Monitor,
 }
 
 /// What an operation asks of its caller.
@@ -42,8 +44,9 @@ impl Role {
     /// Whether this role has `permission`.
     pub fn may(self, permission: Permission) -> bool {
         match permission {
-            Permission::Public | Permission::Observe | Permission::Read => true,
-            Permission::Write => self != Self::Auditor,
+            Permission::Public | Permission::Observe => true,
+            Permission::Read => self != Self::Monitor,
+            Permission::Write => !matches!(self, Self::Auditor | Self::Monitor),
             Permission::GrantCredit => matches!(self, Self::Admin | Self::Treasurer),
             Permission::Audit => matches!(self, Self::Admin | Self::Auditor),
             Permission::Administer => self == Self::Admin,
@@ -61,6 +64,7 @@ impl FromStr for Role {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        ValueEnum::from_str(text, false).map_err(|_| "must be admin, treasurer, app or auditor")
+        ValueEnum::from_str(text, false)
+            .map_err(|_| "must be admin, treasurer, app, auditor or monitor")
     }
 }

@@ -4,7 +4,8 @@
 //! caches the row and reads it again every second, so checking a token is a hash and a look-up in
 //! memory. A token that the cache lacks may be new, so it triggers an early refresh. [`rules`] says
 //! which permission each operation needs, and [`layers`] enforces the rules in front of every
-//! route. A [`Caller`] puts its name into the action log.
+//! route. A [`Caller`] puts its name into the action log. A token may also be confined to a
+//! [`Tenant`](tally_client::Tenant), and each request that is made for it is then judged by its keys.
 //!
 //! A node that cannot read the row does not know which tokens have been revoked. The node trusts
 //! its cache for `token_grace`, and then answers `unavailable`. The exceptions are the root token,
@@ -15,6 +16,7 @@
 mod caller;
 pub mod layers;
 pub mod origins;
+mod rights;
 pub mod rules;
 pub mod token_orders;
 mod token_table;
@@ -32,6 +34,7 @@ use tokio::{
 
 pub use self::{
     caller::{Caller, OnBehalf},
+    rights::{Rights, confining},
     token_table::{Holder, TokenTable, read_row},
 };
 use crate::{Config, proto::Problem, slots::Owner};
@@ -122,12 +125,13 @@ impl Authorizer {
         Ok(())
     }
 
-    /// Whether the cache alone says that `token` has `permission`. If not, [`Self::authorize`] has
+    /// Whether the cache alone says that `token` has `permission`, for all accounts. If not, [`Self::authorize`] has
     /// the last word.
     pub fn is_known_to_permit(&self, token: Option<&str>, permission: Permission) -> bool {
         let Some(shared) = &self.0 else { return true };
         let token = token.filter(|token| Token::is_plausible(token));
-        token.is_some_and(|token| shared.check(TokenHash::of(token), permission).is_ok())
+        let holder = token.and_then(|token| shared.check(TokenHash::of(token), permission).ok());
+        holder.is_some_and(|holder| holder.rights.tenant().is_none())
     }
 
     /// Whose `token` is, if the cache alone says that it is good or the node needs none.
@@ -180,7 +184,7 @@ impl Shared {
         }
         let cache = self.cache.borrow();
         let holder = cache.holders.get(&hash).ok_or(Denial::Unauthenticated)?;
-        if !holder.role.may(permission) {
+        if !holder.rights.role().may(permission) {
             return Err(Denial::Forbidden.into());
         }
         if permission != Permission::Observe && !self.is_fresh(&cache) {

@@ -113,7 +113,7 @@ impl Api {
 
     /// The gateway, which gives up at `deadline` or when the request's client does.
     fn client_until(&self, deadline: Instant) -> Client {
-        self.gateway.with_deadline(within_clients(deadline))
+        self.gateway.with_deadline(within_clients(deadline)).confined_to(self.authorizer.tenant())
     }
 
     /// The same, for a request that reads many rows and changes nothing.

@@ -14,7 +14,7 @@ use pgwire::{
         },
     },
 };
-use tally_client::{AccountId, Client, Timestamp};
+use tally_client::{AccountId, Client, Cluster, Timestamp};
 use tally_security::{CA_FILE, Credentials};
 use tokio::{
     io::AsyncReadExt,
@@ -124,11 +124,8 @@ async fn authenticate(node: &str, certs: &Path, socket: &mut Opening) -> Result<
 
 /// Has the cluster judge the client's token, by the smallest possible scan.
 pub async fn check_token(client: &Client) -> Result<()> {
-    match client
-        .with_timeout(TOKEN_CHECK_TIMEOUT)
-        .accounts(AccountId(u64::MAX), Timestamp::ZERO, 1)
-        .await
-    {
+    let last = client.cluster().tenant().map_or(AccountId(u64::MAX), |it| *it.accounts().end());
+    match client.with_timeout(TOKEN_CHECK_TIMEOUT).accounts(last, Timestamp::ZERO, 1).await {
         Err(denied @ tally_client::Error::Denied(_)) => Err(denied.into()),
         _ => Ok(()),
     }

@@ -160,6 +160,7 @@ async fn grpc_holds_money_and_freezes_accounts() {
     let mut ledger = LedgerClient::new(connect(&cluster).await);
     let Transfer { id, legs, metadata, .. } = pay("room", 600, 600);
     let hold = Hold {
+        tags: Vec::new(),
         id: id.clone(),
         legs,
         metadata,

@@ -34,6 +34,7 @@ mod slow_clients;
 mod sql;
 mod stream;
 mod tags;
+mod tenants;
 #[cfg(feature = "sql")]
 mod tutorial;
 

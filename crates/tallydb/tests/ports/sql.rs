@@ -18,7 +18,7 @@ use crate::{Cluster, eventually, transfer};
 
 const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ports/sql");
 
-fn dsn(node: &Node) -> String {
+pub fn dsn(node: &Node) -> String {
     format!("host={} port={} dbname=tallydb user=auditor", node.pg.ip(), node.pg.port())
 }
 
@@ -28,7 +28,7 @@ fn run(command: &mut Command) -> Result<String, String> {
     if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
 }
 
-fn psql(dsn: &str, sql: &str) -> Result<String, String> {
+pub fn psql(dsn: &str, sql: &str) -> Result<String, String> {
     run(Command::new("psql").args(["-XAtqw", "--set=VERBOSITY=verbose", dsn, "-c", sql]))
 }
 

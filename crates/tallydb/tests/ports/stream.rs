@@ -122,6 +122,7 @@ async fn every_call_works_on_a_stream_and_a_bad_one_fails_alone() {
     let hold = |id: &str| {
         let Transfer { id, legs, metadata, .. } = pay(id, 100, 100);
         Call::PlaceHold(Hold {
+            tags: Vec::new(),
             id,
             legs,
             metadata,

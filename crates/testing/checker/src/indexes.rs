@@ -123,10 +123,9 @@ impl Model {
                         meanings().any(|it| fits(it) && it.account == account && it.at <= at)
                     }
                     Err(Failure::Conflict) => {
-                        let mut others = self.names.iter().filter(|((other, _), _)| other != name);
+                        let has_id = |it: &Named| Some(it.account) == id;
                         meanings().any(|it| !fits(it))
-                            || others.any(|(_, it)| Some(it.account) == id)
-                            || self.names.values().any(|it| Some(it.account) == id && !fits(it))
+                            || (self.names.values().any(has_id) && !meanings().any(has_id))
                     }
                     Err(_) => true,
                 }

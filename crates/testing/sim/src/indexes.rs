@@ -1,18 +1,18 @@
 //! Traffic that uses the ledger's indexes: clients race for a few names, look them up, pay by them,
-//! and list what has a few tags.
+//! and list what has a few tags. Half of the requests are those of two tenants, who use the same names and references.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use tally_checker::{self as check, IndexOp, Op};
+use tally_checker::{self as check, Fact, IndexOp, Op};
 use tally_client::{
-    AccountId, AccountName, AccountSpec, Client, Cluster, Error, Leg, Runtime, Tag, Transfer,
-    TransferId, Via,
+    AccountId, AccountName, AccountSpec, Client, Cluster, Denial, Error, Leg, Reference, Runtime,
+    Tag, Tenant, Transfer, TransferId, Via, call_for,
     feed::{Event, Kind},
 };
 use tally_ledger::Opening;
 use tally_types::{DataRequest, Failure, Request, Response, Timestamp, When, testhooks::reached};
-use tally_workload::recorder;
+use tally_workload::recorder::{self, AccountOp, AccountOpResult, PaymentOp};
 
 use crate::{BANK, RecordingClient, Rng, ms, recording_client::understood};
 
@@ -20,6 +20,8 @@ use crate::{BANK, RecordingClient, Rng, ms, recording_client::understood};
 const USERS: usize = 6;
 /// The ids that openings ask for begin here, above the other traffic's.
 const FIRST_ID: u64 = 1000;
+/// Unconfined callers open accounts in the first of these spans too.
+const TENANTS: [&str; 2] = ["1000-1299", "2000-2299"];
 
 /// Most transfers have the first, and few the last.
 const TAGS: [(&str, u8); 3] = [("hot", 1), ("warm", 3), ("cold", 11)];
@@ -67,7 +69,8 @@ pub(crate) async fn keep_using(clients: Vec<RecordingClient>, mut rng: Rng, end:
             let recording =
                 rng.pick(&clients[..5]).with_timeout(ms(rng.pick(&[12, 400, 2000, 2000])));
             let pause = rng.any_scale(ms(300));
-            let client = Client::over(OpeningSpy(recording.clone()));
+            let tenant = rng.chance(0.5).then(|| rng.pick(&TENANTS).parse().expect("a span"));
+            let client = Client::over(Gateway { tenant, spy: OpeningSpy(recording.clone()) });
             let result = User { recording, client, rng: &mut rng }.step().await;
             if let Err(error) = understood(result) {
                 assert!(error.is_passing(), "a valid request failed: {error}");
@@ -104,28 +107,49 @@ impl Cluster for OpeningSpy {
     }
 }
 
-impl Runtime for OpeningSpy {
+/// Confines its caller, as a node's gateway does.
+#[derive(Clone)]
+struct Gateway {
+    tenant: Option<Tenant>,
+    spy: OpeningSpy,
+}
+
+impl Cluster for Gateway {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        match self.tenant {
+            Some(tenant) => call_for(tenant, &self.spy, request, via).await,
+            None => self.spy.call(request, via).await,
+        }
+    }
+
+    fn tenant(&self) -> Option<Tenant> {
+        self.tenant
+    }
+}
+
+impl Runtime for Gateway {
     async fn pause(&self, time: Duration) {
-        self.0.runtime().sleep(time).await;
+        self.spy.0.runtime().sleep(time).await;
     }
 
     fn random(&self) -> u128 {
-        self.0.runtime().random()
+        self.spy.0.runtime().random()
     }
 }
 
 struct User<'a> {
     recording: RecordingClient,
-    client: Client<OpeningSpy>,
+    client: Client<Gateway>,
     rng: &'a mut Rng,
 }
 
 impl User<'_> {
     async fn step(&mut self) -> Result<(), Error> {
-        match self.rng.between(0..=12) {
+        match self.rng.between(0..=14) {
             0..=3 => self.open().await,
             4..=6 => self.pay_by_name().await,
             7..=9 => self.list().await,
+            10..=11 if let Some((first, _)) = self.scope() => self.use_reference(first).await,
             _ => self.list_tagged().await,
         }
     }
@@ -135,7 +159,8 @@ impl User<'_> {
     }
 
     fn scope(&self) -> check::Scope {
-        None
+        let (first, last) = self.client.cluster().tenant?.accounts().into_inner();
+        Some((first.0, last.0))
     }
 
     fn record(&self, start: Timestamp, op: IndexOp) {
@@ -177,10 +202,56 @@ impl User<'_> {
         let (name, account) = (name.to_string(), found.map(|account| account.0));
         self.record(start, IndexOp::Resolve { scope: self.scope(), name, account });
         let Some(account) = found else { return Ok(()) };
-        let id = TransferId::new(&format!("e{:015x}", self.rng.seed() >> 4))?;
+        let id = self.fresh_id()?;
         let amount = self.rng.pick(&[5, -1]);
         let transfer = Transfer::new(id, [Leg::new(BANK, -amount), Leg::new(account, amount)])?;
         self.recording.transfer(&with_tags(transfer)).await.map(drop)
+    }
+
+    /// Pays with a reference that the other tenant wants too, or looks it up. To the checker, each tenant's
+    /// is another reference.
+    async fn use_reference(&mut self, first: u64) -> Result<(), Error> {
+        let (number, id) = (self.in_demand(), self.fresh_id()?);
+        let reference = Reference::new(&format!("order/{number}"))?;
+        let mut pair = Vec::new();
+        for name in ["till", "safe"] {
+            let spec = AccountSpec { allow_negative: true, ..AccountSpec::named(name.parse()?) };
+            pair.push(self.client.open(&spec).await?.0);
+        }
+        let pay = |to| Transfer::new(id.clone(), [Leg::new(pair[0], -1), Leg::new(to, 1)]);
+        assert_eq!(self.client.transfer(&pay(BANK)?).await, Err(Denial::Forbidden.into()));
+        let op = AccountOp::Payment(match self.rng.chance(0.7) {
+            true => PaymentOp::Send(pay(pair[1])?.with_reference(reference).into()),
+            false => PaymentOp::Owner(reference),
+        });
+        loop {
+            let start = self.now();
+            let AccountOpResult { ops, result } = op.run(&self.client).await;
+            for mut op in ops {
+                match &mut op {
+                    Op::Send { requests, .. } => {
+                        *requests[0].links.reference.get_or_insert(0) ^= first
+                    }
+                    Op::Seen { fact: Fact::Reference { digest, owner }, .. } => {
+                        owner.inspect(|_| reached("a tenant found its reference"));
+                        *digest ^= first;
+                    }
+                    _ => {}
+                }
+                self.recording.record(start, op);
+            }
+            // Nobody else could settle an unknown outcome, since only this tenant has its namespace.
+            match result {
+                Err(error) if error.is_passing() => self.client.cluster().pause(ms(100)).await,
+                result => return result.map(drop),
+            }
+            let spy = OpeningSpy(self.recording.with_timeout(ms(5000)));
+            self.client = Client::over(Gateway { spy, ..self.client.cluster().clone() });
+        }
+    }
+
+    fn fresh_id(&mut self) -> Result<TransferId, Error> {
+        Ok(TransferId::new(&format!("e{:015x}", self.rng.seed() >> 4))?)
     }
 
     async fn list_tagged(&mut self) -> Result<(), Error> {

@@ -42,7 +42,8 @@ impl Routing for Service {
 
     async fn members(&self, _: Request<MembersRequest>) -> Answer<MembersResponse> {
         let members = vec![MemberAddress { id: 1, zone: 1, grpc: self.2.lock().clone() }];
-        let mut response = Response::new(MembersResponse { node: self.0.0.into(), members });
+        let mut response =
+            Response::new(MembersResponse { accounts: None, node: self.0.0.into(), members });
         tally_client::grpc::state_node(response.metadata_mut(), self.0, "test");
         Ok(response)
     }

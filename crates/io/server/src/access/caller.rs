@@ -14,8 +14,11 @@ use axum::{
     extract::{ConnectInfo, FromRequestParts},
     http::{Extensions, request::Parts},
 };
-use tally_client::{Client, Cluster, Error, NameCache, Receipt, Runtime, Transfer, Via};
-use tally_ledger::actions::{Actor, LoggedAction, Operation};
+use tally_client::{Client, Cluster, Error, NameCache, Receipt, Runtime, Tenant, Transfer, Via};
+use tally_ledger::{
+    Access,
+    actions::{Actor, LoggedAction, Operation},
+};
 use tally_security::{Permission, Role};
 use tally_types::{DataRequest, Denial, Failure, Refusal, Request, Response};
 use tokio::sync::Mutex;
@@ -34,6 +37,8 @@ const STEP_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Caller {
     /// On a node without tokens, everybody is an admin.
     pub role: Role,
+    /// The accounts that it is confined to, if any.
+    pub tenant: Option<Tenant>,
     /// Its token's.
     pub name: Option<Arc<str>>,
     address: SocketAddr,
@@ -48,9 +53,10 @@ impl Caller {
         let ConnectInfo(address) = *extensions.get().expect("the port adds it");
         let grant = extensions.get::<Grant>().cloned();
         let holder = grant.as_ref().map(|grant| &grant.holder);
-        let role = holder.map_or(Role::Admin, |holder| holder.role);
+        let role = holder.map_or(Role::Admin, |holder| holder.rights.role());
         Self {
             role,
+            tenant: holder.and_then(|holder| holder.rights.tenant()),
             name: holder.map(|holder| holder.name.clone()),
             address,
             grant,
@@ -61,6 +67,12 @@ impl Caller {
     /// See [`Grant::confirm`].
     pub fn confirm(&self) -> Result<(), Error> {
         Grant::confirm(self.grant.as_ref())
+    }
+
+    /// What its confinement, if it has any, makes of a request.
+    #[inline]
+    pub fn access(&self, request: &Request) -> Access {
+        self.tenant.map_or(Access::Direct, |tenant| tenant.access(request))
     }
 
     /// A client that does through `gateway` what this caller asks for.
@@ -89,7 +101,8 @@ impl Caller {
         gateway: &Client,
     ) -> Result<(), Failure> {
         let Some(operation) = Operation::of(request) else { return Ok(()) };
-        if operation.grants_credit() && !self.role.may(Permission::GrantCredit) {
+        let lacks_role = operation.grants_credit() && !self.role.may(Permission::GrantCredit);
+        if lacks_role || self.access(request) == Access::Forbidden {
             return Err(Failure::Denied(Denial::Forbidden));
         }
         match (&operation, request) {
@@ -201,6 +214,10 @@ impl Cluster for OnBehalf {
     async fn call(&self, mut request: Request, via: Via) -> Result<Response, Failure> {
         self.caller.account_for(&mut request, false, &self.gateway).await?;
         self.gateway.cluster().call(request, via).await
+    }
+
+    fn tenant(&self) -> Option<Tenant> {
+        self.gateway.cluster().tenant()
     }
 
     fn names(&self) -> Option<&NameCache> {

@@ -16,10 +16,13 @@ use axum::{
 };
 use parking_lot::Mutex;
 use tally_security::Permission;
-use tally_types::{Map, Overload};
+use tally_types::{Denial, Map, Overload};
 use tracing::Instrument;
 
-use super::{Authorizer, Grant, rules::OPERATIONS};
+use super::{
+    Authorizer, Grant, confining,
+    rules::{OPERATIONS, is_for_all_accounts},
+};
 use crate::{
     connections::Connection,
     proto::{Problem, method_of},
@@ -102,17 +105,21 @@ impl AuthLayer {
                 return (layer.refuse)(problem);
             }
         };
+        let tenant = grant.holder.rights.tenant();
+        if tenant.is_some() && is_for_all_accounts(&request) {
+            return (layer.refuse)(Denial::Forbidden.into());
+        }
         let connection = request.extensions().get::<Arc<Connection>>().expect("the port adds it");
         if !connection.identify(Some(grant.holder.name.clone())) {
             return (layer.refuse)(Problem::overloaded(Overload::OpenRequests));
         }
         let span = (need == Permission::Administer).then(|| grant.span(from));
         request.extensions_mut().insert(grant);
-        let Some(span) = span else { return next.run(request).await };
+        let Some(span) = span else { return confining(tenant, next.run(request)).await };
         // Before it runs, since it may take effect even if the client hangs up.
         let (method, path) = (request.method(), request.uri().path());
         tracing::info!(parent: &span, %method, path, "an administrative request");
-        next.run(request).instrument(span).await
+        confining(tenant, next.run(request)).instrument(span).await
     }
 
     fn log_refusal(from: SocketAddr, request: &Request, problem: &Problem) {

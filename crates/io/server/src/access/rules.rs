@@ -113,6 +113,11 @@ pub fn is_health_check(request: &axum::extract::Request) -> bool {
     matches!(request.uri().path(), "/healthz" | "/readyz" | "/grpc.health.v1.Health/Check")
 }
 
+/// Whether a request is served without the gateway that confines a tenant, and so is not for tenants.
+pub fn is_for_all_accounts(request: &axum::extract::Request) -> bool {
+    request.uri().path().starts_with("/tallydb.v1.Backups/")
+}
+
 /// What a request in a stream needs, which is what its unary call does.
 pub fn of_stream_call(call: &Call) -> Permission {
     match call {

@@ -13,22 +13,25 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tally_client::{Client, Cluster, Error, Via};
-use tally_security::{Role, TokenHash};
+use tally_security::TokenHash;
 use tally_types::{
     Action, DIRECTORY_PREFIX, DataRequest, Expect, Failure, Key, Novelty, Op, OrderHistory,
     OrderId, Outcome, Response, TOKENS_KEY, Transaction, Value, wire,
 };
 
-use super::token_table::{Holder, TokenTable, read_row};
+use super::{
+    Rights,
+    token_table::{Holder, TokenTable, read_row},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum TokenOrder {
-    Create(Role),
+    Create(Rights),
     Revoke,
 }
 
-/// An order's effect is the role of the token that it made or revoked.
-type TokenHistory = OrderHistory<TokenOrder, Role>;
+/// An order's effect is the rights of the token that it made or revoked.
+type TokenHistory = OrderHistory<TokenOrder, Rights>;
 
 /// Gives `holder` the token with this hash. Returns false if the name is taken, or the order is a repeat.
 pub async fn create(
@@ -40,8 +43,8 @@ pub async fn create(
     loop {
         let old = Rows::read(client, &holder.name).await?;
         let mut new = old.clone();
-        let effect = old.table.role_of(&holder.name).is_none().then_some(holder.role);
-        if new.record(id, TokenOrder::Create(holder.role), effect)? != Novelty::New {
+        let effect = old.table.rights_of(&holder.name).is_none().then_some(holder.rights);
+        if new.record(id, TokenOrder::Create(holder.rights), effect)? != Novelty::New {
             return Ok(false);
         }
         if effect.is_some() {
@@ -53,14 +56,14 @@ pub async fn create(
     }
 }
 
-/// Returns the role of the token that this order revoked, now or the first time. No token is revoked
+/// Returns the rights of the token that this order revoked, now or the first time. No token is revoked
 /// until `announce` has succeeded.
 pub async fn revoke(
     client: &Client<impl Cluster>,
     id: &OrderId,
     name: &str,
     announce: impl Future<Output = Result<(), Error>>,
-) -> Result<Option<Role>, Error> {
+) -> Result<Option<Rights>, Error> {
     let mut announce = Some(announce);
     loop {
         let old = Rows::read(client, name).await?;
@@ -98,8 +101,8 @@ impl Rows {
         &mut self,
         id: &OrderId,
         order: TokenOrder,
-        effect: Option<Role>,
-    ) -> Result<Novelty<Role>, Failure> {
+        effect: Option<Rights>,
+    ) -> Result<Novelty<Rights>, Failure> {
         Ok(self.history.record(id, order, effect)?)
     }
 
@@ -201,7 +204,7 @@ mod tests {
     }
 
     fn admin(name: &str) -> Holder {
-        Holder::new(name, Role::Admin).unwrap()
+        Holder::new(name, Rights::Admin).unwrap()
     }
 
     /// The table starts with the token "old".
@@ -241,7 +244,10 @@ mod tests {
     async fn a_revocation_spares_the_next_token_of_that_name() {
         let client = raced(true, &["old"]);
         for _copy in 0..2 {
-            assert_eq!(revoke(&client, &ID, "old", async { Ok(()) }).await, Ok(Some(Role::Admin)));
+            assert_eq!(
+                revoke(&client, &ID, "old", async { Ok(()) }).await,
+                Ok(Some(Rights::Admin))
+            );
             assert_eq!(names(&client), ["old"]);
         }
     }

@@ -4,8 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_client::{Client, Cluster, Error, Invalid, Via, When};
-use tally_security::{Role, TokenHash};
+use tally_security::TokenHash;
 use tally_types::{DataRequest, Key, Map, Response, TOKENS_KEY, Value, wire};
+
+use super::Rights;
 
 /// Every node reads the whole row every second, so it must stay small.
 const MAX_TOKENS: usize = 256;
@@ -16,12 +18,12 @@ const ROOT: &str = "root";
 #[derive(Clone, Debug, PartialEq)]
 pub struct Holder {
     pub name: Arc<str>,
-    pub role: Role,
+    pub rights: Rights,
 }
 
 impl Holder {
     pub(super) fn root() -> Self {
-        Self { name: ROOT.into(), role: Role::Admin }
+        Self { name: ROOT.into(), rights: Rights::Admin }
     }
 
     pub fn is_valid_name(name: &str) -> bool {
@@ -29,14 +31,14 @@ impl Holder {
         name.bytes().all(is_plain) && (1..=64).contains(&name.len()) && name != ROOT
     }
 
-    pub fn new(name: &str, role: Role) -> Result<Self, Invalid> {
+    pub fn new(name: &str, rights: Rights) -> Result<Self, Invalid> {
         if !Self::is_valid_name(name) {
             return Err(Invalid::new(
                 "name",
                 "must be 1 to 64 letters, digits or -_.@, and not `root`",
             ));
         }
-        Ok(Self { name: name.into(), role })
+        Ok(Self { name: name.into(), rights })
     }
 }
 
@@ -46,7 +48,7 @@ pub struct TokenTable {
     /// Keeps each value of the row distinct, so that a late compare-and-swap cannot bring a token
     /// back (the ABA problem).
     revision: u64,
-    tokens: BTreeMap<Arc<str>, (Role, TokenHash)>,
+    tokens: BTreeMap<Arc<str>, (Rights, TokenHash)>,
 }
 
 impl TokenTable {
@@ -57,15 +59,15 @@ impl TokenTable {
 
     /// In order of name.
     pub fn holders(&self) -> impl Iterator<Item = Holder> {
-        self.tokens.iter().map(|(name, &(role, _))| Holder { name: name.clone(), role })
+        self.tokens.iter().map(|(name, &(rights, _))| Holder { name: name.clone(), rights })
     }
 
     pub(super) fn by_hash(&self) -> Map<TokenHash, Holder> {
         self.tokens.values().map(|(_, hash)| *hash).zip(self.holders()).collect()
     }
 
-    pub(super) fn role_of(&self, name: &str) -> Option<Role> {
-        self.tokens.get(name).map(|(role, _)| *role)
+    pub(super) fn rights_of(&self, name: &str) -> Option<Rights> {
+        self.tokens.get(name).map(|(rights, _)| *rights)
     }
 
     pub(super) fn insert(&mut self, holder: &Holder, hash: TokenHash) -> Result<(), Invalid> {
@@ -73,14 +75,14 @@ impl TokenTable {
             return Err(Invalid::new("name", format!("there are {MAX_TOKENS} tokens already")));
         }
         self.revision += 1;
-        self.tokens.insert(holder.name.clone(), (holder.role, hash));
+        self.tokens.insert(holder.name.clone(), (holder.rights, hash));
         Ok(())
     }
 
-    pub(super) fn remove(&mut self, name: &str) -> Option<Role> {
-        let (role, _) = self.tokens.remove(name)?;
+    pub(super) fn remove(&mut self, name: &str) -> Option<Rights> {
+        let (rights, _) = self.tokens.remove(name)?;
         self.revision += 1;
-        Some(role)
+        Some(rights)
     }
 }
 

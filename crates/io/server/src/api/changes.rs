@@ -16,9 +16,9 @@ use futures::{Stream, stream};
 use parking_lot::Mutex;
 use tally_client::{
     self as client, AccountId, Error, Expected, Timestamp,
-    feed::{Event, Feed, Kind, MAX_CHANGES, Page},
+    feed::{ALL_ACCOUNTS, Event, Feed, Kind, MAX_CHANGES, Page},
 };
-use tally_types::Overload;
+use tally_types::{Denial, Overload};
 use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
@@ -58,8 +58,20 @@ fn admit(grant: Option<&Grant>) -> Result<Slot> {
     slot.ok_or_else(|| Problem::overloaded(Overload::FeedConsumers))
 }
 
-fn accounts(first: Option<u64>, last: Option<u64>) -> RangeInclusive<AccountId> {
-    AccountId(first.unwrap_or(0))..=AccountId(last.unwrap_or(u64::MAX))
+/// The accounts to follow. Consumers share feeds, so a tenant is confined here, and not by its gateway.
+fn accounts(
+    first: Option<u64>,
+    last: Option<u64>,
+    grant: Option<&Grant>,
+) -> Result<RangeInclusive<AccountId>> {
+    let tenant = grant.and_then(|grant| grant.holder.rights.tenant());
+    let own = tenant.map_or(ALL_ACCOUNTS, |tenant| tenant.accounts());
+    let (first, last) = (first.map_or(*own.start(), AccountId), last.map_or(*own.end(), AccountId));
+    if own.contains(&first) && own.contains(&last) {
+        Ok(first..=last)
+    } else {
+        Err(Denial::Forbidden.into())
+    }
 }
 
 /// A feed, and when the books began that it has read.
@@ -158,8 +170,8 @@ impl Api {
                 return Err(Problem::invalid("wait_ms", problem));
             }
             let _slot = admit(grant.as_ref())?;
+            let accounts = accounts(first_account, last_account, grant.as_ref())?;
             let page = async {
-                let accounts = accounts(first_account, last_account);
                 let opened = self.feeds.open(accounts, after, history::expected()).await?;
                 let mut polled = Polled { feeds: &self.feeds, opened: Some(opened) };
                 let feed = &mut polled.opened.as_mut().expect("it was just opened").feed;
@@ -182,7 +194,7 @@ impl Api {
     ) -> Result<impl Stream<Item = Result<ChangePage>>> {
         let slot = admit(grant.as_ref())?;
         // This refuses a span that is empty before the stream begins.
-        let span = accounts(request.first_account, request.last_account);
+        let span = accounts(request.first_account, request.last_account, grant.as_ref())?;
         self.feeds.gateway.feed(span, None).map_err(Error::from)?;
         let expected = history::expected();
         let follower = Follower { api: self, request, grant, expected, _slot: slot };
@@ -233,7 +245,7 @@ struct Follower {
 impl Follower {
     async fn next(&mut self) -> Result<ChangePage> {
         let Self { api, request, grant, expected, .. } = self;
-        let accounts = accounts(request.first_account, request.last_account);
+        let accounts = accounts(request.first_account, request.last_account, grant.as_ref())?;
         let limit = request.limit.unwrap_or(MAX_CHANGES);
         let page = async {
             let open = || api.feeds.open(accounts.clone(), request.after, expected.clone());

@@ -15,7 +15,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tally_client::{Client, Cluster, Expected, History, NameCache, Session, Via};
+use tally_client::{Client, Cluster, Expected, History, NameCache, Session, Tenant, Via};
 use tally_types::{DataRequest, Failure, Overload, Request, Response, wire};
 use tokio::{
     sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
@@ -171,6 +171,10 @@ impl<C: Cluster> Cluster for Metered<C> {
 
     fn names(&self) -> Option<&NameCache> {
         self.session().names()
+    }
+
+    fn tenant(&self) -> Option<Tenant> {
+        self.session().tenant()
     }
 
     fn large_reads(&self) -> Option<&Semaphore> {

@@ -20,7 +20,7 @@ use super::{
     windows::{Sizes, WindowWeight, Windows},
 };
 use crate::{
-    access::{Caller, explain, rules},
+    access::{Caller, confining, explain, rules},
     history,
     proto::{stream_answer::Reply, stream_request::Call, *},
     request_context::RequestContext,
@@ -45,6 +45,8 @@ pub fn windows(gateway: usize) -> Windows {
 pub struct Window {
     api: Arc<Api>,
     caller: Caller,
+    /// The gateway, confined as the caller is.
+    gateway: tally_client::Client,
     /// The history that the stream was opened with.
     expected: Option<Expected>,
     /// With the context of the call that opened the stream.
@@ -118,6 +120,7 @@ impl Window {
         Self {
             weight: api.streams.open(),
             slow: Arc::new((api.slow.clone(), RequestContext::current())),
+            gateway: api.gateway.clone().confined_to(caller.tenant),
             api,
             caller,
             expected: history::expected(),
@@ -145,9 +148,7 @@ impl Window {
         let ticket = self.ticket(tag, call.as_ref().map_or(1, weight));
         let needs_no_lookup = match &mut call {
             Some(Call::CreateTransfer(it)) => {
-                it.reverses.is_none()
-                    && !it.force()
-                    && resolve_cached(&self.api.gateway, &mut it.legs)
+                it.reverses.is_none() && !it.force() && resolve_cached(&self.gateway, &mut it.legs)
             }
             _ => false,
         };
@@ -174,7 +175,8 @@ impl Window {
                 let is_read = rules::of_stream_call(&call) == Permission::Read;
                 let (reader, expected) = (self.reader.clone(), self.expected.clone());
                 tokio::spawn(async move {
-                    let reply = history::expecting(expected, run(&api, &caller, call)).await;
+                    let reply = confining(caller.tenant, run(&api, &caller, call));
+                    let reply = history::expecting(expected, reply).await;
                     ticket.answer_encoded(reply, is_read, &reader);
                 });
             }
@@ -228,7 +230,7 @@ impl Window {
         let slow = self.slow.clone();
         match tally_client::Transfer::try_from(transfer) {
             Err(invalid) => answer(Err(invalid.into())),
-            Ok(transfer) => self.api.gateway.submit_transfer(transfer, move |transfer, receipt| {
+            Ok(transfer) => self.gateway.submit_transfer(transfer, move |transfer, receipt| {
                 let (slow, context) = &*slow;
                 slow.note(&transfer, receipt.as_ref(), start, || context.clone());
                 answer(receipt);
@@ -238,7 +240,7 @@ impl Window {
 
     fn get_account(&self, id: u64, ticket: Ticket, start: Instant) {
         let answer = move |read| ticket.finish(Answer::Account(start, id, read));
-        self.api.gateway.submit_balance(AccountId(id), When::Now, answer);
+        self.gateway.submit_balance(AccountId(id), When::Now, answer);
     }
 }
 

@@ -6,7 +6,7 @@ use tally_security::Token;
 
 use super::{Api, Result};
 use crate::{
-    access::{Caller, Holder, TokenTable, token_orders},
+    access::{Caller, Holder, Rights, TokenTable, token_orders},
     proto::*,
 };
 
@@ -14,25 +14,29 @@ impl Api {
     pub async fn create_token(
         &self,
         caller: &Caller,
-        NewToken { name, role, id }: NewToken,
+        NewToken { name, role, id, accounts }: NewToken,
     ) -> Result<CreatedToken> {
         if !self.authorizer.is_secure() {
             // It would be made for anybody, in the clear, and be valid once the cluster is secure.
             return Err(Problem::invalid("request", "only a node with `certs` makes tokens"));
         }
-        let holder =
-            Holder::new(&name, role.parse().map_err(|why| Problem::invalid("role", why))?)?;
+        let tenant = accounts.as_deref().map(str::parse).transpose()?;
+        let rights =
+            Rights::new(role.parse().map_err(|why| Problem::invalid("role", why))?, tenant)?;
+        let (holder, accounts) = (Holder::new(&name, rights)?, tenant.map(|it| it.to_string()));
         let client = self.client();
         let id = client.order_id(id).await?;
-        let operation = Operation::CreateToken { name: name.clone(), role: role.clone() };
+        let scope = tenant.map(|tenant| format!(" of accounts {tenant}")).unwrap_or_default();
+        let operation =
+            Operation::CreateToken { name: name.clone(), role: format!("{role}{scope}") };
         caller.announce(operation, &client).await?;
         let token = Token::generate();
         let result = token_orders::create(&self.client(), &id, &holder, token.hash()).await;
-        tracing::info!(name, role, ?result, "creating a token");
+        tracing::info!(name, role, accounts, ?result, "creating a token");
         if !result? {
             return Err(Error::IdConflict(Difference::Token).into());
         }
-        Ok(CreatedToken { name, role, token: token.reveal().into() })
+        Ok(CreatedToken { name, role, token: token.reveal().into(), accounts })
     }
 
     pub async fn list_tokens(&self, _: ListTokensRequest) -> Result<TokenList> {
@@ -55,7 +59,7 @@ impl Api {
         let client = self.client();
         let announce = caller.announce(Operation::RevokeToken { name: name.clone() }, &client);
         let result = token_orders::revoke(&client, &id, &name, announce).await;
-        let result = result.map(|role| role.map(|role| Holder { name: name.into(), role }));
+        let result = result.map(|found| found.map(|rights| Holder { name: name.into(), rights }));
         tracing::info!(?result, "revoking a token");
         let holder = result?.ok_or_else(unknown)?;
         // It is revoked whether or not this node can learn of it early.
@@ -64,6 +68,7 @@ impl Api {
     }
 }
 
-fn describe(holder: Holder) -> TokenHolder {
-    TokenHolder { name: holder.name.to_string(), role: holder.role.to_string() }
+fn describe(Holder { name, rights }: Holder) -> TokenHolder {
+    let accounts = rights.tenant().map(|tenant| tenant.to_string());
+    TokenHolder { name: name.to_string(), role: rights.role().to_string(), accounts }
 }

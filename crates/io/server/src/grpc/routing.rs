@@ -8,6 +8,7 @@ use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
 use tally_client::grpc::{check_format, state_format, state_node};
+use tally_ledger::Access;
 use tally_security::Permission;
 use tally_types::{
     Call, CallId, Contents, DataRequest, Denial, NodeId, RangeRequest, Rejection, Reply,
@@ -103,7 +104,9 @@ impl routing_server::Routing for Routing {
             zone: member.zone.into(),
             grpc: member.grpc,
         });
-        let members = MembersResponse { node: self.me.0.into(), members: members.collect() };
+        let accounts = Caller::of(request.extensions()).tenant.map(|tenant| tenant.to_string());
+        let members =
+            MembersResponse { node: self.me.0.into(), members: members.collect(), accounts };
         let mut response = Response::new(members);
         state_node(response.metadata_mut(), self.me, &self.cluster);
         Ok(response)
@@ -121,7 +124,7 @@ struct SessionGuard {
 impl SessionGuard {
     fn permit(&self, request: &tally_types::Request) -> Result<(), Rejection> {
         let need = rules::of_request(request);
-        if !self.caller.role.may(need) {
+        if !self.caller.role.may(need) || self.caller.access(request) == Access::Forbidden {
             if may_log_refusal() {
                 tracing::warn!(parent: &self.span, ?need, "refused a call");
             }

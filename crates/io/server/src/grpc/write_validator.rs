@@ -3,15 +3,16 @@
 //! A routing client builds its own transactions, and some of them quote a stored hold, account or
 //! transfer. The client is not trusted, so the server looks up what was quoted (the write's [`Premise`])
 //! and compares. Calls that go into the action log, or that wait for the [`Backfill`], take the same detour.
+//! So do those that the gateway must [make for a tenant](call_for).
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tally_client::{Backfill, Client, Cluster, Error};
-use tally_ledger::{Premise, actions::Operation};
+use tally_client::{Backfill, Client, Cluster, Error, Via, call_for};
+use tally_ledger::{Access, Premise, actions::Operation};
 use tally_types::{
-    Call, Contents, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection, Reply, Request,
-    Restore, Timestamp, limits::MAX_READ_AHEAD,
+    Call, Contents, DataRequest, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection,
+    Reply, Request, Restore, Timestamp, limits::MAX_READ_AHEAD,
 };
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -22,6 +23,8 @@ use crate::{access::Caller, sessions::Calls};
 
 /// Look-ups under way, for all sessions together.
 const MAX_LOOKUPS: usize = 16_384;
+/// A page of an index that is read for a tenant counts as this many.
+const LOOKUPS_PER_PAGE: usize = 64;
 /// A call that has waited this long for the backfill gives up its room, and its router sends it again.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -45,17 +48,37 @@ impl WriteValidator {
         admitted.retain(|call| {
             let premises = Premise::of(&call.request);
             let is_ready = self.awaited_backfill(&call.request).is_none();
-            if is_ready && premises.is_empty() && Operation::of(&call.request).is_none() {
+            let mediated = caller.tenant.filter(|_| caller.access(&call.request) != Access::Direct);
+            if is_ready
+                && mediated.is_none()
+                && premises.is_empty()
+                && Operation::of(&call.request).is_none()
+            {
                 return true;
             }
             let (validator, mut call) = (self.clone(), call.clone());
             let (caller, calls) = (caller.clone(), calls.clone());
             tokio::spawn(async move {
-                let checked = match validator.room.try_acquire_many(premises.len().max(1) as u32) {
+                let is_large = mediated.is_some()
+                    && matches!(
+                        call.request,
+                        Request::Data(DataRequest::Scan { .. } | DataRequest::History { .. })
+                    );
+                let lookups = if is_large { LOOKUPS_PER_PAGE } else { premises.len().max(1) };
+                let checked = match validator.room.try_acquire_many(lookups as u32) {
                     Ok(room) => validator.check(&premises, &mut call, &caller).await.map(|()| room),
                     Err(_) => Err(Rejection::Overloaded(Overload::PremiseChecks)),
                 };
                 match checked {
+                    Ok(_room) if let Some(tenant) = mediated => {
+                        let result =
+                            call_for(tenant, validator.gateway.cluster(), call.request, Via::Route)
+                                .await;
+                        calls.refuse(vec![Reply {
+                            id: call.id,
+                            result: result.map_err(as_own_rejection),
+                        }]);
+                    }
                     Ok(_room) => calls.post(vec![call]).await,
                     Err(why) => calls.refuse(vec![Reply { id: call.id, result: Err(why) }]),
                 }
@@ -136,6 +159,16 @@ impl WriteValidator {
         let found = self.gateway.cluster().call_all(premise.requests().into_iter()).await;
         let found = found.into_iter().collect::<Result<_, _>>().map_err(rejection)?;
         premise.check(found).map_err(|why| Rejection::Invalid(why.to_string()))
+    }
+}
+
+/// What to answer a call with, if the gateway has made that very call, and it has failed.
+fn as_own_rejection(failure: Failure) -> Rejection {
+    match failure {
+        Failure::OutcomeUnknown => Rejection::Interrupted(Vec::new()),
+        Failure::Invalid(reason) => Rejection::Invalid(reason),
+        Failure::TooFarAhead => Rejection::TooFarAhead,
+        other => rejection(other),
     }
 }
 

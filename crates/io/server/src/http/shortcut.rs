@@ -17,7 +17,7 @@ use tally_security::Permission;
 
 use super::json::decimal;
 use crate::{
-    access::{layers::bearer, rules},
+    access::{confining, layers::bearer, rules},
     api::Api,
     port::Site,
     proto::GetAccountRequest,
@@ -57,11 +57,7 @@ impl Site for Shortcut {
         };
         // Its head is in the connection's buffer, which can be used again only once it is dropped.
         drop(request);
-        self.0
-            .api
-            .get_account(GetAccountRequest { id, ..Default::default() })
-            .await
-            .map(Json)
-            .into_response()
+        let read = self.0.api.get_account(GetAccountRequest { id, ..Default::default() });
+        confining(None, read).await.map(Json).into_response()
     }
 }

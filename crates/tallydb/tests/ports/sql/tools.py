@@ -20,7 +20,8 @@ import psycopg
 
 URL = sys.argv[1]
 LAST_ID = 2**64 - 1
-TABLES = ["accounts", "actions", "entries", "hold_legs", "holds", "nodes", "ranges", "transfers"]
+TABLES = ["accounts", "actions", "entries", "hold_legs", "holds", "nodes", "ranges"]
+TABLES += ["tagged_holds", "tagged_transfers", "transfers"]
 ENTRIES = "SELECT * FROM entries ORDER BY timestamp, account"
 
 

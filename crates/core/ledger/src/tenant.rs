@@ -1,0 +1,227 @@
+//! Tenants: callers that are confined to a span of accounts.
+//!
+//! Confinement is judged on the core's requests, by the keys that they touch, and so is the same whichever way a
+//! call comes. A key of a kind that is not listed here belongs to no tenant.
+//!
+//! | Keys | A tenant has |
+//! |---|---|
+//! | Accounts, and all that lies under an account | Those of its span |
+//! | Names and references | A *namespace* of its own. It sees the entries that lead into its span |
+//! | Tags | Any. It sees the postings whose payer is in its span |
+//! | Users' keys | Those that start with [its prefix](Tenant::key_prefix) |
+
+use std::{fmt, ops::RangeInclusive, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+use tally_types::{
+    COLLECTED_PREFIX, DataRequest, DirectoryRequest, Head, Key, Op, RangeRequest, Request,
+    ScanKind, Span, Transaction,
+};
+
+use crate::{
+    AccountId, Adjustment, Hold, HoldEnding, Invalid, NameEntry, actions, keys,
+    memo::Special,
+    user_keys::{self, KeyRange},
+};
+
+/// A span of accounts that a caller is confined to. As text it is like `1000-1999`, with both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    first: AccountId,
+    last: AccountId,
+}
+
+/// What is to become of a tenant's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    /// It touches only what is the tenant's own.
+    Direct,
+    /// It touches an index that tenants share. A gateway must make it for the tenant, and filter the answer.
+    Mediated,
+    /// It is refused.
+    Forbidden,
+}
+
+impl Access {
+    fn direct_if(is_own: bool) -> Self {
+        if is_own { Self::Direct } else { Self::Forbidden }
+    }
+}
+
+impl Tenant {
+    /// A tenant that has no accounts.
+    pub const NOBODY: Self = Self { first: AccountId(u64::MAX), last: AccountId(0) };
+
+    /// Its accounts.
+    pub fn accounts(self) -> RangeInclusive<AccountId> {
+        self.first..=self.last
+    }
+
+    /// Whether `account` is one of its own.
+    pub fn has(self, account: AccountId) -> bool {
+        self.accounts().contains(&account)
+    }
+
+    /// The namespace of its names and references. It is the first account, so that a span can grow at its end.
+    pub fn namespace(self) -> AccountId {
+        self.first
+    }
+
+    /// What its users' keys start with, such as `tenant/1000/`.
+    pub fn key_prefix(self) -> String {
+        format!("tenant/{}/", self.first)
+    }
+
+    /// The tenant's own counterpart of the key of a reference, or of a general transaction's id.
+    pub fn namespaced(self, key: &[u8]) -> Key {
+        Key::concat(&[key, &[keys::NOT_TEXT], &self.first.0.to_be_bytes()])
+    }
+
+    /// The part of `span` that it may scan, if there is any. Only keys of one kind are considered.
+    pub fn clip(self, span: &Span) -> Option<Span> {
+        let own = match *span.start.key.first()? {
+            keys::NAME_PREFIX | keys::REFERENCE_PREFIX => Span::of_prefix(span.start.key[0]),
+            COLLECTED_PREFIX => KeyRange::prefix(self.key_prefix()).span().ok()??,
+            prefix if is_by_account(prefix) => keys::under(prefix, self.accounts()),
+            _ => return None,
+        };
+        own.within(span)
+    }
+
+    /// Whether it may know of this row of the index of names, or of references.
+    pub fn sees(self, key: &[u8], head: &Head) -> bool {
+        let account = match key.first() {
+            Some(&keys::NAME_PREFIX) => NameEntry::account_in(head).ok().flatten(),
+            _ => head.row.as_ref().and_then(|row| Some(keys::parse_transfer(&row.value)?.0)),
+        };
+        account.is_some_and(|account| self.has(account))
+    }
+
+    /// Judges a request by its keys. That is enough only if the request is also [valid](user_keys::admit()).
+    pub fn access(self, request: &Request) -> Access {
+        use RangeRequest::{Beginning, Clock, Describe};
+        match request {
+            Request::Data(request) => self.access_to_data(request),
+            // A client needs these to route for itself.
+            Request::Range(Describe(_) | Clock(_) | Beginning(_)) => Access::Direct,
+            Request::Directory(it) => {
+                Access::direct_if(!matches!(**it, DirectoryRequest::Order(..)))
+            }
+            Request::Follow(it) => Access::direct_if(self.covers(&it.span) && !it.is_salvage),
+            Request::Ping | Request::Name => Access::Direct,
+            _ => Access::Forbidden,
+        }
+    }
+
+    fn access_to_data(self, request: &DataRequest) -> Access {
+        let is_unique_index =
+            |key: &Key| matches!(key.first(), Some(&(keys::NAME_PREFIX | keys::REFERENCE_PREFIX)));
+        match request {
+            DataRequest::Commit(transaction) => self.access_to_commit(transaction),
+            DataRequest::Write(op) => Access::direct_if(self.owns(&op.key)),
+            DataRequest::Read { key, .. } if is_unique_index(key) => Access::Mediated,
+            DataRequest::History { key, .. } if key.first() == Some(&keys::TAG_PREFIX) => {
+                Access::Mediated
+            }
+            DataRequest::Find(key)
+            | DataRequest::Read { key, .. }
+            | DataRequest::History { key, .. }
+            | DataRequest::HistoryAfter { key, .. } => Access::direct_if(self.owns(key)),
+            DataRequest::Scan { span, .. } if !self.covers(span) => Access::Forbidden,
+            DataRequest::Scan { span, kind, .. } => {
+                match (kind, is_unique_index(&span.start.key)) {
+                    (ScanKind::Rows(_), true) => Access::Mediated,
+                    (
+                        ScanKind::Sum
+                        | ScanKind::Rows(_)
+                        | ScanKind::Versions(_)
+                        | ScanKind::Records(_)
+                        | ScanKind::Commits(_),
+                        false,
+                    ) => Access::Direct,
+                    _ => Access::Forbidden,
+                }
+            }
+        }
+    }
+
+    fn access_to_commit(self, transaction: &Transaction) -> Access {
+        let Transaction { id, ops, scanned, .. } = transaction;
+        let mut spans = scanned.iter().flat_map(|scanned| &scanned.spans);
+        let of_id = match id.first() {
+            _ if !spans.all(|span| self.covers(span)) => Access::Forbidden,
+            _ if self.changes_foreign_hold(transaction) => Access::Forbidden,
+            Some(&user_keys::keys::RECORD_PREFIX) => Access::Mediated,
+            _ => Access::direct_if(self.owns(id)),
+        };
+        ops.iter().map(|op| self.access_to_op(op)).fold(of_id, Access::max)
+    }
+
+    fn access_to_op(self, Op { key, .. }: &Op) -> Access {
+        match key.first() {
+            Some(&keys::REFERENCE_PREFIX) => Access::Mediated,
+            Some(&keys::TAG_PREFIX) => Access::Direct,
+            Some(&keys::NAME_PREFIX) => Access::direct_if(
+                keys::parse_name(key).is_some_and(|(_, namespace)| namespace == Some(self.first)),
+            ),
+            _ => Access::direct_if(self.owns(key)),
+        }
+    }
+
+    /// A void touches no payee, but a hold in favour of an outsider is not the tenant's to give up, or to lower.
+    fn changes_foreign_hold(self, transaction: &Transaction) -> bool {
+        let is_foreign =
+            |hold: &Hold| hold.transfer().legs().iter().any(|leg| !self.has(leg.account));
+        match Special::decode(&transaction.memo) {
+            Some(memo @ (Special::Ending(_) | Special::EndingWith(..))) => {
+                keys::parse_record(&transaction.id)
+                    .and_then(|(_, id, _)| HoldEnding::from_memo(id, memo).ok()?)
+                    .is_none_or(|ending| is_foreign(ending.hold()))
+            }
+            Some(Special::Adjustment(memo)) => {
+                Adjustment::from_memo(memo).ok().is_none_or(|it| is_foreign(it.before().hold()))
+            }
+            _ => false,
+        }
+    }
+
+    fn covers(self, span: &Span) -> bool {
+        self.clip(span).as_ref() == Some(span)
+    }
+
+    fn owns(self, key: &[u8]) -> bool {
+        match key.split_first() {
+            Some((&COLLECTED_PREFIX, rest)) => rest.starts_with(self.key_prefix().as_bytes()),
+            Some((&prefix, rest)) if is_by_account(prefix) => {
+                rest.first_chunk().is_some_and(|it| self.has(AccountId(u64::from_be_bytes(*it))))
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Whether the keys with this first byte go on with the account that they belong to.
+fn is_by_account(prefix: u8) -> bool {
+    use keys::{ALLOWANCE_PREFIX, METADATA_PREFIX, PREFIX, TERMS_PREFIX};
+    matches!(prefix, PREFIX | METADATA_PREFIX | ALLOWANCE_PREFIX | actions::PREFIX | TERMS_PREFIX)
+}
+
+impl FromStr for Tenant {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let ends = text.split_once('-').map(|(first, last)| (first.parse(), last.parse()));
+        match ends {
+            Some((Ok(first), Ok(last))) if first <= last => {
+                Ok(Self { first: AccountId(first), last: AccountId(last) })
+            }
+            _ => Err(Invalid::new("accounts", "must be a first and a last id, such as 1000-1999")),
+        }
+    }
+}
+
+impl fmt::Display for Tenant {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}", self.first, self.last)
+    }
+}
