@@ -176,7 +176,7 @@ pub fn reference_rows(text: &Reference) -> [Span; 2] {
 }
 
 /// The key that a transfer's memo stands for. A memo does not say in which namespace its reference lies.
-pub(crate) fn as_in_memo(key: &[u8]) -> &[u8] {
+pub fn as_in_memo(key: &[u8]) -> &[u8] {
     match key.split_last_chunk::<9>() {
         Some((common @ [REFERENCE_PREFIX, ..], [NOT_TEXT, ..])) => common,
         _ => key,

@@ -10,8 +10,10 @@ use tally_client::{
     Tag, Tenant, Transfer, TransferId, Via, call_for,
     feed::{Event, Kind},
 };
-use tally_ledger::Opening;
-use tally_types::{DataRequest, Failure, Request, Response, Timestamp, When, testhooks::reached};
+use tally_ledger::{Invalid, Opening, keys, user_keys};
+use tally_types::{
+    DataRequest, Failure, Key, Request, Response, Timestamp, When, testhooks::reached,
+};
 use tally_workload::recorder::{self, AccountOp, AccountOpResult, PaymentOp};
 
 use crate::{BANK, RecordingClient, Rng, ms, recording_client::understood};
@@ -59,6 +61,16 @@ pub(crate) fn fed(event: &Event) -> Option<Op> {
         terms: recorder::terms(opening.currency, opening.allow_negative),
         at: event.timestamp.0,
     })))
+}
+
+/// Validates a request as a server would have, before its gateway moved a tenant's references.
+pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
+    user_keys::admit(request).or_else(|invalid| {
+        let Request::Data(DataRequest::Commit(moved)) = request else { return Err(invalid) };
+        let mut sent = (**moved).clone();
+        sent.ops.iter_mut().for_each(|op| op.key = Key::new(keys::as_in_memo(&op.key)));
+        user_keys::admit(&DataRequest::Commit(sent.into()).into())
+    })
 }
 
 /// Sends requests through `clients` until `end`.
