@@ -78,7 +78,8 @@ impl<C: Cluster> Agent<'_, C> {
         Ok(())
     }
 
-    /// Looks a name or a reference up in the tenant's namespace, and then in that of unconfined callers.
+    /// Looks a name or a reference up in the tenant's namespace, and then in that of unconfined callers,
+    /// at one timestamp.
     async fn look_up(&self, key: Key, when: When) -> Result<Response, Failure> {
         let [own, common] = match keys::parse_name(&key) {
             Some((name, _)) => {
@@ -86,9 +87,13 @@ impl<C: Cluster> Agent<'_, C> {
             }
             None => [self.tenant.namespaced(&key), key],
         };
-        let (mut at, mut head) = self.visible(own, when).await?;
+        let (at, mut head) = self.visible(own, when).await?;
         if head.row.is_none() {
-            (at, head) = self.visible(common, when).await?;
+            // A node has just served this timestamp, so only a clock can be at fault.
+            head = match self.visible(common, When::At(at)).await {
+                Err(Failure::TooFarAhead) => return Err(Failure::ClockUncertain),
+                read => read?.1,
+            };
         }
         Ok(Response::Row { at, head })
     }
