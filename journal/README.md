@@ -20,6 +20,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [merchants-reads.md](merchants-reads.md): revocable votes, so that reads pass the credits of a stalled node
 - [lists-of-prepares.md](lists-of-prepares.md): why prepares stay single calls, and what a tenure's time goes to
 - [account-names.md](account-names.md): a unique index, ids picked at random, and a cache that nothing invalidates
+- [tags.md](tags.md): a row's history as a posting list, and which queries SQL may answer from an index
+- [tenants.md](tenants.md): confining a token by the keys that its requests touch
 - [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids
 - [one-id-for-each-account.md](one-id-for-each-account.md): pointers that take an id under every debited account, and their backfill
 - [histories.md](histories.md): gaps, and cursors that name their cluster, so that no reader mixes two histories
