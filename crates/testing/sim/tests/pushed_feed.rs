@@ -1,14 +1,22 @@
 //! The feed's pushes: what they cost, and that their resolved timestamps hold whatever is forgotten.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{
+    cell::Cell,
+    rc::Rc,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use futures::future::{LocalBoxFuture, RemoteHandle};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, RemoteHandle},
+};
 use tally_client::{
     AccountId, Client, Cluster, Error, Runtime, Via,
     feed::{ALL_ACCOUNTS, Detach, MAX_CHANGES},
 };
 use tally_sim::{Disk, Layout, Scene, SimClient, ms};
-use tally_types::{Failure, NodeId, Request, Response, Timestamp, testhooks};
+use tally_types::{Failure, History, NodeId, Request, Response, Timestamp, testhooks};
 
 const ALICE: u64 = 10;
 const CAROL: u64 = 11;
@@ -19,14 +27,18 @@ const LEADER: NodeId = NodeId(2);
 const ABSENT: NodeId = NodeId(5);
 const RANGES: u64 = 60;
 
-/// Counts its requests.
+/// Counts its requests, and remembers the history as a real client does.
 #[derive(Clone)]
-struct Counted(SimClient, Rc<Cell<u32>>);
+struct Counted(SimClient, Rc<Cell<u32>>, OnceLock<Arc<History>>);
 
 impl Cluster for Counted {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
         self.1.update(|it| it + 1);
         self.0.call(request, via).await
+    }
+
+    fn final_history(&self) -> Option<&OnceLock<Arc<History>>> {
+        Some(&self.2)
     }
 }
 
@@ -64,7 +76,7 @@ impl Consumer {
             (scene.client(None).runtime().clone(), Rc::<Cell<u32>>::default());
         let (changes, lag) = (Rc::<Cell<usize>>::default(), Rc::<Cell<Duration>>::default());
         let (client, seen) = (
-            Client::over(Counted(runtime.clone(), requests.clone())),
+            Client::over(Counted(runtime.clone(), requests.clone(), OnceLock::new())),
             (changes.clone(), lag.clone()),
         );
         let _task = runtime.clone().spawn(async move {
@@ -147,6 +159,28 @@ fn a_consumer_that_is_behind_reads_the_past_of_a_range_with_no_majority() {
         feed.next(1, ms(1000)).await
     });
     assert_eq!(page.events[0].timestamp, paid[0]);
+}
+
+#[test]
+fn a_consumer_that_never_waits_for_an_answer_gets_its_page_even_by_scans() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    let paid = scene.pay(ALICE, BOB, 5).result.unwrap().timestamp;
+    let page = scene.ask(async move |client| {
+        let client =
+            Client::over(Counted(client.runtime().clone(), Rc::default(), OnceLock::new()));
+        client.history().await?;
+        let mut feed = client.feed(ALL_ACCOUNTS, Some(paid.previous()))?;
+        // No push has room for the transfer.
+        feed.budget.bytes = 0;
+        for _ in 0..1000 {
+            if let Some(page) = feed.next(1, Duration::ZERO).now_or_never() {
+                return page;
+            }
+            client.cluster().pause(ms(5)).await;
+        }
+        panic!("the consumer makes no progress");
+    });
+    assert_eq!(page.events[0].timestamp, paid);
 }
 
 #[test]

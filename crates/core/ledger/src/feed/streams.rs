@@ -197,12 +197,13 @@ impl Streams {
         None
     }
 
-    /// Takes what a scan has found, before the `rest` of its span.
-    pub fn scanned(&mut self, mut scan: CatchUp, commits: Vec<Committed>, rest: Option<Span>) {
+    /// Takes what a scan has found, before the position `next` if it stopped there.
+    pub fn scanned(&mut self, mut scan: CatchUp, commits: Vec<Committed>, next: Option<Position>) {
         self.end_scan(&scan);
-        match rest {
-            Some(span) => {
-                scan.span.end = span.start.clone();
+        match next.filter(|next| *next < scan.span.end) {
+            Some(start) => {
+                let span =
+                    Span { end: std::mem::replace(&mut scan.span.end, start.clone()), start };
                 self.unasked.push(CatchUp { span, ..scan });
             }
             None => self.streams.entry(scan.node).or_default().scans -= 1,
@@ -216,9 +217,11 @@ impl Streams {
         self.unasked.push(scan);
     }
 
-    /// Has all the scans that are under way sent again, since nobody waits for their answers.
-    pub fn repeat_all(&mut self) {
+    /// Has the scans that are under way sent again, but for the one whose answer is still awaited.
+    pub fn repeat_all_but(&mut self, awaited: Option<&CatchUp>) {
+        awaited.inspect(|scan| self.end_scan(scan));
         self.unasked.append(&mut self.asked);
+        self.asked.extend(awaited.cloned());
     }
 
     fn end_scan(&mut self, scan: &CatchUp) {

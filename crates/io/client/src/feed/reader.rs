@@ -1,28 +1,34 @@
 //! Makes the calls and the catch-up scans that a consumer's [`Streams`] asks for.
 //!
-//! A call outlives the read that made it, so a consumer that gives up early loses no push. A scan does not,
-//! since it holds a permit that other consumers may need.
+//! A call outlives the read that made it, so a consumer that gives up early loses no push. So does one
+//! scan at a time. The other scans end with their read, since they hold permits that other consumers may need.
 
-use std::{fmt, future::poll_fn, pin::pin, task::Poll};
+use std::{
+    fmt,
+    future::poll_fn,
+    pin::{Pin, pin},
+    task::{Context, Poll},
+};
 
 use futures::{
     StreamExt,
-    future::{Join, Ready, join, ready, select},
-    stream::FuturesUnordered,
+    future::{Join, Ready, join, ready},
+    stream::{self, FuturesUnordered},
 };
 use tally_ledger::{
     Error,
     feed::{CatchUp, Cursor, Page, Streams, Ticket},
 };
 use tally_types::{
-    Failure, Follow, History, Request, Response, ScanKind, Scanned, Span, Timestamp,
+    DataRequest, Failure, Follow, History, Request, Response, ScanKind, Scanned, Span, Timestamp,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Budget, Detach};
 use crate::{Client, Via, scan_limit::ScanLimit};
 
-type ScanResult = Result<(Scanned, Option<Span>), Error>;
+/// About the most that one scan returns.
+const SCAN_BYTES: usize = 1 << 20;
 
 /// What one read works with.
 pub(super) struct Resources<'a, C> {
@@ -47,6 +53,8 @@ pub(super) struct Reader<C: Detach> {
     named: Option<Timestamp>,
     streams: Streams,
     calls: FuturesUnordered<Join<Ready<Sent>, C::Call>>,
+    /// The one scan that needs no permit, and how many there were at once when it began.
+    own_scan: Option<(CatchUp, usize, Pin<Box<C::Call>>)>,
     reads: u64,
     max_scans: ScanLimit,
 }
@@ -65,13 +73,16 @@ impl<C: Detach> Reader<C> {
             span,
             named,
             calls: FuturesUnordered::new(),
+            own_scan: None,
             reads: 0,
             max_scans: ScanLimit(usize::MAX),
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.cursor.bytes() + self.streams.bytes()
+        self.cursor.bytes()
+            + self.streams.bytes()
+            + self.own_scan.as_ref().map_or(0, |_| SCAN_BYTES)
     }
 
     pub fn page(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
@@ -88,39 +99,50 @@ impl<C: Detach> Reader<C> {
             && is_done(&self.cursor)
     }
 
-    /// Reads until [`Self::has_read`], which it tests whenever it is polled.
+    /// Reads until [`Self::has_read`], which it tests whenever it is polled, and until no scan would be wasted.
     pub async fn read(
         &mut self,
         resources: Resources<'_, C>,
         is_done: impl Fn(&Cursor) -> bool,
     ) -> Result<(), Error> {
         self.reads += 1;
-        self.streams.repeat_all();
-        let own_scan = Semaphore::new(1);
+        // As with a push, an old failure says nothing of the cluster now. The scan is then repeated.
+        _ = poll_fn(|context| Poll::Ready(self.poll_own_scan(context))).await;
+        self.streams.repeat_all_but(self.own_scan.as_ref().map(|(scan, ..)| scan));
+        let all_permits = || stream::repeat(()).then(|()| permit(resources.shared_scans));
+        let mut permits = pin!(all_permits());
         let mut scans = FuturesUnordered::new();
         let reading = poll_fn(|context| {
             loop {
                 self.streams.resolve(&mut self.cursor, resources.history);
-                if self.has_read(resources.history, &is_done) {
+                if !self.has_read(resources.history, &is_done) {
+                    self.send_calls(&resources);
+                    self.begin_own_scan(&resources);
+                    let at_once = self.scans_at_once(resources.budget);
+                    while scans.len() + 1 < at_once
+                        && let Poll::Ready(permit) = permits.poll_next_unpin(context)
+                        && let Some(scan) = self.streams.next_scan()
+                    {
+                        let call = begin(resources.client, &scan);
+                        scans.push(join(ready((scan, at_once, permit)), call));
+                    }
+                    if scans.len() + 1 >= at_once {
+                        // A wait for a permit that is left over would take one, and keep it.
+                        permits.set(all_permits());
+                    }
+                    // A stream is free again if its last scans have turned out to be needless.
+                    self.send_calls(&resources);
+                } else if scans.is_empty() {
                     return Poll::Ready(Ok(()));
-                }
-                self.send_calls(&resources);
-                let at_once = self.scans_at_once(resources.budget);
-                while scans.len() < at_once
-                    && let Some(scan) = self.streams.next_scan()
-                {
-                    scans.push(join(
-                        ready((scan.clone(), at_once)),
-                        run(scan, &resources, &own_scan),
-                    ));
                 }
                 if let Poll::Ready(Some((sent, result))) = self.calls.poll_next_unpin(context) {
                     self.take_push(&sent, result)?;
-                } else if let Poll::Ready(Some(((scan, one_of), result))) =
-                    scans.poll_next_unpin(context)
-                {
+                } else if let Poll::Ready(result) = self.poll_own_scan(context) {
+                    result?;
+                } else if let Poll::Ready(Some((begun, result))) = scans.poll_next_unpin(context) {
+                    let (scan, one_of, _permit) = begun;
                     self.take_scan(scan, one_of, result)?;
-                } else if !self.send_calls(&resources) {
+                } else {
                     return Poll::Pending;
                 }
             }
@@ -129,16 +151,22 @@ impl<C: Detach> Reader<C> {
         result.inspect_err(|_: &Error| self.streams.shorten_window(&mut self.cursor))
     }
 
-    /// Returns whether there were any.
-    fn send_calls(&mut self, Resources { client, history, budget, .. }: &Resources<C>) -> bool {
-        let under_way = self.calls.len();
+    fn send_calls(&mut self, Resources { client, history, budget, .. }: &Resources<C>) {
         for (ticket, follow) in self.streams.calls(&mut self.cursor, history, budget.bytes) {
             let sent = Sent { ticket, after: follow.after, read: self.reads };
             let follow = Follow { is_salvage: client.is_salvaging, ..follow };
             let call = client.cluster.begin(Request::Follow(follow.into()), Via::RouteWithRetries);
             self.calls.push(join(ready(sent), call));
         }
-        self.calls.len() > under_way
+    }
+
+    fn begin_own_scan(&mut self, Resources { client, budget, .. }: &Resources<C>) {
+        if self.own_scan.is_none()
+            && let Some(scan) = self.streams.next_scan()
+        {
+            let call = Box::pin(begin(client, &scan));
+            self.own_scan = Some((scan, self.scans_at_once(*budget), call));
+        }
     }
 
     fn scans_at_once(&mut self, budget: Budget) -> usize {
@@ -163,14 +191,31 @@ impl<C: Detach> Reader<C> {
         if sent.read < self.reads { Ok(()) } else { Err(self.blame(error, sent.after)) }
     }
 
-    fn take_scan(&mut self, scan: CatchUp, one_of: usize, result: ScanResult) -> Result<(), Error> {
+    fn poll_own_scan(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
+        let Some((.., call)) = &mut self.own_scan else { return Poll::Pending };
+        let result = std::task::ready!(call.as_mut().poll(context));
+        let (scan, one_of, _) = self.own_scan.take().expect("it was just polled");
+        Poll::Ready(self.take_scan(scan, one_of, result))
+    }
+
+    fn take_scan(
+        &mut self,
+        scan: CatchUp,
+        one_of: usize,
+        result: Result<Response, Failure>,
+    ) -> Result<(), Error> {
+        let result = result.map_err(Error::from);
         if self.max_scans.backs_off(one_of, &result) {
             self.streams.repeat(scan);
             return Ok(());
         }
         match result.map_err(|error| self.blame(error, scan.through))? {
-            (Scanned::Commits(commits), rest) => self.streams.scanned(scan, commits, rest),
-            (Scanned::Periods(ends), _) => {
+            Response::Scanned { result: Scanned::Commits(commits), next }
+                if next.as_ref().is_none_or(|it| **it > scan.span.start) =>
+            {
+                self.streams.scanned(scan, commits, next.map(|next| *next));
+            }
+            Response::Scanned { result: Scanned::Periods(ends), .. } => {
                 self.streams.end_window_by(*ends.first().ok_or(Error::Unintelligible)?);
                 self.streams.repeat(scan);
             }
@@ -185,18 +230,13 @@ impl<C: Detach> Reader<C> {
     }
 }
 
-/// Runs a scan, once it has the feed's own permit or a shared one.
-async fn run<C: Detach>(
-    scan: CatchUp,
-    resources: &Resources<'_, C>,
-    own: &Semaphore,
-) -> ScanResult {
-    let _permit = match resources.shared_scans {
-        None => None,
-        Some(shared) => {
-            select(pin!(own.acquire()), pin!(shared.acquire())).await.factor_first().0.ok()
-        }
-    };
-    let kind = ScanKind::Commits(scan.after);
-    resources.client.scan(scan.span, scan.through, kind, Via::RouteWithRetries).await
+async fn permit(shared: Option<&Semaphore>) -> Option<SemaphorePermit<'_>> {
+    shared?.acquire().await.ok()
+}
+
+fn begin<C: Detach>(client: &Client<C>, scan: &CatchUp) -> C::Call {
+    let (span, kind) = (scan.span.clone().into(), ScanKind::Commits(scan.after));
+    let scan = DataRequest::Scan { span, at: scan.through, kind };
+    let request = if client.is_salvaging { Request::Salvage(scan.into()) } else { scan.into() };
+    client.cluster.begin(request, Via::RouteWithRetries)
 }
