@@ -4,7 +4,7 @@
 //! position, and not to a node, so the router takes it through a failover. Its answer lists all the node's
 //! leases, so the consumer needs no directory: it *probes* a position that no node has claimed, until there is none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tally_types::{
     Committed, Follow, Followed, History, NodeId, Position, Span, Timestamp, testhooks::reached,
@@ -61,7 +61,8 @@ pub struct Streams {
     window: Option<Window>,
     streams: BTreeMap<NodeId, Stream>,
     probes: BTreeSet<Position>,
-    unasked: Vec<CatchUp>,
+    /// Oldest first, or the streams that are ahead could starve the one that the feed waits for.
+    unasked: VecDeque<CatchUp>,
     asked: Vec<CatchUp>,
 }
 
@@ -184,7 +185,7 @@ impl Streams {
     /// The next catch-up scan to send.
     pub fn next_scan(&mut self) -> Option<CatchUp> {
         let end = self.window.as_ref()?.through;
-        while let Some(mut scan) = self.unasked.pop() {
+        while let Some(mut scan) = self.unasked.pop_front() {
             scan.after = self.frontier.resolved_in(&scan.span);
             scan.through = scan.through.min(end);
             if scan.after < scan.through {
@@ -204,7 +205,7 @@ impl Streams {
             Some(start) => {
                 let span =
                     Span { end: std::mem::replace(&mut scan.span.end, start.clone()), start };
-                self.unasked.push(CatchUp { span, ..scan });
+                self.unasked.push_front(CatchUp { span, ..scan });
             }
             None => self.streams.entry(scan.node).or_default().scans -= 1,
         }
@@ -214,13 +215,13 @@ impl Streams {
     /// Has a scan sent again.
     pub fn repeat(&mut self, scan: CatchUp) {
         self.end_scan(&scan);
-        self.unasked.push(scan);
+        self.unasked.push_front(scan);
     }
 
     /// Has the scans that are under way sent again, but for the one whose answer is still awaited.
     pub fn repeat_all_but(&mut self, awaited: Option<&CatchUp>) {
         awaited.inspect(|scan| self.end_scan(scan));
-        self.unasked.append(&mut self.asked);
+        self.asked.drain(..).for_each(|scan| self.unasked.push_front(scan));
         self.asked.extend(awaited.cloned());
     }
 
