@@ -41,3 +41,6 @@ and the check of [bug 190](bug-190-feed-in-another-history.md) adds more, which 
 
 [The feed is pushed](pushed-feed.md), so a page takes a call for each node, and not for each range. Those calls outlive the poll that made them, and the next poll takes their answers.
 No reading of the clock and no look-up of ranges comes before them. `tests/faults/abandoned_polls.py` now also gives polls less than one round trip. It is too slow for `make test`.
+
+That was not quite all. A push leaves a range that has too much to the consumer's own scan, and scans still ended with their poll. So one scan at a time now outlives its poll too.
+`a_consumer_that_never_waits_for_an_answer_gets_its_page_even_by_scans` failed without that.
