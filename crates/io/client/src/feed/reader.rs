@@ -30,6 +30,9 @@ use crate::{Client, Via, scan_limit::ScanLimit};
 /// About the most that one scan returns.
 const SCAN_BYTES: usize = 1 << 20;
 
+/// The one scan that needs no permit, how many scans there were at once when it began, and its call.
+type OwnScan<Call> = (CatchUp, usize, Pin<Box<Call>>);
+
 /// What one read works with.
 pub(super) struct Resources<'a, C> {
     pub client: &'a Client<C>,
@@ -53,8 +56,7 @@ pub(super) struct Reader<C: Detach> {
     named: Option<Timestamp>,
     streams: Streams,
     calls: FuturesUnordered<Join<Ready<Sent>, C::Call>>,
-    /// The one scan that needs no permit, and how many there were at once when it began.
-    own_scan: Option<(CatchUp, usize, Pin<Box<C::Call>>)>,
+    own_scan: Option<OwnScan<C::Call>>,
     reads: u64,
     max_scans: ScanLimit,
 }
