@@ -89,6 +89,10 @@ fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
     if optional {
         serde.push("default");
     }
+    // A line for `tallydb import` needs none, though the feed always gives one.
+    if is_sparse && field.name() == "timestamp" {
+        return format!("{} #[serde(default)] #[schema(required)]", attributes(field, false));
+    }
     let is_moment = as_string && optional && ["at", "after", "through"].contains(&field.name());
     let is_date = field.name() == "effective_at";
     match field.r#type() {

@@ -88,14 +88,23 @@ pub struct Audit {
     /// As of this timestamp or RFC 3339 time [default: after every acknowledged commit]
     #[arg(long, value_parser = parse_time)]
     at: Option<Timestamp>,
+    /// Also hash all history up to that moment, to be checked with `tallydb digest`
+    #[arg(long)]
+    digest: bool,
 }
 
 impl Verb for Audit {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let audit = proto::Audit::from(match self.at {
-            None => in_one_history(client, client.audit(None)).await?,
-            at => client.audit(at).await?,
-        });
+        let run = async {
+            let audit = client.audit(self.at).await?;
+            let mut digest = None;
+            if self.digest {
+                digest = Some(client.digest(audit.timestamp).await?.to_string());
+            }
+            Ok(proto::Audit { digest, ..audit.into() })
+        };
+        let audit =
+            if self.at.is_some() { run.await? } else { in_one_history(client, run).await? };
         let mut rows = table(["currency", "total"]);
         rows.add_rows(audit.totals.iter().map(|(currency, total)| [currency, total]));
         let (accounts, at) = (audit.accounts, time(Timestamp(audit.timestamp)));

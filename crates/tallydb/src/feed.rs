@@ -59,11 +59,7 @@ impl Verb for Feed {
                     .await?;
             lines.clear();
             for event in page.events.iter().take_while(|event| event.timestamp <= end) {
-                let start = lines.len();
-                serde_json::to_writer(&mut lines, &Change::from(event))?;
-                // Metadata is kept as it was sent, which may be with line breaks between its values.
-                let breaks = lines[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r'));
-                breaks.for_each(|byte| *byte = b' ');
+                Change::from(event).write_line(&mut lines);
                 lines.push(b'\n');
             }
             match io::stdout().write_all(&lines) {

@@ -14,9 +14,11 @@ mod books;
 mod cert;
 mod demo;
 mod dev;
+mod digest;
 mod exit;
 mod feed;
 mod holds;
+mod import;
 mod init;
 mod lab;
 mod memory;
@@ -96,6 +98,12 @@ enum Command {
     /// It goes on until it is stopped, and waits out failures. To resume, give --after the timestamp
     /// of the last line, unless that line may have been followed by another with the same timestamp.
     Feed(Remote<feed::Feed>),
+    /// Replay JSON lines in the form that `feed` prints
+    ///
+    /// It checks the whole file before it changes anything. After an interruption, run it again.
+    Import(Remote<import::Import>),
+    /// Hash lines that `feed` printed, to check them against an audit's digest
+    Digest(digest::Args),
     /// List who changed accounts, tokens or the cluster, oldest first
     Actions(Remote<actions::Actions>),
     /// Copy the whole database, as of one moment, to a directory or to S3
@@ -162,6 +170,8 @@ impl Command {
             Self::Statement(remote) => remote.run(),
             Self::Audit(remote) => remote.run(),
             Self::Feed(remote) => remote.run(),
+            Self::Import(remote) => remote.run(),
+            Self::Digest(args) => digest::run(args),
             Self::Actions(remote) => remote.run(),
             Self::Backup(remote) => remote.run(),
             Self::Restore(remote) => remote.run(),

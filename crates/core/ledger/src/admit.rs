@@ -224,7 +224,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
                 && !span.overlaps(&Span::of_prefix(COLLECTED_PREFIX));
             return require(lasting, "span", "has keys whose past is not kept");
         }
-        ScanKind::Sum | ScanKind::Commits(_) => {}
+        ScanKind::Sum | ScanKind::Digest(_) | ScanKind::Commits(_) => {}
     }
     let ledger = keys::span();
     require(ledger.start <= span.start && span.end <= ledger.end, "span", "is outside the ledger")

@@ -4,7 +4,7 @@ use std::fmt;
 
 use tally_types::{Outcome, Record, Refusal, Timestamp};
 
-use crate::{AccountId, Error, State, parse_row_value};
+use crate::{AccountId, Error, Invalid, State, parse_row_value};
 
 /// The first and only outcome of a transfer, or of some other write with an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +97,18 @@ impl Blame {
             _ => Reason::of(refusal)?,
         };
         Ok(Status::Declined { account: self.account, reason })
+    }
+}
+
+impl Status {
+    /// Makes an error of a decline, for a caller that cannot go on after one.
+    pub fn require_commit(self) -> Result<(), Invalid> {
+        match self {
+            Self::Committed => Ok(()),
+            Self::Declined { account, reason } => {
+                Err(Invalid::new(format!("account {account}"), reason.as_str()))
+            }
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
     Transfer, keys, memo, pointer,
 };
 
-/// Two or more transfers that commit in order, or else leave no trace.
+/// Transfers that commit in order, or else leave no trace.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sequence<'a> {
     transfers: Vec<&'a Transfer>,
@@ -28,8 +28,9 @@ pub struct Sequence<'a> {
 pub enum Sequenced {
     /// Every transfer committed.
     Committed(Vec<Receipt>),
-    /// The transfer at this place would have been declined.
-    StoppedAt(usize),
+    /// The transfer at this place would have been declined in this way. With no way, that is only a guess: a row
+    /// that several members check has refused.
+    StoppedAt(usize, Option<Status>),
     /// One of the ids has a record.
     IdInUse,
 }
@@ -51,7 +52,7 @@ impl<'a> Sequence<'a> {
             };
             members.push(member);
         }
-        let count = u16::try_from(members.len()).ok().filter(|count| *count >= 2)?;
+        let count = u16::try_from(members.len()).ok().filter(|count| *count > 0)?;
         let transfers = members.iter().map(|member| member.transfer).collect();
         Some(Self { transfers, transaction: Arc::new(join(members, count)) })
     }
@@ -104,8 +105,13 @@ impl<'a> Sequence<'a> {
                 });
                 Ok(Sequenced::Committed(receipts.collect()))
             }
-            Response::Stopped { at: Some(Lead(lead)), .. } => {
-                last.checked_sub(lead.into()).map(Sequenced::StoppedAt).ok_or(Error::Unintelligible)
+            Response::Stopped { at: Some(ref obstacle), .. } => {
+                let place =
+                    last.checked_sub(obstacle.lead.0.into()).ok_or(Error::Unintelligible)?;
+                let transfer = self.transfers[place];
+                let op = transfer.transaction().ops.iter().position(|op| op.key == obstacle.row);
+                let blame = op.and_then(|op| transfer.blames().nth(op));
+                Ok(Sequenced::StoppedAt(place, blame.and_then(|it| it.decline(&obstacle.why).ok())))
             }
             Response::Stopped { at: None, .. } | Response::IdTaken(_) => Ok(Sequenced::IdInUse),
             _ => Err(Error::Unintelligible),
@@ -181,6 +187,8 @@ fn join(members: Vec<Member>, count: u16) -> Transaction {
             }
         }
     }
+    // A lone member may have no claim, and a check must not come last.
+    rows.sort_by_key(|(_, _, turns)| !turns.is_empty());
     let (id, _, own) = claims.pop().expect("every member claims its id");
     let ops = rows.into_iter().chain(claims.into_iter().rev()).map(|(key, expect, turns)| {
         let action = if turns.is_empty() { Action::Check } else { Action::InTurn(turns.into()) };

@@ -323,8 +323,8 @@ impl Transfer {
         retry::request(Arc::new(self.transaction()), self.fitness())
     }
 
-    /// Why it can only be a [`retry`], if that is so.
-    pub(crate) fn fitness(&self) -> Result<(), Invalid> {
+    /// Why it would be refused unless it is the retry of a stored transfer, if that is so.
+    pub fn fitness(&self) -> Result<(), Invalid> {
         self.check_new()?;
         metadata::check(&self.metadata)
     }

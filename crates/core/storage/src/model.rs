@@ -220,7 +220,7 @@ impl Data {
                     _ => None,
                 });
             }
-            ScanKind::Commits(after) => {
+            ScanKind::Commits(after) | ScanKind::Digest(after) => {
                 let commits =
                     self.within(span).filter_map(|(Position { key, .. }, item)| {
                         match item.clone() {

@@ -15,9 +15,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use smallvec::SmallVec;
 use tally_types::{
-    ArchiveFault, Attempt, Decision, Failure, Key, Lead, Outcome, Overload, ProtocolRequest,
-    Record, Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap, Span, Timestamp,
-    Transaction, Uptime, Value, Vote,
+    ArchiveFault, Attempt, Decision, Failure, Key, Lead, Obstacle, Outcome, Overload,
+    ProtocolRequest, Record, Refusal, Rejection, Response, Set, SlabHandle, SlabLookup, SlabMap,
+    Span, Timestamp, Transaction, Uptime, Value, Vote,
     limits::transaction_weight,
     testhooks::{Bug, planted, reached},
 };
@@ -380,8 +380,10 @@ impl Coordinator {
             return self.record(handle, last, outcome, context);
         };
         let round = self.open[handle].round.as_ref().expect("a voted id has a round");
-        let stopped = refusals::lead_at_fault(&round.transaction().ops[*op as usize], why);
-        let response = Response::Stopped { at: stopped.or(Some(first)), has_lost_copy: false };
+        let op = &round.transaction().ops[*op as usize];
+        let lead = refusals::lead_at_fault(op, why).unwrap_or(first);
+        let obstacle = Obstacle { lead, row: op.key.clone(), why: why.step().1.clone() };
+        let response = Response::Stopped { at: Some(obstacle.into()), has_lost_copy: false };
         self.conflict(handle, at, &response, context);
     }
 

@@ -107,7 +107,11 @@ impl Request {
             ) => page(*limit),
             Self::Data(DataRequest::Scan { kind: ScanKind::Rows(limit), .. }) => page(*limit),
             Self::Data(DataRequest::Scan {
-                kind: ScanKind::Versions(_) | ScanKind::Records(_) | ScanKind::Commits(_),
+                kind:
+                    ScanKind::Versions(_)
+                    | ScanKind::Records(_)
+                    | ScanKind::Commits(_)
+                    | ScanKind::Digest(_),
                 ..
             }) => page(MAX_WEIGHED_ITEMS),
             // Its answer lists the node's leases too.

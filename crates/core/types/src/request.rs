@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, CallId, Committed, Contents, Decision, DirectoryRequest, Follow, Followed, Head,
-    History, Interval, Key, Lead, NodeId, NodeStatus, Op, Overload, Position, RangeStatus,
+    History, Interval, Key, NodeId, NodeStatus, Obstacle, Op, Overload, Position, RangeStatus,
     RankedOp, Record, Refusal, Report, ReportResponse, Reshape, Restore, Route, Row, Span,
     Timestamp, Transaction, Value, Version, Vote, is_collected, is_index, limits::ITEM_BYTES,
     testhooks::reached,
@@ -119,6 +119,7 @@ impl Scanned {
             Self::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
             Self::Commits(all) => all.iter().map(Committed::bytes).sum(),
             Self::Files(encoded) => encoded.len(),
+            Self::Digest(lanes) => size_of_val(&lanes[..]),
             Self::Periods(ends) => size_of_val(&ends[..]),
             Self::Sums(_) | Self::Checksum(_) | Self::LastChange(_) => 0,
         }
@@ -419,6 +420,8 @@ pub enum ScanKind {
     /// What the versions and records after this timestamp add to a `Checksum`, in a span whose
     /// whole history is kept.
     ChecksumAfter(Timestamp),
+    /// A hash of the `Commits` after this timestamp. An engine answers with those, and a server hashes them.
+    Digest(Timestamp),
 }
 
 /// The result of a scan, one variant per [`ScanKind`].
@@ -444,6 +447,8 @@ pub enum Scanned {
     /// files. Cut it after each of these rising timestamps, and ask again for each period, as far as
     /// this answer reaches. A [`Scan`](crate::Scan) does that.
     Periods(Vec<Timestamp>),
+    /// The lanes of a multiset hash. Those of disjoint scans add up.
+    Digest(Vec<u16>),
 }
 
 /// The rows that share one value.
@@ -511,9 +516,9 @@ pub enum Response {
     Followed(Box<Followed>),
     /// This very [sequence](crate::Turn) has just committed, at this timestamp.
     Sequenced(Timestamp),
-    /// This copy of a sequence left nothing: the member `at` would have been refused, or else the sequence's id has
+    /// This copy of a sequence left nothing: a member would have been refused, or else the sequence's id has
     /// a record. A router adds whether it has lost another copy, which may have committed, or may yet.
-    Stopped { at: Option<Lead>, has_lost_copy: bool },
+    Stopped { at: Option<Box<Obstacle>>, has_lost_copy: bool },
 }
 
 /// Why one node did not answer one call. Except for `Interrupted`, the call changed nothing.

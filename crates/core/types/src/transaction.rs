@@ -25,8 +25,9 @@ impl Transaction {
     /// Whether a refusal counts only once the other rows have voted. They must show the reads to be good,
     /// or which of several ids is the first at fault.
     pub fn refusal_needs_other_rows(&self) -> bool {
-        let has_steps = |op: &Op| matches!(op.action, Action::AddEach(_) | Action::InTurn(_));
+        let has_steps = |op: &Op| matches!(op.action, Action::AddEach(_));
         self.snapshot().is_some()
+            || self.first_lead().is_some()
             || self.ops.iter().any(|op| op.action.quoted_rest().is_some())
             || self.has_claims() && self.ops.iter().any(has_steps)
     }
@@ -64,7 +65,7 @@ impl Transaction {
         self.ops.last().is_some_and(|op| op.action.is_claim())
     }
 
-    /// If it is a [sequence](Turn), the lead of its first member, whose claim is its last operation.
+    /// If it is a [sequence](Turn), the lead of its first member, which its last operation begins with.
     pub fn first_lead(&self) -> Option<Lead> {
         Some(self.ops.last()?.action.turns().first()?.lead)
     }

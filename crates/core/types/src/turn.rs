@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Key, Timestamp, TimestampLane, Value};
+use crate::{Action, Key, Refusal, Timestamp, TimestampLane, Value};
 
 /// How many members of its sequence come after this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +23,17 @@ impl Lead {
     pub fn before(self, commit: Timestamp) -> Timestamp {
         Timestamp(commit.0.saturating_sub(u64::from(self.0) * TimestampLane::COUNT as u64))
     }
+}
+
+/// Why a sequence left nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Obstacle {
+    /// The first member that would have been refused.
+    pub lead: Lead,
+    /// The row that refused.
+    pub row: Key,
+    /// Its reason.
+    pub why: Refusal,
 }
 
 /// What one member of a sequence does to one row.

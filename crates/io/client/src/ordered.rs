@@ -29,15 +29,7 @@ impl<C: Cluster> Client<C> {
         &self,
         transfers: &[Transfer],
     ) -> Vec<Result<Receipt, Error>> {
-        let mut batch = OrderedBatch {
-            client: self,
-            transfers,
-            results: vec![None; transfers.len()],
-            length: MAX_BATCH_TRANSFERS,
-            max_length: MAX_BATCH_TRANSFERS,
-            suspect: None,
-            doubt_below: 0,
-        };
+        let mut batch = OrderedBatch::new(self, transfers);
         for place in 0..transfers.len() {
             while batch.results[place].is_none() {
                 batch.send_from(place).await;
@@ -48,6 +40,25 @@ impl<C: Cluster> Client<C> {
             }
         }
         batch.results.into_iter().flatten().collect()
+    }
+
+    /// Commits transfers in order, up to the first that fails or is declined, and gives that one's place. If it can
+    /// be part of a [`Sequence`], its decline is not recorded, and so its id stays free. After a passing error,
+    /// any of the rest may have committed too.
+    pub async fn commit_in_order(&self, transfers: &[Transfer]) -> Result<(), (usize, Error)> {
+        let mut batch = OrderedBatch { may_decline: false, ..OrderedBatch::new(self, transfers) };
+        for place in 0..transfers.len() {
+            let result = loop {
+                match &batch.results[place] {
+                    Some(result) => break result.clone(),
+                    None => batch.send_from(place).await,
+                }
+            };
+            result
+                .and_then(|it| Ok(it.status.require_commit()?))
+                .map_err(|error| (place, error))?;
+        }
+        Ok(())
     }
 }
 
@@ -63,16 +74,33 @@ struct OrderedBatch<'a, C> {
     suspect: Option<usize>,
     /// A lost copy of an earlier sequence may commit the transfers before this place.
     doubt_below: usize,
+    /// Whether a transfer may go alone, and so be declined, although it could go as a sequence of one.
+    may_decline: bool,
 }
 
-impl<C: Cluster> OrderedBatch<'_, C> {
+impl<'a, C: Cluster> OrderedBatch<'a, C> {
+    fn new(client: &'a Client<C>, transfers: &'a [Transfer]) -> Self {
+        Self {
+            client,
+            transfers,
+            results: vec![None; transfers.len()],
+            length: MAX_BATCH_TRANSFERS,
+            max_length: MAX_BATCH_TRANSFERS,
+            suspect: None,
+            doubt_below: 0,
+            may_decline: true,
+        }
+    }
+
     /// Sends one request, which begins with the first transfer that has no result.
     async fn send_from(&mut self, first: usize) {
         let transfers = self.transfers;
         let end = self.suspect.filter(|it| *it >= first).unwrap_or(transfers.len());
-        let unanswered = (first..end).filter(|place| self.results[*place].is_none());
-        let mut places: Vec<_> = unanswered.take(self.length).collect();
-        let Some(sequence) = Sequence::longest(places.iter().map(|it| &transfers[*it])) else {
+        let unanswered = (first..end.max(first + 1)).filter(|place| self.results[*place].is_none());
+        let mut places: Vec<_> = unanswered.take(self.length.max(1)).collect();
+        let sequence = Sequence::longest(places.iter().map(|it| &transfers[*it]));
+        let Some(sequence) = sequence.filter(|it| it.transfers().len() > 1 || !self.may_decline)
+        else {
             return self.send_alone(first).await;
         };
         places.truncate(sequence.transfers().len());
@@ -89,15 +117,22 @@ impl<C: Cluster> OrderedBatch<'_, C> {
                 self.doubt_below = 0;
                 self.grow();
             }
-            Ok(Sequenced::StoppedAt(at)) => {
+            Ok(Sequenced::StoppedAt(_, decline)) if places.len() == 1 => {
+                let error = decline.and_then(|it| it.require_commit().err());
+                self.results[first] = Some(Err(error.map_or(Error::Unintelligible, Error::from)));
+            }
+            Ok(Sequenced::StoppedAt(at, _)) => {
                 (self.suspect, self.length) = (Some(places[at]), at.max(1));
             }
+            Ok(Sequenced::IdInUse) if places.len() == 1 => self.send_alone(first).await,
             Ok(Sequenced::IdInUse) => {
                 if !self.look_up(&places).await {
                     self.length = places.len() / 2;
                 }
             }
-            Err(error) if error.is_in_doubt() => self.results[first] = Some(Err(error)),
+            Err(error) if error.is_in_doubt() || places.len() == 1 => {
+                self.results[first] = Some(Err(error))
+            }
             // The sequence may be too wide to find all its accounts free, or need a range that is down.
             Err(error) if error.is_passing() => (self.length, self.max_length) = (1, 1),
             Err(_) => self.length = places.len() / 2,

@@ -6,6 +6,7 @@ mod batch;
 mod changes;
 mod cluster;
 mod convert;
+pub mod digest;
 mod holds;
 mod keys;
 mod ledger;

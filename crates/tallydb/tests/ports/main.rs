@@ -18,6 +18,7 @@ mod leavers;
 mod leg_order;
 mod metadata;
 mod moments;
+mod moving_in;
 mod names;
 mod neighbours;
 mod orders;

@@ -103,7 +103,7 @@ async fn a_moment_before_the_books_began_is_invalid_over_grpc_too() {
         ScanKeysRequest { at, ..Default::default() },
     );
     for status in [
-        settle(async || ledger.clone().run_audit(AuditRequest { prefix: None, at }).await)
+        settle(async || ledger.clone().run_audit(AuditRequest { at, ..Default::default() }).await)
             .await
             .unwrap_err(),
         settle(async || keys.clone().get(get.clone()).await).await.unwrap_err(),

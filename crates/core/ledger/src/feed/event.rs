@@ -43,6 +43,11 @@ pub enum Kind {
 }
 
 impl Event {
+    /// Whether this is an event. A pointer is no commit of its own.
+    pub fn comes_of(committed: &Committed) -> bool {
+        !matches!(&committed.body, CommittedBody::Memo(memo) if crate::pointer::target(memo).is_some())
+    }
+
     /// Reads something that a scan of the ledger found. What it cannot read is an error, since the
     /// feed must never skip a commit.
     pub fn decode(committed: &Committed) -> Result<Self, Error> {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tally_types::{
-    Committed, CommittedBody, ScanKind, Timestamp,
+    Committed, ScanKind, Timestamp,
     testhooks::{Bug, planted, reached},
 };
 
-use crate::pointer;
+use super::Event;
 
 /// The commits above one timestamp and up to another, as far as pushes and scans have brought them.
 ///
@@ -42,12 +42,9 @@ impl Window {
     }
 
     /// Takes what a scan found, which may have been asked for before the window was shortened.
-    /// A pointer is no commit of its own.
     pub fn add(&mut self, mut commits: Vec<Committed>) {
         commits.retain(|commit| self.after < commit.timestamp && commit.timestamp <= self.through);
-        commits.retain(|commit| {
-            !matches!(&commit.body, CommittedBody::Memo(memo) if pointer::target(memo).is_some())
-        });
+        commits.retain(Event::comes_of);
         self.bytes += commits.iter().map(Committed::bytes).sum::<usize>();
         self.commits.append(&mut commits);
         while self.bytes > self.max_bytes && self.shorten() {}

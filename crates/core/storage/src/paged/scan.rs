@@ -83,7 +83,7 @@ impl View {
             ScanKind::Checksum => Wanted { through: at, ..Wanted::ALL },
             ScanKind::Versions(it) => Wanted { records: false, ..since(it) },
             ScanKind::Records(it) => Wanted { versions: false, ..since(it) },
-            ScanKind::Commits(it) | ScanKind::ChecksumAfter(it) => since(it),
+            ScanKind::Commits(it) | ScanKind::Digest(it) | ScanKind::ChecksumAfter(it) => since(it),
         };
         match self.periods(span, wanted) {
             Some(periods) => Ok(periods),

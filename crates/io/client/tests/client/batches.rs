@@ -71,7 +71,12 @@ impl Cluster for Stopping {
                 let mut forged = tally_types::Transaction::clone(&sent);
                 forged.ops.remove(0);
                 assert!(tally_ledger::admit(&DataRequest::Commit(forged.into()).into()).is_err());
-                Ok(Response::Stopped { at: Some(Lead(0)), has_lost_copy: true })
+                let at = Obstacle {
+                    lead: Lead(0),
+                    row: sent.ops[0].key.clone(),
+                    why: Refusal::BelowMinimum,
+                };
+                Ok(Response::Stopped { at: Some(at.into()), has_lost_copy: true })
             }
             _ => Err(Failure::Unavailable),
         }

@@ -294,6 +294,7 @@ impl From<client::Audit> for Audit {
             accounts: audit.accounts,
             totals: totals.collect(),
             balanced: audit.balanced(),
+            digest: None,
         }
     }
 }

@@ -223,12 +223,17 @@ impl Api {
         let run = async {
             let _slot = self.admit_scans(caller, AUDIT_SCANS)?;
             let (client, at) = (self.long_running_client(), request.at.map(Timestamp));
-            Ok(match &request.prefix {
+            let audit = match &request.prefix {
                 Some(prefix) => client.audit_prefix(prefix, at).await?,
                 None => client.audit(at).await?,
-            })
+            };
+            let mut digest = None;
+            if request.digest() {
+                digest = Some(client.digest(audit.timestamp).await?.to_string());
+            }
+            Ok(Audit { digest, ..audit.into() })
         };
-        self.metrics.observe("run_audit", run).await.map(Audit::from)
+        self.metrics.observe("run_audit", run).await
     }
 }
 

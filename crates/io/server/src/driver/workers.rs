@@ -252,7 +252,7 @@ pub fn answer_all(
         if answers.is_empty() {
             transit.wait_for_room(query.urgency());
         }
-        let answer = run(&query);
+        let answer = crate::api::digest::finish(&query, run(&query));
         bytes += answer.bytes_read();
         archived.extend(matches!(answer, Answer::NeedsArchive).then_some((number, query)));
         answers.push((number, answer));

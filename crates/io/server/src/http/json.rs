@@ -116,6 +116,14 @@ impl Serialize for Change {
     }
 }
 
+impl std::str::FromStr for Change {
+    type Err = Invalid;
+
+    fn from_str(line: &str) -> Result<Self, Invalid> {
+        parse(line.as_bytes())
+    }
+}
+
 impl<'de> Deserialize<'de> for Change {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         Change::deserialize(from)

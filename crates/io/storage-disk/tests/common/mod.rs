@@ -92,7 +92,7 @@ pub fn scan(
             Scanned::Versions(piece) => versions.extend(piece),
             Scanned::Records(piece) => records.extend(piece),
             Scanned::Commits(piece) => commits.extend(piece),
-            Scanned::Files(_) | Scanned::Periods(_) => {
+            Scanned::Digest(_) | Scanned::Files(_) | Scanned::Periods(_) => {
                 unreachable!("these engines have no archive")
             }
         }
@@ -106,7 +106,7 @@ pub fn scan(
         ScanKind::LastChange(_) => Scanned::LastChange(last),
         ScanKind::Versions(_) => Scanned::Versions(versions),
         ScanKind::Records(_) => Scanned::Records(records),
-        ScanKind::Commits(_) => {
+        ScanKind::Commits(_) | ScanKind::Digest(_) => {
             commits.sort_by_cached_key(tally_types::wire::encode);
             Scanned::Commits(commits)
         }

@@ -1,0 +1,156 @@
+//! `tallydb import`, and the digest of history.
+
+use std::process::Output;
+
+use super::*;
+
+impl Cluster {
+    fn output_of(&self, words: &[&str]) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+        command.args(words).env("TALLYDB_DIR", self.dir.path()).output().unwrap()
+    }
+
+    /// Runs a command on a file with this text. Returns its exit code, and all that it printed.
+    fn run_on(&self, words: &[&str], text: &[u8]) -> (i32, String) {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let output = self.output_of(&[words, &[file.path().to_str().unwrap()]].concat());
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        (output.status.code().unwrap(), printed)
+    }
+}
+
+fn hold(id: &str, legs: &[(u64, i64)], lasts_ms: u64) -> Value {
+    let legs = legs.iter().map(|(account, amount)| json!({"account": account, "amount": amount}));
+    json!({"id": id, "legs": Vec::from_iter(legs), "expires_in_ms": lasts_ms})
+}
+
+/// Has every kind of change, and spends money that only an expiry or a final capture has given back.
+fn varied_ledger() -> Cluster {
+    let cluster = Cluster::start(1);
+    let post = |path: &str, body| cluster.post(&format!("/v1/{path}"), body).ok();
+    post("accounts", json!({"id": 11, "allow_negative": true}));
+    post("accounts", json!({"id": 12, "name": "alice", "metadata": {"tier": 1}}));
+    post("accounts/batch", json!({"accounts": [{"id": 13}, {"id": 14}, {"id": 15}]}));
+    let wages = (0..30).map(|i| transfer(&format!("wage-{i}"), 11, 12 + i % 3, 10));
+    post("transfers/batch", json!({"mode": "ordered", "transfers": Vec::from_iter(wages)}));
+    post("holds", hold("lapses", &[(12, -100), (15, 100)], 1));
+    post("holds", hold("shared", &[(12, -10), (13, -100), (15, 110)], 600_000));
+    post("accounts/12/holds/shared/capture", transfer("share", 12, 15, 10));
+    let mut sale = transfer("sale", 13, 15, 100);
+    (sale["reference"], sale["metadata"]) = ("order".into(), json!({"note": "é"}));
+    post("transfers", sale);
+    let mut refund = transfer("refund", 15, 13, 40);
+    refund["reverses"] = json!({"payer": 13, "id": "sale"});
+    post("transfers", refund);
+    for id in ["tipped", "voided", "open", "part"] {
+        post("holds", hold(id, &[(12, -10), (15, 10)], 600_000));
+    }
+    post("accounts/12/holds/tipped/capture", json!({"amount": 12, "over": true}));
+    post("accounts/12/holds/voided/void", json!({}));
+    post("accounts/12/holds/part/adjust", transfer("more", 12, 15, 20));
+    post("accounts/12/holds/part/capture", json!({"id": "first", "amount": 15, "final": false}));
+    post("accounts/13/credit_limit", json!({"id": "limit", "credit_limit": 5}));
+    post("transfers", transfer("overdraft", 13, 15, 45));
+    post("accounts/13/freeze", json!({"id": "freeze"}));
+    post("accounts/14/close", json!({"id": "goodbye", "sweep_to": 11}));
+    cluster
+}
+
+/// Each account and its statement, without the timestamps.
+fn books(cluster: &Cluster) -> Vec<Value> {
+    let of_account = |id| {
+        let mut account = cluster.get(&format!("/v1/accounts/{id}?details=true")).ok();
+        let statement =
+            cluster.get(&format!("/v1/accounts/{id}/entries?details=true&limit=99")).ok();
+        let entries = statement["entries"].as_array().unwrap().iter();
+        let fields = ["payer", "id", "amount", "balance", "metadata", "reference"];
+        account["timestamp"] = entries.map(|entry| json!(fields.map(|it| &entry[it]))).collect();
+        account
+    };
+    (11..=15).map(of_account).collect()
+}
+
+#[test]
+fn a_feed_is_imported_whole_however_often_and_from_wherever_it_was_cut() {
+    let (old, new) = (varied_ledger(), Cluster::start(1));
+    let feed = String::from_utf8(old.output_of(&["feed", "--once"]).stdout).unwrap();
+    let beginning = Vec::from_iter(feed.lines().take(20)).join("\n");
+    let as_windows_saves_it = format!("\u{feff}{}\r\n", feed.replace('\n', "\r\n"));
+    for text in [&beginning, &as_windows_saves_it, &feed] {
+        let (code, printed) = new.run_on(&["import"], text.as_bytes());
+        assert_eq!(code, 0, "{printed}");
+    }
+    assert_eq!(books(&new), books(&old));
+    let [was, is] = [&old, &new].map(|it| it.get("/v1/transfers?reference=order").ok());
+    assert_eq!(is["effective_at"], was["timestamp"]);
+    for id in ["open", "part"] {
+        let [was, is] = [&old, &new].map(|it| it.get(&format!("/v1/accounts/12/holds/{id}")).ok());
+        let [was, is] =
+            [was, is].map(|it| it["expires_at"].as_str().unwrap().parse::<u64>().unwrap());
+        assert!(was.abs_diff(is) < 150_000_000_000, "{id} expires at {is}, and not {was}");
+    }
+}
+
+#[test]
+fn a_bad_line_is_named_and_uses_up_no_id() {
+    let cluster = Cluster::start(1);
+    let open =
+        |id: u64| json!({"kind": "account_opened", "account": id, "allow_negative": id == 11});
+    let pay = |id: &str, to| {
+        let mut line = transfer(id, 11, to, 5);
+        line["kind"] = "transfer".into();
+        line
+    };
+    let import = |lines: &[Value]| {
+        cluster.run_on(
+            &["import"],
+            lines.iter().map(|it| format!("{it}\n")).collect::<String>().as_bytes(),
+        )
+    };
+    let mut lines = vec![open(11), open(12), pay("a", 12), pay("b", 13), pay("c", 12)];
+    lines.extend([
+        json!({"kind": "transfer", "id": "d", "legs": [{"account": 11, "amount": 1.5}]}),
+        json!([]),
+    ]);
+    let (code, printed) = import(&lines);
+    assert!(
+        code == 2 && printed.contains("line 6: legs[0].amount") && printed.contains("line 7"),
+        "{printed}"
+    );
+    cluster.get("/v1/accounts/11").problem(404, "not_found");
+
+    lines.truncate(5);
+    for last in [5, 4] {
+        let (code, printed) = import(&lines[..last]);
+        assert!(
+            code == 2 && printed.contains("line 4") && printed.contains("unknown_account"),
+            "{printed}"
+        );
+        assert_eq!(cluster.balance(12), "5");
+    }
+    lines.insert(0, open(13));
+    assert_eq!(import(&lines).0, 0);
+    assert_eq!([12, 13].map(|it| cluster.balance(it)), ["10", "5"]);
+}
+
+#[test]
+fn an_audits_digest_is_that_of_the_feed_and_of_no_other_history() {
+    let cluster = varied_ledger();
+    cluster.post("/v1/admin/split", json!({"account": 13})).ok();
+    assert_eq!(cluster.post("/v1/audits", json!({})).ok().get("digest"), None);
+    let audit = cluster.post("/v1/audits", json!({"digest": true})).ok();
+    let (at, digest) = (audit["timestamp"].as_str().unwrap(), audit["digest"].as_str().unwrap());
+    cluster.post("/v1/transfers", transfer("later", 11, 12, 1)).ok();
+    assert_ne!(cluster.run("audit --digest").unwrap()["digest"], digest);
+    assert_eq!(cluster.run(&format!("audit --digest --at {at}")).unwrap()["digest"], digest);
+
+    let feed = String::from_utf8(cluster.output_of(&["feed", "--through", at]).stdout).unwrap();
+    let check = |text: &str| cluster.run_on(&["digest", "--expect", digest], text.as_bytes()).0;
+    assert_eq!(check(&feed), 0);
+    assert_eq!(check(&Vec::from_iter(feed.lines().rev()).join("\r\n")), 0);
+    let (first, rest) = feed.split_once('\n').unwrap();
+    for forged in [rest, &format!("{first}\n{feed}"), &feed.replace("\"45\"", "\"44\"")] {
+        assert_eq!(check(forged), 3);
+    }
+}
