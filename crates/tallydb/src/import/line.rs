@@ -57,6 +57,11 @@ impl Line {
         })
     }
 
+    /// Whether it is the last line of a hold that has expired.
+    pub fn has_expired(&self) -> bool {
+        self.final_expiry.map(time_until) == Some(SHORTEST_LIFE)
+    }
+
     /// Makes the change, unless it has been made. A decline is an error.
     pub async fn send(&self, client: &Client) -> Result<(), Error> {
         let hold = || self.hold.as_ref().expect("it is about a hold");

@@ -96,6 +96,10 @@ impl Rounds {
             Write::Reversal(it, _) | Write::Hold(it, Some(_)) => {
                 by_sign(it.legs(), Use::Exclusive, Use::Exclusive)
             }
+            // A later hold may need the same money.
+            Write::Hold(it, None) if line.has_expired() => {
+                by_sign(it.legs(), Use::Exclusive, Use::Checks)
+            }
             Write::Hold(it, None) => by_sign(it.legs(), Use::Reserves, Use::Checks),
             Write::Adjustment(_, legs) => by_sign(legs, Use::Exclusive, Use::Checks),
             Write::Capture(_, legs, _) => by_sign(legs, Use::Exclusive, Use::Receives),
