@@ -23,6 +23,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [tags.md](tags.md): a row's history as a posting list, and which queries SQL may answer from an index
 - [tenants.md](tenants.md): confining a token by the keys that its requests touch
 - [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids
+- [ordered-batches.md](ordered-batches.md): a thousand timestamps for one transaction
+- [import.md](import.md): replaying a feed without using up an id
 - [one-id-for-each-account.md](one-id-for-each-account.md): pointers that take an id under every debited account, and their backfill
 - [histories.md](histories.md): gaps, and cursors that name their cluster, so that no reader mixes two histories
 - [general-transactions.md](general-transactions.md): checking reads at commit, phantoms, and collecting old versions
@@ -101,6 +103,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [backup.md](backup.md): how a restore writes into the past, and goes back to any moment
 - [backup-by-nodes.md](backup-by-nodes.md): backups and restores as tasks for the nodes, resuming, and layers that cost what has changed
 - [change-feed.md](change-feed.md): every commit in one order, with no log of its own
+- [digest.md](digest.md): a multiset hash of the feed, for auditors
 - [pushed-feed.md](pushed-feed.md): a stream from each node, and a ceiling on each disk
 - [errors-for-operators.md](errors-for-operators.md): what the tools say with no majority, or with no `init`
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters

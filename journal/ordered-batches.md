@@ -48,3 +48,15 @@ now says so in the answer.
 
 We expected power cuts under load to meet a half-settled sequence. None of 51 did, and none of 200 seeds. It needs one node to die with an intent between two turns, and then the row's own
 leaseholder. `a_successor_settles_only_the_turns_that_are_left` stages that.
+
+## Result
+
+`benchmarks/moving_in.py`, with one HTTP client, five nodes, and 100 batches of each kind. It had 16 cores of a shared machine, and a build without LTO. One run:
+
+| Batches of 1,000 | Transfers a second | Median batch |
+|---|---|---|
+| One payer | 33,300 | 28 ms |
+| Any payer of 10,000 | 26,200 | 31 ms |
+| The same, with 0.2% declined | 6,800 | 137 ms |
+
+A decline costs three requests, and the stopped one prepares all that follows for nothing. Recording declines inside the sequence would need each row's verdict before the next row's, so we left it.
