@@ -72,6 +72,9 @@ macro_rules! finds {
     };
 }
 
+#[path = "anomalies/cards.rs"]
+mod cards;
+
 #[test]
 fn a_read_shows_exactly_the_commits_at_or_before_it() {
     let paid = pay([30, 40], 7, committed(35));
