@@ -8,6 +8,7 @@
 //! 05 | account, big-endian | 00           its opening, with credit, written by that same transaction
 //! 05 | account, big-endian | 01 | name    a request to open the account with `allow_negative`
 //! 05 | payer, big-endian | 03 | id        a forced transfer or capture, written by that same transaction
+//! 05 | account 0 | ff | id                the closing of a period, written by that same transaction
 //! 00 | u | nonce | name                   a request about the cluster or its tokens
 //! ```
 //!
@@ -22,7 +23,7 @@ use tally_types::{
     Op, Order, Position, RangeRequest, Request, Span, Timestamp, Value, Version, wire,
 };
 
-use crate::{AccountId, Change, Error, Opening, feed::Kind, keys, memo};
+use crate::{AccountId, Change, Day, Error, Opening, PeriodClosing, feed::Kind, keys, memo};
 
 /// The first byte of the keys of actions on accounts.
 pub(crate) const PREFIX: u8 = 5;
@@ -73,6 +74,8 @@ pub enum Operation {
     Open { account: AccountId, credit_limit: Option<i64> },
     /// A forced transfer or capture.
     Force { payer: AccountId, id: String },
+    /// Closing a period.
+    ClosePeriod { id: String, through: Day },
 }
 
 impl Operation {
@@ -111,6 +114,9 @@ impl Operation {
     fn of_other_record(key: &[u8], memo: &[u8]) -> Option<Self> {
         match Kind::of_record(key, memo).ok()? {
             Kind::Opening(_) => Opening::of(key, memo)?.operation(),
+            Kind::Period(PeriodClosing { id, through }) => {
+                Some(Self::ClosePeriod { id: id.into(), through })
+            }
             Kind::Amendment(amendment) => Some(amendment.operation()),
             Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => {
                 let (payer, id) = (transfer.payer(), transfer.id().to_string());
@@ -139,13 +145,15 @@ impl Operation {
         }
     }
 
-    /// Whether it lets an account go below zero, which is how money is created.
-    pub fn grants_credit(&self) -> bool {
+    /// Whether it needs a treasurer. It does if it lets an account go below zero, which is how money is created,
+    /// or closes a period for good.
+    pub fn needs_treasurer(&self) -> bool {
         matches!(
             self,
             Self::OpenUnlimited(_)
                 | Self::Open { .. }
                 | Self::Force { .. }
+                | Self::ClosePeriod { .. }
                 | Self::Change { change: Change::CreditLimit(1..), .. }
         )
     }
@@ -153,7 +161,10 @@ impl Operation {
     /// Whether it is logged by the transaction that does it, and so is in the log if and only if it
     /// was done. Any other operation is logged first, and may then fail.
     pub fn is_atomic(&self) -> bool {
-        matches!(self, Self::Force { .. } | Self::Change { .. } | Self::Open { .. })
+        matches!(
+            self,
+            Self::ClosePeriod { .. } | Self::Force { .. } | Self::Change { .. } | Self::Open { .. }
+        )
     }
 
     /// What the interfaces say of an operation that is in the log.
@@ -189,6 +200,9 @@ impl Operation {
             Self::Open { credit_limit: Some(limit), .. } => {
                 ("open_account", format!("with a credit limit of {limit}"))
             }
+            Self::ClosePeriod { id, through } => {
+                ("close_period", format!("through {through}, id {id}"))
+            }
             Self::Force { id, .. } => ("force", format!("id {id}")),
             Self::Order(order) => describe_order(order),
             Self::Drain(node) => ("drain", format!("node {node}")),
@@ -211,6 +225,7 @@ impl Operation {
             Self::Open { account, .. } => on_account(account, 0, ""),
             // Applications open their accounts again at every start.
             Self::OpenUnlimited(account) => on_account(account, 1, name),
+            Self::ClosePeriod { id, .. } => on_account(&PeriodClosing::ACCOUNT, u8::MAX, id),
             Self::Force { payer, id } => on_account(payer, 3, id),
             _ => Key::concat(&[&CLUSTER_PREFIX, &nonce.to_be_bytes(), name.as_bytes()]),
         }

@@ -8,7 +8,7 @@ use tally_types::{
 
 use crate::{
     Adjustment, Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES,
-    NewAccount, Opening, Sequence, Transfer, TransferId, actions, batch, keys,
+    NewAccount, Opening, PeriodClosing, Sequence, Transfer, TransferId, actions, batch, keys,
     memo::{self, Special},
     metadata, parse_row_value,
 };
@@ -69,6 +69,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
             require(keys::parse_record(key).is_some(), "key", "does not name a record")
         }
         DataRequest::Read { key, .. } if is_about_account(key) => Ok(()),
+        DataRequest::Read { key, .. } if keys::is_of_all_dates(key) => Ok(()),
         DataRequest::Read { key, .. } => admit_row(key),
         DataRequest::History { key, limit, .. } | DataRequest::HistoryAfter { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.
@@ -155,6 +156,7 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
         ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
             HoldEnding::of(id, ending)?.transaction()
         }
+        Special::Period(through) => PeriodClosing { id, through }.transaction(),
         Special::Adjustment(memo) => Adjustment::from_memo(memo)?.transaction(),
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
         Special::Opening(opening) => {
@@ -184,7 +186,9 @@ fn is_about_account(key: &[u8]) -> bool {
 
 /// Passes the key of an account, a reference, an allowance or a tag.
 fn admit_row(key: &[u8]) -> Result<(), Invalid> {
-    if let Some(&(keys::REFERENCE_PREFIX | keys::ALLOWANCE_PREFIX | keys::TAG_PREFIX)) = key.first()
+    if let Some(
+        &(keys::REFERENCE_PREFIX | keys::TALLY_PREFIX | keys::ALLOWANCE_PREFIX | keys::TAG_PREFIX),
+    ) = key.first()
     {
         return require(key.len() <= MAX_KEY_BYTES, "key", "is too long");
     }
@@ -211,6 +215,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         ScanKind::Rows(limit) if is_among_actions(span) || is_in_one_index(span) => {
             return admit_limit(limit, MAX_PAGE);
         }
+        ScanKind::Sum if is_in_one_index(span) => return Ok(()),
         ScanKind::Rows(limit) => admit_limit(limit, MAX_PAGE)?,
         ScanKind::Versions(_) if actions::cluster_span().within(span).as_ref() == Some(span) => {
             return Ok(());
@@ -242,29 +247,25 @@ fn admit_directory(request: &DirectoryRequest) -> Result<(), Invalid> {
     let node = |field, node: &NodeId| {
         require((1..NodeId::LIMIT).contains(&node.0), field, "is not a node's id")
     };
+    if let DirectoryRequest::Order(_, Some(OrderId::Given(id))) = request {
+        TransferId::new(id)?;
+    }
     match request {
         DirectoryRequest::Lookup { from, limit } => {
             admit_limit(*limit, MAX_PAGE).and_then(|()| admit_position(from))
         }
         DirectoryRequest::Ranges { limit, .. } => admit_limit(*limit, MAX_PAGE),
         DirectoryRequest::Nodes => Ok(()),
-        DirectoryRequest::Order(Order::Split(position), None) => {
+        DirectoryRequest::Order(Order::Split(position), _) => {
             let start = keys::owner(&position.key).map(|(account, _)| keys::start_of(account));
             require(start.as_ref() == Some(position), "position", "is not the start of an account")
         }
-        DirectoryRequest::Order(Order::Move { from, to, .. }, None) => {
+        DirectoryRequest::Order(Order::Move { from, to, .. }, _) => {
             node("from", from).and_then(|()| node("to", to))
         }
-        DirectoryRequest::Order(Order::Lease { to, .. }, None) => node("to", to),
-        DirectoryRequest::Order(Order::Assign(subject, _), Some(id)) => {
-            if let OrderId::Given(id) = id {
-                TransferId::new(id)?;
-            }
-            node("node", subject)
-        }
-        DirectoryRequest::Order(Order::Merge(_), None) => Ok(()),
-        DirectoryRequest::Order(..) => {
-            Err(Invalid::new("id", "goes with a change of duty, and with no other order"))
-        }
+        DirectoryRequest::Order(Order::Lease { to, .. }, _) => node("to", to),
+        DirectoryRequest::Order(Order::Assign(subject, _), Some(_)) => node("node", subject),
+        DirectoryRequest::Order(Order::Merge(_), _) => Ok(()),
+        DirectoryRequest::Order(..) => Err(Invalid::new("id", "is needed for a change of duty")),
     }
 }

@@ -244,10 +244,10 @@ fn by_row(transfers: &[Transfer]) -> Vec<Vec<Part>> {
             rows[number].push(Part { op, place: (place, own) });
         }
     }
-    if !transfers.iter().all(Transfer::has_plain_legs) {
-        // A transfer's credits to an account come before its debits.
-        rows.iter_mut()
-            .for_each(|row| row.sort_by_key(|it| (it.place.0, it.op.action.delta() < 0)));
+    // A transfer's credits to an account come before its debits, and the earliest date answers for the period.
+    let rank = |part: &Part| (part.place.0, part.op.action.delta() < 0);
+    for row in &mut rows {
+        row.sort_by(|a, b| (a.op.expect.bound(), rank(a)).cmp(&(b.op.expect.bound(), rank(b))));
     }
     rows
 }
@@ -267,20 +267,24 @@ fn join(parts: &[Part], ids: &[Key]) -> Result<Op, Invalid> {
     let invalid =
         |field, problem| Invalid::new(format!("transfers[{}].{field}", last.place.0), problem);
     let deltas = parts.iter().map(|part| i128::from(part.op.action.delta()));
+    let additions = parts.iter().map(|it| (it.op.action.delta(), ids[it.place.0].clone()));
     let action = match last.op.action {
         Action::Add(_) if parts.iter().any(|part| part.op.expect != last.op.expect) => {
             return Err(invalid("legs", "have an account that the batch gives two currencies"));
         }
-        Action::Add(_) if i64::try_from(deltas.clone().sum::<i128>()).is_err() => {
+        Action::Add(_) | Action::Tally { .. }
+            if i64::try_from(deltas.clone().sum::<i128>()).is_err() =>
+        {
             return Err(invalid(
                 "legs",
                 "have an account that the batch moves by more than 64 bits",
             ));
         }
-        Action::Add(_) => {
-            let additions = parts.iter().map(|it| (it.op.action.delta(), ids[it.place.0].clone()));
-            Action::AddEach(additions.collect())
+        Action::Add(_) => Action::AddEach(additions.collect()),
+        Action::Tally { ref value, .. } => {
+            Action::Tally { value: value.clone(), additions: additions.collect() }
         }
+        Action::CheckBefore(_) => return Ok(parts[0].op.clone()),
         Action::Spend { allowance, .. } => {
             let amounts = parts.iter().map(|part| part.op.action.delta().unsigned_abs()).collect();
             Action::SpendEach { amounts, allowance }

@@ -28,8 +28,8 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 pub use self::unlisted::Exposure;
 use self::unlisted::Traces;
 use crate::{
-    Adjustment, Amendment, Error, Hold, HoldEnding, Invalid, Opening, Transfer, actions, batch,
-    keys,
+    Adjustment, Amendment, Error, Hold, HoldEnding, Invalid, Opening, PeriodClosing, Transfer,
+    actions, batch, keys,
     memo::{self, Special},
     pointer, sweep,
     user_keys::{self, KeysWritten},
@@ -338,6 +338,7 @@ fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), In
         ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
             HoldEnding::of(id, ending)?.transaction()
         }
+        Special::Period(through) => PeriodClosing { id, through }.transaction(),
         Special::Adjustment(memo) => Adjustment::from_memo(memo)?.transaction(),
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
         Special::Opening(opening) => Opening::from_memo(account, opening)?.transaction(&id),

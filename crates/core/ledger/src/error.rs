@@ -57,6 +57,8 @@ pub enum Difference {
     Force,
     #[error("with another `up_to` or `sweep_to`")]
     Sweep,
+    #[error("with another `through`")]
+    Period,
     #[error("by a transfer that was not in this very batch; look the ids up to see which")]
     Batch,
     #[error(

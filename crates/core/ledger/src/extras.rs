@@ -95,6 +95,8 @@ pub(crate) struct Extras {
 pub(crate) struct Options {
     pub tags: Vec<Tag>,
     pub is_forced: bool,
+    /// Whether its date has [tallies](crate::dates), as every new one does.
+    pub is_tallied: bool,
     pub sweep: Option<Sweep>,
     /// The accounts that a reversal credits, and that its original credited too. Their debits have
     /// allowances of their own.
@@ -109,11 +111,12 @@ impl Transfer {
         self
     }
 
-    /// Gives it a business date, from 1971 to 2262. Like metadata, that is only kept, and is no part
+    /// Gives it a business date, from 1971 to 2262. Like metadata, that is no part
     /// of its identity. A date in 1970 is refused when the transfer is sent, unless that is a retry.
     pub fn with_effective_at(mut self, date: Timestamp) -> Result<Self, Invalid> {
         check_date(date).or_else(|_| check_new_date(date))?;
-        self.extras.get_or_insert_default().effective_at = Some(date);
+        let extras = self.extras.get_or_insert_default();
+        (extras.effective_at, extras.options.is_tallied) = (Some(date), true);
         Ok(self)
     }
 
@@ -170,7 +173,11 @@ impl Transfer {
 
     /// Checks what is asked of a new transfer, and not of one that is stored.
     pub(crate) fn check_new(&self) -> Result<(), Invalid> {
-        self.effective_at().map_or(Ok(()), check_new_date)
+        let Some(date) = self.effective_at() else { return Ok(()) };
+        check_new_date(date)?;
+        self.is_tallied()
+            .then_some(())
+            .ok_or_else(|| Invalid::new("effective_at", "is in the form of format 9"))
     }
 
     /// The operations that come before those of its legs.

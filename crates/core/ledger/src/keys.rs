@@ -8,6 +8,7 @@
 //! 01 | account, big-endian | 00 | id | ff 02    that of a change to the account
 //! 01 | account, big-endian | 00 | id | ff 03    that of its opening, unless that was a lone write
 //! 01 | account, big-endian | 00 | id | ff 04    that of an adjustment; this id is a digest of its own and its hold's
+//! 01 | account 0 | 00 | id | ff 05              that of the closing of a period
 //! 01 | account, big-endian | 01                 the account's row, and behind it its history
 //! 02 | account, big-endian                      a row with its metadata
 //! 03                                            a row that says how far the backfill of pointers has got
@@ -22,6 +23,9 @@
 //! 06 | name | 00 | namespace                    the same, for a tenant's name
 //! 07 | account, big-endian                      a row with its name, and its first credit limit
 //! 08 | 00 or 01 | tag                           a row whose history lists the transfers, or the holds
+//! 09                                            the last day that is closed
+//! 0a | account, big-endian | day                a tally: the sum of the entries that are dated on that day
+//! 0b | account, big-endian | day | commit       a dated entry of format 9
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
@@ -51,6 +55,12 @@ pub const TAG_PREFIX: u8 = 8;
 
 /// A byte that no text has.
 pub(crate) const NOT_TEXT: u8 = 0xff;
+/// The key of the row that says which days are closed.
+pub const PERIOD_PREFIX: u8 = 9;
+/// The first byte of the keys of [tallies](crate::dates).
+pub const TALLY_PREFIX: u8 = 10;
+/// The first byte of the keys of [corrections](crate::dates::Correction).
+pub const CORRECTION_PREFIX: u8 = 11;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
@@ -64,6 +74,7 @@ pub(crate) enum Step {
     Change = 2,
     Open = 3,
     Adjustment = 4,
+    Period = 5,
 }
 
 /// What an allowance bounds.
@@ -215,6 +226,11 @@ pub fn is_opening(cause: Option<&Key>) -> bool {
     cause.is_none_or(|cause| cause.ends_with(&[STEP, Step::Open as u8]))
 }
 
+/// Whether this is the key of the last day that is closed, or of the [barrier](crate::dates::Correction::barrier).
+pub(crate) fn is_of_all_dates(key: &[u8]) -> bool {
+    matches!(key, [PERIOD_PREFIX | CORRECTION_PREFIX])
+}
+
 /// Where to split so that a range starts with everything of this account's.
 pub fn start_of(account: AccountId) -> Position {
     Position::of(Key::new(&stem(account, ROW)[..9]))
@@ -254,7 +270,14 @@ pub fn parse_transfer(key: &[u8]) -> Option<(AccountId, TransferId)> {
 pub(crate) fn parse_record(key: &[u8]) -> Option<(AccountId, TransferId, Option<Step>)> {
     let (key, step) = match key.split_last_chunk() {
         Some((rest, [STEP, step])) if rest.len() > 10 => {
-            let steps = [Step::Capture, Step::Void, Step::Change, Step::Open, Step::Adjustment];
+            let steps = [
+                Step::Capture,
+                Step::Void,
+                Step::Change,
+                Step::Open,
+                Step::Adjustment,
+                Step::Period,
+            ];
             (rest, Some(steps.into_iter().find(|it| *it as u8 == *step)?))
         }
         _ => (key, None),

@@ -50,6 +50,8 @@
 //! | [`Amendment`] | A transaction that sets an account's state, minimum or metadata |
 //! | [`actions`] | A row for each, which names its caller |
 //! | [`Statement`] | A row's versions |
+//! | [Business dates](dates) | A counter for each account and day, which only dated transfers add to |
+//! | [`PeriodClosing`] | A write to one row, which every dated transfer checks |
 //! | [`Audit`] | A sum over all rows, at one timestamp |
 //! | [`feed`] | The records and lone writes of a span of time, merged by timestamp |
 //!
@@ -108,6 +110,7 @@ mod audit;
 mod batch;
 mod change;
 pub mod cross_check;
+pub mod dates;
 mod error;
 mod extras;
 pub mod feed;
@@ -117,6 +120,7 @@ mod memo;
 pub mod metadata;
 mod name;
 mod opening;
+mod period;
 pub mod pointer;
 mod premise;
 mod receipt;
@@ -135,12 +139,14 @@ pub use admit::*;
 pub use audit::*;
 pub use batch::{AtomicBatch, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSFERS};
 pub use change::*;
+pub use dates::Day;
 pub use error::*;
 pub use extras::{Reference, TransferKey, wrong_unit};
 pub use hold::*;
 pub use memo::END_OF_METADATA;
 pub use name::{AccountName, NameEntry};
 pub use opening::{AccountSpec, Opening, OpeningTerms, PICKED_IDS};
+pub use period::PeriodClosing;
 pub use premise::*;
 pub use receipt::*;
 pub use sequence::{Sequence, Sequenced};

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use tally_types::{Timestamp, Value, wire};
 
 use crate::{
-    AccountId, CaptureOptions, Change, Currency, Invalid, Leg, Legs, MAX_LEGS, TransferId,
+    AccountId, CaptureOptions, Change, Currency, Day, Invalid, Leg, Legs, MAX_LEGS, TransferId,
     extras::{Extras, Options},
     hold::Adjusted,
     opening::OpeningMemo,
@@ -136,6 +136,7 @@ pub(crate) enum Special {
     Opening(OpeningMemo),
     EndingWith(EndingMemo, Option<Adjusted>, CaptureOptions),
     Adjustment(AdjustmentMemo),
+    Period(Day),
 }
 
 /// The memo of an adjustment. It begins with the hold, and the terms that it replaces.

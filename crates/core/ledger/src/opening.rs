@@ -255,7 +255,7 @@ mod tests {
         let honest = spec.opening(AccountId(7), None).transaction(&TransferId::new("n").unwrap());
         let commit = |it: &Transaction| DataRequest::Commit(it.clone().into()).into();
         assert_eq!(crate::admit(&commit(&honest)), Ok(()));
-        assert!(Operation::of(&commit(&honest)).unwrap().grants_credit());
+        assert!(Operation::of(&commit(&honest)).unwrap().needs_treasurer());
 
         for place in 0..honest.ops.len() {
             let (mut shorter, mut blind) = (honest.clone(), honest.clone());

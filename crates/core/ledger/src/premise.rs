@@ -2,14 +2,14 @@
 //!
 //! A capture quotes its hold, but a reservation does not name the hold's payees. A
 //! change to an account quotes the account's currency, and must suit the account's terms. A reversal
-//! quotes the amounts of its original. None of these ever changes, so a server can look them up ahead
+//! quotes the amounts of its original. A period must have ended to be closed. None of these ever changes, so a server can look them up ahead
 //! of the write, with nothing locked in between.
 
 use tally_types::{DataRequest, Head, Request, Response, Timestamp, When};
 
 use crate::{
-    Account, Adjustment, Amendment, HoldEnding, HoldTerms, Invalid, Placed, Status, Transfer,
-    TransferKey, batch, keys,
+    Account, Adjustment, Amendment, HoldEnding, HoldTerms, Invalid, PeriodClosing, Placed, Status,
+    Transfer, TransferKey, batch, keys,
     memo::{self, Special},
 };
 
@@ -25,6 +25,7 @@ enum Write {
     OfTerms(HoldTerms),
     Amendment(Amendment),
     Reversal(Transfer),
+    Period(PeriodClosing),
 }
 
 impl Premise {
@@ -62,6 +63,7 @@ impl Premise {
             Some(it @ (Special::Ending(_) | Special::EndingWith(..))) => {
                 Write::OfHold(HoldEnding::of(id, it).expect(ADMITTED).terms().clone())
             }
+            Some(Special::Period(through)) => Write::Period(PeriodClosing { id, through }),
             Some(Special::Adjustment(it)) => {
                 Write::OfHold(Adjustment::from_memo(it).expect(ADMITTED).before().clone())
             }
@@ -88,6 +90,7 @@ impl Premise {
                 let (held, at) = (terms.hold().transfer(), terms.adjusted_at().unwrap_or_default());
                 vec![HoldTerms::request(held.payer(), held.id(), When::At(at))]
             }
+            Write::Period(_) => vec![PeriodClosing::clock_request()],
             Write::Amendment(amendment) => vec![Account::request(amendment.account(), When::Now)],
             Write::Reversal(reversal) => {
                 let TransferKey { payer, id } = original_of(reversal);
@@ -104,6 +107,7 @@ impl Premise {
         let problem = match self.0 {
             Write::OfHold(_) => "quotes no hold that was placed",
             Write::OfTerms(_) => "quotes no adjustment that was made",
+            Write::Period(_) => "closes a day that has not ended",
             Write::Amendment(_) => "does not suit the account",
             Write::Reversal(_) => "quotes no transfer that committed",
         };
@@ -117,6 +121,7 @@ impl Premise {
                 let held = placed.filter(|placed| placed.receipt.status == Status::Committed);
                 held.is_some_and(|it| it.hold == terms.hold && it.receipt.timestamp == terms.since)
             }
+            Write::Period(closing) => closing.check_has_ended(&response).is_ok(),
             Write::OfTerms(terms) => terms.as_read(response).as_ref() == Ok(terms),
             Write::Amendment(amendment) => {
                 let Response::Row { head: Head { row: Some(row), .. }, .. } = response else {

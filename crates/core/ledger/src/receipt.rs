@@ -71,6 +71,8 @@ pub enum Reason {
     TooManyCaptures,
     /// The transfer's atomic batch was declined. The account is the payer.
     BatchDeclined,
+    /// It is dated on a day that has been closed. The account is the payer.
+    PeriodClosed,
 }
 
 /// What the refusal of one operation says about the books.
@@ -93,7 +95,8 @@ impl Blame {
         let (_, refusal) = refusal.step();
         let reason = match (refusal, self.shortfall) {
             (Refusal::Overflow, reason @ Reason::ExceedsOriginal) => reason,
-            (Refusal::BelowMinimum, reason) | (_, reason @ Reason::ReferenceTaken) => reason,
+            (Refusal::BelowMinimum, reason)
+            | (_, reason @ (Reason::ReferenceTaken | Reason::PeriodClosed)) => reason,
             _ => Reason::of(refusal)?,
         };
         Ok(Status::Declined { account: self.account, reason })
@@ -183,6 +186,7 @@ impl Reason {
             Self::ExceedsHold => "exceeds_hold",
             Self::TooManyCaptures => "too_many_captures",
             Self::BatchDeclined => "batch_declined",
+            Self::PeriodClosed => "period_closed",
         }
     }
 }

@@ -7,8 +7,8 @@
 use std::{collections::hash_map::Entry, sync::Arc};
 
 use tally_types::{
-    Action, DataRequest, Expect, Key, Lead, Map, Op, Request, Response, Transaction, Turn,
-    TurnAction, Value,
+    Action, DataRequest, Expect, Key, Lead, Map, Op, Request, Response, Timestamp, Transaction,
+    Turn, TurnAction, Value,
 };
 
 use crate::{
@@ -133,7 +133,7 @@ impl<'a> Member<'a> {
         let Transaction { id, memo, mut ops, .. } = transfer.transaction();
         ops.push(Op { key: id.clone(), expect: Expect::Anything, action: Action::ClaimId(memo) });
         let ops = ops.into_iter().map(|Op { key, expect, action }| match action {
-            Action::Check => Some((key, expect, None)),
+            Action::Check | Action::CheckBefore(Timestamp::MAX) => Some((key, expect, None)),
             action => Some((key, expect, Some(TurnAction::of(action)?))),
         });
         Some(Self { transfer, id, ops: ops.collect::<Option<_>>()? })
@@ -161,7 +161,11 @@ impl Rows {
                 Some(_) => Use::Exclusive,
             };
             let earlier = self.0.insert(key.clone(), (expect.clone(), wanted));
-            earlier.is_none_or(|it| wanted != Use::Exclusive && (&it.0, it.1) == (expect, wanted))
+            let agrees =
+                |other: &Expect| other == expect || other.bound().and(expect.bound()).is_some();
+            earlier.is_none_or(|(other, used)| {
+                wanted != Use::Exclusive && used == wanted && agrees(&other)
+            })
         })
     }
 }
@@ -182,6 +186,9 @@ fn join(members: Vec<Member>, count: u16) -> Transaction {
                 Entry::Vacant(place) => {
                     place.insert(rows.len());
                     rows.push((key, expect, Vec::from_iter(turn)));
+                }
+                Entry::Occupied(place) if expect.bound() < rows[*place.get()].1.bound() => {
+                    rows[*place.get()].1 = expect
                 }
                 Entry::Occupied(place) => rows[*place.get()].2.extend(turn),
             }

@@ -119,6 +119,7 @@ impl Tenant {
         match request {
             DataRequest::Commit(transaction) => self.access_to_commit(transaction),
             DataRequest::Write(op) => Access::direct_if(self.owns(&op.key)),
+            DataRequest::Read { key, .. } if keys::is_of_all_dates(key) => Access::Direct,
             DataRequest::Read { key, .. } if is_unique_index(key) => Access::Mediated,
             DataRequest::History { key, .. } if key.first() == Some(&keys::TAG_PREFIX) => {
                 Access::Mediated
@@ -157,10 +158,12 @@ impl Tenant {
         ops.iter().map(|op| self.access_to_op(op)).fold(of_id, Access::max)
     }
 
-    fn access_to_op(self, Op { key, .. }: &Op) -> Access {
+    fn access_to_op(self, Op { key, action, .. }: &Op) -> Access {
         match key.first() {
             Some(&keys::REFERENCE_PREFIX) => Access::Mediated,
             Some(&keys::TAG_PREFIX) => Access::Direct,
+            // A period is closed for everybody.
+            Some(&keys::PERIOD_PREFIX) => Access::direct_if(!action.is_exclusive()),
             Some(&keys::NAME_PREFIX) => Access::direct_if(
                 keys::parse_name(key).is_some_and(|(_, namespace)| namespace == Some(self.first)),
             ),
@@ -202,8 +205,19 @@ impl Tenant {
 
 /// Whether the keys with this first byte go on with the account that they belong to.
 fn is_by_account(prefix: u8) -> bool {
-    use keys::{ALLOWANCE_PREFIX, METADATA_PREFIX, PREFIX, TERMS_PREFIX};
-    matches!(prefix, PREFIX | METADATA_PREFIX | ALLOWANCE_PREFIX | actions::PREFIX | TERMS_PREFIX)
+    use keys::{
+        ALLOWANCE_PREFIX, CORRECTION_PREFIX, METADATA_PREFIX, PREFIX, TALLY_PREFIX, TERMS_PREFIX,
+    };
+    matches!(
+        prefix,
+        PREFIX
+            | METADATA_PREFIX
+            | ALLOWANCE_PREFIX
+            | actions::PREFIX
+            | TERMS_PREFIX
+            | TALLY_PREFIX
+            | CORRECTION_PREFIX
+    )
 }
 
 impl FromStr for Tenant {

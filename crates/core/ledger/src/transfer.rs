@@ -256,13 +256,21 @@ impl Transfer {
         if extras == Extras::default() { plain } else { memo::extend(&extras, &plain) }
     }
 
-    /// Its preconditions, and then `op` of each leg.
+    /// Its preconditions, then `op` of each leg, and then the operations of its date.
     pub(crate) fn ops(&self, op: impl Fn(&Leg) -> Op) -> Vec<Op> {
         let legs = self.legs.iter().map(op);
         match self.extras {
             None => legs.collect(),
-            Some(_) => self.preconditions().into_iter().map(|(op, _)| op).chain(legs).collect(),
+            Some(_) => {
+                let [before, after] =
+                    self.around_legs().map(|ops| ops.into_iter().map(|(op, _)| op));
+                before.chain(legs).chain(after).collect()
+            }
         }
+    }
+
+    fn around_legs(&self) -> [Vec<(Op, Blame)>; 2] {
+        [self.preconditions(), self.dating(|| keys::transfer(self.payer(), &self.id))]
     }
 
     /// The operations that take its id under the other accounts that it debits.
@@ -393,7 +401,11 @@ impl Transfer {
         match keys::parse_record(key).ok_or(Error::Unintelligible)? {
             (_, id, None) => Self::under_own_id(id, record),
             (_, id, Some(Step::Capture)) => Self::captured(id, record),
-            (_, _, Some(Step::Void | Step::Adjustment | Step::Change | Step::Open)) => Ok(None),
+            (
+                _,
+                _,
+                Some(Step::Void | Step::Period | Step::Adjustment | Step::Change | Step::Open),
+            ) => Ok(None),
         }
     }
 
@@ -434,8 +446,8 @@ impl Transfer {
     }
 
     pub(crate) fn blames(&self) -> impl Iterator<Item = Blame> {
-        let preconditions = self.preconditions().into_iter().map(|(_, blame)| blame);
-        preconditions.chain(self.legs.iter().map(|leg| leg.account.into()))
+        let [before, after] = self.around_legs().map(|ops| ops.into_iter().map(|(_, blame)| blame));
+        before.chain(self.legs.iter().map(|leg| leg.account.into())).chain(after)
     }
 
     /// The transfer that a transaction or a record with this memo stands for.

@@ -3,7 +3,7 @@
 
 use tally_types::{
     Action, Expect, Head, Key, MAX_RESERVATIONS, Note, Op, Refusal, Reservation, ReservationIndex,
-    Reserved, Revision, Row, Swing, Timestamp, Value, Version, is_collected,
+    Reserved, Revision, Row, Swing, Timestamp, TurnAction, Value, Version, is_collected,
     testhooks::{Bug, Limit, limit, planted},
 };
 
@@ -124,6 +124,14 @@ fn judge_given(
         (Action::AddEach(additions), Some(row)) => {
             judge_each(additions.iter().map(|(delta, _)| *delta), held, row, escrow)
         }
+        (Action::InTurn(turns), None) if matches!(turns[0].action, TurnAction::Tally(..)) => {
+            judge_each(
+                turns.iter().filter_map(|turn| turn.action.addition()),
+                held,
+                &unbounded(0),
+                escrow,
+            )
+        }
         (action @ Action::InTurn(turns), Some(row)) if !action.is_exclusive() => {
             judge_each(turns.iter().filter_map(|turn| turn.action.addition()), held, row, escrow)
         }
@@ -146,6 +154,10 @@ fn judge_given(
                 true => judge_forced(-i128::from(excess), held, row, escrow),
                 false => judge_addition(-i128::from(excess), held, row, escrow),
             })
+        }
+        // An allowance has no row until its first reservation has settled.
+        (action, None) if action.reservation().is_some() => {
+            Judgement::of(false, escrow.reserving > 0, Refusal::NotReserved)
         }
         (Action::Revise(revision), Some(row)) => judge_revision(revision, held, row, escrow),
         (

@@ -29,10 +29,10 @@ pub fn is_collected(key: &[u8]) -> bool {
     key.first() == Some(&COLLECTED_PREFIX)
 }
 
-/// Whether the row at `key` is an entry of one of the ledger's indexes. Every write to such a row
-/// [is exclusive](crate::Action::is_exclusive), so a leaseholder can scan them above the safe time.
+/// Whether the row at `key` is an entry of one of the ledger's indexes, which a leaseholder scans above the
+/// safe time.
 pub fn is_index(key: &[u8]) -> bool {
-    matches!(key.first(), Some(2 | 3 | 6 | 7))
+    matches!(key.first(), Some(2 | 3 | 6 | 7 | 10 | 11))
 }
 
 /// A place in the key space: a key, and a moment in its history.

@@ -128,6 +128,13 @@ pub enum Expect {
     Below(Value),
 }
 
+impl Expect {
+    /// The value of a `Below`. The lowest of several implies the others.
+    pub fn bound(&self) -> Option<&[u8]> {
+        if let Self::Below(value) = self { Some(value) } else { None }
+    }
+}
+
 /// A change to a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {

@@ -56,6 +56,8 @@ pub enum TurnAction {
     Put(Value),
     /// [`Action::ClaimId`].
     ClaimId(Value),
+    /// An [`Action::Tally`] of one addition, with this value.
+    Tally(i64, Value),
 }
 
 impl TurnAction {
@@ -67,6 +69,9 @@ impl TurnAction {
             }
             Action::Put { value, minimum: 0 } => Some(Self::Put(value)),
             Action::ClaimId(memo) => Some(Self::ClaimId(memo)),
+            Action::Tally { value, additions } if additions.len() == 1 => {
+                Some(Self::Tally(additions[0].0, value))
+            }
             _ => None,
         }
     }
@@ -74,7 +79,7 @@ impl TurnAction {
     /// What it adds to the counter, if it is an addition.
     pub fn addition(&self) -> Option<i64> {
         match self {
-            Self::Add(delta) => Some(*delta),
+            Self::Add(delta) | Self::Tally(delta, _) => Some(*delta),
             Self::Put(_) | Self::ClaimId(_) => None,
         }
     }
@@ -83,17 +88,21 @@ impl TurnAction {
     pub fn value(&self) -> &[u8] {
         match self {
             Self::Add(_) => &[],
-            Self::Put(value) | Self::ClaimId(value) => value,
+            Self::Put(value) | Self::ClaimId(value) | Self::Tally(_, value) => value,
         }
     }
 }
 
-impl From<TurnAction> for Action {
-    fn from(action: TurnAction) -> Self {
-        match action {
-            TurnAction::Add(delta) => Self::Add(delta),
-            TurnAction::Put(value) => Self::Put { value, minimum: 0 },
-            TurnAction::ClaimId(memo) => Self::ClaimId(memo),
+impl Turn {
+    /// What its member would have done to the row by itself.
+    pub fn own_action(&self) -> Action {
+        match self.action.clone() {
+            TurnAction::Add(delta) => Action::Add(delta),
+            TurnAction::Put(value) => Action::Put { value, minimum: 0 },
+            TurnAction::ClaimId(memo) => Action::ClaimId(memo),
+            TurnAction::Tally(delta, value) => {
+                Action::Tally { value, additions: [(delta, self.cause.clone())].into() }
+            }
         }
     }
 }

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use tally_ledger::{
-    AccountId, Adjustment, Error, HoldTerms, Leg, MAX_CAPTURES, Receipt, Status, TransferId,
-};
-use tally_types::Response;
+use futures::future::try_join;
+use tally_ledger::{AccountId, Error, HoldTerms, Leg, MAX_CAPTURES, Receipt, Status, TransferId};
+use tally_types::{Response, When};
 
 use crate::{Client, Cluster};
 
@@ -29,10 +28,14 @@ impl<C: Cluster> Client<C> {
         legs: Option<&[Leg]>,
         lasts: Option<Duration>,
     ) -> Result<Adjusted, Error> {
-        let adjustment = match self.held(account, hold).await? {
-            Ok(placed) => self.terms_now(&placed).await?.adjust(id.clone(), legs, lasts)?,
+        let placed = match self.held(account, hold).await? {
+            Ok(placed) => placed,
             Err(receipt) => return Ok(Adjusted { receipt, terms: None }),
         };
+        let asked = placed.terms().adjust(id.clone(), legs, lasts)?;
+        let captures = self.named_captures(placed.receipt.payer, hold, When::Now, MAX_CAPTURES);
+        let (terms, captures) = try_join(self.terms_now(&placed), captures).await?;
+        let (mut adjustment, mut is_in_doubt) = (asked.after(terms, &captures), false);
         let mut response = self.call(adjustment.request()).await?;
         // Each conflict means that a capture or another adjustment has committed.
         for _ in 0..=MAX_CAPTURES {
@@ -43,14 +46,10 @@ impl<C: Cluster> Client<C> {
                     .then(|| first.terms_at(receipt.timestamp));
                 return Ok(Adjusted { receipt, terms });
             }
-            // As with a capture, an unanswered copy may yet be declined under this id.
-            response = self.adjust_anew(&adjustment).await.or(Err(Error::OutcomeUnknown))?;
+            let (terms, captures) = self.standing(adjustment.before(), &mut is_in_doubt).await?;
+            adjustment = asked.after(terms, &captures);
+            response = self.send_anew(adjustment.request(), is_in_doubt).await?;
         }
         Err(Error::OutcomeUnknown)
-    }
-
-    async fn adjust_anew(&self, adjustment: &Adjustment) -> Result<Response, Error> {
-        let (terms, captures) = self.standing(adjustment.before()).await?;
-        self.call(adjustment.after(terms, &captures).request()).await
     }
 }

@@ -162,7 +162,7 @@ impl<C: Cluster> Client<C> {
         Ok(None)
     }
 
-    async fn sum(&self, span: Span, at: Timestamp) -> Result<Vec<Sum>, Error> {
+    pub(crate) async fn sum(&self, span: Span, at: Timestamp) -> Result<Vec<Sum>, Error> {
         let (mut all, mut rest) = (Vec::new(), Some(span));
         while let Some(span) = rest {
             let (Scanned::Sums(sums), more) =

@@ -6,10 +6,7 @@
 
 mod scan;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use futures::{
     FutureExt,
@@ -17,12 +14,16 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tally_ledger::{
-    AccountId, MAX_ENTRIES, keys,
+    AccountId, MAX_ENTRIES,
+    dates::Correction,
+    keys,
     pointer::backfill::{self, Progress},
 };
-use tally_types::{DataRequest, Failure, Map, Request, Response, Set, When};
+use tally_types::{
+    Committed, CommittedBody, DataRequest, Failure, Key, Map, Request, Response, Set, When,
+};
 use tokio::{
-    sync::{OnceCell, Semaphore},
+    sync::{OnceCell, Semaphore, SetOnce},
     time::{Instant, timeout_at},
 };
 
@@ -42,8 +43,8 @@ pub struct Backfill(Arc<State>);
 #[derive(Debug)]
 struct State {
     client: Client,
-    /// Whether `accounts.progress` is `Done`. This is all that a request costs from then on.
-    is_done: AtomicBool,
+    /// Set once `accounts.progress` is `Done`. A look at this is all that a request costs from then on.
+    done: SetOnce<()>,
     accounts: Mutex<Accounts>,
     pages: Semaphore,
     /// The read of the scan's progress that comes before this node's first fill.
@@ -100,17 +101,18 @@ impl Backfill {
         let (accounts, pages) = (Mutex::default(), Semaphore::new(MAX_PAGES));
         Self(Arc::new(State {
             client,
-            is_done: false.into(),
+            done: SetOnce::new(),
             accounts,
             pages,
             first_read: OnceCell::new(),
         }))
     }
 
-    /// Whether `request` rests on pointers that may be missing, and so must [wait](Self::wait).
+    /// Whether `request` rests on pointers or corrections that may be missing, and so must [wait](Self::wait).
     #[inline]
     pub fn holds_back(&self, request: &Request) -> bool {
-        !self.0.is_done.load(Relaxed) && !self.unfilled(request).is_empty()
+        !self.0.done.initialized()
+            && (*request == Correction::barrier() || !self.unfilled(request).is_empty())
     }
 
     fn unfilled(&self, request: &Request) -> Vec<AccountId> {
@@ -121,7 +123,12 @@ impl Backfill {
 
     /// Returns once `request` may be sent. The work goes on if this gives up, so a retry need not start over.
     pub async fn wait(&self, request: &Request, deadline: Instant) -> Result<(), Failure> {
-        let Some(find) = backfill::find_record(request) else { return Ok(()) };
+        let Some(find) = backfill::find_record(request) else {
+            return timeout_at(deadline, self.0.done.wait())
+                .await
+                .map(drop)
+                .or(Err(Failure::Unavailable));
+        };
         // A record answers the request whatever else is missing.
         let found = self.0.client.with_deadline(deadline).cluster.call(find, Via::RouteWithRetries);
         if found.await? != Response::Record(None) {
@@ -185,6 +192,12 @@ impl Backfill {
             let pointers =
                 versions.iter().flat_map(|it| backfill::requests_of_version(account, it));
             self.write_pointers(&Vec::from_iter(pointers)).await?;
+            let doubtful = Vec::from_iter(
+                versions.iter().flat_map(|it| backfill::doubtful_records(account, it)),
+            );
+            for window in doubtful.chunks(WINDOW) {
+                try_join_all(window.iter().map(|key| self.fill_from_record(key.clone()))).await?;
+            }
             seen += versions.len();
             // Only an account's opening has no cause, and nothing comes before that.
             match next.filter(|_| !versions.iter().any(|it| keys::is_opening(it.cause.as_ref()))) {
@@ -194,6 +207,18 @@ impl Backfill {
                 None => return Ok(Filled::Long),
             }
         }
+    }
+
+    async fn fill_from_record(&self, key: Key) -> Result<(), Failure> {
+        let Response::Record(Some(record)) =
+            self.call(DataRequest::Find(key.clone()).into()).await?
+        else {
+            return Err(Failure::Unavailable);
+        };
+        let commit =
+            Committed { timestamp: record.timestamp, key, body: CommittedBody::Memo(record.memo) };
+        self.write_pointers(&backfill::requests_of_commit(&commit).or(Err(Failure::Unavailable))?)
+            .await
     }
 
     async fn write_pointers(&self, requests: &[Request]) -> Result<(), Failure> {
@@ -218,7 +243,7 @@ impl Backfill {
         }
         if progress == Some(Progress::Done) {
             (accounts.short, accounts.long) = Default::default();
-            self.0.is_done.store(true, Relaxed);
+            self.0.done.set(()).expect("it was not done before");
         }
         accounts.progress = progress;
     }

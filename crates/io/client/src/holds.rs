@@ -11,7 +11,7 @@ use tally_ledger::{
     Hold, HoldEnding, HoldTerms, MAX_CAPTURES, Placed, Portion, Reason, Receipt, Reference, Status,
     Transfer, TransferId, TransferKey, keys, metadata_from_response, metadata_request,
 };
-use tally_types::{Key, Position, Response, ScanKind, Span, Timestamp, When};
+use tally_types::{Key, Position, Request, Response, ScanKind, Span, Timestamp, When};
 
 use crate::{Client, Cluster, Via};
 
@@ -88,14 +88,25 @@ impl<C: Cluster> Client<C> {
         placed.terms().as_read(self.call(HoldTerms::request(payer, &id, When::Now)).await?)
     }
 
-    /// A hold's terms and its named captures, at one moment after every step of it that has been acknowledged.
-    pub(crate) async fn standing(&self, old: &HoldTerms) -> Result<(HoldTerms, Endings), Error> {
+    /// A hold's terms and its named captures at one moment, after a request that quoted the `old` terms has met a conflict.
+    ///
+    /// The conflict answered one copy, and another may have gone unanswered. Unless its terms are stale, that may yet be
+    /// declined under the request's id. The request is then in doubt, and no other error would be true of it.
+    pub(crate) async fn standing(
+        &self,
+        old: &HoldTerms,
+        is_in_doubt: &mut bool,
+    ) -> Result<(HoldTerms, Endings), Error> {
         let TransferKey { payer, id } = old.hold().transfer().key();
-        let then = When::At(self.read_account(payer, When::Now).await?.timestamp);
-        let terms = self.call(HoldTerms::request(payer, &id, then));
-        let (terms, captures) =
-            try_join(terms, self.named_captures(payer, &id, then, MAX_CAPTURES)).await?;
-        Ok((old.as_read(terms)?, captures))
+        let read = async {
+            let then = When::At(self.read_account(payer, When::Now).await?.timestamp);
+            let terms = self.call(HoldTerms::request(payer, &id, then));
+            try_join(terms, self.named_captures(payer, &id, then, MAX_CAPTURES)).await
+        };
+        let (terms, captures) = read.await.or(Err(Error::OutcomeUnknown))?;
+        let terms = old.as_read(terms)?;
+        *is_in_doubt |= terms == *old;
+        Ok((terms, captures))
     }
 
     /// A hold that was placed and not declined, or else the decline of whatever needed it.
@@ -123,6 +134,7 @@ impl<C: Cluster> Client<C> {
     pub async fn end_hold(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
         let (mut ending, mut response) =
             (Cow::Borrowed(ending), self.call(ending.request()).await?);
+        let mut is_in_doubt = false;
         // Each conflict means that another capture or an adjustment has committed.
         for _ in 0..=MAX_CAPTURES {
             if !matches!(response, Response::Conflict) {
@@ -131,20 +143,22 @@ impl<C: Cluster> Client<C> {
                 self.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
                 return Ok(receipt);
             }
-            // The conflict answered one copy. Another may have gone unanswered, and may yet be
-            // declined under this id, so no other error would be true.
-            let (next, answer) = self.send_anew(&ending).await.or(Err(Error::OutcomeUnknown))?;
-            (ending, response) = (Cow::Owned(next), answer);
+            let (terms, earlier) = self.standing(ending.terms(), &mut is_in_doubt).await?;
+            ending = Cow::Owned(ending.after(terms, &earlier));
+            response = self.send_anew(ending.request(), is_in_doubt).await?;
         }
         Err(Error::OutcomeUnknown)
     }
 
-    /// Works an ending out again, and sends it.
-    async fn send_anew(&self, ending: &HoldEnding) -> Result<(HoldEnding, Response), Error> {
-        let (terms, earlier) = self.standing(ending.terms()).await?;
-        let ending = ending.after(terms, &earlier);
-        let response = self.call(ending.request()).await?;
-        Ok((ending, response))
+    /// Sends what has been worked out again after a conflict.
+    pub(crate) async fn send_anew(
+        &self,
+        request: Request,
+        is_in_doubt: bool,
+    ) -> Result<Response, Error> {
+        self.call(request)
+            .await
+            .map_err(|error| if is_in_doubt { Error::OutcomeUnknown } else { error })
     }
 
     /// A capture of the rest names the whole hold at first. It is the retry of a declined capture
@@ -306,7 +320,7 @@ impl<C: Cluster> Client<C> {
     }
 
     /// The last `most` of a hold's named captures that had committed by then, oldest first.
-    async fn named_captures(
+    pub(crate) async fn named_captures(
         &self,
         payer: AccountId,
         id: &TransferId,

@@ -50,6 +50,7 @@ mod channel;
 mod cluster;
 mod confinement;
 mod cross_check;
+mod dates;
 mod digest;
 mod driver;
 pub mod feed;
@@ -79,6 +80,7 @@ pub use admin::{Comparison, RangeInfo};
 pub use backfill::Backfill;
 pub use cluster::{Client, Cluster, Via};
 pub use confinement::call_for;
+pub use dates::MAX_DATED_ACCOUNTS;
 pub use digest::Digest;
 pub use driver::{Inbox, Transport};
 pub use history::Expected;
@@ -90,14 +92,16 @@ pub use ordered::{in_order, stops_an_ordered_batch};
 pub use recovery::Verification;
 pub use retry::with_retries;
 pub use session::{Session, Settings};
+pub use statements::Book;
 pub use tags::TagPage;
 pub use tally_ledger::cross_check::{Findings, Torn};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
     Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, Capture,
-    CaptureOptions, Change, Currency, Difference, Entry, Error, FoundHold, Hold, HoldEnding,
-    HoldState, HoldTerms, Invalid, Leg, NewAccount, Opened, Opening, Placed, Portion, Reason,
-    Receipt, Reference, State, Statement, Status, Tag, Tenant, Transfer, TransferId, TransferKey,
+    CaptureOptions, Change, Currency, Day, Difference, Entry, Error, FoundHold, Hold, HoldEnding,
+    HoldState, HoldTerms, Invalid, Leg, NewAccount, Opened, Opening, PeriodClosing, Placed,
+    Portion, Reason, Receipt, Reference, State, Statement, Status, Tag, Tenant, Transfer,
+    TransferId, TransferKey,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use quick_cache::{Weighter, sync::Cache};
 use tally_ledger::{
-    Account, AccountId, AccountName, AsOf, Audit, Error, MAX_PAGE, NameEntry, OpeningTerms, Tenant,
-    keys, metadata_from_response,
+    Account, AccountId, AccountName, AsOf, Audit, Day, Error, MAX_PAGE, NameEntry, OpeningTerms,
+    Tenant, keys, metadata_from_response,
 };
 use tally_types::{
     DataRequest, Head, Key, Position, Response, ScanKind, Scanned, Span, Timestamp, When,
@@ -124,6 +124,16 @@ impl<C: Cluster> Client<C> {
         prefix: &str,
         chosen: Option<Timestamp>,
     ) -> Result<Audit, Error> {
+        self.audit_prefix_through(prefix, None, chosen).await
+    }
+
+    /// The same, but of their [balances through](Self::balances_through) a `day`, if one is given.
+    pub async fn audit_prefix_through(
+        &self,
+        prefix: &str,
+        day: Option<Day>,
+        chosen: Option<Timestamp>,
+    ) -> Result<Audit, Error> {
         let span = NameEntry::span(prefix, None)?;
         let read = self.read_index(span.start.clone(), chosen, |at| async move {
             let (mut audit, mut rest) = (Audit::new(at), Some(span));
@@ -135,11 +145,12 @@ impl<C: Cluster> Client<C> {
                 for rows in rows.chunks(WINDOW) {
                     reads.push(self.accounts_of(NameEntry::from_rows(rows)?, at));
                 }
-                try_join_all(reads)
-                    .await?
-                    .iter()
-                    .flatten()
-                    .for_each(|(_, it)| audit.add_account(it));
+                let mut accounts =
+                    Vec::from_iter(try_join_all(reads).await?.iter().flatten().map(|(_, it)| *it));
+                if let Some(day) = day {
+                    accounts = self.redated(accounts, day, at).await?;
+                }
+                accounts.iter().for_each(|account| audit.add_account(account));
                 rest = more;
             }
             Ok(audit)

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tally_ledger::{Account, AccountId, AsOf, Entry, Error, Invalid, MAX_ENTRIES, Statement, keys};
-use tally_types::{DataRequest, Position, RangeRequest, Response, Timestamp, Version, When};
+use tally_ledger::{
+    Account, AccountId, AsOf, Day, Entry, Error, Invalid, MAX_ENTRIES, Statement, keys,
+};
+use tally_types::{DataRequest, Key, Position, RangeRequest, Response, Timestamp, Version, When};
 
 use crate::{Client, Cluster, Transfer, Via};
 
@@ -17,6 +19,21 @@ const DETAIL_WINDOW: usize = 128;
 const FAR_FUTURE: Duration = Duration::from_secs(600);
 /// A page ends early after this many reads that met versions with no entries, such as those of holds.
 const MAX_SPARSE_READS: usize = 32;
+
+/// Whose entries a statement lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Book {
+    /// The account.
+    pub account: AccountId,
+    /// Only the entries that are dated up to this day. Each then has the [balance through](Client::balances_through) that day.
+    pub effective_through: Option<Day>,
+}
+
+impl From<AccountId> for Book {
+    fn from(account: AccountId) -> Self {
+        Self { account, effective_through: None }
+    }
+}
 
 impl<C: Cluster> Client<C> {
     /// Reads up to `limit` of an account's entries, newest first, from now or from the `cursor`
@@ -34,18 +51,19 @@ impl<C: Cluster> Client<C> {
     /// are what tells the balances at those two moments apart. Later pages have the `cursor` too.
     pub async fn statement_between(
         &self,
-        id: AccountId,
+        book: impl Into<Book>,
         (after, through): (Option<Timestamp>, Option<Timestamp>),
         limit: u32,
         cursor: Option<Timestamp>,
     ) -> Result<Option<Statement>, Error> {
+        let book @ Book { account: id, .. } = book.into();
         let after = self.check_period(id, after, through).await?;
         let Some(cursor) = cursor else {
             check_limit(limit)?;
             let AsOf { timestamp, value: Some(_) } = self.upper_bound(id, through).await? else {
                 return Ok(None);
             };
-            let page = self.entries(id, limit, after, timestamp).await;
+            let page = self.entries(book, limit, after, timestamp).await;
             let through = cut_short(through, timestamp);
             return Ok(page
                 .map_err(Error::at_picked_timestamp)?
@@ -55,7 +73,8 @@ impl<C: Cluster> Client<C> {
             Some(through) if through < cursor => ("through", through),
             _ => ("cursor", cursor),
         };
-        let page = self.entries(id, limit, after, newest).await.map_err(|it| it.blaming(field))?;
+        let page =
+            self.entries(book, limit, after, newest).await.map_err(|it| it.blaming(field))?;
         match field {
             "cursor" => self.check_cursor(id, cursor).await?,
             _ => self.check_moment_near(row_of(id), field, newest).await?,
@@ -105,11 +124,12 @@ impl<C: Cluster> Client<C> {
     /// stretch to the next.
     pub async fn statement_from_oldest(
         &self,
-        id: AccountId,
+        book: impl Into<Book>,
         (after, through): (Option<Timestamp>, Option<Timestamp>),
         limit: u32,
         cursor: Option<Timestamp>,
     ) -> Result<Option<Statement>, Error> {
+        let book @ Book { account: id, .. } = book.into();
         check_limit(limit)?;
         let after = self.check_period(id, after, through).await?;
         if let Some(cursor) = cursor {
@@ -133,7 +153,7 @@ impl<C: Cluster> Client<C> {
                 return Ok(Some(Statement { entries, next, through }));
             }
             let end = read.timestamp.min(Timestamp(done.0.saturating_add(stretch)));
-            let page = self.versions(id, (done, end), probe).await;
+            let page = self.versions(book, (done, end), probe).await;
             let (versions, next) = page.map_err(Error::at_picked_timestamp)?;
             if let Some(next) = next.filter(|next| *next > done) {
                 // The probe went from `end` to `next`, so half of that is likely to fit in one.
@@ -186,7 +206,7 @@ impl<C: Cluster> Client<C> {
     pub(crate) async fn check_cursor(&self, id: AccountId, cursor: Timestamp) -> Result<(), Error> {
         let checked = self.check_moment_near(row_of(id), "cursor", cursor).await;
         if matches!(&checked, Err(Error::HistoryChanged(doubt)) if doubt.field == "cursor") {
-            let (newest, _) = self.versions(id, (Timestamp::ZERO, cursor.next()), 1).await?;
+            let (newest, _) = self.versions(id.into(), (Timestamp::ZERO, cursor.next()), 1).await?;
             if newest.first().is_some_and(|it| it.head.written >= cursor.previous()) {
                 return Ok(());
             }
@@ -215,11 +235,23 @@ impl<C: Cluster> Client<C> {
     /// Some of an account's versions above `after`, newest first, and where to go on if there may be older ones.
     async fn versions(
         &self,
-        id: AccountId,
+        book: Book,
+        period: (Timestamp, Timestamp),
+        limit: u32,
+    ) -> Result<(Vec<Version>, Option<Timestamp>), Error> {
+        match book.effective_through {
+            None => self.history_of(keys::account(book.account), period, limit).await,
+            Some(day) => Box::pin(self.dated_versions(book.account, day, period, limit)).await,
+        }
+    }
+
+    /// The same, of any row.
+    pub(crate) async fn history_of(
+        &self,
+        key: Key,
         (after, at): (Timestamp, Timestamp),
         limit: u32,
     ) -> Result<(Vec<Version>, Option<Timestamp>), Error> {
-        let key = keys::account(id);
         let request = match after {
             Timestamp::ZERO => DataRequest::History { key, when: When::At(at), limit },
             after => DataRequest::HistoryAfter { key, at, after, limit },
@@ -232,7 +264,7 @@ impl<C: Cluster> Client<C> {
 
     async fn entries(
         &self,
-        id: AccountId,
+        book: Book,
         limit: u32,
         after: Timestamp,
         newest: Timestamp,
@@ -249,7 +281,7 @@ impl<C: Cluster> Client<C> {
             // expect.
             let wanted = (limit as usize).saturating_sub(entries.len()) + 1;
             let limit = (wanted + seen.saturating_sub(entries.len())).min(max_versions) as u32;
-            let page = self.versions(id, (after, at), limit).await;
+            let page = self.versions(book, (after, at), limit).await;
             let (versions, next) = page.map_err(|error| error.at_timestamp(at == newest))?;
             seen += versions.len();
             // A page of large versions is cut short after it is read, so asking for far more is
@@ -266,8 +298,8 @@ impl<C: Cluster> Client<C> {
             from = next.filter(|next| *next > after && !is_opening);
         }
         let exists = seen > 0
-            || (after > Timestamp::ZERO
-                && self.read_account(id, When::At(newest)).await?.value.is_some());
+            || ((after > Timestamp::ZERO || book.effective_through.is_some())
+                && self.read_account(book.account, When::At(newest)).await?.value.is_some());
         Ok(exists.then(|| Statement::page(entries, limit as usize)))
     }
 }

@@ -12,6 +12,7 @@ mod keys;
 mod ledger;
 mod metered;
 mod ordered;
+mod periods;
 mod problem;
 mod stream;
 mod tags;

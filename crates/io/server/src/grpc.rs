@@ -124,6 +124,8 @@ service!(Ledger {
     list_entries(ListEntriesRequest) -> Statement = Api::list_entries;
     run_audit(AuditRequest) for Caller -> Audit = Api::run_audit;
     place_hold(Hold) -> HoldReceipt = Api::place_hold;
+    close_period(ClosePeriodRequest) for Caller -> Receipt = Api::close_period;
+    get_periods(GetPeriodsRequest) -> Periods = Api::get_periods;
     adjust_hold(AdjustHoldRequest) -> HoldReceipt = Api::adjust_hold;
     capture_hold(CaptureHoldRequest) for Caller -> Receipt = Api::capture_hold;
     void_hold(VoidHoldRequest) -> Receipt = Api::void_hold;

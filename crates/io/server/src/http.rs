@@ -9,6 +9,7 @@ pub mod json;
 mod ledger;
 mod lookups;
 mod openapi;
+mod periods;
 mod query;
 mod shortcut;
 mod tokens;
@@ -49,6 +50,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .merge(ledger::routes())
         .merge(holds::routes())
         .merge(lookups::routes())
+        .merge(periods::routes())
         .merge(changes::routes())
         .merge(cluster::routes())
         .merge(tokens::routes())

@@ -27,7 +27,7 @@ pub fn with(mut request: Value, more: Value) -> Value {
     request
 }
 
-fn moving(id: &str, legs: &[(u64, i64)]) -> Value {
+pub fn moving(id: &str, legs: &[(u64, i64)]) -> Value {
     let legs = legs.iter().map(|(account, amount)| json!({"account": account, "amount": amount}));
     json!({"id": id, "legs": Vec::from_iter(legs)})
 }

@@ -7,6 +7,7 @@ mod cards;
 mod changes;
 mod commands;
 mod costly_calls;
+mod dates;
 mod deploy;
 mod dev;
 mod forgery;

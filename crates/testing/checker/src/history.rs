@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    hash::{DefaultHasher, Hasher},
+    hash::{DefaultHasher, Hash, Hasher},
 };
 
 use serde::{Deserialize, Serialize};
@@ -98,6 +98,8 @@ pub struct Links {
     pub is_forced: bool,
     /// Whether it moves only what is available, and if so, whether it also closes its payer.
     pub sweeps: Option<bool>,
+    /// The day of its business date, counted from 1970.
+    pub day: Option<u32>,
 }
 
 /// What the change feed said took effect above one timestamp, and up to another.
@@ -152,6 +154,8 @@ pub enum Act {
     Limit(i64),
     /// Setting the metadata, to something with this digest.
     Annotate(u64),
+    /// Closing every day up to this one. It belongs to account 0.
+    ClosePeriod(u32),
     /// An adjustment, whose hold then lasts this many nanoseconds, unless that is zero. It has all the
     /// hold's legs, in the hold's order, or only one if they are to stay as they are.
     Adjust {
@@ -167,6 +171,7 @@ impl Act {
             Self::Capture => 1,
             Self::Void => 2,
             Self::Adjust { .. } => 4,
+            Self::ClosePeriod(_) => 5,
             _ => 3,
         }
     }
@@ -192,6 +197,8 @@ pub enum Fact {
     OpenHolds { account: u64, count: u32, held: i128 },
     /// A hold's leg on its payer, and its expiry, as last adjusted.
     HoldTerms { id: TransferId, amount: i64, expires: u64 },
+    /// An account's balance through a day, and a [digest](Entry::digest) of those of its entries above `after`.
+    Dated { account: u64, day: u32, balance: i64, after: u64, entries: u64 },
     /// How much a sweep had moved.
     Swept { id: TransferId, amount: Option<i64> },
 }
@@ -201,6 +208,7 @@ impl Fact {
         match self {
             Self::AccountStatus { account, .. }
             | Self::Metadata { account, .. }
+            | Self::Dated { account, .. }
             | Self::OpenHolds { account, .. }
             | Self::UnknownHold { account, .. } => account,
             Self::Hold { id, .. }
@@ -365,6 +373,7 @@ pub enum Reason {
     ExceedsHold,
     TooManyCaptures,
     BatchDeclined,
+    PeriodClosed,
 }
 
 /// Why a write got no outcome.
@@ -391,4 +400,13 @@ pub struct Entry {
     pub balance: i64,
     /// When the transfer committed.
     pub timestamp: u64,
+}
+
+impl Entry {
+    /// A hash of all but its balance. That of several entries is the wrapping sum of theirs.
+    pub fn digest(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (self.transfer, self.amount, self.timestamp).hash(&mut hasher);
+        hasher.finish()
+    }
 }

@@ -1,6 +1,7 @@
 //! The third stage: a model of the books, taken through the steps in timestamp order.
 
 mod cards;
+mod dates;
 mod feed;
 mod lifecycle;
 mod links;
@@ -10,6 +11,7 @@ use std::collections::{HashMap, HashSet};
 use foldhash::fast::FixedState;
 
 use self::{
+    dates::Dates,
     feed::Feeds,
     lifecycle::{Lifecycle, Lifecycles},
     links::Linked,
@@ -106,6 +108,7 @@ pub struct Replay {
     /// An account's entries that came before another with the same timestamp, oldest first.
     tied: HashMap<u64, Vec<Entry>, FixedState>,
     feeds: Feeds,
+    dates: Dates,
     /// Those of the write that is being taken.
     links: Links,
     /// What each sweep has moved.
@@ -116,6 +119,7 @@ impl Replay {
     pub fn new(mut survey: Survey) -> Self {
         crate::indexes::check(&survey.index_ops, &mut survey.report);
         let Survey {
+            dated,
             report,
             baseline,
             inherited,
@@ -140,6 +144,7 @@ impl Replay {
             linked: Linked::new(originals),
             tied: HashMap::default(),
             feeds: Feeds::default(),
+            dates: Dates::new(dated),
             links: Links::default(),
             swept: HashMap::default(),
         };
@@ -274,7 +279,9 @@ impl Replay {
         let Some(account) = self.admit(transfer, leg, at).filter(|_| amount != 0) else { return };
         (account.balance, account.changed) = (account.balance.wrapping_add(amount), changed);
         let entry = Entry { transfer, amount, balance: account.balance, timestamp: at };
-        if let Some(before) = account.newest.replace(entry).filter(|it| it.timestamp == at) {
+        let before = account.newest.replace(entry);
+        self.dates.post(leg.account, entry, self.links.day);
+        if let Some(before) = before.filter(|it| it.timestamp == at) {
             let tied = self.tied.entry(leg.account).or_default();
             tied.retain(|it| it.timestamp == at);
             tied.push(before);

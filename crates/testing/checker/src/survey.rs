@@ -23,6 +23,8 @@ pub struct Survey {
     pub tainted: Vec<u64>,
     /// The transfers that something reverses. The replay keeps only their legs.
     pub originals: Vec<TransferId>,
+    /// The accounts that are read by business date.
+    pub dated: Vec<u64>,
     /// Each with its start and its end.
     pub index_ops: Vec<(u64, u64, IndexOp)>,
 }
@@ -86,6 +88,9 @@ impl Survey {
                 }
             }
             Op::Seen { when, timestamp, fact } => {
+                if let crate::Fact::Dated { account, .. } = fact {
+                    self.dated.push(account);
+                }
                 assertion(
                     timestamp,
                     self.bound(when, timestamp, start),
@@ -162,6 +167,7 @@ impl Survey {
         self.index_ops.extend(other.index_ops);
         self.tainted.extend(other.tainted);
         self.originals.extend(other.originals);
+        self.dated.extend(other.dated);
     }
 }
 

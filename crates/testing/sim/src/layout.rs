@@ -5,9 +5,11 @@ use std::time::Duration;
 use tally_directory::Policy;
 use tally_node::{Config, Limits};
 use tally_routing::Relays;
-use tally_types::{Member, NodeId, limits::Sizes};
+use tally_types::{Member, NodeId, Timestamp, limits::Sizes};
 
 use crate::{Rng, ms};
+
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000_000);
 
 /// What a [`World`](crate::World) is built from.
 #[derive(Clone, Debug)]
@@ -28,6 +30,8 @@ pub struct Layout {
     pub retention: Duration,
     /// The age at which history moves to the archive, if it does.
     pub archive_after: Option<Duration>,
+    /// The true time at which the run begins.
+    pub start: Timestamp,
     /// Whether calls go through relays, as they do in a large cluster.
     pub relays: bool,
     /// Every node's limits.
@@ -58,6 +62,7 @@ impl Layout {
             send_every: Duration::ZERO,
             retention: Duration::from_secs(3600),
             archive_after: None,
+            start: START_TIME,
             relays: false,
             limits: Limits::default(),
             // Placement would gain splits and moves, which was not measured here. It is off so that
@@ -119,6 +124,7 @@ impl Layout {
             policy,
             retention: ms(rng.pick(&[1000, 1000, 3000, 3_600_000])),
             archive_after: None,
+            start: START_TIME,
         };
         if layout.voters == 1 {
             // A cluster of one never grows.

@@ -64,6 +64,9 @@ struct Args {
     /// Adds a card issuer's requests: adjustments, disputes, forced transfers, sweeps and the like.
     #[arg(long)]
     cards: bool,
+    /// Adds business dates, reads by them, and closings of periods.
+    #[arg(long)]
+    dates: bool,
     /// Has clients use the ledger's indexes too.
     // Gains a check of every answer that comes from an index. Off because it gives each seed another
     // run; its cost was not measured. Turn it on after a change to an index, or to scans. See
@@ -115,6 +118,9 @@ impl Args {
         }
         if self.cards {
             plan = plan.with_cards();
+        }
+        if self.dates {
+            plan = plan.with_dates();
         }
         plan.bug = self.plant;
         plan.trace = [Trace::Off, Trace::Story, Trace::Messages][usize::from(self.trace.min(2))];

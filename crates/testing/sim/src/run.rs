@@ -121,6 +121,16 @@ impl Plan {
         self
     }
 
+    /// The same plan, but many requests have business dates or read by them, and a day ends during the run.
+    pub fn with_dates(mut self) -> Self {
+        let midnight = tally_client::Day::of(self.layout.start).end().next();
+        (self.layout.start, self.workload.dates_around) =
+            (midnight - Duration::from_secs(7), Some(midnight));
+        self.workload.payments = self.workload.payments.max(0.3);
+        self.workload.largest = self.workload.largest.min(1000);
+        self
+    }
+
     /// Runs it on the calling thread.
     pub fn run(&self) -> Outcome {
         testhooks::plant(self.bug);

@@ -3,10 +3,12 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use futures::future::join_all;
-use tally_client::{AccountId, Currency, Leg, NewAccount, Transfer, TransferId};
+use tally_client::{
+    AccountId, Currency, Day, Leg, NewAccount, PeriodClosing, Transfer, TransferId,
+};
 use tally_types::{Timestamp, When};
 use tally_workload::recorder::{
-    self, AccountOp, AccountOpGenerator, CardOpGenerator, PaymentOpGenerator,
+    self, AccountOp, AccountOpGenerator, CardOpGenerator, DatedOp, PaymentOpGenerator,
 };
 
 use crate::{RecordingClient, Rng};
@@ -42,6 +44,8 @@ pub struct Workload {
     pub has_tags: bool,
     /// The share that are a card issuer's: adjustments, disputes, forced transfers, sweeps and the like.
     pub cards: f64,
+    /// If requests have business dates, a midnight that those lie around.
+    pub dates_around: Option<Timestamp>,
 }
 
 impl Workload {
@@ -57,6 +61,7 @@ impl Workload {
             payments: rng.pick(&[0.0, 0.0, 0.0, 0.2, 0.6]),
             has_tags: false,
             cards: 0.0,
+            dates_around: None,
         }
     }
 
@@ -153,6 +158,11 @@ async fn perform(generator: Rc<RefCell<Generator>>, mut action: Action) {
     }
 }
 
+/// The start of one of eight days, of which the fifth ends at `midnight`.
+fn date_near(midnight: Timestamp, number: u64) -> Timestamp {
+    midnight + Duration::from_hours(24 * number) - Duration::from_hours(24 * 5)
+}
+
 /// Draws each next action.
 struct Generator {
     shape: Workload,
@@ -182,6 +192,40 @@ impl Generator {
     }
 
     fn action(&mut self, time: Timestamp) -> Action {
+        let Some(midnight) = self.shape.dates_around else { return self.undated_action(time) };
+        let (account, day) =
+            (self.account(), Day::of(date_near(midnight, self.rng.between(0..=7))));
+        let dated = match self.rng.between(0..=99) {
+            // The days are closed one after another, so that closings keep meeting transfers.
+            0 if time > midnight - Duration::from_secs(4) => {
+                let latest = (time - (midnight - Duration::from_secs(4))).as_secs() / 2;
+                let through = Day::of(date_near(midnight, self.rng.between(0..=latest.min(4))));
+                DatedOp::Close(PeriodClosing { id: self.lend().id().clone(), through })
+            }
+            1..=6 => DatedOp::Balance(account, day, self.when(time)),
+            7..=10 => DatedOp::Statement {
+                account,
+                day,
+                limit: self.rng.pick(&[1, 3, 20]),
+                is_oldest_first: self.rng.chance(0.3),
+            },
+            11 => DatedOp::Audit(day),
+            _ => {
+                let mut action = self.undated_action(time);
+                if let Action::AccountOp(op) = &mut action {
+                    // A retry must be the same request, so the date follows from the id.
+                    let number = |id: &TransferId| {
+                        id.as_bytes().iter().map(|byte| u64::from(*byte)).sum::<u64>() % 13
+                    };
+                    op.date(|id| (number(id) < 8).then(|| date_near(midnight, number(id))));
+                }
+                return action;
+            }
+        };
+        Action::AccountOp(AccountOp::Dated(dated))
+    }
+
+    fn undated_action(&mut self, time: Timestamp) -> Action {
         if self.shape.cards > 0.0 && self.rng.chance(self.shape.cards) {
             let (fresh, when) = (std::array::from_fn(|_| self.lend()), self.when(time));
             return Action::AccountOp(self.cards.next(self.rng.inner(), fresh, CLOSABLE, when));

@@ -81,6 +81,24 @@ fn nothing_is_left_after_a_capture_that_exceeded_its_hold() {
     assert!(matches!(rest.status, Status::Declined { reason: Reason::HoldCaptured, .. }));
 }
 
+/// The allowance's row does not exist until it hears that the hold has committed, which is a round of replication after the client does.
+#[test]
+fn a_dispute_is_voided_before_its_allowance_has_settled() {
+    let mut scene = three_nodes();
+    let dispute = scene.ask(async |client| {
+        let sale = transfer("sale", SHOP, CARD, 100);
+        client.raw.transfer(&sale).await?;
+        Ok(Hold::new(transfer("dispute", CARD, SHOP, 100).reversing(&sale)?, HOUR)?)
+    });
+    [2, 3]
+        .into_iter()
+        .for_each(|node| scene.network.delay_one_way(NodeId(node), NodeId(1), ms(60)));
+    let void = scene.ask(async move |client| {
+        client.raw.end_hold(&client.raw.hold(&dispute).await?.void()).await
+    });
+    assert_eq!(void.status, Status::Committed);
+}
+
 /// The shop's row is slow to hear of the payment, and has been read meanwhile. So the payment commits well
 /// above the timestamp at which the card's row admitted it.
 #[test]

@@ -6,11 +6,13 @@
 
 mod account_op;
 mod card_op;
+mod dated_op;
 mod payment_op;
 
 pub use account_op::{AccountOp, AccountOpGenerator, AccountOpResult};
 use account_op::{act, only};
 pub use card_op::{CardOp, CardOpGenerator};
+pub use dated_op::DatedOp;
 pub use payment_op::{Draft, PaymentOp, PaymentOpGenerator};
 use tally_checker::{self as check, Act, Failure, Op, Outcome};
 use tally_client::{
@@ -120,6 +122,10 @@ pub fn change(event: &Event) -> (u64, check::Change) {
             act: card_op::adjusting(made.lasts()),
             legs: translate_legs(&made.terms_at(event.timestamp).legs()),
         },
+        Kind::Period(closing) => {
+            let check::Request { id, act, legs, .. } = dated_op::closing(closing);
+            check::Change::Act { id, act, legs }
+        }
         Kind::Void(hold) => of(hold.transfer(), Act::Void, only(event.account())),
         Kind::Opening(new) => check::Change::Open {
             account: new.id.0,
@@ -222,6 +228,7 @@ fn outcome(receipt: &Receipt) -> Outcome {
             Reason::ExceedsOriginal => check::Reason::ExceedsOriginal,
             Reason::ExceedsHold => check::Reason::ExceedsHold,
             Reason::TooManyCaptures => check::Reason::TooManyCaptures,
+            Reason::PeriodClosed => check::Reason::PeriodClosed,
             Reason::BatchDeclined => check::Reason::BatchDeclined,
         }),
     };

@@ -4,7 +4,7 @@ use tally_types::{Committed, CommittedBody, Timestamp};
 
 use crate::{
     Account, AccountId, Adjustment, Amendment, Error, Hold, HoldEnding, Invalid, MAX_ID_BYTES,
-    NewAccount, Opening, Transfer, keys,
+    NewAccount, Opening, PeriodClosing, Transfer, keys,
     memo::{self, Special},
 };
 
@@ -40,6 +40,8 @@ pub enum Kind {
     Opening(Opening),
     /// An account was changed.
     Amendment(Amendment),
+    /// A period was closed.
+    Period(PeriodClosing),
 }
 
 impl Event {
@@ -73,6 +75,7 @@ impl Event {
         match &self.kind {
             Kind::Opening(account) => account.id,
             Kind::Amendment(amendment) => amendment.account(),
+            Kind::Period(_) => PeriodClosing::ACCOUNT,
             Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => transfer.payer(),
             Kind::Hold(hold) | Kind::Void(hold) => hold.transfer().payer(),
             Kind::Adjustment(adjustment) => adjustment.before().hold().transfer().payer(),
@@ -102,6 +105,7 @@ impl Event {
             + match &self.kind {
                 Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => of(transfer),
                 Kind::Hold(hold) | Kind::Void(hold) => of(hold.transfer()),
+                Kind::Period(_) => MAX_ID_BYTES,
                 Kind::Adjustment(it) => MAX_ID_BYTES + of(it.before().hold().transfer()),
                 Kind::Opening(opening) => {
                     opening.name.as_ref().map_or(0, |name| name.as_str().len())
@@ -123,6 +127,7 @@ impl Kind {
         }
         Ok(match Special::decode(memo).ok_or_else(memo::malformed)? {
             Special::Hold { lasts, transfer } => Self::Hold(Hold::from_memo(id, lasts, &transfer)?),
+            Special::Period(through) => Self::Period(PeriodClosing { id, through }),
             Special::Adjustment(memo) => Self::Adjustment(Adjustment::from_memo(memo)?.into()),
             ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
                 let ending = HoldEnding::of(id, ending)?;

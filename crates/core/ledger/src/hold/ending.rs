@@ -354,6 +354,7 @@ impl HoldEnding {
             ..held.extras.as_deref().cloned().unwrap_or_default()
         };
         extras.options.is_forced = options.force;
+        extras.options.is_tallied = options.effective_at.is_some();
         (!self.is_void()).then(|| {
             held.part(self.id().clone(), self.taken(), options.metadata.as_deref(), extras)
         })
@@ -386,7 +387,7 @@ impl HoldEnding {
         ((MAX_CAPTURES_BYTES / bytes) as u64).min(MAX_CAPTURES.into())
     }
 
-    /// Its operations, which all have the hold's deadline. A stored decline names one by its number, so a
+    /// Its operations, which have the hold's deadline unless they are for its date. A stored decline names one by its number, so a
     /// new kind must go last.
     fn ops(&self) -> Vec<(Op, Blame)> {
         let (terms, held, is_forced) = (&self.terms, &self.hold().transfer, self.options.force);
@@ -431,6 +432,9 @@ impl HoldEnding {
             ));
         }
         ops.push(terms.unchanged(Action::CheckBefore(deadline)));
+        if let Some(dated) = self.options.effective_at.and_then(|_| self.transfer()) {
+            ops.extend(dated.dating(|| self.key()));
+        }
         if !self.is_void() {
             ops.extend(
                 held.tagging(Tagged::Transfers, deadline).map(|op| (op, held.payer().into())),

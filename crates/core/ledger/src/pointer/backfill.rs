@@ -10,9 +10,14 @@
 //! own history has all that it takes, since each debit names its record, and the record's key names the payer.
 //! New books are scanned too, as soon as they have an account, which takes no time.
 //!
+//! The same scan writes the [corrections](Correction) of dated transfers, and a read by business date waits until it is done.
+//!
 //! A decline gets no pointers. It has moved no money, and must not hide a commit with the same id.
 
-use std::sync::Arc;
+use std::{
+    cmp::Ordering::{self, Equal, Less},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
@@ -23,6 +28,7 @@ use tally_types::{
 use super::target;
 use crate::{
     AccountId, Error, TransferId,
+    dates::Correction,
     feed::{Event, Kind},
     keys,
     memo::Special,
@@ -78,7 +84,7 @@ impl Progress {
     }
 }
 
-/// The requests that give a commit its pointers. Each is idempotent, and any record answers it.
+/// The requests that give a commit its pointers and its corrections. Each is idempotent, and any answer will do.
 pub fn requests_of_commit(committed: &Committed) -> Result<Vec<Request>, Error> {
     let (Some((payer, id)), CommittedBody::Memo(memo)) =
         (keys::parse_transfer(&committed.key), &committed.body)
@@ -92,19 +98,40 @@ pub fn requests_of_commit(committed: &Committed) -> Result<Vec<Request>, Error> 
     let legs = match &event.kind {
         Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => transfer.legs(),
         Kind::Hold(hold) => hold.transfer().legs(),
-        Kind::Adjustment(_) | Kind::Void(_) | Kind::Opening(_) | Kind::Amendment(_) => &[],
+        Kind::Adjustment(_)
+        | Kind::Period(_)
+        | Kind::Void(_)
+        | Kind::Opening(_)
+        | Kind::Amendment(_) => &[],
     };
     let others = legs.iter().filter(|leg| leg.amount < 0 && leg.account != payer);
-    Ok(others.map(|leg| request(leg.account, payer, &id)).collect())
+    let mut requests = Vec::from_iter(others.map(|leg| request(leg.account, payer, &id)));
+    if let Kind::Transfer(transfer) = &event.kind {
+        requests.extend(Correction::requests(transfer, &committed.key, event.timestamp));
+    }
+    Ok(requests)
 }
 
-/// The requests that give `account` its pointers to the writes in one version of its row. A write that
-/// adds nothing has reserved money for a hold, or has given that back.
+/// The requests that give `account` its pointers to the debits in one version of its row.
 pub fn requests_of_version(account: AccountId, version: &Version) -> impl Iterator<Item = Request> {
-    let debits = version.writes().filter(|(delta, _)| *delta <= 0);
-    let records = debits.filter_map(|(_, cause)| keys::parse_transfer(cause?));
-    let elsewhere = records.filter(move |(payer, _)| *payer != account);
-    elsewhere.map(move |(payer, id)| request(account, payer, &id))
+    paid_by_others(account, version, Less).map(move |(payer, id)| request(account, payer, &id))
+}
+
+/// The records of the writes that added nothing there. Only [a record](requests_of_commit) can tell a hold, which
+/// needs a pointer, from a leg of zero.
+pub fn doubtful_records(account: AccountId, version: &Version) -> impl Iterator<Item = Key> {
+    paid_by_others(account, version, Equal).map(|(payer, id)| keys::transfer(payer, &id))
+}
+
+/// The payer and the id of each write in a version of `account` that has this `sign`, and another payer.
+fn paid_by_others(
+    account: AccountId,
+    version: &Version,
+    sign: Ordering,
+) -> impl Iterator<Item = (AccountId, TransferId)> {
+    let writes = version.writes().filter(move |(delta, _)| delta.cmp(&0) == sign);
+    let records = writes.filter_map(|(_, cause)| keys::parse_transfer(cause?));
+    records.filter(move |(payer, _)| *payer != account)
 }
 
 fn request(account: AccountId, payer: AccountId, id: &TransferId) -> Request {

@@ -51,9 +51,10 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
             Ok(())
         }
         Request::Directory(asked) => match &**asked {
-            DirectoryRequest::Order(Order::Split(position), None) if is_among_users(position) => {
-                Ok(())
-            }
+            DirectoryRequest::Order(
+                Order::Split(position),
+                None | Some(tally_types::OrderId::SentAt(_)),
+            ) if is_among_users(position) => Ok(()),
             // A restore cuts at the keys of any schema, and users' keys are the longest.
             DirectoryRequest::Order(Order::Presplit(position), None) => {
                 let sound = position.key.len() <= MAX_POSITION_BYTES

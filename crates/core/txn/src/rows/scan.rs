@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use tally_types::{
-    Attempt, Overload, Rejection, Response, ScanKind, Uptime, Vote,
+    Action, Attempt, Overload, Rejection, Response, ScanKind, Uptime, Vote,
     testhooks::{Bug, planted, reached},
 };
 
@@ -51,7 +51,7 @@ impl Rows {
         let Self { intents, cache, .. } = self;
         let writes = intents.iter().filter(|((attempt, key), state)| {
             let intent = &state.intent;
-            let matters = intent.action.is_exclusive() && intent.prepared <= at;
+            let matters = intent.action != Action::Check && intent.prepared <= at;
             matters && Some(*attempt) != own && scan.span.contains_key(key)
         });
         let undecided = writes.filter(|((_, key), _)| {

@@ -330,7 +330,7 @@ fn take_due(
         (&state.intent.action, state.firmness)
     {
         let due = turns.partition_point(|turn| turn.lead.before(commit) < at);
-        let taken = (turns[due].action.clone().into(), turns[due].cause.clone());
+        let taken = (turns[due].own_action(), turns[due].cause.clone());
         if let Some(next) = turns.get(due + 1) {
             timeline.resume_at(next.lead.before(commit), handle);
             return taken;

@@ -1,6 +1,6 @@
 //! The backfill's scan of all commits.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use futures::future::join_all;
 use tally_ledger::{
@@ -25,7 +25,7 @@ impl Backfill {
     /// hears of each error in that work, which then goes on.
     pub async fn run(self, on_error: impl Fn(&Error)) {
         let mut worker = Worker { backfill: &self, stored: None, may_start: Instant::now() };
-        while !self.0.is_done.load(Relaxed) {
+        while !self.0.done.initialized() {
             match self.read_progress().await {
                 Ok(progress) if progress != worker.stored => {
                     self.note_progress(progress.clone());

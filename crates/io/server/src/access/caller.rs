@@ -101,7 +101,7 @@ impl Caller {
         gateway: &Client,
     ) -> Result<(), Failure> {
         let Some(operation) = Operation::of(request) else { return Ok(()) };
-        let lacks_role = operation.grants_credit() && !self.role.may(Permission::GrantCredit);
+        let lacks_role = operation.needs_treasurer() && !self.role.may(Permission::GrantCredit);
         if lacks_role || self.access(request) == Access::Forbidden {
             return Err(Failure::Denied(Denial::Forbidden));
         }

@@ -48,6 +48,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("",                                              "Ledger/ListTaggedTransfers", Read),
     ("",                                              "Ledger/ListTaggedHolds",  Read),
     ("GET /v1/accounts/{account}/metadata",           "Ledger/GetMetadata",      Read),
+    ("GET /v1/periods",                               "Ledger/GetPeriods",       Read),
     ("GET /v1/changes",                               "Changes/ListChanges",     Read),
     ("",                                              "Changes/Follow",          Read),
 
@@ -64,6 +65,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("POST /v1/accounts/{account}/close",             "Ledger/CloseAccount",     Write),
     ("POST /v1/accounts/{account}/credit_limit",      "Ledger/SetCreditLimit",   Write),
     ("POST /v1/accounts/{account}/metadata",          "Ledger/SetMetadata",      Write),
+    ("POST /v1/periods/close",                        "Ledger/ClosePeriod",      Write),
 
     ("",                                              "Keys/Get",                Read),
     ("",                                              "Keys/Scan",               Read),
@@ -142,6 +144,7 @@ pub fn of_stream_call(call: &Call) -> Permission {
         | Call::OpenAccount(_)
         | Call::PlaceHold(_)
         | Call::CaptureHold(_)
+        | Call::ClosePeriod(_)
         | Call::AdjustHold(_)
         | Call::CloseAccount(_)
         | Call::VoidHold(_) => Write,
@@ -166,6 +169,11 @@ pub fn of_request(request: &Request) -> Permission {
             // Users' keys are an application's own data, and it may page through them.
             DataRequest::Scan { span, .. } if is_among_users(span) => Read,
             DataRequest::Scan { span, kind: ScanKind::Rows(_), .. } if is_among_names(span) => Read,
+            DataRequest::Scan { span, kind: ScanKind::Rows(_), .. }
+                if tally_ledger::dates::is_of_one_account(span) =>
+            {
+                Read
+            }
             DataRequest::Scan { .. } => Audit,
         },
         Request::Range(

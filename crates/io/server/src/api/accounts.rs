@@ -9,7 +9,7 @@ use tally_types::limits::transaction_weight;
 
 use super::{
     Api, DEFAULT_PAGE, Result,
-    convert::{currency, metadata, when},
+    convert::{currency, effective_through, metadata, when},
 };
 use crate::{
     access::{Caller, OnBehalf},
@@ -20,7 +20,15 @@ impl Api {
     pub async fn get_account(&self, request: GetAccountRequest) -> Result<Account> {
         let read = async {
             let (client, id, at) = (self.client(), request.id, request.at);
-            let read = client.balance(AccountId(id), when(at, None)?).await?;
+            let read = match effective_through(request.effective_through.as_deref())? {
+                None => client.balance(AccountId(id), when(at, None)?).await?,
+                Some(day) => {
+                    let all =
+                        Box::pin(client.balances_through(&[AccountId(id)], day, when(at, None)?))
+                            .await?;
+                    client::AsOf { timestamp: all.timestamp, value: all.value[0] }
+                }
+            };
             let account = Account::found(id, read).map_err(|_| Problem::no_account_yet(id, at))?;
             // Boxed, so that the future of a plain read stays small.
             if request.details() {

@@ -319,6 +319,13 @@ impl From<&Event> for Change {
                     ..Self::default()
                 }
             }
+            Kind::Period(closing) => Self {
+                kind: "period_closed".into(),
+                timestamp,
+                id: Some(closing.id.to_string()),
+                through: Some(closing.through.to_string()),
+                ..Self::default()
+            },
             Kind::Void(hold) => paid("void", hold.transfer()),
             Kind::Opening(opened) => Self {
                 currency: Some(opened.currency.to_string()),

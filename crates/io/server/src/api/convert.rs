@@ -103,6 +103,10 @@ pub fn when(at: Option<u64>, max_staleness_ms: Option<u64>) -> Result<When, Inva
     }
 }
 
+pub fn effective_through(day: Option<&str>) -> Result<Option<client::Day>, Invalid> {
+    day.map(str::parse).transpose().map_err(|problem| Invalid::new("effective_through", problem))
+}
+
 pub fn legs(legs: &[client::Leg]) -> Vec<Leg> {
     let legs = legs.iter().map(|leg| Leg {
         account: leg.account.0,

@@ -198,6 +198,9 @@ impl Api {
 
     pub async fn get_metadata(&self, request: GetAccountRequest) -> Result<AccountMetadata> {
         let read = async {
+            if request.effective_through.is_some() {
+                return Err(Problem::invalid("effective_through", "is not for metadata"));
+            }
             let read =
                 self.client().metadata(AccountId(request.id), when(request.at, None)?).await?;
             let text = read.value.ok_or_else(|| Problem::no_account(request.id))?;

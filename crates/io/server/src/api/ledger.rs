@@ -3,10 +3,15 @@
 use std::time::Instant;
 
 use futures::future::try_join_all;
-use tally_client::{AccountId, AtomicBatch, Client, Error, Reference, Timestamp, TransferId};
+use tally_client::{AccountId, AtomicBatch, Book, Client, Error, Reference, Timestamp, TransferId};
 use tally_ledger::MAX_BATCH_TRANSFERS;
 
-use super::{Api, DEFAULT_PAGE, Result, accounts::open, batch, convert::when};
+use super::{
+    Api, DEFAULT_PAGE, Result,
+    accounts::open,
+    batch,
+    convert::{effective_through, when},
+};
 use crate::{access::Caller, proto::*, request_context::RequestContext};
 
 /// The most items in one request.
@@ -189,7 +194,11 @@ impl Api {
         let read = async {
             limit("accounts", request.accounts.len(), MAX_BATCH)?;
             let ids: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
-            Ok(self.reader().balances(&ids, when(request.at, request.max_staleness_ms)?).await?)
+            let when = when(request.at, request.max_staleness_ms)?;
+            Ok(match effective_through(request.effective_through.as_deref())? {
+                None => self.reader().balances(&ids, when).await?,
+                Some(day) => Box::pin(self.client().balances_through(&ids, day, when)).await?,
+            })
         };
         let read = self.metrics.observe("get_balances", read).await?;
         let balances = request
@@ -205,11 +214,15 @@ impl Api {
             let (id, limit) = (AccountId(request.account), request.limit.unwrap_or(DEFAULT_PAGE));
             let period = (request.after.map(Timestamp), request.through.map(Timestamp));
             let (client, cursor) = (self.reader(), request.cursor.map(Timestamp));
+            let book = Book {
+                account: id,
+                effective_through: effective_through(request.effective_through.as_deref())?,
+            };
             let page = match request.order.as_deref() {
                 None | Some("newest") => {
-                    client.statement_between(id, period, limit, cursor).await?
+                    client.statement_between(book, period, limit, cursor).await?
                 }
-                Some("oldest") => client.statement_from_oldest(id, period, limit, cursor).await?,
+                Some("oldest") => client.statement_from_oldest(book, period, limit, cursor).await?,
                 Some(_) => return Err(Problem::invalid("order", "must be newest or oldest")),
             };
             let newest = request.cursor.into_iter().chain(request.through).min();
@@ -223,10 +236,12 @@ impl Api {
         let run = async {
             let _slot = self.admit_scans(caller, AUDIT_SCANS)?;
             let (client, at) = (self.long_running_client(), request.at.map(Timestamp));
-            let audit = match &request.prefix {
-                Some(prefix) => client.audit_prefix(prefix, at).await?,
-                None => client.audit(at).await?,
-            };
+            let audit =
+                match (&request.prefix, effective_through(request.effective_through.as_deref())?) {
+                    (Some(prefix), day) => client.audit_prefix_through(prefix, day, at).await?,
+                    (None, Some(day)) => client.audit_through(day, at).await?,
+                    (None, None) => client.audit(at).await?,
+                };
             let mut digest = None;
             if request.digest() {
                 digest = Some(client.digest(audit.timestamp).await?.to_string());

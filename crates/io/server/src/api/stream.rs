@@ -166,6 +166,7 @@ impl Window {
             Some(Call::GetAccount(GetAccountRequest {
                 id,
                 at: None,
+                effective_through: None,
                 details: None | Some(false),
             })) => {
                 self.get_account(id, ticket, now);
@@ -270,6 +271,7 @@ async fn run(api: &Api, caller: &Caller, call: Call) -> Result<Reply> {
         Call::OpenAccount(request) => Reply::Opened(api.open_account(caller, request).await?),
         Call::PlaceHold(request) => Reply::HoldReceipt(api.place_hold(request).await?),
         Call::CaptureHold(request) => Reply::Receipt(api.capture_hold(caller, request).await?),
+        Call::ClosePeriod(request) => Reply::Receipt(api.close_period(caller, request).await?),
         Call::AdjustHold(request) => Reply::HoldReceipt(api.adjust_hold(request).await?),
         Call::CloseAccount(request) => Reply::Receipt(api.close_account(caller, request).await?),
         Call::VoidHold(request) => Reply::Receipt(api.void_hold(request).await?),
@@ -293,7 +295,7 @@ fn weight(call: &Call) -> usize {
         Call::CreateTransfers(batch) => {
             batch.transfers.iter().map(Transfer::weight).sum::<usize>().max(1)
         }
-        Call::GetAccount(request) if !request.details() => 1,
+        Call::GetAccount(request) if !request.details() && request.effective_through.is_none() => 1,
         Call::OpenAccount(account) => account.weight(),
         Call::GetBalances(request) => request.accounts.len().max(1),
         Call::ListEntries(ListEntriesRequest { limit, .. })
@@ -313,6 +315,7 @@ fn weight(call: &Call) -> usize {
         | Call::FindTransfer(_)
         | Call::FindHold(_)
         | Call::CaptureHold(_)
+        | Call::ClosePeriod(_)
         | Call::AdjustHold(_)
         | Call::CloseAccount(_)
         | Call::VoidHold(_)

@@ -168,6 +168,7 @@ async fn get_transfer(
 /// Reads an account, now or at a past timestamp.
 #[utoipa::path(get, path = "/v1/accounts/{id}",
     params(("id" = String, Path), ("at" = Option<String>, Query, description = "A timestamp or an RFC 3339 time."),
+        ("effective_through" = Option<String>, Query, format = Date, description = "Counts only what is dated up to this day, such as 2026-12-31."),
         ("details" = Option<bool>, Query, description = "Whether it is to have its `name` and `metadata`.")),
     responses((status = 200, body = Account, description = "Done.")))]
 async fn get_account(
@@ -176,6 +177,7 @@ async fn get_account(
     RawQuery(query): RawQuery,
 ) -> Answer<Account> {
     let request = GetAccountRequest {
+        effective_through: text(&query, "effective_through"),
         id: number("id", &id)?,
         at: moment(&query, "at")?,
         details: flag(&query, "details")?,
@@ -202,6 +204,7 @@ async fn get_balances(
         ("after" = Option<String>, Query, description = "Only entries above this timestamp or RFC 3339 time."),
         ("through" = Option<String>, Query, description = "Only entries at or below this one. Over ten minutes ahead, it means the present."),
         ("details" = Option<bool>, Query, description = "Whether entries have their transfers' `metadata`, `reference` and `effective_at`."),
+        ("effective_through" = Option<String>, Query, format = Date, description = "Counts only what is dated up to this day, such as 2026-12-31."),
         ("order" = Option<String>, Query, pattern = "^(newest|oldest)$", description = "`newest` first, the default, or `oldest` first.")),
     responses((status = 200, body = Statement, description = "Done.")))]
 async fn list_entries(
@@ -217,6 +220,7 @@ async fn list_entries(
         through: moment(&query, "through")?,
         details: flag(&query, "details")?,
         order: text(&query, "order"),
+        effective_through: text(&query, "effective_through"),
     };
     api.list_entries(request).await.map(Json)
 }

@@ -76,12 +76,20 @@ pub fn read(ids: &[AccountId], when: When, is_known: impl Fn(AccountId) -> bool)
         When::Within(staleness) => (None, Some(staleness.as_millis() as u64)),
     };
     match *ids {
-        [id] if when == When::Now && is_known(id) => {
-            Call::GetAccount(proto::GetAccountRequest { id: id.0, at, details: None })
-        }
+        [id] if when == When::Now && is_known(id) => Call::GetAccount(proto::GetAccountRequest {
+            id: id.0,
+            at,
+            details: None,
+            effective_through: None,
+        }),
         _ => {
             let accounts = ids.iter().map(|id| id.0).collect();
-            Call::GetBalances(proto::GetBalancesRequest { accounts, at, max_staleness_ms })
+            Call::GetBalances(proto::GetBalancesRequest {
+                accounts,
+                at,
+                max_staleness_ms,
+                effective_through: None,
+            })
         }
     }
 }

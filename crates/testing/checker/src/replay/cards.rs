@@ -48,6 +48,14 @@ impl Replay {
     /// Takes what follows from a write, once its legs have been posted.
     pub(super) fn finish_write(&mut self, id: TransferId, legs: &Legs, at: u64) {
         self.check_reversed(id, legs, at);
+        if self.dates.is_closed(self.links.day) {
+            self.report.add(Violation::WrongCommit {
+                id,
+                at,
+                account: id.payer,
+                reason: Reason::PeriodClosed,
+            });
+        }
         if let Some(closes) = self.links.sweeps {
             self.swept.insert(id, legs[1].amount);
             if closes {

@@ -122,6 +122,7 @@ impl Replay {
             Act::Freeze => State::Frozen,
             Act::Unfreeze => State::Open,
             Act::Close => State::Closed,
+            Act::ClosePeriod(day) => return self.dates.is_closed(Some(day)),
             _ => return false,
         };
         self.lifecycles.of(account).state == wanted

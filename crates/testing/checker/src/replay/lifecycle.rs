@@ -167,6 +167,7 @@ impl Replay {
             Act::Hold { lasts } => self.hold(id, legs, at, at.saturating_add(lasts)),
             Act::Capture => return self.end_hold(id, Some((id, legs)), true, at),
             Act::Void => return self.end_hold(id, None, true, at),
+            Act::ClosePeriod(day) => self.dates.close(day),
             _ => self.amend(id, act, at),
         }
         self.report.counts.acts += 1;
@@ -318,6 +319,7 @@ impl Replay {
                 let (amount, expires) = hold.map_or((0, 0), |it| (it.legs[0].0.amount, it.expires));
                 Fact::HoldTerms { id, amount, expires }
             }
+            Fact::Dated { account, day, after, .. } => self.dates.fact(account, day, after),
             Fact::Swept { id, .. } => Fact::Swept { id, amount: self.swept.get(&id).copied() },
             Fact::Reference { digest, .. } => {
                 Fact::Reference { digest, owner: self.linked.owner_of(digest) }

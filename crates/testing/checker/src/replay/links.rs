@@ -106,6 +106,7 @@ impl Replay {
         let earlier = &batch[..batch.len().min(*place as usize)];
         match (reason, links.captures) {
             (Reason::BatchDeclined, _) => names_payer && !batch.is_empty(),
+            (Reason::PeriodClosed, _) => names_payer && self.dates.is_closed(links.day),
             (Reason::ReferenceTaken, _) => {
                 names_payer && links.reference.is_some_and(|it| self.linked.owner_of(it).is_some())
             }

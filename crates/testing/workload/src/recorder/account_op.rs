@@ -33,6 +33,7 @@ pub enum AccountOp {
     Balance(AccountId, When),
     Metadata(AccountId, When),
     Payment(PaymentOp),
+    Dated(super::DatedOp),
     Card(Box<super::CardOp>),
 }
 
@@ -77,6 +78,7 @@ impl AccountOp {
                 (identity(*account, id), act(change), only(*account), result)
             }
             Self::Payment(payment) => return payment.run(client).await,
+            Self::Dated(dated) => return dated.run(client).await,
             Self::Card(card) => return card.run(client).await,
             Self::OpenHolds(account) => {
                 let seen = open_holds(*account, client).await;

@@ -1,0 +1,55 @@
+//! The model of business dates. It keeps every entry of the accounts that are read by date, and adds them up each
+//! time. So those accounts must have been opened within the history.
+
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
+
+use crate::{Entry, Fact};
+
+const NANOS_PER_DAY: u64 = 24 * 3600 * 1_000_000_000;
+
+pub struct Dates {
+    /// Each with the day that it counts on.
+    entries: HashMap<u64, Vec<(u32, Entry)>, FixedState>,
+    closed_through: Option<u32>,
+}
+
+impl Dates {
+    pub fn new(accounts: Vec<u64>) -> Self {
+        Self {
+            entries: accounts.into_iter().map(|account| (account, Vec::new())).collect(),
+            closed_through: None,
+        }
+    }
+
+    /// Takes an entry, which may be dated on a `day`.
+    pub fn post(&mut self, account: u64, entry: Entry, day: Option<u32>) {
+        if let Some(entries) = self.entries.get_mut(&account) {
+            entries.push((day.unwrap_or((entry.timestamp / NANOS_PER_DAY) as u32), entry));
+        }
+    }
+
+    pub fn close(&mut self, day: u32) {
+        self.closed_through = self.closed_through.max(Some(day));
+    }
+
+    /// Whether a write with this date, if any, must be declined.
+    pub fn is_closed(&self, day: Option<u32>) -> bool {
+        day.is_some() && day <= self.closed_through
+    }
+
+    /// What a read of `account` through `day` must see now.
+    pub fn fact(&self, account: u64, day: u32, after: u64) -> Fact {
+        let counted = self.entries[&account].iter().filter(|it| it.0 <= day).map(|it| it.1);
+        let balance = counted.clone().map(|entry| entry.amount).fold(0, i64::wrapping_add);
+        let listed = counted.filter(|entry| entry.timestamp > after);
+        Fact::Dated {
+            account,
+            day,
+            balance,
+            after,
+            entries: listed.map(|entry| entry.digest()).fold(0, u64::wrapping_add),
+        }
+    }
+}
