@@ -163,21 +163,34 @@ impl Correction {
     pub(crate) fn requests(transfer: &Transfer, cause: &Key, timestamp: Timestamp) -> Vec<Request> {
         let dated = transfer.effective_at().filter(|_| !transfer.is_tallied()).map(Day::of);
         let Some(day) = dated.filter(|day| *day != Day::of(timestamp)) else { return Vec::new() };
-        let writes = transfer.legs().iter().map(|&Leg { account, amount, .. }| {
+        let put = |key, value| {
+            let op = Op { key, expect: Expect::Absent, action: Action::Put { value, minimum: 0 } };
+            DataRequest::Write(op.into()).into()
+        };
+        let writes = transfer.legs().iter().flat_map(|&Leg { account, amount, .. }| {
             let stem = key(CORRECTION_PREFIX, account, day.max(Day::of(timestamp)));
             let key =
                 Key::concat(&[&stem, &timestamp.0.to_be_bytes(), &xxh3_64(cause).to_be_bytes()]);
             let value =
                 Value::new(&wire::encode(&Self { timestamp, day, amount, cause: cause.clone() }));
-            let action = Action::Put { value, minimum: 0 };
-            DataRequest::Write(Box::new(Op { key, expect: Expect::Absent, action })).into()
+            [put(key, value), put(Self::mark(account), Value::default())]
         });
         writes.collect()
     }
 
-    /// A read that a node holds back until the backfill is done. All corrections exist at its timestamp.
-    pub fn barrier() -> Request {
-        DataRequest::Read { key: Key::new(&[CORRECTION_PREFIX]), when: When::Now }.into()
+    /// The key of a row that exists if the account has any corrections. Most have none, and a read is quicker than a scan.
+    fn mark(account: AccountId) -> Key {
+        Key::concat(&[&[CORRECTION_PREFIX], &account.0.to_be_bytes()])
+    }
+
+    /// The read of that row. A node holds it back until the backfill is done, so all corrections exist at its timestamp.
+    pub fn barrier(account: AccountId) -> Request {
+        DataRequest::Read { key: Self::mark(account), when: When::Now }.into()
+    }
+
+    /// Whether this is such a read.
+    pub fn is_barrier(request: &Request) -> bool {
+        matches!(request, Request::Data(DataRequest::Read { key, .. }) if key.first() == Some(&CORRECTION_PREFIX))
     }
 
     /// Where those lie that may change an account's balance through `day`.

@@ -25,6 +25,7 @@
 //! 08 | 00 or 01 | tag                           a row whose history lists the transfers, or the holds
 //! 09                                            the last day that is closed
 //! 0a | account, big-endian | day                a tally: the sum of the entries that are dated on that day
+//! 0b | account, big-endian                      a mark that the account has any of the next kind
 //! 0b | account, big-endian | day | commit       a dated entry of format 9
 //! ```
 //!
@@ -226,9 +227,9 @@ pub fn is_opening(cause: Option<&Key>) -> bool {
     cause.is_none_or(|cause| cause.ends_with(&[STEP, Step::Open as u8]))
 }
 
-/// Whether this is the key of the last day that is closed, or of the [barrier](crate::dates::Correction::barrier).
+/// Whether this is the key of the last day that is closed, or of an account's [barrier](crate::dates::Correction::barrier).
 pub(crate) fn is_of_all_dates(key: &[u8]) -> bool {
-    matches!(key, [PERIOD_PREFIX | CORRECTION_PREFIX])
+    key == [PERIOD_PREFIX] || key.len() == 9 && key[0] == CORRECTION_PREFIX
 }
 
 /// Where to split so that a range starts with everything of this account's.

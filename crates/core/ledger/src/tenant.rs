@@ -119,7 +119,7 @@ impl Tenant {
         match request {
             DataRequest::Commit(transaction) => self.access_to_commit(transaction),
             DataRequest::Write(op) => Access::direct_if(self.owns(&op.key)),
-            DataRequest::Read { key, .. } if keys::is_of_all_dates(key) => Access::Direct,
+            DataRequest::Read { key, .. } if **key == [keys::PERIOD_PREFIX] => Access::Direct,
             DataRequest::Read { key, .. } if is_unique_index(key) => Access::Mediated,
             DataRequest::History { key, .. } if key.first() == Some(&keys::TAG_PREFIX) => {
                 Access::Mediated

@@ -112,7 +112,7 @@ impl Backfill {
     #[inline]
     pub fn holds_back(&self, request: &Request) -> bool {
         !self.0.done.initialized()
-            && (*request == Correction::barrier() || !self.unfilled(request).is_empty())
+            && (Correction::is_barrier(request) || !self.unfilled(request).is_empty())
     }
 
     fn unfilled(&self, request: &Request) -> Vec<AccountId> {

@@ -12,7 +12,9 @@ use tally_ledger::{
     dates::{self, Correction},
     keys,
 };
-use tally_types::{Head, Key, Row, ScanKind, Scanned, Span, Sum, Timestamp, Value, Version, When};
+use tally_types::{
+    Head, Key, Response, Row, ScanKind, Scanned, Span, Sum, Timestamp, Value, Version, When,
+};
 
 use crate::{Client, Cluster, Via};
 
@@ -166,8 +168,10 @@ impl<C: Cluster> Client<C> {
         at: Timestamp,
         most: usize,
     ) -> Result<(i128, Writes), Error> {
-        let complete =
-            Account::from_response(id, self.call(Correction::barrier()).await?)?.timestamp;
+        let Response::Row { at: complete, head: mark } = self.call(Correction::barrier(id)).await?
+        else {
+            return Err(Error::Unintelligible);
+        };
         let (mut sum, mut newest) = (0, Writes::new());
         let count = |_, head: Head| {
             let correction = Correction::from_value(&head.row.ok_or(Error::Unintelligible)?.value)?;
@@ -181,7 +185,9 @@ impl<C: Cluster> Client<C> {
             }
             Ok(())
         };
-        self.visit_rows(Correction::span(id, day), complete, count).await?;
+        if mark.row.is_some() {
+            self.visit_rows(Correction::span(id, day), complete, count).await?;
+        }
         Ok((sum, newest))
     }
 
