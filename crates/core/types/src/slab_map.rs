@@ -96,14 +96,25 @@ impl<K: Hash + Eq, V> SlabMap<K, V> {
         self.entries.get_mut(handle.0 as usize).map(|(key, value)| (&*key, value))
     }
 
-    /// The entries, in an order that is the same in every run. It goes by the index, which shrinks
-    /// even when the slab cannot.
+    /// Whether to go over the entries by the slab, which reads memory in order. The index is slower,
+    /// but it shrinks even when the slab cannot.
+    fn is_dense(&self) -> bool {
+        self.entries.capacity() <= roomy(self.len())
+    }
+
+    /// The entries, in an order that is the same in every run.
     pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
-        self.index.iter().map(|(_, handle)| &self.entries[handle.0 as usize])
+        let by_slab = self.is_dense().then(|| self.entries.iter().map(|(_, entry)| entry));
+        let by_index = (!self.is_dense())
+            .then(|| self.index.iter().map(|(_, handle)| &self.entries[handle.0 as usize]));
+        by_slab.into_iter().flatten().chain(by_index.into_iter().flatten())
     }
 
     /// Visits the entries, in the order of [`Self::iter`].
     pub fn for_each_mut(&mut self, mut visit: impl FnMut(&K, &mut V)) {
+        if self.is_dense() {
+            return self.entries.iter_mut().for_each(|(_, (key, value))| visit(key, value));
+        }
         for (_, handle) in &self.index {
             let (key, value) = &mut self.entries[handle.0 as usize];
             visit(key, value);
