@@ -1,6 +1,6 @@
 """A flood of small reads, most of which are refused, must leave a node within its memory and a fifth.
 
-The clients read their replies. Each of the node's threads for calls is starved in turn, as on a crowded machine,
+The clients read their replies. Each of the node's threads for sessions is starved in turn, as on a crowded machine,
 so that at times the task which delivers replies stands still while others bring more calls.
 """
 import glob, multiprocessing, pathlib
@@ -37,12 +37,12 @@ def starve(thread, seconds):
         os.sched_setaffinity(each, anywhere)
 
 
-with Lab("--nodes", "1", "--zones", "1", "--memory-mib", str(MEMORY_MIB), "--", "--cores", "8") as lab:
+with Lab("--nodes", "1", "--zones", "1", "--memory-mib", str(MEMORY_MIB), "--", "--cores", "24") as lab:
     clients = [multiprocessing.get_context("fork").Process(target=flood, args=(lab,)) for _ in range(4)]
     for client in clients:
         client.start()
     names = map(pathlib.Path, glob.glob(f"/proc/{lab.node(1)['pid']}/task/*/comm"))
-    threads = [int(name.parent.name) for name in names if name.read_text().strip() == "tally-calls"]
+    threads = [int(name.parent.name) for name in names if name.read_text().strip() == "tally-sessions"]
     for turn in range(SECONDS // 3):
         starve(threads[turn % len(threads)], 3)
     for client in clients:

@@ -31,6 +31,7 @@ mod packets;
 mod placement;
 mod pushed_feed;
 mod put_back;
+mod read_lists;
 mod readiness;
 mod reads_and_clocks;
 mod recoveries;

@@ -1,7 +1,8 @@
 use std::{collections::VecDeque, iter, ops::Range, time::Duration};
 
+use tally_range::StrongRead;
 use tally_txn::Origin;
-use tally_types::{Action, Call, CallId, Expect, Key, Op, Transaction, Value, When};
+use tally_types::{Action, Call, CallId, Expect, Key, Op, RangeId, Transaction, Value, When};
 
 use super::{super::limits::*, *};
 
@@ -53,6 +54,24 @@ impl Rig {
         for number in numbers {
             let applicant = applicant(number, copy, request(number), self.now);
             self.taken.extend(self.queue.offer(self.now, applicant).map(|_| number));
+        }
+    }
+
+    /// Offers reads in lists of 64.
+    fn offer_lists(&mut self, numbers: Range<u64>) {
+        for numbers in Vec::from_iter(numbers).chunks(64) {
+            let read =
+                |it: &u64| StrongRead { client: 1, id: CallId(it << 8 | 1), key: Key::default() };
+            let reads = numbers.iter().map(read).collect();
+            let list = ReadList {
+                range: RangeId::FIRST_DATA,
+                layout_version: 1,
+                reads,
+                arrived: self.now,
+            };
+            if self.queue.offer_reads(self.now, list).is_some() {
+                self.taken.extend(numbers);
+            }
         }
     }
 
@@ -311,4 +330,15 @@ fn a_slow_log_overloads_a_node_once_commits_have_to_wait() {
         rig.queue.note_sync_time(rig.now, Duration::from_millis(150));
         assert_eq!(rig.queue.is_overloaded(rig.now), expected);
     }
+}
+
+#[test]
+fn a_list_weighs_as_much_as_its_reads_and_each_of_them_is_refused() {
+    let mut rig = Rig::new(CLEAR);
+    rig.offer_lists(0..3 * TURN);
+    assert!(rig.turn(Duration::ZERO, CLEAR).into_iter().eq(0..TURN));
+    assert!(rig.turn(QUEUE_TIMEOUT, ENGINE).into_iter().eq(TURN..2 * TURN));
+    assert!(rig.turn(Duration::ZERO, CLEAR).is_empty());
+    assert!(rig.refused.into_iter().eq(2 * TURN..3 * TURN));
+    assert_eq!(rig.queue.waiting(), 0);
 }
