@@ -22,7 +22,7 @@ either, since a restarted voter assumes at least 1.2 s anyway.
 A strong read waits for the clock to reach the floor that the tenure inherited. It is refused as `clock_uncertain` while the
 log is further ahead than honest clocks allow.
 
-A node claims its timestamps in *blocks* (`node/src/node/timestamps.rs`), which ride on the marks that its log already gets. Log entries leave the node only
+A node claims its timestamps in *blocks* (`node/src/store_guard/timestamps.rs`), which ride on the marks that its log already gets. Log entries leave the node only
 once the blocks of all its timestamps are synced. A later incarnation stamps nothing in those blocks.
 
 A store that may have forgotten its blocks stamps in [another lane](timestamp-lanes.md), and [every reboot](boot-tokens.md) makes such a store. In 0.1.0 a timestamp named its node, and a new store took no writes until a

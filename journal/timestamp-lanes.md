@@ -9,7 +9,7 @@ a roll call of every range. With that rule after every reboot, one range with no
 
 ## The design
 
-The low bits name a *lane*, and a new store gets one that nobody holds (`range/src/lane_table.rs`, `node/src/node/lanes.rs`). The roll call is still needed, but only to free the old lanes, and nobody waits for it.
+The low bits name a *lane*, and a new store gets one that nobody holds (`range/src/lane_table.rs`, `node/src/store_guard/lanes.rs`). The roll call is still needed, but only to free the old lanes, and nobody waits for it.
 
 | Question | Answer |
 |---|---|

@@ -40,6 +40,8 @@ const LAB_COMMANDS: [&str; 3] = ["demo", "lab", "show"];
 
 const UNFINISHED: &[&str] = &["todo!", "unimplemented!", "dbg!", "TODO", "FIXME", "XXX"];
 const MAX_LINES: usize = 700;
+/// Small files can hide a large type. Give new work a type of its own, which borrows what it needs.
+const MAX_METHODS: usize = 185;
 
 fn crates() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
@@ -198,6 +200,22 @@ fn no_file_is_too_long() {
     let lengths = sources(crates()).into_iter().map(|(path, text)| (path, text.lines().count()));
     let long: Vec<_> = lengths.filter(|(_, lines)| *lines > MAX_LINES).collect();
     assert!(long.is_empty(), "{long:#?}");
+}
+
+#[test]
+fn no_type_has_too_many_methods() {
+    let mut methods = BTreeMap::<_, usize>::new();
+    for (path, text) in sources(crates()) {
+        let Some(src) = path.ancestors().find(|folder| folder.ends_with("src")) else { continue };
+        for block in text.split("\nimpl ").skip(1) {
+            let mut lines = block.lines().take_while(|line| *line != "}");
+            let name = lines.next().unwrap_or_default().to_owned();
+            let is_method = |line: &&str| identifiers(line).any(|word| word == "fn");
+            *methods.entry((src.to_owned(), name)).or_default() += lines.filter(is_method).count();
+        }
+    }
+    methods.retain(|_, count| *count > MAX_METHODS);
+    assert!(methods.is_empty(), "{methods:#?}");
 }
 
 #[test]

@@ -31,6 +31,8 @@
 //!   That spends the time which commit wait would waste (`cadence.rs`).
 //! - **Actors** (`executor.rs`): inputs are queued at their tenures, and each queue is run as an
 //!   independent batch. The driver's [`Executor`] may do that on other threads, while the node goes on.
+//! - **Lists of reads** (`sorting.rs`): the driver sorts strong reads by range, and their answers by
+//!   client. The node decides once for each list.
 //! - **Recovery by nonce** (`rejoin.rs`), for a node that may have lost its disk: Liskov and
 //!   Cowling, [Viewstamped Replication Revisited][vr], 2012. Our nonces are answered by the
 //!   ordinary heartbeats, with no recovery messages of their own.
@@ -62,7 +64,7 @@
 //! | This | Waits until | Where |
 //! |---|---|---|
 //! | A vote or an acknowledgement | Its log batch is synced | `group`, in `tally_range` |
-//! | Entries, to be sent | The block of their timestamps is synced | `node::timestamps` |
+//! | Entries, to be sent | The block of their timestamps is synced | `store_guard::timestamps` |
 //! | A strong read | A quorum has answered a later check | `leader_checks`, in `tally_range` |
 //! | A read's answer | A ceiling above it is applied | `leader::ceiling`, in `tally_range` |
 //! | An effect of a transaction | Its entry is applied | `deferred`, in `tally_range` |
@@ -85,6 +87,7 @@
 //! [vr]: https://pmg.csail.mit.edu/papers/vr-revisited.pdf
 
 mod admission;
+mod archiver;
 mod cadence;
 mod commit_wait;
 mod config;
@@ -102,6 +105,7 @@ mod replicas;
 mod reporter;
 mod sorting;
 mod store;
+mod store_guard;
 mod timers;
 
 pub use config::*;

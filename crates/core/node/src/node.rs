@@ -3,7 +3,7 @@
 //! Each submodule is the `impl Node` for one subject.
 
 mod admission;
-mod archiver;
+mod archiving;
 mod calls;
 mod damage;
 mod directory;
@@ -11,23 +11,21 @@ mod directory_leader;
 mod engine;
 mod feed;
 mod heartbeat;
-mod identity;
 mod install;
-pub(crate) mod lanes;
 mod lifecycle;
 mod prefetch;
 mod relay;
 mod route_lookup;
 mod status;
 mod strong_reads;
-mod timestamps;
 
 use std::{mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
 use tally_range::{
-    Fitness, Host, Incarnation, RaftMessage, Replica, ReplicaTrust, Sender, TenureId, timing,
+    Actions, Fitness, Host, Incarnation, RaftMessage, Replica, ReplicaTrust, Sender, TenureId,
+    timing,
 };
 use tally_routing::Router;
 use tally_storage::{Engine, Log};
@@ -36,18 +34,16 @@ use tally_types::{Now, RangeId, Uptime, testhooks::reached};
 
 use self::{
     admission::Admission,
-    archiver::Archiver,
     calls::{Calls, RequestPurpose},
     feed::Feeds,
     heartbeat::HeartbeatCodec,
-    lanes::LaneKeeper,
     relay::Relay,
     route_lookup::RoutePrefetch,
-    timestamps::BlockKeeper,
 };
 use crate::{
-    Config, Counters, Executor, Frame, Halt, Input, Output, Serial,
+    Config, Counters, Executor, Frame, Input, Output, Serial,
     admission::limits::BACKLOG_STOPS_ENTRIES,
+    archiver::Archiver,
     cadence::Cadence,
     health::{HealthMonitor, quarantine::Release},
     metrics::Stopwatch,
@@ -59,7 +55,6 @@ use crate::{
     },
     rejoin::{
         identity::{Contents, Identity},
-        recovery::Recovery,
         rounds::HeartbeatRounds,
     },
     renewals::Renewals,
@@ -74,6 +69,7 @@ use crate::{
         proposals::Proposals,
         queries::Queries,
     },
+    store_guard::{self, FrameContext, StoreGuard},
     timers::Timers,
 };
 
@@ -99,13 +95,7 @@ pub struct Node {
     monitor: HealthMonitor,
     /// The start time comes from a reading whose ε was over the limit.
     has_uncertain_start: bool,
-    recovery: Recovery,
-    identity: Identity,
-    blocks: BlockKeeper,
-    lanes: LaneKeeper,
-    /// When [`Self::review_mark`] last made a mark.
-    marked_at: Uptime,
-    halt: Option<Halt>,
+    guard: StoreGuard,
 
     // Frames and calls coming in.
     reassembly: Reassembly,
@@ -156,7 +146,7 @@ impl Node {
         let run = rng.clone().random();
         let (identity, Contents { states, logs }) =
             Identity::open(&*log, engine, &config, (run, latest), &mut rng)?;
-        let is_alone = identity::is_alone(id, &states);
+        let is_alone = store_guard::is_alone(id, &states);
         let sizes = config.limits.sizes;
         assert!(sizes.is_consistent(), "{sizes:?} do not fit together");
         let incarnation = Incarnation {
@@ -170,26 +160,22 @@ impl Node {
             has_archive: config.archive_after.is_some(),
         };
         let stamped = latest + timing::max_stamp_ahead(config.epsilon_limit);
+        let seeds: [u64; 5] = std::array::from_fn(|_| rng.random());
+        let mut host = Host::new(id, incarnation, config.epsilon_limit, log, rng);
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
             has_uncertain_start: clock.epsilon() > config.epsilon_limit,
-            recovery: Recovery::new(identity.was_ready, now.uptime),
-            blocks: BlockKeeper::default(),
-            lanes: LaneKeeper::default(),
-            identity,
-            marked_at: now.uptime,
-            halt: None,
+            guard: StoreGuard::new(identity, &mut host, now.uptime),
             replicas: ReplicaTable::default(),
             stopped: StoppedReplicas::new(logs),
-            outbox: Outbox::new(id, rng.random(), config.send_every, sizes.frame_bytes),
-            heartbeat_codec: HeartbeatCodec::new(rng.random()),
+            outbox: Outbox::new(id, seeds[0], config.send_every, sizes.frame_bytes),
+            heartbeat_codec: HeartbeatCodec::new(seeds[1]),
             rounds: HeartbeatRounds::default(),
             renewals: Renewals::default(),
             catch_up: CatchUp::new(sizes.append_bytes()),
             links: Links::new(id),
-            router: Router::new(config.seeds.clone(), Some(id), rng.random())
-                .tagged(relay::OWN_TAG),
-            relay: Relay::new(rng.random()),
+            router: Router::new(config.seeds.clone(), Some(id), seeds[2]).tagged(relay::OWN_TAG),
+            relay: Relay::new(seeds[3]),
             reassembly: Reassembly::default(),
             admission: Admission::new(&config.limits),
             calls: Calls::new(),
@@ -199,9 +185,9 @@ impl Node {
             queries: Queries::default(),
             executor: Box::new(Serial::new(engine.record_filter())),
             turn_began: None,
-            archiver: Archiver::default(),
+            archiver: Archiver::new(config.archive_after),
             directory_leader: None,
-            reporter: Reporter::new(rng.random()),
+            reporter: Reporter::new(seeds[4]),
             prefetch: None,
             snapshots: Snapshots::new(config.limits),
             timers: Timers::default(),
@@ -209,10 +195,9 @@ impl Node {
             proposals: Proposals::default(),
             counters: Counters::default(),
             stopwatch: Stopwatch::new(),
-            host: Host::new(id, incarnation, config.epsilon_limit, log, rng),
+            host,
             config,
         };
-        node.inherit_timestamps();
         node.set_time(now);
         for state in states {
             let range = state.descriptor.id;
@@ -232,7 +217,7 @@ impl Node {
     /// Takes an input. `now` must have been read after the input arrived: that is what lets a
     /// lease, checked against it, vouch for the answer.
     pub fn handle(&mut self, now: Now, input: Input) {
-        if self.halt.is_some() {
+        if self.halt().is_some() {
             return;
         }
         self.set_time(now);
@@ -246,8 +231,7 @@ impl Node {
             }
             Input::SessionClosed(client) => self.admission.sessions.close(client),
             Input::Logged(batch) => {
-                self.identity.logged(batch);
-                self.blocks_logged(batch);
+                self.guard.logged(batch, &mut self.host);
                 for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
                     self.with(range, |replica, host| replica.synced(batch, host));
                 }
@@ -287,7 +271,7 @@ impl Node {
 
     /// Does what the inputs and the time call for, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Output {
-        if self.halt.is_some() {
+        if self.halt().is_some() {
             return Output::default();
         }
         self.set_time(now);
@@ -312,8 +296,17 @@ impl Node {
             let is_due = self.engine.due_ranges(now.uptime);
             self.engine.cut_applied(is_due, &mut self.replicas, &mut self.host);
         }
+        self.end_turn(now, is_tick)
+    }
 
-        self.log_blocks();
+    /// Gathers what the turn has made.
+    fn end_turn(&mut self, now: Now, is_tick: bool) -> Output {
+        // Nothing would wake the node for these.
+        let Actions { effects, retries, runnable, .. } = &self.host.out;
+        assert!(effects.is_empty(), "a turn carries out every effect");
+        assert!(retries.is_empty(), "a turn dispatches every call that was withdrawn");
+        assert!(runnable.is_empty(), "a turn starts a batch for every tenure that can have one");
+        self.guard.log_blocks(&mut self.host);
         self.send_raft_messages();
         for (peer, ask) in self.host.checks.begin_round(self.host.id, now.uptime) {
             self.outbox.to(peer).checks.push(ask);
@@ -321,11 +314,10 @@ impl Node {
         self.review_load();
         let Outgoing { mut frames, replies, bytes_read } =
             self.outbox.take(now.uptime, self.cadence.horizon());
-        self.add_credentials(&mut frames);
-        self.links.route(&mut frames);
-        self.engine.ready.iter_mut().for_each(|batch| self.identity.stamp(batch));
         let mut log = self.log.cut(&mut self.host.out.log, is_tick, &mut self.cadence, now.uptime);
-        log.iter_mut().for_each(|batch| self.identity.count_sync(batch));
+        let writes = (log.as_mut(), &mut self.engine.ready[..]);
+        self.guard.outbound(&mut frames, writes, &self.replicas, &self.host);
+        self.links.route(&mut frames);
         Output {
             frames,
             replies,
@@ -351,11 +343,11 @@ impl Node {
                 self.outbox.raft(peer, message);
             }
         };
-        while let Some((peer, message)) = self.blocks.release(logged) {
+        while let Some((peer, message)) = self.guard.blocks.release(logged) {
             send(peer, message);
         }
         for (peer, message) in self.host.out.messages.drain(..) {
-            if let Some(message) = self.blocks.pass(peer, message, logged) {
+            if let Some(message) = self.guard.blocks.pass(peer, message, logged) {
                 send(peer, message);
             }
         }
@@ -371,11 +363,11 @@ impl Node {
             self.log.discount_stall(now.uptime - last);
         }
         self.host.clock = self.monitor.usable(now.interval);
-        self.host.stamp_refusal = self.stamp_refusal();
+        self.host.stamp_refusal = self.guard.stamp_refusal(&self.host);
         // A node gets its lane after its first replica, and placement gives replicas only to the fit.
         let cannot_stamp = self.host.stamp_refusal.is_some() && self.replicas.len() > 0;
         self.host.fitness = match self.monitor.fitness(now) {
-            Fitness::Fit | Fitness::Slow if cannot_stamp || self.recovery.lacks_ranges() => {
+            Fitness::Fit | Fitness::Slow if cannot_stamp || self.guard.recovery.lacks_ranges() => {
                 Fitness::Unfit
             }
             fitness => fitness,
@@ -434,7 +426,10 @@ impl Node {
         if frame.is_busy {
             return self.excuse_silence(frame.from, self.host.uptime);
         }
-        let Some(credentials) = self.check_credentials(&frame) else { return };
+        let Self { config, host, replicas, engine, outbox, guard, .. } = self;
+        let context =
+            FrameContext { cluster_name: &config.cluster, host, replicas, engine, outbox };
+        let Some(credentials) = guard.inbound(&frame, context) else { return };
         if frame.has_answers() {
             self.router.heard(self.host.uptime, frame.from);
             self.relay.heard(self.host.uptime, frame.from);
@@ -448,7 +443,7 @@ impl Node {
             for route in frame.greeting {
                 self.router.learn_from_leader(self.host.uptime, route);
             }
-            let sender = self.identity.sender(from, &credentials);
+            let sender = self.guard.identity.sender(from, &credentials);
             self.take_raft(sender, frame.raft);
             frame
                 .heartbeats
@@ -548,7 +543,8 @@ impl Node {
         self.tick_directory_leader();
         self.fetch_routes();
         self.tick_report();
-        self.tick_archiver();
+        self.archive(|archiver| archiver.tick());
+        self.archive(|archiver| archiver.start_task());
         let (snapshots, context) = &mut self.snapshots_and_context();
         snapshots.tick(context);
         self.advance_merges();
@@ -611,7 +607,7 @@ impl Node {
                 self.proposals.add(range);
             }
             if replica.trust() != ReplicaTrust::Doubted {
-                self.identity.note_vouching(&mut self.host.out.log);
+                self.guard.identity.note_vouching(&mut self.host.out.log);
             }
             if replica.awaits(self.host.out.log.number) {
                 self.log.wait(range, replica.leads());

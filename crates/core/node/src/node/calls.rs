@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_directory::Task;
 use tally_range::{RangeEffect, Replica, TenureId, timing};
-use tally_storage::{Inquiry, Query};
+use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
     Call, DataRequest, Failure, Forward, History, Interval, NodeId, Overload, Position, RangeId,
@@ -21,6 +21,7 @@ use tally_types::{
 use super::Node;
 use crate::{
     admission::limits::MAX_WEIGHT_PER_TURN,
+    archiver::ArchivePurpose,
     commit_wait::{self, CommitWait, must_wait},
     health,
     net::catch_up,
@@ -51,10 +52,7 @@ pub(super) enum RequestPurpose {
     RoutePrefetch,
     /// A ping behind the entries that are catching this peer up.
     CatchUp(NodeId),
-    /// The poll with this number asks this voter about a file of the archive.
-    FilePoll(u64, NodeId),
-    /// Which files have history that the engine has retained.
-    Inquiry(Box<Inquiry>),
+    Archive(ArchivePurpose),
 }
 
 /// A client's read or write.
@@ -158,7 +156,7 @@ impl Node {
                 Reveals::NOTHING,
             ),
             (Request::Follow(follow), _) => self.take_follow(caller, follow),
-            (Request::VerifyFile(file), _) => self.verify_file(caller, &file),
+            (Request::VerifyFile(file), _) => self.archive(|it| it.verify_file(caller, &file)),
             (Request::Range(request @ RangeRequest::Beginning(_)), range) => {
                 self.tell_history(caller, request, range);
             }
@@ -267,7 +265,7 @@ impl Node {
     ) -> Result<Duration, Rejection> {
         // If some clock has been that far on, the cluster itself may have given the timestamp out.
         // The logs remember clocks that this incarnation of the node never saw.
-        let logged = self.highest_logged();
+        let logged = self.replicas.highest_logged();
         let past_every_clock = wanted - logged.max(self.monitor.furthest_clock());
         let may_be_given_out = past_every_clock <= MAX_READ_AHEAD;
         // If the logs are far ahead of this node's clock, it may be slow, however many peers agree.
@@ -531,8 +529,7 @@ impl Node {
                 self.outbox.to(peer).raft.extend(self.catch_up.drained(peer, self.host.uptime));
             }
             RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
-            RequestPurpose::FilePoll(poll, voter) => self.hear_of_file(poll, voter, &result),
-            RequestPurpose::Inquiry(inquiry) => self.inquiry_answered(inquiry, result),
+            RequestPurpose::Archive(purpose) => self.archive(|it| it.hear(purpose, result)),
             RequestPurpose::RoutePrefetch => self.fetched_routes(),
             RequestPurpose::RouteLookup(caller, position) => {
                 self.finish_route_lookup(caller, &position)

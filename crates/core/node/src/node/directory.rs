@@ -14,28 +14,24 @@ use tally_types::{
 };
 
 use super::{Node, calls::RequestPurpose};
-use crate::{Config, rejoin::directory_membership::DirectoryMembership, reporter::REPORT_EVERY};
-
-/// A replica with no leader for this long asks whether its range has moved on without it.
-const STRAY_AFTER: Duration = Duration::from_secs(2);
-
-/// Whether the replica is of a new cluster's first range, which can have no leader until every voter
-/// has a replica.
-fn is_gathering(replica: &Replica) -> bool {
-    replica.descriptor().standing == AdoptionStage::Licensed && replica.leader().is_none()
-}
+use crate::{
+    Config,
+    rejoin::directory_membership::DirectoryMembership,
+    replicas::condition::{is_gathering, is_stray},
+    reporter::REPORT_EVERY,
+};
 
 impl Node {
     pub(super) fn tick_report(&mut self) {
         // A new directory leader answers without the members, and the route prefetch needs those.
-        let is_urgent = self.prefetch.is_none() || self.should_ask_for_lane();
+        let is_urgent = self.prefetch.is_none() || self.guard.should_ask_for_lane(&self.replicas);
         if !self.reporter.begin(self.host.uptime, is_urgent) {
             return;
         }
-        let lane = self.take_lane_request();
+        let lane = self.guard.take_lane_request(self.host.uptime);
         let (leases, edition, renewed) =
             self.reporter.list(self.replicas.iter().filter_map(Replica::status).collect());
-        let strays = self.replicas.iter().filter(|replica| self.is_stray(replica));
+        let strays = self.replicas.iter().filter(|replica| is_stray(replica, &self.host));
         let roll_call = self.rounds.roll_call().filter(|(_, round)| {
             let mut serving = self.replicas.iter().filter(|replica| replica.tenure().is_some());
             serving.all(|replica| replica.has_led_since(*round))
@@ -46,17 +42,17 @@ impl Node {
                 epsilon: self.monitor.reading().map_or(Duration::MAX, Interval::epsilon),
                 fit: self.host.wants_leases(),
                 is_overloaded: self.is_overloaded(),
-                stalled: self.stalled_ranges().min(),
-                stuck_merge: self.stuck_merges().min(),
+                stalled: self.replicas.stalled_ranges(&self.host).min(),
+                stuck_merge: self.replicas.stuck_merges(&self.host).min(),
                 broken_links: self.broken_links(),
                 activity: self.activity(),
-                damaged: self.damaged_ranges().min(),
+                damaged: self.replicas.damaged_ranges().min(),
                 hazard: self.divergence().map(|range| self.advice_on_divergence(range)),
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
-                is_denied_lane: self.is_denied_lane(),
-                free_lanes: self.lanes.free(),
+                is_denied_lane: self.guard.is_denied_lane(&self.replicas, self.host.uptime),
+                free_lanes: self.guard.lanes.free(),
                 peers: self.monitor.peer_timer.timings(),
                 suitability: self.host.suitability,
             },
@@ -66,10 +62,10 @@ impl Node {
             strays: strays.map(|replica| replica.descriptor().clone()).collect(),
             nonce: self.reporter.nonce(),
             roll_call: roll_call.map(|(roll_call, _)| roll_call),
-            recovering: (self.recovery.lacks_ranges() || self.lanes.wants_roll_call())
+            recovering: (self.guard.recovery.lacks_ranges() || self.guard.lanes.wants_roll_call())
                 .then(|| self.outbox.incarnation()),
             members_digest: self.reporter.members_digest,
-            highest_logged: self.highest_logged(),
+            highest_logged: self.replicas.highest_logged(),
             lane,
         };
         let purpose = RequestPurpose::Report(report.strays.iter().map(|stray| stray.id).collect());
@@ -92,13 +88,18 @@ impl Node {
         let response = *response;
         self.reporter.members_digest = response.members_digest;
         self.rounds.hear_roll_call(response.roll_call);
-        self.hear_of_lanes(response.lane);
+        if let Some(grant) = self.guard.hear_of_lanes(response.lane) {
+            self.with_each(Replica::take_tenure_back);
+            self.guard.enter_lane(grant, &mut self.host);
+            self.reporter.report_soon();
+        }
         if self.host.suitability != response.suitability {
             self.host.suitability = response.suitability;
             self.reporter.report_soon();
         }
-        let lacks_list = self.recovery.lacking.is_unlisted() && response.expected.is_none();
-        if lacks_list || (self.lacks_lane() && self.identity.is_vouched()) {
+        let lacks_list = self.guard.recovery.lacking.is_unlisted() && response.expected.is_none();
+        if lacks_list || (self.guard.lacks_lane(&self.replicas) && self.guard.identity.is_vouched())
+        {
             self.reporter.ask_again_soon();
         }
         if let Some(membership) = response.members {
@@ -120,7 +121,7 @@ impl Node {
         // The rest acts on what the response does not say, and a deposed directory leader may just
         // not know.
         if response.led_since != Some(self.reporter.nonce()) {
-            if self.recovery.directory_membership == DirectoryMembership::Unknown
+            if self.guard.recovery.directory_membership == DirectoryMembership::Unknown
                 || !strays.is_empty()
             {
                 self.reporter.report_soon();
@@ -128,11 +129,11 @@ impl Node {
             return;
         }
         if let Some(ranges) = response.expected {
-            self.recovery.lacking.expect(ranges.clone());
-            self.lanes.hear_roll_call(ranges, response.stamped);
+            self.guard.recovery.lacking.expect(ranges.clone());
+            self.guard.lanes.hear_roll_call(ranges, response.stamped);
         }
         let has_replica = self.replica(RangeId::DIRECTORY).is_some();
-        self.recovery.directory_membership.hear(
+        self.guard.recovery.directory_membership.hear(
             response.outside_at,
             has_replica,
             &mut self.stopped,
@@ -168,7 +169,7 @@ impl Node {
             AdoptionStage::Licensed => replica.is_of_known_lineage(),
             AdoptionStage::Adopted => replica.diverged_in().is_none(),
         };
-        let stray = self.replica(range).filter(|it| self.is_stray(it)).filter(may_rescue);
+        let stray = self.replica(range).filter(|it| is_stray(it, &self.host)).filter(may_rescue);
         let Some(own) = stray.map(Replica::descriptor) else { return };
         let newest = self.router.routes().get(range).map_or(own, |route| &route.descriptor);
         let mut voters: Vec<_> = own.members().filter(|node| *node != self.host.id).collect();
@@ -181,10 +182,6 @@ impl Node {
             snapshots.sender.confirm_rescue(range, voter, context);
             snapshots.sender.offer(range, voter, context);
         }
-    }
-
-    pub(super) fn is_stray(&self, replica: &Replica) -> bool {
-        is_gathering(replica) || replica.leaderless_for(&self.host) > STRAY_AFTER
     }
 
     /// Hastens the rescues and flushes by which a new cluster's ranges are adopted. Call it at each heartbeat.
@@ -205,7 +202,8 @@ impl Node {
                 || (here.generation == new.generation && here.id != new.id)
         };
         let here = self.replicas.layout().overlapping(new).filter(is_newer);
-        if let Some(stray) = here.filter_map(|it| self.replica(it.id)).find(|it| self.is_stray(it))
+        if let Some(stray) =
+            here.filter_map(|it| self.replica(it.id)).find(|it| is_stray(it, &self.host))
         {
             let range = stray.descriptor().id;
             self.reporter.obstruction.note(range, self.host.uptime);
@@ -228,23 +226,10 @@ impl Node {
         )
     }
 
-    /// The strays that a newer range shows to be obsolete. A range's start never changes. So
-    /// if a newer range contains a stray's start, the stray's range has been absorbed. If the
-    /// stray's own range is newer and does not list this node, the range has moved away. If it
-    /// does, a snapshot will come.
-    fn left_behind<'a>(&'a self, newer: &'a Descriptor) -> impl Iterator<Item = &'a Replica> {
-        let is_member = newer.members().any(|member| member == self.host.id);
-        let older = self.replicas.layout().overlapping(newer).filter(move |here| {
-            here.generation < newer.generation && newer.span.contains(&here.span.start)
-        });
-        older.filter_map(|here| self.replica(here.id)).filter(move |here| {
-            let is_listed = is_member && here.descriptor().id == newer.id;
-            self.is_stray(here) && !is_listed
-        })
-    }
-
     fn drop_strays(&mut self, Route { descriptor: newer, .. }: &Route) {
-        for range in Vec::from_iter(self.left_behind(newer).map(|stray| stray.descriptor().id)) {
+        for range in Vec::from_iter(
+            self.replicas.left_behind(newer, &self.host).map(|stray| stray.descriptor().id),
+        ) {
             reached("stray dropped");
             self.destroy(range);
         }

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use tally_directory::{DirectoryLeader, Placed, Task};
+use tally_range::LaneChange;
 use tally_txn::{Caller, Referral, Reveals};
-use tally_types::{DirectoryRequest, Failure, RangeId, Report, ReportResponse, Request, Response};
+use tally_types::{
+    DirectoryRequest, Failure, LaneRequest, LaneResponse, NodeId, RangeId, Report, ReportResponse,
+    Request, Response,
+};
 
 use super::{Node, calls::RequestPurpose};
 
@@ -61,6 +65,26 @@ impl Node {
         response.lane = self.answer_lane_request(node, report.lane);
         let directory_leader = self.directory_leader().expect("there is a tenure");
         directory_leader.take_report(now, caller, *report, response);
+    }
+
+    /// As the directory's leaseholder, logs what a node's request changes, and says how things stand.
+    fn answer_lane_request(&mut self, node: NodeId, request: Option<LaneRequest>) -> LaneResponse {
+        let table = &self.replica(RangeId::DIRECTORY).expect("there is a tenure").state().lanes;
+        let response = table.respond(node, request.as_ref());
+        let change = if table.is_open() {
+            request
+                .filter(|it| table.is_changed_by(node, it))
+                .map(|it| LaneChange::Request(node, it))
+        } else {
+            // No store has a lane, so no timestamp can commit that the roll call misses.
+            let lanes = self.config.limits.timestamp_lanes;
+            let above = self.directory_leader().expect("there is a tenure").highest_logged();
+            above.map(|above| LaneChange::Open { lanes, above })
+        };
+        if let Some(change) = change {
+            self.with(RangeId::DIRECTORY, |replica, host| replica.log_lane_change(change, host));
+        }
+        response
     }
 
     fn await_directory_leader(&mut self, caller: Caller, request: Request) {

@@ -181,11 +181,7 @@ impl Node {
                 self.with(shape.range, |replica, _| replica.measured(size));
             }
             (Job::Measure(_), _) => {}
-            (Job::Upload(tenure), answer) => self.uploaded(tenure, answer),
-            (Job::Publish(tenure, file), answer) => self.published(tenure, &file, &answer),
-            (Job::VerifyFile(id), answer) => self.file_verified(id, &answer),
-            (Job::VerifyFiles, answer) => self.files_verified(answer),
-            (Job::Survey(tenure), answer) => self.surveyed(tenure, answer),
+            (Job::Archive(job), answer) => self.archive(|it| it.answered(job, answer)),
             (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
             (Job::FillGap(from, id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();
@@ -220,7 +216,7 @@ impl Node {
 
     pub(super) fn flushed(&mut self, batch: u64) {
         self.written(batch);
-        self.identity.flushed(batch, &mut self.host.out.log);
+        self.guard.identity.flushed(batch, &mut self.host.out.log);
         self.host.stores.flushed = self.host.stores.flushed.max(batch);
         self.open_installed();
     }

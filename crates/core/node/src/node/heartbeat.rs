@@ -94,7 +94,7 @@ impl Node {
         // A node that refuses its calls reports little load, and would be given ever more leases.
         if self.engine.backlog() > BACKLOG_STOPS_LEASES
             || self.is_saturated()
-            || self.recovery.lacks_ranges()
+            || self.guard.recovery.lacks_ranges()
         {
             self.host.behind = now;
         }
@@ -137,6 +137,12 @@ impl Node {
         self.outbox.pacer.set_detours(self.links.has_detours());
     }
 
+    /// Has the store make a mark, if one is due.
+    pub(super) fn review_mark(&mut self) {
+        let is_clock_agreed = self.monitor.quarantine.has_majority();
+        self.guard.review_mark(self.log.last_done, is_clock_agreed, &self.replicas, &mut self.host);
+    }
+
     /// Sends heartbeats for all ranges, and returns the nodes that they go to.
     pub(super) fn renew_leases(&mut self) -> Vec<NodeId> {
         let awaits_peers = self.replicas.iter().any(|it| it.stalled_for(&self.host) > timing::TICK);
@@ -175,7 +181,7 @@ impl Node {
                 heartbeats.entry(member).or_default();
             }
             if replica.leads() {
-                successors.extend(self.identity.successors_in(replica, self.host.id));
+                successors.extend(self.guard.identity.successors_in(replica, self.host.id));
             }
             if self.host.fitness != Fitness::Unable {
                 let round_after_meeting = |peer| self.rounds.after_meeting(peer);
@@ -189,7 +195,7 @@ impl Node {
         }
         successors.sort_unstable();
         successors.dedup();
-        self.identity.note_successors(&successors, &mut self.host.out.log);
+        self.guard.identity.note_successors(&successors, &mut self.host.out.log);
         let peers = heartbeats.keys().copied().collect();
         for (peer, mut heartbeats) in heartbeats {
             if !heartbeats.is_empty() && !self.renewals.asks(peer, duration, now) {
@@ -206,7 +212,7 @@ impl Node {
     pub(super) fn receive_heartbeat(&mut self, from: NodeId, coalesced: CoalescedHeartbeat) {
         self.links.hear_news(from, &coalesced.broken_links);
         let has_noted =
-            self.identity.note_successors(&coalesced.successors, &mut self.host.out.log);
+            self.guard.identity.note_successors(&coalesced.successors, &mut self.host.out.log);
         let (renewal, mut heartbeats) =
             (coalesced.renewal, self.heartbeat_codec.unpack(from, coalesced));
         // Only a wrong clock asks for more, and a restart assumes that no promise reached further.
@@ -227,7 +233,7 @@ impl Node {
             });
             response.unwrap_or_else(|| {
                 if heartbeat.to_voter {
-                    self.recovery.missed(heartbeat.range, self.host.uptime);
+                    self.guard.recovery.missed(heartbeat.range, self.host.uptime);
                 }
                 HeartbeatResponse::missing(heartbeat)
             })
@@ -248,7 +254,7 @@ impl Node {
         CoalescedHeartbeatResponse { renewal, has_noted, responses, sample }: CoalescedHeartbeatResponse,
     ) {
         let from = sender.node;
-        self.recovery.hear(from, self.host.uptime);
+        self.guard.recovery.hear(from, self.host.uptime);
         self.monitor.hear(from, renewal, sample, self.host.uptime);
         self.renewals.answered(from, renewal, self.host.uptime);
         self.monitor.peer_timer.answered(from, renewal.sent, self.host.uptime);

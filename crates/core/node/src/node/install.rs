@@ -10,6 +10,7 @@ use super::Node;
 use crate::{
     net::frame::SnapshotStep,
     replicas::{
+        condition::is_stray,
         snapshot::{MembershipCheck, Origin},
         stopped::Installing,
     },
@@ -154,7 +155,7 @@ impl Node {
     /// missed it. They then have a leader, which waits for the decision.
     fn may_be_rescued(&self, new: &Descriptor, may_replace: bool) -> bool {
         let has_missed_merge =
-            |here: &Replica| may_replace && (self.is_stray(here) || here.may_be_absorbed());
+            |here: &Replica| may_replace && (is_stray(here, &self.host) || here.may_be_absorbed());
         let mut others = self.replicas.layout().overlapping(new).filter(|it| it.id != new.id);
         others.all(|it| self.replica(it.id).is_some_and(has_missed_merge))
     }
@@ -176,7 +177,7 @@ impl Node {
             }
         }
         // The snapshot's own batch can have no record of the store, so the one before it does.
-        self.host.out.engine.push(self.identity.save_in_engine());
+        self.host.out.engine.push(self.guard.identity.save_in_engine());
         self.engine.cut_applied(|_| true, &mut self.replicas, &mut self.host);
         let old = self.replicas.remove(range);
         let trust = old.as_ref().map(|old| old.trust());

@@ -28,8 +28,8 @@ impl Node {
                 Event::NeedsSnapshot(member) => self.offer_snapshot_as_leader(range, member),
                 Event::Reshaped => reshaped = true,
                 Event::Admitted => self.engine.flush_wanted = true,
-                Event::Replaced(node, _) if node == self.host.id => self.stop(Halt::Replaced),
-                Event::Replaced(peer, store) => self.identity.dismiss(peer, store),
+                Event::Replaced(node, _) if node == self.host.id => self.guard.stop(Halt::Replaced),
+                Event::Replaced(peer, store) => self.guard.identity.dismiss(peer, store),
                 Event::Split(child) => {
                     self.counters.splits += 1;
                     let id = child.state.descriptor.id;
@@ -37,7 +37,7 @@ impl Node {
                         Replica::from_split(*child, self.stopped.take(id), &mut self.host);
                     let events = right.take_events();
                     self.replicas.insert(right);
-                    self.recovery.split_off(id);
+                    self.guard.recovery.split_off(id);
                     self.handle_events(id, events);
                 }
                 Event::Absorbed(right) => self.supersede(range, &right, events.as_slice()),

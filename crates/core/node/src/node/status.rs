@@ -3,10 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tally_range::{Disk, Fitness, Replica, timing};
-use tally_types::{Activity, Descriptor, Interval, NodeId, Now, RangeId, Stage, Timestamp};
+use tally_types::{
+    Activity, Descriptor, Interval, LaneGrant, NodeId, Now, RangeId, Stage, Timestamp,
+};
 
 use super::Node;
-use crate::{Counters, Status};
+use crate::{BootToken, ClusterId, Counters, Halt, Status, replicas::condition::is_stray};
 
 struct Readiness {
     caught_up: bool,
@@ -27,16 +29,16 @@ impl Node {
         };
         Status {
             ready: caught_up
-                && self.recovery.has_been_ready
-                && !self.is_unverified()
+                && self.guard.recovery.has_been_ready
+                && !self.replicas.is_unverified()
                 && !self.monitor.engine.is_stuck,
             engine_stuck: self.monitor.engine.is_stuck,
             seeks_cluster: self.replicas.len() == 0 && self.reporter.members_digest == 0,
             awaited_voters: self.awaited_voters(),
-            is_unverified: self.is_unverified(),
+            is_unverified: self.replicas.is_unverified(),
             fit: self.host.fitness == Fitness::Fit,
-            lacks_lane: self.lacks_lane(),
-            free_lanes: self.lanes.free(),
+            lacks_lane: self.guard.lacks_lane(&self.replicas),
+            free_lanes: self.guard.lanes.free(),
             clock_quarantined: self.is_clock_quarantined(),
             replicas: self.replicas.len(),
             unconfirmed,
@@ -44,9 +46,9 @@ impl Node {
             leaderless,
             silent_voters: self.silent_voters(),
             has_diverged: self.divergence().is_some(),
-            stalled: self.stalled_ranges().count(),
-            stuck_merges: self.stuck_merges().count(),
-            damaged: self.damaged_ranges().count(),
+            stalled: self.replicas.stalled_ranges(&self.host).count(),
+            stuck_merges: self.replicas.stuck_merges(&self.host).count(),
+            damaged: self.replicas.damaged_ranges().count(),
             broken_links: self.broken_links(),
             peers: self.monitor.peer_timer.timings(),
             suitability: self.host.suitability,
@@ -61,14 +63,53 @@ impl Node {
                 .map_or(Duration::ZERO, |(clock, safe)| clock.latest - safe),
             log_stalled: self.log.stalled(now.uptime),
             engine_backlog: self.engine.backlog(),
-            archive_lag: self.archive_lag(now.interval),
-            unnamed_files: self.unnamed_files(),
+            archive_lag: self.archiver.archive_lag(&self.replicas, now.interval),
+            unnamed_files: self.archiver.unnamed_files(&self.replicas),
             counters: Counters {
                 snapshot_bytes: self.snapshots.sender.sent_bytes,
                 ..self.counters
             },
             timings: self.stopwatch.timings.clone(),
         }
+    }
+
+    /// Why the node has stopped for good, if it has. It then takes no input, and has no output.
+    pub fn halt(&self) -> Option<Halt> {
+        self.guard.halt()
+    }
+
+    /// What showed, at the start, that the store had forgotten something.
+    pub fn loss(&self) -> Option<&'static str> {
+        self.guard.identity.loss
+    }
+
+    /// The node's cluster. A store that began empty learns it from the first peer that knows.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.guard.identity.cluster()
+    }
+
+    /// Whether the node is a cluster of one, and so takes no frames.
+    pub fn is_alone(&self) -> bool {
+        self.host.incarnation.is_alone
+    }
+
+    /// How far the log has got, for [`Config::sealed`](crate::Config::sealed).
+    pub fn synced_count(&self) -> u64 {
+        self.guard.identity.mark().count
+    }
+
+    /// What the driver must keep for [`Config::boot_token`](crate::Config::boot_token), in memory that
+    /// no reboot or rollback of a disk can bring back.
+    ///
+    /// Store it after the start. And take it again with each log batch that must be synced, to store it
+    /// after that sync and before [`Input::Logged`](crate::Input::Logged).
+    pub fn boot_token(&self) -> BootToken {
+        self.guard.identity.boot_token()
+    }
+
+    /// The store's lane of timestamps, once it has one.
+    pub fn lane(&self) -> Option<LaneGrant> {
+        self.guard.lane()
     }
 
     /// See [`Status::clock_quarantined`].
@@ -85,10 +126,6 @@ impl Node {
         Vec::from_iter(BTreeSet::from_iter(voters.filter(is_unmet)))
     }
 
-    fn is_unverified(&self) -> bool {
-        self.replicas.iter().any(|it| it.descriptor().is_unverified())
-    }
-
     /// See [`Status::broken_links`].
     pub(super) fn broken_links(&self) -> Vec<NodeId> {
         Vec::from_iter(BTreeSet::from_iter(self.links.detours().chain(self.router.detours())))
@@ -96,37 +133,11 @@ impl Node {
 
     /// See [`Status::silent_voters`].
     fn silent_voters(&self) -> Vec<NodeId> {
-        let unled = self.replicas.iter().filter(|it| self.is_stray(it)).map(Replica::descriptor);
+        let unled =
+            self.replicas.iter().filter(|it| is_stray(it, &self.host)).map(Replica::descriptor);
         let voters = BTreeSet::from_iter(unled.flat_map(|it| it.voters.iter().chain(&it.outgoing)));
         let others = voters.into_iter().copied().filter(|voter| *voter != self.host.id);
-        others.filter(|voter| self.recovery.is_silent(*voter, self.host.uptime)).collect()
-    }
-
-    /// The ranges that have a leader and are not committing, as far as this node's replicas know.
-    pub(super) fn stalled_ranges(&self) -> impl Iterator<Item = RangeId> {
-        let stalled =
-            self.led_replicas().filter(|it| it.stalled_for(&self.host) > timing::STALL_WARNING);
-        stalled.map(|replica| replica.descriptor().id)
-    }
-
-    /// The ranges that have a leader and have long been subsumed for a merge.
-    pub(super) fn stuck_merges(&self) -> impl Iterator<Item = RangeId> {
-        let subsumed = self
-            .led_replicas()
-            .filter(|it| it.subsumed_for(&self.host) > timing::STUCK_MERGE_WARNING);
-        subsumed.map(|replica| replica.descriptor().id)
-    }
-
-    /// The ranges whose replicas here cannot read all of their data.
-    pub(super) fn damaged_ranges(&self) -> impl Iterator<Item = RangeId> {
-        self.replicas.iter().filter(|it| it.is_damaged()).map(|replica| replica.descriptor().id)
-    }
-
-    /// The replicas that lead, or hear from a leader. Any other may only be out of date.
-    fn led_replicas(&self) -> impl Iterator<Item = &Replica> {
-        self.replicas
-            .iter()
-            .filter(|replica| replica.leaderless_for(&self.host) < timing::MAX_ELECTION_TIMEOUT)
+        others.filter(|voter| self.guard.recovery.is_silent(*voter, self.host.uptime)).collect()
     }
 
     fn readiness(&self, now: Now) -> Readiness {
@@ -144,32 +155,32 @@ impl Node {
             // A rescue means that a range counts on a replica which the node lacks.
             && !self.snapshots.receiver.is_being_rescued()
             && !self.stopped.is_installing_voter(self.host.id)
-            && self.recovery.is_complete(now.uptime);
+            && self.guard.recovery.is_complete(now.uptime);
         Readiness { caught_up, unconfirmed, leaderless }
     }
 
     pub(super) fn review_recovery(&mut self) {
         let is_caught_up = |range| self.replicas.replica(range).is_some_and(Replica::is_caught_up);
-        self.recovery.lacking.review(|range| self.replicas.caught_up_span(range));
-        self.recovery.expire(self.host.uptime);
+        self.guard.recovery.lacking.review(|range| self.replicas.caught_up_span(range));
+        self.guard.recovery.expire(self.host.uptime);
         let has_directory = is_caught_up(RangeId::DIRECTORY);
-        self.review_earlier_lanes();
-        self.recovery.directory_membership.review(has_directory, self.log.last_done);
+        self.guard.review_earlier_lanes(&self.replicas);
+        self.guard.recovery.directory_membership.review(has_directory, self.log.last_done);
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
-        if self.recovery.has_been_ready
+        if self.guard.recovery.has_been_ready
             || !self.readiness(now).caught_up
-            || self.lacks_lane()
+            || self.guard.lacks_lane(&self.replicas)
             || self.replicas.iter().any(|it| it.state().awaits_voters)
         {
             return;
         }
-        self.recovery.has_been_ready = true;
+        self.guard.recovery.has_been_ready = true;
         // What is arriving may be of a range that the node has left since it accepted the offer.
         self.snapshots.receiver.drop_all();
         if !self.host.incarnation.was_ready {
             self.host.incarnation.was_ready = true;
-            self.identity.was_ready = true;
-            self.host.out.engine.push(self.identity.save_in_engine());
+            self.guard.identity.was_ready = true;
+            self.host.out.engine.push(self.guard.identity.save_in_engine());
             self.engine.flush_wanted = true;
         }
     }

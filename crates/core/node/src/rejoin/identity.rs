@@ -40,7 +40,7 @@ use super::{
     boot_token::{BootToken, Proof},
     witness::Successor,
 };
-use crate::{Config, node::lanes::TimestampRecord};
+use crate::{Config, store_guard::lanes::TimestampRecord};
 
 /// The log and the engine each keep their record under a number that no range has.
 pub const STORE_RECORD: RangeId = RangeId(0);

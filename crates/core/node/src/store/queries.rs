@@ -1,13 +1,14 @@
 //! Queries that the node has put to its engine, and what each was for.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use slab::Slab;
 use tally_range::TenureId;
-use tally_storage::{ArchiveFile, Handle, Query};
+use tally_storage::{Handle, Query};
 use tally_types::{Key, NodeId, Set};
 
 use crate::{
+    archiver::ArchiveJob,
     health::engine_watch::STUCK_ROUNDS,
     replicas::{snapshot::MergeId, table::Shape},
     store::historical_reads::PlannedRead,
@@ -32,16 +33,8 @@ pub(crate) enum Job {
     OwnCatalog(NodeId, u64),
     /// Reading the next chunk of a subsumed range.
     MergeData(MergeId),
-    /// Uploading a slice to the archive.
-    Upload(TenureId),
-    /// Publishing a file.
-    Publish(TenureId, Arc<ArchiveFile>),
-    /// Verifying the file with this id, for a leaseholder elsewhere.
-    VerifyFile(u64),
-    /// Verifying the files whose history the engine still has.
-    VerifyFiles,
-    /// Looking for stray files in the archive, or setting them aside.
-    Survey(TenureId),
+    /// A step of the archiver.
+    Archive(ArchiveJob),
 }
 
 #[derive(Default)]

@@ -10,18 +10,18 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tally_range::{NodeCeiling, RaftMessage};
+use tally_range::{Host, RaftMessage};
 use tally_txn::{BLOCK_LENGTH, TimestampBlocks};
 use tally_types::{NodeId, Rejection, testhooks::reached};
 
-use super::Node;
+use super::StoreGuard;
 use crate::STORE_RECORD;
 
 /// On a slow disk a block reaches further, by a few syncs but at most by this.
 const MAX_SYNC_ALLOWANCE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
-pub(super) struct BlockKeeper {
+pub(crate) struct BlockKeeper {
     /// The blocks as each unfinished log batch has them.
     unsynced: VecDeque<(u64, TimestampBlocks)>,
     /// The log batch that claims every timestamp that has been given out.
@@ -47,69 +47,55 @@ impl BlockKeeper {
     }
 }
 
-impl Node {
-    /// Goes on from the store's earlier incarnations.
-    pub(super) fn inherit_timestamps(&mut self) {
-        self.host.ceiling = NodeCeiling::inherit(*self.identity.ceiling_mut());
-        let record = self.identity.timestamps();
-        self.host.timestamps.inherit(&record.blocks);
-        if let Some(grant) = record.grant {
-            self.host.timestamps.enter(grant);
-        }
-    }
-
+impl StoreGuard {
     /// Why the node should give out no timestamps at present, if it should not.
-    pub(super) fn stamp_refusal(&self) -> Option<Rejection> {
+    pub fn stamp_refusal(&self, host: &Host) -> Option<Rejection> {
         if self.lane().is_none() {
             return Some(Rejection::Unavailable);
         }
         // The first free timestamp may be far ahead, and would stall every range that it touched.
-        let is_used =
-            self.host.clock.is_some_and(|it| self.host.timestamps.was_claimed_earlier(it.latest));
+        let is_used = host.clock.is_some_and(|it| host.timestamps.was_claimed_earlier(it.latest));
         is_used.then_some(Rejection::ClockUncertain)
     }
 
     /// Claims the near future. Call it just before a mark is saved.
-    pub(super) fn extend_block(&mut self) {
-        let Some(clock) = self.host.clock else { return };
-        // A clock that nobody agrees with gets no lease, and may be anywhere.
-        if self.monitor.quarantine.has_majority() {
-            let allowance = (self.host.stores.sync_time * 3).min(MAX_SYNC_ALLOWANCE);
-            self.host.timestamps.claim(clock.earliest, clock.latest + BLOCK_LENGTH + allowance);
-            self.record_blocks();
-        }
+    pub fn extend_block(&mut self, host: &mut Host) {
+        let Some(clock) = host.clock else { return };
+        let allowance = (host.stores.sync_time * 3).min(MAX_SYNC_ALLOWANCE);
+        host.timestamps.claim(clock.earliest, clock.latest + BLOCK_LENGTH + allowance);
+        self.record_blocks(host);
     }
 
     /// Puts the blocks in the store's record. Returns whether that has changed, and must be saved.
-    fn record_blocks(&mut self) -> bool {
-        let claimed = self.host.timestamps.claimed();
+    fn record_blocks(&mut self, host: &Host) -> bool {
+        let claimed = host.timestamps.claimed();
         let has_changed = claimed != self.identity.timestamps().blocks;
         if has_changed {
             self.identity.timestamps_mut().blocks = claimed.clone();
-            self.blocks.unsynced.push_back((self.host.out.log.number, claimed));
+            self.blocks.unsynced.push_back((host.out.log.number, claimed));
         }
         has_changed
     }
 
     /// Logs a block for each timestamp of this turn that lacks one. Call it before the turn's
     /// messages are sent, and before its log batch is cut.
-    pub(super) fn log_blocks(&mut self) {
-        if !self.host.timestamps.take_overdrawn() {
+    pub fn log_blocks(&mut self, host: &mut Host) {
+        if !host.timestamps.take_overdrawn() {
             return;
         }
         reached("entries wait for a block of timestamps");
-        if self.record_blocks() {
-            self.identity.save_in_log(&mut self.host.out.log);
+        if self.record_blocks(host) {
+            self.identity.save_in_log(&mut host.out.log);
         }
         // A crash may keep any prefix of the batch, and must not keep an entry without its block.
-        self.host.out.log.writes.sort_by_key(|(range, _)| *range != STORE_RECORD);
+        host.out.log.writes.sort_by_key(|(range, _)| *range != STORE_RECORD);
         self.blocks.awaited = self.blocks.unsynced.back().map_or(0, |(batch, _)| *batch);
     }
 
-    pub(super) fn blocks_logged(&mut self, batch: u64) {
-        self.host.ceiling.logged(batch);
+    pub(super) fn blocks_logged(&mut self, batch: u64, host: &mut Host) {
+        host.ceiling.logged(batch);
         while let Some((_, blocks)) = self.blocks.unsynced.pop_front_if(|next| next.0 <= batch) {
-            self.host.timestamps.set_synced(blocks);
+            host.timestamps.set_synced(blocks);
         }
     }
 }

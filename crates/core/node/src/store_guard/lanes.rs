@@ -16,15 +16,15 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
-use tally_range::{LaneChange, Replica};
-use tally_txn::TimestampBlocks;
+use tally_range::Host;
+use tally_txn::{TimestampAllocator, TimestampBlocks};
 use tally_types::{
-    Contents, LaneGrant, LaneRequest, LaneResponse, NodeId, RangeId, Span, Timestamp, Uptime,
+    LaneGrant, LaneRequest, LaneResponse, RangeId, Span, Timestamp, Uptime,
     testhooks::{Bug, planted},
 };
 
-use super::Node;
-use crate::rejoin::lacking::LackingRanges;
+use super::StoreGuard;
+use crate::{rejoin::lacking::LackingRanges, replicas::table::ReplicaTable};
 
 /// The operator is told of a store that has asked for a lane for this long.
 const GRANT_WARNING: Duration = Duration::from_secs(3);
@@ -44,11 +44,19 @@ impl TimestampRecord {
     pub fn new(rng: &mut impl Rng) -> Self {
         Self { ticket: rng.random(), grant: None, blocks: TimestampBlocks::default() }
     }
+
+    /// Has a new incarnation's allocator go on from the earlier ones.
+    pub(super) fn bequeath(&self, allocator: &mut TimestampAllocator) {
+        allocator.inherit(&self.blocks);
+        if let Some(grant) = self.grant {
+            allocator.enter(grant);
+        }
+    }
 }
 
 /// One incarnation's dealings with the directory over lanes.
 #[derive(Debug, Default)]
-pub(super) struct LaneKeeper {
+pub(crate) struct LaneKeeper {
     /// When a report first had a request.
     asked_at: Option<Uptime>,
     /// The directory's last word.
@@ -78,35 +86,34 @@ impl LaneKeeper {
     }
 }
 
-impl Node {
+impl StoreGuard {
     /// The store's lane, once it has one.
     pub fn lane(&self) -> Option<LaneGrant> {
         self.identity.timestamps().grant
     }
 
     /// Whether the node has a replica, and no lane to lead it with.
-    pub(super) fn lacks_lane(&self) -> bool {
-        self.lane().is_none() && self.replicas.len() > 0
+    pub fn lacks_lane(&self, replicas: &ReplicaTable) -> bool {
+        self.lane().is_none() && replicas.len() > 0
     }
 
     /// Whether the node's first request for a lane is due.
-    pub(super) fn should_ask_for_lane(&self) -> bool {
-        self.lanes.asked_at.is_none() && self.lacks_lane() && self.identity.is_vouched()
+    pub fn should_ask_for_lane(&self, replicas: &ReplicaTable) -> bool {
+        self.lanes.asked_at.is_none() && self.lacks_lane(replicas) && self.identity.is_vouched()
     }
 
     /// Whether the node has waited for its lane for longer than a grant takes.
-    pub(super) fn is_denied_lane(&self) -> bool {
-        self.lacks_lane()
-            && self.lanes.asked_at.is_some_and(|at| self.host.uptime - at > GRANT_WARNING)
+    pub fn is_denied_lane(&self, replicas: &ReplicaTable, now: Uptime) -> bool {
+        self.lacks_lane(replicas) && self.lanes.asked_at.is_some_and(|at| now - at > GRANT_WARNING)
     }
 
     /// The request for the next report.
-    pub(super) fn take_lane_request(&mut self) -> Option<LaneRequest> {
+    pub fn take_lane_request(&mut self, now: Uptime) -> Option<LaneRequest> {
         let unbounded = planted(Bug::LaneFreedWithNoBound).then_some(Timestamp::ZERO);
         if !self.identity.is_vouched() {
             return None;
         }
-        self.lanes.asked_at.get_or_insert(self.host.uptime);
+        self.lanes.asked_at.get_or_insert(now);
         Some(LaneRequest {
             ticket: self.identity.timestamps().ticket,
             generation: self.identity.mark().generation,
@@ -114,58 +121,27 @@ impl Node {
         })
     }
 
+    /// Takes the directory's word, and returns the grant that the store must enter, if there is a new one.
     /// A grant has committed, so even a deposed directory leader's word for it is good.
-    pub(super) fn hear_of_lanes(&mut self, response: LaneResponse) {
+    pub fn hear_of_lanes(&mut self, response: LaneResponse) -> Option<LaneGrant> {
         self.lanes.response = response;
-        let record = self.identity.timestamps_mut();
-        let is_news = |it: &LaneGrant| it.ticket == record.ticket && Some(*it) != record.grant;
-        let Some(grant) = response.grant.filter(is_news) else { return };
-        record.grant = Some(grant);
-        // A tenure that is lent would go on stamping in the old lane.
-        self.with_each(tally_range::Replica::take_tenure_back);
-        self.host.timestamps.enter(grant);
-        self.reporter.report_soon();
-        self.identity.save_in_log(&mut self.host.out.log);
+        let record = self.identity.timestamps();
+        response.grant.filter(|it| it.ticket == record.ticket && Some(*it) != record.grant)
+    }
+
+    /// No tenure may be lent, or it would go on stamping in the old lane.
+    pub fn enter_lane(&mut self, grant: LaneGrant, host: &mut Host) {
+        self.identity.timestamps_mut().grant = Some(grant);
+        host.timestamps.enter(grant);
+        self.identity.save_in_log(&mut host.out.log);
     }
 
     /// Bounds the timestamps of the node's earlier stores, once this one has caught up in all its ranges.
-    pub(super) fn review_earlier_lanes(&mut self) {
-        self.lanes.lacking.review(|range| self.replicas.caught_up_span(range));
+    pub fn review_earlier_lanes(&mut self, replicas: &ReplicaTable) {
+        self.lanes.lacking.review(|range| replicas.caught_up_span(range));
         if self.lanes.earlier_stores_reached.is_none() && !self.lanes.lacking.any() {
             self.lanes.earlier_stores_reached =
-                Some(self.lanes.heard_of.max(self.highest_logged()));
+                Some(self.lanes.heard_of.max(replicas.highest_logged()));
         }
-    }
-
-    /// The highest timestamp in the logs of those of the node's replicas that may have commits in stores' lanes.
-    pub(super) fn highest_logged(&self) -> Timestamp {
-        let states = self.replicas.iter().map(Replica::state);
-        let written = states
-            .filter(|it| it.descriptor.id != RangeId::DIRECTORY && it.contents != Contents::Blank);
-        written.map(|state| state.high).max().unwrap_or_default()
-    }
-
-    /// As the directory's leaseholder, logs what a node's request changes, and says how things stand.
-    pub(super) fn answer_lane_request(
-        &mut self,
-        node: NodeId,
-        request: Option<LaneRequest>,
-    ) -> LaneResponse {
-        let table = &self.replica(RangeId::DIRECTORY).expect("there is a tenure").state().lanes;
-        let response = table.respond(node, request.as_ref());
-        let change = if table.is_open() {
-            request
-                .filter(|it| table.is_changed_by(node, it))
-                .map(|it| LaneChange::Request(node, it))
-        } else {
-            // No store has a lane, so no timestamp can commit that the roll call misses.
-            let lanes = self.config.limits.timestamp_lanes;
-            let above = self.directory_leader().expect("there is a tenure").highest_logged();
-            above.map(|above| LaneChange::Open { lanes, above })
-        };
-        if let Some(change) = change {
-            self.with(RangeId::DIRECTORY, |replica, host| replica.log_lane_change(change, host));
-        }
-        response
     }
 }

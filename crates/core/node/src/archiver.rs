@@ -5,17 +5,20 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::RngExt;
 use tally_range::{
-    ArchiveStep, ArchiveTask, FilePoll, PollResult, Replica, TenureId, end_of_period,
+    ArchiveStep, ArchiveTask, FilePoll, Host, PollResult, Replica, TenureId, end_of_period,
 };
 use tally_storage::{Answer, ArchiveFile, Inquiry, Query, Write};
-use tally_txn::{Caller, Reveals};
+use tally_txn::Caller;
 use tally_types::{
     ArchiveFault, DataRequest, Failure, Interval, NodeId, RangeId, Rejection, Request, Response,
     ScanKind, Span, Timestamp, Uptime, testhooks::reached, wire,
 };
 
-use super::{Node, calls::RequestPurpose};
-use crate::store::queries::Job;
+use crate::{
+    Counters,
+    replicas::table::ReplicaTable,
+    store::queries::{Job, Queries},
+};
 
 /// How many uploads a node has under way, at most.
 const MAX_TASKS: usize = 2;
@@ -37,7 +40,9 @@ const MIN_SLICE: Duration = Duration::from_millis(100);
 const MAX_SLICE: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
-pub(super) struct Archiver {
+pub(crate) struct Archiver {
+    /// See [`Config::archive_after`](crate::Config::archive_after).
+    age: Option<Duration>,
     /// The ranges that have a task under way.
     busy: Vec<RangeId>,
     next_look: Uptime,
@@ -68,10 +73,100 @@ fn slice_length(age: Duration) -> Duration {
     (age / 2).clamp(MIN_SLICE, MAX_SLICE)
 }
 
-impl Node {
+fn is_running(replicas: &ReplicaTable, tenure: TenureId) -> bool {
+    let running = replicas.replica(tenure.range).and_then(Replica::tenure);
+    running.is_some_and(|(running, _)| running == tenure)
+}
+
+impl Archiver {
+    pub fn new(age: Option<Duration>) -> Self {
+        Self { age, ..Self::default() }
+    }
+
+    /// See [`Status::unnamed_files`](crate::Status::unnamed_files).
+    pub fn unnamed_files(&self, replicas: &ReplicaTable) -> usize {
+        let surveys = self.surveys.values();
+        surveys.filter(|(tenure, _)| is_running(replicas, *tenure)).map(|(_, files)| files).sum()
+    }
+
+    /// See [`Status::archive_lag`](crate::Status::archive_lag).
+    pub fn archive_lag(&self, replicas: &ReplicaTable, clock: Option<Interval>) -> Duration {
+        let (Some(age), Some(clock)) = (self.age, clock) else {
+            return Duration::ZERO;
+        };
+        let due = |after: Timestamp| end_of_period(after.next(), slice_length(age)) + age;
+        let oldest = replicas.iter().filter_map(Replica::unarchived_after).min();
+        oldest.map_or(Duration::ZERO, |after| clock.earliest - due(after))
+    }
+}
+
+/// What one of the archiver's queries is for.
+#[derive(Debug)]
+pub(crate) enum ArchiveJob {
+    /// Uploading a slice to the archive.
+    Upload(TenureId),
+    /// Publishing a file.
+    Publish(TenureId, Arc<ArchiveFile>),
+    /// Verifying the file with this id, for a leaseholder elsewhere.
+    VerifyFile(u64),
+    /// Verifying the files whose history the engine still has.
+    VerifyFiles,
+    /// Looking for stray files in the archive, or setting them aside.
+    Survey(TenureId),
+}
+
+/// Why the archiver sent a request.
+#[derive(Debug)]
+pub(crate) enum ArchivePurpose {
+    /// The poll with this number asks this voter about a file.
+    FilePoll(u64, NodeId),
+    /// Which files have history that the engine has retained.
+    Inquiry(Box<Inquiry>),
+}
+
+/// What the archiver wants the node to do, before its next step.
+pub(crate) enum ArchiveEffect {
+    /// Send a request, to one node only if one is named.
+    Send(Option<NodeId>, Request, Duration, ArchivePurpose),
+    Reply(Caller, Result<Response, Rejection>),
+    /// Ask the engine, once it has applied the range's log up to this index.
+    Ask(RangeId, u64, Query, ArchiveJob),
+    Log(TenureId, ArchiveStep),
+}
+
+/// The archiver, with the parts of the node that it borrows for one step.
+pub(crate) struct ArchiverAtWork<'a> {
+    pub archiver: &'a mut Archiver,
+    pub host: &'a mut Host,
+    pub replicas: &'a ReplicaTable,
+    pub queries: &'a mut Queries,
+    pub counters: &'a mut Counters,
+    pub effects: Vec<ArchiveEffect>,
+}
+
+impl ArchiverAtWork<'_> {
+    /// Takes the engine's answer to a query.
+    pub fn answered(&mut self, job: ArchiveJob, answer: Answer) {
+        match job {
+            ArchiveJob::Upload(tenure) => self.uploaded(tenure, answer),
+            ArchiveJob::Publish(tenure, file) => self.published(tenure, &file, &answer),
+            ArchiveJob::VerifyFile(id) => self.file_verified(id, &answer),
+            ArchiveJob::VerifyFiles => self.files_verified(answer),
+            ArchiveJob::Survey(tenure) => self.surveyed(tenure, answer),
+        }
+    }
+
+    /// Takes the result of a request.
+    pub fn hear(&mut self, purpose: ArchivePurpose, result: Result<Response, Failure>) {
+        match purpose {
+            ArchivePurpose::FilePoll(poll, voter) => self.hear_of_file(poll, voter, &result),
+            ArchivePurpose::Inquiry(inquiry) => self.inquiry_answered(inquiry, result),
+        }
+    }
+
     /// A node without an archive verifies no files, and so evicts nothing.
-    pub(super) fn tick_archiver(&mut self) {
-        let Some(age) = self.config.archive_after else { return };
+    pub fn tick(&mut self) {
+        let Some(age) = self.archiver.age else { return };
         let (now, archiver) = (self.host.uptime, &mut self.archiver);
         if now >= archiver.next_verification {
             let scrub = now >= archiver.next_scrub;
@@ -79,15 +174,14 @@ impl Node {
                 archiver.next_scrub = now + scrub_interval(age);
             }
             archiver.next_verification = Uptime::MAX;
-            self.queries.ask(Query::VerifyFiles { scrub }, Job::VerifyFiles);
+            self.queries.ask(Query::VerifyFiles { scrub }, Job::Archive(ArchiveJob::VerifyFiles));
         }
         for number in Vec::from_iter(archiver.polls.keys().copied()) {
             self.review_poll(number);
         }
-        self.start_archive_task(age);
     }
 
-    pub(super) fn files_verified(&mut self, answer: Answer) {
+    fn files_verified(&mut self, answer: Answer) {
         let (repaired, fault, inquiries) = match answer {
             Answer::FilesVerified { repaired, fault, inquiries } => (repaired, fault, inquiries),
             _ => (0, Some(ArchiveFault::Unreachable), Vec::new()),
@@ -95,7 +189,7 @@ impl Node {
         inquiries.into_iter().for_each(|inquiry| self.inquire(inquiry));
         self.counters.repaired_files += repaired;
         self.counters.failed_uploads += repaired + u64::from(fault.is_some());
-        let pause = match (fault, self.config.archive_after) {
+        let pause = match (fault, self.archiver.age) {
             (Some(ArchiveFault::Damaged), Some(age)) => {
                 age.clamp(VERIFY_EVERY, MAX_PAUSE_AFTER_DAMAGE)
             }
@@ -110,7 +204,8 @@ impl Node {
             && let Some(request) = self.ask_for_files(&inquiry.span, inquiry.after)
         {
             self.archiver.inquiries.push(inquiry.clone());
-            self.send(request, INQUIRY_TIMEOUT, RequestPurpose::Inquiry(inquiry.into()));
+            let purpose = ArchivePurpose::Inquiry(inquiry.into());
+            self.effects.push(ArchiveEffect::Send(None, request, INQUIRY_TIMEOUT, purpose));
         }
     }
 
@@ -121,11 +216,7 @@ impl Node {
     }
 
     /// The engine repeats an inquiry, or what is left of it, until it has had the whole answer.
-    pub(super) fn inquiry_answered(
-        &mut self,
-        mut inquiry: Box<Inquiry>,
-        result: Result<Response, Failure>,
-    ) {
+    fn inquiry_answered(&mut self, mut inquiry: Box<Inquiry>, result: Result<Response, Failure>) {
         self.archiver.inquiries.retain(|other| *other != *inquiry);
         if let Ok(Response::Scanned { result, next }) = result
             && let Some(files) = ArchiveFile::all_in(&result)
@@ -136,8 +227,8 @@ impl Node {
     }
 
     /// Starts the task that is about the oldest history, if any is due.
-    fn start_archive_task(&mut self, age: Duration) {
-        let Some(clock) = self.host.clock else { return };
+    pub fn start_task(&mut self) {
+        let (Some(age), Some(clock)) = (self.archiver.age, self.host.clock) else { return };
         if self.host.uptime < self.archiver.next_look || self.archiver.busy.len() >= MAX_TASKS {
             return;
         }
@@ -155,24 +246,24 @@ impl Node {
         let Some((tenure, task, needs)) = oldest else { return };
         self.archiver.busy.push(tenure.range);
         let (query, job) = match task {
-            ArchiveTask::Survey(pieces) => (Query::ListFiles(pieces), Job::Survey(tenure)),
+            ArchiveTask::Survey(pieces) => (Query::ListFiles(pieces), ArchiveJob::Survey(tenure)),
             ArchiveTask::Publish(file) => {
-                (Query::Publish(Arc::clone(&file)), Job::Publish(tenure, file))
+                (Query::Publish(Arc::clone(&file)), ArchiveJob::Publish(tenure, file))
             }
             ArchiveTask::Upload(slice) => {
-                (Query::Upload { id: self.host.rng.random(), slice }, Job::Upload(tenure))
+                (Query::Upload { id: self.host.rng.random(), slice }, ArchiveJob::Upload(tenure))
             }
         };
-        self.ask_once_written(tenure.range, needs, query, job);
+        self.effects.push(ArchiveEffect::Ask(tenure.range, needs, query, job));
     }
 
     /// Takes the files beyond a range's frontier. A tenure that has ended may have seen its successor's.
-    pub(super) fn surveyed(&mut self, tenure: TenureId, answer: Answer) {
+    fn surveyed(&mut self, tenure: TenureId, answer: Answer) {
         let Answer::Listed(unnamed) = answer else {
             self.note_failure(&answer);
             return self.end_archive_task(tenure, None);
         };
-        if let Some(file) = unnamed.first().filter(|_| self.is_running(tenure)) {
+        if let Some(file) = unnamed.first().filter(|_| is_running(self.replicas, tenure)) {
             reached("file that no log names");
             tracing::warn!(
                 range = %tenure.range,
@@ -188,18 +279,7 @@ impl Node {
         self.archiver.surveys.insert(tenure.range, (tenure, unnamed.len()));
     }
 
-    fn is_running(&self, tenure: TenureId) -> bool {
-        let running = self.replica(tenure.range).and_then(Replica::tenure);
-        running.is_some_and(|(running, _)| running == tenure)
-    }
-
-    /// See [`Status::unnamed_files`](crate::Status::unnamed_files).
-    pub(super) fn unnamed_files(&self) -> usize {
-        let surveys = self.archiver.surveys.values();
-        surveys.filter(|(tenure, _)| self.is_running(*tenure)).map(|(_, files)| files).sum()
-    }
-
-    pub(super) fn uploaded(&mut self, tenure: TenureId, answer: Answer) {
+    fn uploaded(&mut self, tenure: TenureId, answer: Answer) {
         let step = match answer {
             Answer::Uploaded { slice, file: None } => Some(ArchiveStep::Skip(slice)),
             Answer::Uploaded { file: Some(file), .. } => {
@@ -215,30 +295,29 @@ impl Node {
     }
 
     /// Takes what the leaseholder has found of a file, and asks the other voters.
-    pub(super) fn published(&mut self, tenure: TenureId, file: &ArchiveFile, answer: &Answer) {
+    fn published(&mut self, tenure: TenureId, file: &ArchiveFile, answer: &Answer) {
         let found = self.is_whole(answer).ok();
-        let (Some(found), Some(replica)) = (found, self.replica(tenure.range)) else {
+        let (Some(found), Some(replica)) = (found, self.replicas.replica(tenure.range)) else {
             return self.end_archive_task(tenure, None);
         };
         let poll = FilePoll::new(Arc::clone(replica.descriptor()), file.id, self.host.id, found);
         self.archiver.last_poll += 1;
-        let (number, now) = (self.archiver.last_poll, self.host.uptime);
+        let number = self.archiver.last_poll;
         let request = Request::VerifyFile(wire::encode(file).into());
         for voter in poll.awaited() {
-            let purpose = RequestPurpose::FilePoll(number, voter);
-            self.router.submit_to(now, voter, request.clone(), now + POLL_TIMEOUT, purpose);
+            let purpose = ArchivePurpose::FilePoll(number, voter);
+            self.effects.push(ArchiveEffect::Send(
+                Some(voter),
+                request.clone(),
+                POLL_TIMEOUT,
+                purpose,
+            ));
         }
-        self.take_router_calls();
         self.archiver.polls.insert(number, (tenure, poll));
         self.review_poll(number);
     }
 
-    pub(super) fn hear_of_file(
-        &mut self,
-        number: u64,
-        voter: NodeId,
-        result: &Result<Response, Failure>,
-    ) {
+    fn hear_of_file(&mut self, number: u64, voter: NodeId, result: &Result<Response, Failure>) {
         let Some((_, poll)) = self.archiver.polls.get_mut(&number) else { return };
         poll.note(voter, if let Ok(Response::Published(it)) = result { Some(*it) } else { None });
         self.review_poll(number);
@@ -247,8 +326,11 @@ impl Node {
     /// Ends a poll that has its result, or whose range now has another tenure or other voters.
     fn review_poll(&mut self, number: u64) {
         let &(tenure, ref poll) = &self.archiver.polls[&number];
-        let is_current = self.is_running(tenure)
-            && self.replica(tenure.range).is_some_and(|it| *it.descriptor() == poll.descriptor);
+        let is_current = is_running(self.replicas, tenure)
+            && self
+                .replicas
+                .replica(tenure.range)
+                .is_some_and(|it| *it.descriptor() == poll.descriptor);
         match is_current.then(|| poll.result()) {
             Some(PollResult::Pending) => return,
             Some(PollResult::Agreed(step)) => self.end_archive_task(tenure, Some(step)),
@@ -271,7 +353,7 @@ impl Node {
             self.archiver.next_look = self.host.uptime + PAUSE_AFTER_FAILURE;
             return;
         };
-        self.with(tenure.range, |replica, host| replica.log_archive_step(tenure, step, host));
+        self.effects.push(ArchiveEffect::Log(tenure, step));
     }
 
     /// Lets a range begin its next task.
@@ -281,26 +363,32 @@ impl Node {
     }
 
     /// Takes a leaseholder's question about a file. Copies of the question share one reading.
-    pub(super) fn verify_file(&mut self, caller: Caller, file: &[u8]) {
+    pub fn verify_file(&mut self, caller: Caller, file: &[u8]) {
         let Ok(file) = wire::decode::<ArchiveFile>(file) else {
-            return self.reject(caller, Rejection::Invalid("file: is malformed".into()));
+            return self.effects.push(ArchiveEffect::Reply(
+                caller,
+                Err(Rejection::Invalid("file: is malformed".into())),
+            ));
         };
         if let Some(callers) = self.archiver.asked.get_mut(&file.id) {
             return callers.push(caller);
         }
         if self.archiver.asked.len() >= MAX_ASKED {
-            return self.reject(caller, Rejection::Archive(ArchiveFault::Unreachable));
+            return self.effects.push(ArchiveEffect::Reply(
+                caller,
+                Err(Rejection::Archive(ArchiveFault::Unreachable)),
+            ));
         }
         self.archiver.asked.insert(file.id, vec![caller]);
-        let job = Job::VerifyFile(file.id);
+        let job = Job::Archive(ArchiveJob::VerifyFile(file.id));
         self.queries.ask(Query::Publish(Arc::new(file)), job);
     }
 
-    pub(super) fn file_verified(&mut self, id: u64, answer: &Answer) {
+    fn file_verified(&mut self, id: u64, answer: &Answer) {
         let result = self.is_whole(answer).map(Response::Published).map_err(Rejection::Archive);
         self.counters.failed_uploads += u64::from(*answer == Answer::Published(false));
         for caller in self.archiver.asked.remove(&id).unwrap_or_default() {
-            self.reply(caller, result.clone(), Reveals::NOTHING);
+            self.effects.push(ArchiveEffect::Reply(caller, result.clone()));
         }
     }
 
@@ -326,15 +414,5 @@ impl Node {
             self.archiver.next_scrub = self.archiver.next_scrub.min(soon);
         }
         fault
-    }
-
-    /// See [`Status::archive_lag`](crate::Status::archive_lag).
-    pub(super) fn archive_lag(&self, clock: Option<Interval>) -> Duration {
-        let (Some(age), Some(clock)) = (self.config.archive_after, clock) else {
-            return Duration::ZERO;
-        };
-        let due = |after: Timestamp| end_of_period(after.next(), slice_length(age)) + age;
-        let oldest = self.replicas.iter().filter_map(Replica::unarchived_after).min();
-        oldest.map_or(Duration::ZERO, |after| clock.earliest - due(after))
     }
 }
