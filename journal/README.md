@@ -73,7 +73,8 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [long-runs.md](long-runs.md): seven minutes at 350,000 transfers a second, which were not steady
 - [one-thread.md](one-thread.md): getting more from the node's thread
 - [tenure-threads.md](tenure-threads.md): sharing a node's work among threads, rather than running two nodes in each zone
-- [lent-tenures.md](lent-tenures.md): letting the loop go on while those threads work, and a short way for strong reads
+- [lent-tenures.md](lent-tenures.md): letting the loop go on while those threads work
+- [sessions-and-lists.md](sessions-and-lists.md): strong reads as lists, a thread for sessions, and why no thread yields
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
 - [one-rule-for-batching.md](one-rule-for-batching.md): batching by the load, and not by the latency
 - [light-load.md](light-load.md): packing a lightly loaded node's threads on one core, and the length of a time slot

@@ -3,7 +3,7 @@
 **Decision.** A tenure stays lent to another thread for as long as its batch takes, and the node's loop goes on without it. A turn waits for its batches only while it has
 time to spare. Strong reads pass the node's thread as lists.
 
-**Status.** In use. It replaces the join of [tenure-threads.md](tenure-threads.md).
+**Status.** In use. It replaces the join of [tenure-threads.md](tenure-threads.md). The way of strong reads has [changed since](sessions-and-lists.md).
 
 **Prior art.** Actors on a pool of threads, each with one mailbox and at most one activation at a time. TiKV's batch system lends a region's state machine to a poller in the same way.
 
@@ -70,7 +70,7 @@ Within that thread, at 170,000 with no waiting: Raft and applying 22%, effects a
 | A short cut to the outbox for rows that need no commit wait | Replies from 0.86 to 0.74% of all samples |
 | A busy tenure frees its memory in its next batch, and not in the sweep | From 0.17 to 0.09% of all samples on the node's thread. No rows were being evicted, so try it again where they are |
 
-The last two are in [lent-tenures.patch](lent-tenures.patch).
+Other forms of the last two are [now in use](sessions-and-lists.md).
 
 ## Why it is safe
 

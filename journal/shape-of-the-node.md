@@ -85,6 +85,20 @@ I thought of wrapping each subject in a struct, but that hides nothing from an `
 Seeds 0 to 499 checked the same requests and commits before and after each step (2,002,875 and 107,359 for the requests; 1,998,640
 and 107,375 for the node, after other work had landed), and took each rare path equally often. Speed was not measured.
 
+## A third pass: the control plane
+
+`Node` had grown to 217 methods, and the protection against forgetful stores lay in its loop as single lines, any of which a rewrite could drop.
+
+| Was `impl Node` | Now |
+|---|---|
+| Credentials, marks, blocks and lanes of timestamps | `StoreGuard`. Frames pass its `inbound`, and frames and writes its `outbound` |
+| The archiver | A part that returns effects, with one kind of query and one kind of request where there were five and two |
+| Which replicas are stalled, damaged or strays | Functions of the table of replicas, which change nothing |
+
+That leaves about 175 methods, and a test refuses a type with over 185. A turn asserts that it leaves no effect, withdrawn call or runnable tenure behind. The fingerprints of 24 seeds, half with faults of stores and half with an archive, did not change.
+
+Reports, route look-ups and the installing of snapshots are still `Node`'s, since each needs most of its parts. `Replica` was left as it is: its cold methods are short, and read its private state.
+
 ## A wrong guess
 
 The seal's withdrawal went on to unseal after it had failed to write the blank mark, and the obvious mend was to stop there.
