@@ -18,6 +18,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +40,7 @@ class Api:
         return json.load(self.connection.getresponse())
 
 
-def load(kind: str, count: int, item: Callable[[int], object]) -> None:
+def load(label: str, kind: str, count: int, item: Callable[[int], object]) -> None:
     def send(first: int) -> None:
         items = [item(number) for number in range(first, min(first + BATCH, count))]
         while items:
@@ -50,7 +51,7 @@ def load(kind: str, count: int, item: Callable[[int], object]) -> None:
     start = time.monotonic()
     with ThreadPoolExecutor(3) as pool:
         list(pool.map(send, range(0, count, BATCH)))
-    print(f"{count} {kind} in batches: {count / (time.monotonic() - start):.0f} a second", flush=True)
+    print(f"{count} {kind}, {label}: {count / (time.monotonic() - start):.0f} a second", flush=True)
 
 
 def report(label: str, millis: list[float]) -> None:
@@ -85,10 +86,22 @@ def pays(api: Api, key: str, payer: object, payee: object) -> bool:
     return bool(api("transfers", {"id": random.randbytes(8).hex(), "legs": legs})["status"] == "committed")
 
 
+def compare_throughput() -> None:
+    """The same transfers between shops, in turn by number, by name, and by number with a tag that all share."""
+
+    def between_shops(prefix: str, way: str, number: int) -> object:
+        shops = [(number % 100, -1), ((number + 1) % 100, 1)]
+        legs = [{"amount": n} | ({"name": f"shop/{it}"} if way == "by name" else {"account": it}) for it, n in shops]
+        return {"id": f"{prefix}{number}", "legs": legs} | ({"tags": ["hot"]} if way == "with one tag" else {})
+
+    for run, way in enumerate(["by number", "by name", "with one tag"] * 3):
+        load(way, "transfers", 100_000, partial(between_shops, f"{run}-", way))
+
+
 def main() -> None:
-    load("accounts", 100, lambda n: {"id": n, "name": f"shop/{n}"})
-    load("accounts", ACCOUNTS, lambda n: {"name": f"c/{n:07}", "credit_limit": 100})
-    load("transfers", 10 * ACCOUNTS, payment)
+    load("shops", "accounts", 100, lambda n: {"id": n, "name": f"shop/{n}"})
+    load("with a name and a limit", "accounts", ACCOUNTS, lambda n: {"name": f"c/{n:07}", "credit_limit": 100})
+    load("with a reference and two tags", "transfers", 10 * ACCOUNTS, payment)
     api = Api()
     tenant = Api(api("admin/tokens", {"name": "tenant", "role": "app", "accounts": "0-99"})["token"])
     measure("open by name", lambda n: api("accounts", {"name": f"new/{n}"})["status"] == "created")
@@ -103,6 +116,7 @@ def main() -> None:
     measure("100 transfers by the shared tag", lambda _: len(api("transfers?tag=all")["transfers"]) == 100)
     measure("audit of 1,000 by prefix", lambda n: api("audits", {"prefix": f"c/{n // 1000:04}"})["accounts"] == 1000)
     measure("audit of all by prefix", lambda _: api("audits", {"prefix": "c/"})["accounts"] == ACCOUNTS, 3)
+    compare_throughput()
     measure_sql("SQL by name", "accounts WHERE name = 'c/{:07}'", 1)
     measure_sql("SQL by reference", "transfers WHERE reference = 'r{}' AND status = 'committed'", 1)
     measure_sql("SQL by tag", "tagged_transfers WHERE tag = 'c/{:07}'", 10)
