@@ -4,8 +4,8 @@ use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
 use tally_client::{
-    AccountId, AtomicBatch, Client, Leg, Reference, Timestamp, Transfer, TransferId, TransferKey,
-    parse_date,
+    AccountId, AtomicBatch, Client, Leg, Reference, Tag, Timestamp, Transfer, TransferId,
+    TransferKey, parse_date,
 };
 use tally_server::proto::{self, Receipt, RecordedTransfer};
 
@@ -70,6 +70,9 @@ pub struct TransferArgs {
     /// A name that is unique in the whole ledger, by which it can be found
     #[arg(long, value_parser = Reference::new)]
     reference: Option<Reference>,
+    /// A label by which it can be found, and which others may share. It can have eight
+    #[arg(long = "tag", value_name = "TAG")]
+    tags: Vec<Tag>,
     /// Reverse some or all of this transfer, given as `PAYER/ID`
     #[arg(long, value_parser = parse_key)]
     reverses: Option<TransferKey>,
@@ -78,7 +81,8 @@ pub struct TransferArgs {
 impl TransferArgs {
     pub async fn build(self, client: &Client) -> anyhow::Result<Transfer> {
         let made = Transfer::new(id_or_random(self.id), self.legs)?.with_metadata(self.metadata)?;
-        let made = self.reference.into_iter().fold(made, Transfer::with_reference);
+        let made =
+            self.reference.into_iter().fold(made.with_tags(self.tags)?, Transfer::with_reference);
         match self.reverses {
             Some(original) => Ok(client.reversal(made, &original).await?),
             None => Ok(made),

@@ -6,7 +6,11 @@ use serde_json::{Value, json};
 use tally_lab::{ArchiveOutage, Options};
 use tally_types::NodeId;
 
-use crate::{Cluster, eventually, send_once, transfer};
+use crate::{
+    Cluster, eventually, send_once,
+    tags::{ids, tagged},
+    transfer,
+};
 
 const TRANSFERS: u64 = 600;
 
@@ -326,4 +330,38 @@ fn a_cluster_that_is_recovered_twice_reads_and_backs_up_its_ancestors_files_and_
     let restored = Cluster::empty(1, Options::default());
     restored.run(&format!("restore --from {to}")).unwrap();
     assert_eq!(restored.answers(questions), before);
+}
+
+#[test]
+fn only_the_old_part_of_a_tags_list_needs_the_archive_and_no_name_does() {
+    let cluster = Cluster::start(3);
+    let account = json!({"id": 7, "name": "old", "metadata": 1});
+    cluster.post("/v1/accounts", account.clone()).ok();
+    let pay = |id, tags: &[&str]| cluster.post("/v1/transfers", tagged(id, 2, 7, tags)).ok();
+    pay("first", &["old"]);
+    pay("second", &["old"]);
+    cluster.restart_with_archive();
+    cluster.await_archive();
+    let outage = eventually(|| {
+        std::thread::sleep(Duration::from_secs(2));
+        let outage = ArchiveOutage::begin(&cluster.lab.manifest().unwrap()).unwrap();
+        let answer = send_once(&cluster.node(1), "GET", "/v1/transfers?tag=old", "");
+        answer.text.contains("the archive").then_some(outage)
+    });
+    (1..=3).for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
+    (1..=3).for_each(|node| cluster.lab.start(NodeId(node)).unwrap());
+
+    let list = |tag| ids(&cluster.get(&format!("/v1/transfers?tag={tag}")).ok()["transfers"]);
+    assert!(list("new").is_empty());
+    pay("third", &["old", "new"]);
+    assert_eq!(list("new"), ["third"]);
+    for (again, status) in
+        [(account, "exists"), (json!({"id": 2}), "exists"), (json!({"name": "older"}), "created")]
+    {
+        assert_eq!(cluster.post("/v1/accounts", again).ok()["status"], status);
+    }
+    assert_eq!(cluster.get("/v1/accounts?name=old").ok()["metadata"], 1);
+    assert_eq!(cluster.post("/v1/audits", json!({"prefix": "old"})).ok()["totals"]["USD"], "30");
+    drop(outage);
+    assert_eq!(list("old"), ["third", "second", "first"]);
 }

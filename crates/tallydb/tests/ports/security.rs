@@ -473,3 +473,13 @@ fn slow_senders_are_dropped_and_make_room_for_those_that_wait() {
     let mut answer = [0; 12];
     assert!(huge.read_exact(&mut answer).is_err() || &answer == b"HTTP/1.1 431");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_confined_auditor_cannot_have_a_node_back_up_the_books_or_digest_them() {
+    let lab = Secure::start(1);
+    let made = lab.0.run("token create shop --role auditor --accounts 1000-1999").unwrap();
+    let token = made["token"].as_str().unwrap();
+    assert_eq!(lab.call(token, "Backups/Work").await, Code::PermissionDenied);
+    assert_ne!(lab.call(&lab.token(Role::Auditor), "Backups/Work").await, Code::PermissionDenied);
+    lab.ask(1, token, "POST /v1/audits", json!({"digest": true})).problem(403, "forbidden");
+}
