@@ -39,3 +39,15 @@ A range can begin at a name or a tag, and clients need those bounds to route. A 
 ## Stored tokens
 
 A role and a span are one enum, whose first variants are the four old roles. So the row of release 0.1.0 decodes as it is, and encodes to the same bytes, which its compare-and-swap needs.
+
+## What the simulator found
+
+A look-up read the tenant's namespace, and then the common one, each as a strong read, and answered with the second's timestamp. A reference that committed in between was said to be free at a moment when it was taken.
+Two of the first 60 seeds showed it. The second read is now at the first's timestamp.
+
+The simulated tenant at first retried an unknown outcome until it had an answer. To outwait a clock that has run hours ahead, the nemesis pauses every node for that long, and the retries piled up to 33 GB. It now stops with the other traffic, and settles afterwards.
+
+## What it costs a plain transfer
+
+An unconfined request pays one test of an `Option`. The standard mix through the streaming call, at 20,000 transfers a second for 6 s on three nodes, took 13.6, 22.5 and 18.7 s of the nodes' CPU before tags and tenants, and 15.2, 16.2 and 23.7 s after, in alternate runs.
+The machine was shared, so this shows only that any cost is within that noise.

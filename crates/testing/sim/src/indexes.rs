@@ -73,24 +73,42 @@ pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
     })
 }
 
-/// Sends requests through `clients` until `end`.
-pub(crate) async fn keep_using(clients: Vec<RecordingClient>, mut rng: Rng, end: Timestamp) {
+/// Sends requests through `clients` until `end`. Returns what must be [settled](settle).
+pub(crate) async fn keep_using(
+    clients: Vec<RecordingClient>,
+    mut rng: Rng,
+    end: Timestamp,
+) -> Vec<TenantsPayment> {
     let clients = &clients;
     let users = (0..USERS).map(|_| rng.fork()).map(|mut rng| async move {
+        let mut doubtful = Vec::new();
         while clients[0].runtime().time() < end {
             let recording =
                 rng.pick(&clients[..5]).with_timeout(ms(rng.pick(&[12, 400, 2000, 2000])));
             let pause = rng.any_scale(ms(300));
             let tenant = rng.chance(0.5).then(|| rng.pick(&TENANTS).parse().expect("a span"));
             let client = Client::over(Gateway { tenant, spy: OpeningSpy(recording.clone()) });
-            let result = User { recording, client, rng: &mut rng }.step().await;
+            let result =
+                User { recording, client, rng: &mut rng, doubtful: &mut doubtful }.step().await;
             if let Err(error) = understood(result) {
                 assert!(error.is_passing(), "a valid request failed: {error}");
             }
             clients[0].runtime().sleep(pause).await;
         }
+        doubtful
     });
-    join_all(users).await;
+    join_all(users).await.into_iter().flatten().collect()
+}
+
+/// Learns the outcomes that stayed unknown, once the cluster has healed. Only a tenant has its namespace, so
+/// no other client could.
+pub(crate) async fn settle(client: RecordingClient, doubtful: Vec<TenantsPayment>) {
+    for payment in doubtful {
+        while let Err(error) = payment.run(&client).await {
+            assert_eq!(error, Error::Overloaded, "a healed cluster answers");
+            client.runtime().sleep(ms(50)).await;
+        }
+    }
 }
 
 /// Records each id that an opening tries. A caller who gets no answer does not learn which was picked.
@@ -149,7 +167,35 @@ impl Runtime for Gateway {
     }
 }
 
+/// A tenant's use of a reference. To the checker, each tenant's is another reference.
+pub(crate) struct TenantsPayment {
+    tenant: Tenant,
+    op: AccountOp,
+}
+
+impl TenantsPayment {
+    async fn run(&self, recording: &RecordingClient) -> Result<(), Error> {
+        let (start, AccountId(first)) = (recording.runtime().time(), self.tenant.namespace());
+        let gateway = Gateway { tenant: Some(self.tenant), spy: OpeningSpy(recording.clone()) };
+        let AccountOpResult { ops, result } = self.op.run(&Client::over(gateway)).await;
+        for mut op in ops {
+            match &mut op {
+                Op::Send { requests, .. } => *requests[0].links.reference.get_or_insert(0) ^= first,
+                Op::Seen { fact: Fact::Reference { digest, owner }, .. } => {
+                    owner.inspect(|_| reached("a tenant found its reference"));
+                    *digest ^= first;
+                }
+                _ => {}
+            }
+            recording.record(start, op);
+        }
+        result.map(drop)
+    }
+}
+
 struct User<'a> {
+    /// Those whose outcome stayed unknown.
+    doubtful: &'a mut Vec<TenantsPayment>,
     recording: RecordingClient,
     client: Client<Gateway>,
     rng: &'a mut Rng,
@@ -157,11 +203,15 @@ struct User<'a> {
 
 impl User<'_> {
     async fn step(&mut self) -> Result<(), Error> {
+        if let Some(payment) = self.doubtful.last() {
+            payment.run(&self.recording).await?;
+            self.doubtful.pop();
+        }
         match self.rng.between(0..=14) {
             0..=3 => self.open().await,
             4..=6 => self.pay_by_name().await,
             7..=9 => self.list().await,
-            10..=11 if let Some((first, _)) = self.scope() => self.use_reference(first).await,
+            10..=11 if self.scope().is_some() => self.use_reference().await,
             _ => self.list_tagged().await,
         }
     }
@@ -220,9 +270,8 @@ impl User<'_> {
         self.recording.transfer(&with_tags(transfer)).await.map(drop)
     }
 
-    /// Pays with a reference that the other tenant wants too, or looks it up. To the checker, each tenant's
-    /// is another reference.
-    async fn use_reference(&mut self, first: u64) -> Result<(), Error> {
+    /// Pays with a reference that the other tenant wants too, or looks it up.
+    async fn use_reference(&mut self) -> Result<(), Error> {
         let (number, id) = (self.in_demand(), self.fresh_id()?);
         let reference = Reference::new(&format!("order/{number}"))?;
         let mut pair = Vec::new();
@@ -236,30 +285,13 @@ impl User<'_> {
             true => PaymentOp::Send(pay(pair[1])?.with_reference(reference).into()),
             false => PaymentOp::Owner(reference),
         });
-        loop {
-            let start = self.now();
-            let AccountOpResult { ops, result } = op.run(&self.client).await;
-            for mut op in ops {
-                match &mut op {
-                    Op::Send { requests, .. } => {
-                        *requests[0].links.reference.get_or_insert(0) ^= first
-                    }
-                    Op::Seen { fact: Fact::Reference { digest, owner }, .. } => {
-                        owner.inspect(|_| reached("a tenant found its reference"));
-                        *digest ^= first;
-                    }
-                    _ => {}
-                }
-                self.recording.record(start, op);
-            }
-            // Nobody else could settle an unknown outcome, since only this tenant has its namespace.
-            match result {
-                Err(error) if error.is_passing() => self.client.cluster().pause(ms(100)).await,
-                result => return result.map(drop),
-            }
-            let spy = OpeningSpy(self.recording.with_timeout(ms(5000)));
-            self.client = Client::over(Gateway { spy, ..self.client.cluster().clone() });
+        let tenant = self.client.cluster().tenant.expect("only tenants use references");
+        let payment = TenantsPayment { tenant, op };
+        let result = payment.run(&self.recording).await;
+        if result.as_ref().is_err_and(Error::is_in_doubt) {
+            self.doubtful.push(payment);
         }
+        result
     }
 
     fn fresh_id(&mut self) -> Result<TransferId, Error> {

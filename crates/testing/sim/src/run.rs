@@ -169,7 +169,13 @@ impl Plan {
         let nemesis = Nemesis::new(world, &self.layout, self.workload.accounts, rng.fork());
         nemesis.run(&self.faults, self.gap, end);
         world.finish(traffic);
-        scanner.into_iter().chain(follower).chain(indexer).for_each(|reader| world.finish(reader));
+        scanner.into_iter().chain(follower).for_each(|reader| world.finish(reader));
+        if let Some(indexer) = indexer {
+            let doubtful = world.finish(indexer);
+            world.settle();
+            let client = world.client(None);
+            world.finish(indexes::settle(client, doubtful));
+        }
         if let Some(general) = general {
             general.verify(world);
         }
