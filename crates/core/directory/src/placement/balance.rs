@@ -175,8 +175,8 @@ impl CellShares {
     }
 
     fn weigh(&self, cluster: &Projection, range: RangeIndex) -> [f64; 2] {
-        let range = &cluster.ranges[range];
-        [range.bytes / self.totals[BYTES], range.load.min(self.load_limit) / self.totals[LOAD]]
+        let load = cluster.known_load(range).min(self.load_limit);
+        [cluster.ranges[range].bytes / self.totals[BYTES], load / self.totals[LOAD]]
     }
 
     fn sum(&self, cluster: &Projection, ranges: impl Iterator<Item = RangeIndex>) -> [f64; 2] {

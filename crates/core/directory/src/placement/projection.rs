@@ -106,6 +106,8 @@ pub struct Projection<'a> {
     pub fair_per_core: f64,
     /// The policy's tolerance, widened while the cluster's load is light, or changing.
     pub load_tolerance: f64,
+    /// The mean of the ranges' measured loads, if the cluster's load is light.
+    light_mean: Option<f64>,
     /// How many replicas a node may be planned to send, and how many to receive.
     pub moves_per_node: u32,
     /// By node id.
@@ -128,6 +130,7 @@ impl<'a> Projection<'a> {
             total_rate: latest.max(smooth),
             fair_per_core: 0.0,
             load_tolerance: policy.tolerance.max(noise) + (latest - smooth).abs() / (smooth + idle),
+            light_mean: (noise > policy.tolerance).then(|| smooth / view.ranges.len() as f64),
             moves_per_node: policy.moves_per_node,
             indices: vec![None; view.nodes.last().map_or(0, |node| usize::from(node.id.0) + 1)],
             changes: Vec::new(),
@@ -157,6 +160,15 @@ impl<'a> Projection<'a> {
     /// How far a node's load is above its fair share, as a fraction of that.
     pub fn excess(&self, node: NodeIndex) -> f64 {
         self.nodes[node].load / self.nodes[node].cores / self.fair_per_core - 1.0
+    }
+
+    /// A range's load, as far as that is known well enough to copy data for it. Under light load, a range
+    /// counts as average unless chance cannot explain the difference.
+    pub fn known_load(&self, range: RangeIndex) -> f64 {
+        let range = &self.ranges[range];
+        let Some(mean) = self.light_mean else { return range.load };
+        let excess = range.view.usage.smooth - mean;
+        if excess.abs() < NOISE * (mean + 1.0).sqrt() { range.load - excess } else { range.load }
     }
 
     /// Whether every voter of a range is reporting. Only then is the range moved merely for

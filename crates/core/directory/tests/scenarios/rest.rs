@@ -7,10 +7,11 @@ use tally_directory::{
     placement::{ChangeKind, Freedom, NodeState, NodeView, RangeView, Usage, View, plan},
 };
 use tally_types::{
-    AdoptionStage, Descriptor, NodeId, RangeId, RangeStatus, Route, Span, Timestamp,
+    AdoptionStage, Descriptor, NodeId, Position, RangeId, RangeStatus, Reshape, Route, Span,
+    Timestamp,
 };
 
-use crate::toy::at;
+use crate::toy::{Heat, KEYS, Toy, at, seconds};
 
 fn range(id: u64, voters: [u16; 5]) -> RangeStatus {
     let descriptor = Descriptor {
@@ -67,4 +68,33 @@ fn a_large_range_that_is_stuck_between_two_cells_does_not_chase_the_others_back_
         moves
     });
     assert!(rounds.any(|moves| moves == 0), "it never came to rest");
+}
+
+/// One cell has too many bytes and too little load. It must not keep swapping a range that seems idle for
+/// one that seems busy.
+#[test]
+fn a_large_idle_range_under_light_load_does_not_keep_the_others_moving() {
+    let mut toy = Toy::new(
+        Policy { split_bytes: 8 << 30, merge_after: seconds(3600), ..Policy::default() },
+        25,
+        5,
+    );
+    let (small, mut start) =
+        (KEYS / 550, toy.range(RangeId::FIRST_DATA).descriptor().span.start.clone());
+    for index in 0..=500 {
+        let end = if index < 500 { at((index + 1) * small) } else { Position::last() };
+        let voters = (1..=5).map(|zone| NodeId(index as u16 % 5 * 5 + zone)).collect();
+        toy.ranges.create(
+            RangeId(1000 + index),
+            std::mem::replace(&mut start, end.clone()),
+            end,
+            voters,
+        );
+    }
+    (toy.traffic.bytes_per_key, toy.traffic.heats) = (10, vec![Heat(0..500 * small, 700.0)]);
+    toy.run(seconds(120));
+    toy.asked.clear();
+    toy.run(seconds(300));
+    let moves = toy.asked.iter().filter(|change| matches!(change, Reshape::Move { .. })).count();
+    assert!(moves <= 10, "{moves} replicas moved");
 }
