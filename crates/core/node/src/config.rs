@@ -106,8 +106,10 @@ pub struct Limits {
     pub log_bytes: u64,
     /// The size of one piece of a snapshot.
     pub chunk_bytes: usize,
-    /// How fast the node sends snapshots, in bytes per second.
+    /// How fast the node sends snapshots, and how fast it receives them, in bytes per second.
     pub snapshot_rate: u64,
+    /// The same while the node is holding commits up.
+    pub strained_snapshot_rate: u64,
     /// The engine is flushed after this much has been applied, which bounds the work of a restart.
     pub flush_bytes: u64,
     /// How large log entries and frames may be.
@@ -137,7 +139,8 @@ impl Default for Limits {
             commits_per_account: MAX_COMMITS_PER_ACCOUNT,
             log_bytes: 2 << 30,
             chunk_bytes: 1 << 20,
-            snapshot_rate: 128 << 20,
+            snapshot_rate: 512 << 20,
+            strained_snapshot_rate: 32 << 20,
             flush_bytes: 128 << 20,
             sizes: Sizes::USUAL,
             // A range's size is an estimate, and it can grow until it is subsumed.

@@ -545,8 +545,7 @@ impl Node {
         self.tick_report();
         self.archive(|archiver| archiver.tick());
         self.archive(|archiver| archiver.start_task());
-        let (snapshots, context) = &mut self.snapshots_and_context();
-        snapshots.tick(context);
+        self.tick_snapshots();
         self.advance_merges();
         self.count_open_commits();
     }

@@ -81,8 +81,10 @@ pub enum Query {
     Scan { span: Span, at: Timestamp, kind: ScanKind },
     /// Estimates a span's size, cheaply. Answered with `Size`.
     Measure(Span),
-    /// Reads about `max_bytes` of a span from a pinned view, from the start or from where the last
-    /// chunk ended. Answered with `Chunk`, or with `Failed` if the view is gone.
+    /// Divides a span of a pinned view into parts that can be exported at once. Answered with `Parts`.
+    Divide { view: Handle, span: Span },
+    /// Reads about `max_bytes` of a span from a pinned view: from its start, from a part's, or from where
+    /// the last chunk ended. Answered with `Chunk`, or with `Failed` if the view is gone.
     Export { view: Handle, span: Span, resume: Option<Bytes>, max_bytes: usize },
     /// As `Export`, for a chunk that goes among another engine's chunks of the same span.
     Supplement { view: Handle, span: Span, part: Supplement, max_bytes: usize },
@@ -90,9 +92,9 @@ pub enum Query {
     /// it has no others. Answered with `IdsRebuilt`, or with `Failed` if one of the engine's indexes
     /// alone has more than `max_ids` there.
     RebuildIds { view: Handle, span: Span, max_ids: u64 },
-    /// Sets an exported chunk aside for [`Write::Install`]. Chunks come one at a time, in order.
+    /// Sets an exported chunk aside for [`Write::Install`]. A part's chunks come one at a time, in order.
     /// Answered with `Staged`, or with `Failed` if the chunk's checksum is wrong.
-    Stage { area: Handle, chunk: Bytes },
+    Stage { area: Handle, part: SnapshotPart, chunk: Bytes },
     /// Lists about `max_bytes` of the versions in a span that no read at or above `horizon` needs.
     /// The span starts at a key, or where the last list ended. Answered with `Garbage`.
     Garbage { span: Span, horizon: Timestamp, max_bytes: usize },
@@ -108,6 +110,20 @@ pub enum Query {
     /// Lists the published files that have history of these spans after their timestamps. Answered with
     /// `Listed`.
     ListFiles(Vec<(Span, Timestamp)>),
+}
+
+/// One of the parts that [`Query::Divide`] has made of a span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct SnapshotPart {
+    /// Its place among them, from zero.
+    pub number: u8,
+    /// How many there are.
+    pub count: u8,
+}
+
+impl SnapshotPart {
+    /// A span that is not divided.
+    pub const WHOLE: Self = Self { number: 0, count: 1 };
 }
 
 /// What an engine adds to the export of another that is damaged. Each has where to resume.
@@ -177,6 +193,7 @@ impl Query {
             }
             Self::Scan { span, .. }
             | Self::Measure(span)
+            | Self::Divide { span, .. }
             | Self::Export { span, .. }
             | Self::Supplement { span, .. }
             | Self::Garbage { span, .. } => span.start.clone(),
@@ -200,6 +217,8 @@ pub enum Answer {
     Scanned { result: Scanned, next: Option<Position> },
     /// The estimate.
     Size(Size),
+    /// For each part in order, the `resume` with which its export starts.
+    Parts(Vec<Bytes>),
     /// A checksummed chunk in the engine's own format, and where to resume unless it is the last.
     Chunk { chunk: Bytes, resume: Option<Bytes> },
     /// An export of the span now has only its own ids.

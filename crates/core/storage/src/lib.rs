@@ -61,7 +61,7 @@ pub use garbage::{Garbage, Sieve};
 pub use inheritance::{Ancestor, Inheritance};
 pub use log::*;
 pub use memory::{ArchiveHealth, MemoryArchive, MemoryEngine, MemoryLog};
-pub use model::ModelEngine;
+pub use model::{ModelEngine, export_in_parts};
 pub use paged::{Access, BlockStore, Compaction, IdCodec, Options, PagedEngine};
 
 /// A fault of the local disk. A node stops at the first one, and its peers carry on, unless it is

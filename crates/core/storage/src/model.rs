@@ -1,7 +1,7 @@
 //! The engine's specification: one sorted map, against which the real engine is tested.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -14,8 +14,8 @@ use tally_types::{
 };
 
 use crate::{
-    Answer, Archive, Change, Engine, Error, Handle, Query, RecordFilter, Result, Sieve, Write,
-    chunk,
+    Answer, Archive, Change, Engine, Error, Handle, Query, RecordFilter, Result, Sieve,
+    SnapshotPart, Write, chunk,
     summary::{self, Checksum, Gathered},
 };
 
@@ -104,11 +104,11 @@ impl Engine for ModelEngine {
                 None => Answer::Failed,
             },
             Query::Stage { chunk, .. } if chunk::verify_checksum(chunk).is_none() => Answer::Failed,
-            Query::Stage { area, chunk } => {
+            Query::Stage { area, chunk, .. } => {
                 areas.entry(*area).or_default().push(chunk.clone());
                 Answer::Staged
             }
-            Query::Supplement { .. } => Answer::Failed,
+            Query::Divide { .. } | Query::Supplement { .. } => Answer::Failed,
             Query::Upload { .. } | Query::Publish(_) | Query::VerifyFiles { .. } => Answer::Failed,
             Query::ListFiles(_) | Query::RebuildIds { .. } => Answer::Failed,
         })
@@ -309,4 +309,28 @@ impl Data {
         let resume = items.next().map(|(position, _)| wire::encode(position).into());
         Ok(Answer::Chunk { chunk: chunk::with_checksum(contents), resume })
     }
+}
+
+/// For tests: the chunks of a span that `engine` has divided, if it can. The parts take turns, last first.
+pub fn export_in_parts(
+    engine: &dyn Engine,
+    view: Handle,
+    span: &Span,
+    max_bytes: usize,
+) -> Option<Vec<(SnapshotPart, Bytes)>> {
+    let Ok(Answer::Parts(starts)) = engine.query(&Query::Divide { view, span: span.clone() })
+    else {
+        return None;
+    };
+    let count = starts.len() as u8;
+    let (mut unfinished, mut chunks) = (VecDeque::from_iter((0..count).zip(starts)), Vec::new());
+    while let Some((number, resume)) = unfinished.pop_back() {
+        let export = Query::Export { view, span: span.clone(), resume: Some(resume), max_bytes };
+        let Ok(Answer::Chunk { chunk, resume }) = engine.query(&export) else {
+            panic!("{export:?}")
+        };
+        chunks.push((SnapshotPart { number, count }, chunk));
+        resume.into_iter().for_each(|resume| unfinished.push_front((number, resume)));
+    }
+    Some(chunks)
 }

@@ -47,8 +47,8 @@
 //! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
 //! A [`sorter`] makes a run of each batch.
 //! [`buffer`] and [`layout`] say which runs there are. [`view`] and [`scan`] answer queries through
-//! [`cursor`]s, while [`compaction`] and [`snapshot`] write new runs. [`damage`] lists the places
-//! that cannot be read. Filters and page indexes stay [`resident`] until a [`sweep`] evicts them.
+//! [`cursor`]s, while [`compaction`] and a [`snapshot`]'s [`area`] write new runs. [`damage`] lists the
+//! places that cannot be read. Filters and page indexes stay [`resident`] until a [`sweep`] evicts them.
 //!
 //! # Left out
 //!
@@ -59,6 +59,7 @@
 //! [tsb]: https://doi.org/10.1145/67544.66956
 
 mod archived;
+mod area;
 mod buffer;
 mod catalog;
 mod compaction;
@@ -98,15 +99,16 @@ use parking_lot::{Mutex, RwLock};
 use tally_types::{Key, Position, RangeId, Span, Timestamp};
 
 use self::{
+    area::{Area, Written},
     buffer::Buffer,
     catalog::CatalogWriter,
     compaction::Input,
     layout::{Layout, Manifest},
-    page::{Packer, PageReader},
+    page::PageReader,
     retained::Cleared,
     run::{Kind, Run},
     scrub::Verified,
-    snapshot::{Area, Chunk, Written},
+    snapshot::Chunk,
     sorter::Sorter,
     sweep::{RESIZE_STEPS, Sweep},
     table::Tables,
@@ -379,6 +381,9 @@ impl PagedEngine {
             Query::Scan { span, at, kind } => view.scan(span, *at, *kind),
             Query::Garbage { span, horizon, max_bytes } => view.garbage(span, *horizon, *max_bytes),
             Query::Measure(span) => view.measure(span).map(Answer::Size),
+            Query::Divide { view: handle, span } => {
+                self.with_pinned(*handle, view, |it| it.divide(span))
+            }
             Query::Export { view: handle, span, resume, max_bytes } => {
                 self.with_pinned(*handle, view, |it| {
                     it.export(span, resume.as_deref(), *max_bytes, &self.tables)
@@ -400,10 +405,10 @@ impl PagedEngine {
                 view.verify_files(&durable, *scrub, &self.verified)
             }
             Query::ListFiles(pieces) => view.list_published(pieces),
-            Query::Stage { area, chunk } => {
+            Query::Stage { area, part, chunk } => {
                 let Some(chunk) = Chunk::open(chunk)? else { return Ok(Answer::Failed) };
                 let area = Arc::clone(self.areas.lock().entry(*area).or_default());
-                let is_staged = area.lock().add(chunk, &self.tables)?;
+                let is_staged = Area::add(&area, *part, chunk, &self.tables)?;
                 Ok(if is_staged { Answer::Staged } else { Answer::Failed })
             }
         }
@@ -469,9 +474,8 @@ impl Writer {
         if let Some(catalog) = catalog.finish()? {
             catalog.apply_to(Arc::make_mut(&mut self.view.layout));
         }
-        let mut packer = Packer::default();
-        chunk.for_each(|key, entry| {
-            self.changes.add(key, &packer.pack(key, entry));
+        chunk.for_each(|entry| {
+            self.changes.add(entry.key(), &entry.packed());
             Ok(())
         })
     }
@@ -490,7 +494,7 @@ impl Writer {
                 catalog.inspect(|it| it.apply_to(Arc::make_mut(&mut self.view.layout)));
                 Ok(())
             }
-            Area::Writing(_) => unreachable!("it was just finished"),
+            Area::Writing { .. } => unreachable!("it was just finished"),
         }
     }
 }

@@ -51,7 +51,7 @@ fn a_crash_leaves_an_install_undone_or_forgotten_or_done() {
     let engine = MemoryEngine::default();
     engine.write(&[write_row(1), Write::State(RANGE, Some("old".into()))]).unwrap();
     engine.flush().unwrap();
-    engine.query(&Query::Stage { area: Handle(2), chunk }).unwrap();
+    engine.query(&Query::Stage { area: Handle(2), part: SnapshotPart::WHOLE, chunk }).unwrap();
     let install =
         Write::Install { range: RANGE, state: "new".into(), clear: span, staged: Handle(2) };
     engine.write(&[install]).unwrap();

@@ -84,7 +84,8 @@ fn a_snapshots_chunk_of_another_format_is_neither_staged_nor_imported() {
     // The second has a sound header, with a later format's number.
     for contents in [FOREIGN.to_vec(), vec![99, 1, 0, 0]] {
         let (engine, chunk) = (open(Arc::default()).unwrap(), chunk::with_checksum(contents));
-        let stage = Query::Stage { area: Handle(1), chunk: chunk.clone() };
+        let stage =
+            Query::Stage { area: Handle(1), part: SnapshotPart::WHOLE, chunk: chunk.clone() };
         assert!(is_another_format(engine.query(&stage)));
         assert!(is_another_format(engine.write(&[Write::Import(chunk)])));
     }

@@ -98,7 +98,10 @@ fn so_it_does_on_a_replica_that_was_filled_by_a_snapshot() {
     loop {
         let export = Query::Export { view, span: span.clone(), resume, max_bytes: 1 << 16 };
         let Answer::Chunk { chunk, resume: next } = source.ask(export).0 else { panic!() };
-        assert_eq!(target.ask(Query::Stage { area: staged, chunk }).0, Answer::Staged);
+        assert_eq!(
+            target.ask(Query::Stage { area: staged, part: SnapshotPart::WHOLE, chunk }).0,
+            Answer::Staged
+        );
         resume = next;
         if resume.is_none() {
             break;

@@ -197,7 +197,11 @@ fn a_damaged_chunk_is_neither_staged_nor_imported() {
         engine.write(&[changes([version(1, 1)]), Write::Pin(Handle(1))]).unwrap();
         let mut chunk = export(engine, Handle(1), &everything(), 1 << 20).unwrap()[0].to_vec();
         chunk[9] ^= 1;
-        let query = Query::Stage { area: Handle(2), chunk: chunk.clone().into() };
+        let query = Query::Stage {
+            area: Handle(2),
+            part: SnapshotPart::WHOLE,
+            chunk: chunk.clone().into(),
+        };
         assert_eq!(engine.query(&query).unwrap(), Answer::Failed);
         assert!(matches!(engine.write(&[Write::Import(chunk.into())]), Err(Error::Corrupt(_))));
     }

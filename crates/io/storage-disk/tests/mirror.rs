@@ -148,7 +148,13 @@ fn restore(
     let Some(chunks) = export(engine, view, span, max_bytes) else { return false };
     let batch = if install {
         let (range, staged) = (RangeId(3), Handle(9));
-        stage(engine, staged, chunks);
+        match export_in_parts(engine, view, span, max_bytes).filter(|_| max_bytes % 2 == 1) {
+            None => stage(engine, staged, chunks),
+            Some(parts) => parts.into_iter().for_each(|(part, chunk)| {
+                let answer = engine.query(&Query::Stage { area: staged, part, chunk });
+                assert_eq!(answer.unwrap(), Answer::Staged);
+            }),
+        }
         vec![Write::Install { range, state: "installed".into(), clear: span.clone(), staged }]
     } else {
         [Write::Clear(span.clone())]

@@ -88,6 +88,7 @@ impl Layout {
             log_bytes: rng.pick(&[10_000, 100_000, usual.log_bytes]),
             chunk_bytes: rng.pick(&[300, 4000, usual.chunk_bytes]),
             snapshot_rate: rng.pick(&[200_000, usual.snapshot_rate]),
+            strained_snapshot_rate: 100_000,
             flush_bytes: rng.pick(&[500, 10_000, usual.flush_bytes]),
             sizes: usual.sizes,
             merge_data_bytes: rng.pick(&[3000, usual.merge_data_bytes, usual.merge_data_bytes]),

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_range::{Heartbeat, HeartbeatResponse, LeaderCheck, RaftMessage, Renewal};
 use tally_storage::LogPoint;
+use tally_storage::SnapshotPart;
 use tally_types::{
     Call, Descriptor, Interval, NodeId, Overload, OverloadCounts, Reply, Request, Route, Timestamp,
 };
@@ -108,6 +109,14 @@ impl Frame {
         frame
     }
 
+    /// The same frame with a chunk of a snapshot too, for the tests of a driver.
+    #[doc(hidden)]
+    pub fn with_chunk(mut self, data: Bytes) -> Self {
+        let part = SnapshotPart::WHOLE;
+        self.snapshots.push((0, SnapshotStep::Chunk { part, number: 0, data, state: None }));
+        self
+    }
+
     /// An empty frame between the same two incarnations, and by the same path.
     pub(crate) fn empty(&self) -> Self {
         let (detour, credentials) = (self.detour, self.credentials.clone());
@@ -161,6 +170,14 @@ impl Frame {
             (mem::take(&mut self.heartbeats), mem::take(&mut self.heartbeat_responses));
         let is_busy = mem::take(&mut self.is_busy);
         Some(Self { heartbeats, heartbeat_responses, is_busy, ..self.empty() })
+    }
+
+    /// Takes out the chunks of snapshots, so that other frames can overtake them.
+    pub fn take_chunks(&mut self) -> Option<Self> {
+        let is_chunk =
+            |(_, step): &mut (u64, SnapshotStep)| matches!(step, SnapshotStep::Chunk { .. });
+        let snapshots = Vec::from_iter(self.snapshots.extract_if(.., is_chunk));
+        (!snapshots.is_empty()).then(|| Self { snapshots, ..self.empty() })
     }
 
     /// Its Raft messages, calls and replies, for the simulator to count.
@@ -220,7 +237,7 @@ pub(crate) struct HealthSample {
     pub sync_time: Duration,
 }
 
-/// One step in sending a snapshot. The sender waits for an answer to each.
+/// One step in sending a snapshot. In each of its parts, the sender waits for an answer to each step.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SnapshotStep {
     /// The leader offers a snapshot of this range, as of this point in its log.
@@ -230,10 +247,10 @@ pub(crate) enum SnapshotStep {
     Rescue(Arc<Descriptor>, LogPoint, bool),
     /// The receiver takes the offer, and wants the first chunk. Later steps use this new id.
     Accept(u64),
-    /// The last chunk brings the range's state.
-    Chunk { number: u64, data: Bytes, state: Option<Bytes> },
+    /// The last chunk of each part brings the range's state.
+    Chunk { part: SnapshotPart, number: u64, data: Bytes, state: Option<Bytes> },
     /// The receiver wants this chunk.
-    Next(u64),
+    Next { part: u8, number: u64 },
     /// The receiver wants no more, whether or not it has it all.
     End,
     /// The next step will come, but waits for this side's disk or throttle.
@@ -241,7 +258,7 @@ pub(crate) enum SnapshotStep {
     /// An offer from a leader that is damaged, and may leave gaps.
     DamagedOffer(Arc<Descriptor>, LogPoint),
     /// The sender cannot read this chunk, which starts at `resume`. `state` is the range's.
-    Gap { number: u64, resume: Option<Bytes>, state: Bytes },
+    Gap { part: SnapshotPart, number: u64, resume: Option<Bytes>, state: Bytes },
     /// The receiver has filled a gap, and wants this chunk, which starts at `resume`.
     NextFrom { number: u64, resume: Bytes },
 }

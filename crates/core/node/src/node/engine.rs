@@ -182,7 +182,7 @@ impl Node {
             }
             (Job::Measure(_), _) => {}
             (Job::Archive(job), answer) => self.archive(|it| it.answered(job, answer)),
-            (Job::Stage(from, id), answer) => self.staged(from, id, &answer),
+            (Job::Stage(from, id, part), answer) => self.staged((from, id), part, &answer),
             (Job::FillGap(from, id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();
                 snapshots.receiver.gap_read((from, id), answer, context);
@@ -191,9 +191,13 @@ impl Node {
                 let (snapshots, context) = &mut self.snapshots_and_context();
                 snapshots.receiver.catalog_read((from, id), answer, context);
             }
-            (Job::Export(id), answer) => {
+            (Job::Divide(id), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();
-                snapshots.sender.exported(id, answer, context);
+                snapshots.sender.divided(id, answer, context);
+            }
+            (Job::Export(id, part), answer) => {
+                let (snapshots, context) = &mut self.snapshots_and_context();
+                snapshots.sender.exported(id, part, answer, context);
             }
             (Job::MergeData(merge), answer) => {
                 let (snapshots, context) = &mut self.snapshots_and_context();

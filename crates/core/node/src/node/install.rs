@@ -1,6 +1,6 @@
 //! Deciding whether the node has a use for a snapshot, and putting one in place.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use tally_range::{RangeState, Replica};
 use tally_storage::{Answer, Handle, LogPoint, Write};
@@ -8,6 +8,7 @@ use tally_types::{Descriptor, NodeId, RangeId, Span, testhooks::reached};
 
 use super::Node;
 use crate::{
+    admission::limits::BACKLOG_STOPS_CALLS,
     net::frame::SnapshotStep,
     replicas::{
         condition::is_stray,
@@ -16,7 +17,18 @@ use crate::{
     },
 };
 
+/// A write to the log that takes longer than this is no longer hidden by commit wait.
+const SLOW_LOG_WRITE: Duration = Duration::from_millis(10);
+
 impl Node {
+    pub(super) fn tick_snapshots(&mut self) {
+        let is_strained = self.log.stalled(self.host.uptime) > SLOW_LOG_WRITE
+            || self.engine.backlog() > BACKLOG_STOPS_CALLS / 2
+            || self.is_overloaded();
+        let (snapshots, context) = &mut self.snapshots_and_context();
+        snapshots.tick(is_strained, context);
+    }
+
     /// An offer that is accepted and then fails its membership check keeps the receiver from taking
     /// another for a while. So a leader makes none until it has led since it met the receiver.
     pub(super) fn offer_snapshot_as_leader(&mut self, range: RangeId, to: NodeId) {
@@ -77,17 +89,19 @@ impl Node {
                     snapshots.receiver.pin_own(id, applied, context);
                 }
             }
-            SnapshotStep::Gap { number, resume, state } => {
-                snapshots.receiver.fill_gap((peer, id), number, (resume, state), context)
+            SnapshotStep::Gap { part, number, resume, state } => {
+                snapshots.receiver.fill_gap((peer, id), (part, number), (resume, state), context)
             }
             SnapshotStep::NextFrom { number, resume } => {
-                snapshots.sender.wanted_from(id, (number, resume), context)
+                snapshots.sender.wanted(id, (0, number), Some(resume), context)
             }
-            SnapshotStep::Chunk { number, data, state } => {
-                snapshots.receiver.stage((peer, id), number, data, state, context)
+            SnapshotStep::Chunk { part, number, data, state } => {
+                snapshots.receiver.stage((peer, id), (part, number), data, state, context)
             }
             SnapshotStep::Accept(new_id) => self.begin_membership_check(id, new_id),
-            SnapshotStep::Next(number) => snapshots.sender.wanted(id, number, context),
+            SnapshotStep::Next { part, number } => {
+                snapshots.sender.wanted(id, (part, number), None, context)
+            }
             SnapshotStep::Busy => {
                 snapshots.sender.receiver_is_busy(id, context.host.uptime);
                 snapshots.receiver.sender_is_busy((peer, id), context.host.uptime);
@@ -109,9 +123,9 @@ impl Node {
         }
     }
 
-    pub(super) fn staged(&mut self, from: NodeId, id: u64, answer: &Answer) {
+    pub(super) fn staged(&mut self, key: (NodeId, u64), part: u8, answer: &Answer) {
         let (snapshots, context) = &mut self.snapshots_and_context();
-        let Some((state, origin, area)) = snapshots.receiver.staged((from, id), answer, context)
+        let Some((state, origin, area)) = snapshots.receiver.staged(key, part, answer, context)
         else {
             return;
         };

@@ -1,7 +1,9 @@
 //! Carrying a range's data elsewhere: to another node as a Raft snapshot, or into its neighbour in
 //! a merge.
 //!
-//! For a snapshot, the leader pins a view of its engine and sends it a chunk at a time. The
+//! For a snapshot, the leader pins a view of its engine and sends it in chunks. A large range is
+//! divided into *parts*, each with one chunk under way, so that both nodes' threads and the network all
+//! work at once. Either node slows the chunks down while its commits suffer (`throttle.rs`). The
 //! receiver sets the chunks aside, so that a replica which it already has can go on voting, and
 //! swaps them in at the end. Nothing is ever resent: a snapshot that stalls is dropped, and the
 //! next heartbeat that finds the member behind starts another.
@@ -30,7 +32,8 @@
 //!
 //! If every replica is damaged, a snapshot is put together from two. The leader holds its proposals
 //! back for a moment, so that the receiver can pin a view of its own as of the same entry. Where the
-//! leader leaves a *gap*, the receiver reads that chunk from its own view.
+//! leader leaves a *gap*, the receiver reads that chunk from its own view. Such a snapshot is not
+//! divided.
 //!
 //! Nothing here opens or closes a replica. That is left to `node/lifecycle.rs` and
 //! `node/install.rs`.
@@ -38,6 +41,7 @@
 mod merge;
 mod receive;
 mod send;
+mod throttle;
 
 use std::time::Duration;
 
@@ -65,6 +69,11 @@ const BUSY_EVERY: Duration = Duration::from_secs(1);
 /// It gives up saying so in the end, so that a hung disk does not hold up the other side for good.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The size of a chunk. Paying for one must not hold the other snapshots up for long.
+fn chunk_bytes(limits: &Limits) -> usize {
+    limits.chunk_bytes.min((limits.snapshot_rate / 8).max(1) as usize)
+}
+
 /// A step that the other side is waiting for.
 #[derive(Clone, Copy, Debug, Default)]
 struct KeepAlive {
@@ -75,6 +84,10 @@ struct KeepAlive {
 impl KeepAlive {
     fn new(now: Uptime) -> Self {
         Self { since: now, sent: now }
+    }
+
+    fn note_progress(&mut self, now: Uptime) {
+        self.since = now;
     }
 
     /// Whether to send [`SnapshotStep::Busy`] now.
@@ -97,12 +110,13 @@ pub(crate) struct Snapshots {
 impl Snapshots {
     pub fn new(limits: Limits) -> Self {
         let (sender, merges) = (Sender::new(limits), Merges::new(limits));
-        Self { sender, receiver: Receiver::default(), merges }
+        Self { sender, receiver: Receiver::new(limits), merges }
     }
 
-    pub fn tick(&mut self, context: &mut SnapshotContext) {
-        self.sender.tick(context);
-        self.receiver.tick(context);
+    /// `is_strained` says whether commits are being held up on this node.
+    pub fn tick(&mut self, is_strained: bool, context: &mut SnapshotContext) {
+        self.sender.tick(is_strained, context);
+        self.receiver.tick(is_strained, context);
     }
 }
 

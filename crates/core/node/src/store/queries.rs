@@ -23,10 +23,12 @@ pub(crate) enum Job {
     Read(Box<PlannedRead>),
     /// An estimate of a range's size.
     Measure(Shape),
-    /// Reading the next chunk of an outgoing snapshot.
-    Export(u64),
-    /// Setting a chunk of an incoming snapshot aside.
-    Stage(NodeId, u64),
+    /// Dividing an outgoing snapshot into parts.
+    Divide(u64),
+    /// Reading the next chunk of one of those parts.
+    Export(u64, u8),
+    /// Setting aside a chunk of one part of an incoming snapshot.
+    Stage(NodeId, u64, u8),
     /// Reading a chunk of an incoming snapshot that its sender could not.
     FillGap(NodeId, u64),
     /// Reading a chunk of this node's catalog, for a snapshot whose gap it has filled.

@@ -112,7 +112,7 @@ impl MemoryEngine {
     /// The size of all blocks in the store.
     pub fn stored_bytes(&self) -> usize {
         let tables = self.0.lock().store.0.lock().tables.clone();
-        tables.values().flat_map(|blocks| blocks.iter()).map(Bytes::len).sum()
+        tables.values().flat_map(|blocks| blocks.values()).map(Bytes::len).sum()
     }
 
     /// How many pinned views and staging areas there are, so that tests can find leaks.
@@ -170,7 +170,7 @@ impl Engine for MemoryEngine {
     fn query(&self, query: &Query) -> Result<Answer> {
         let mut this = self.0.lock();
         let answer = this.engine.query(query)?;
-        if let (Query::Stage { area, chunk }, Answer::Staged) = (query, &answer) {
+        if let (Query::Stage { area, chunk, .. }, Answer::Staged) = (query, &answer) {
             this.staged.entry(*area).or_default().push(chunk.clone());
         }
         Ok(answer)
@@ -204,7 +204,7 @@ impl RecordFilter for HalfFilter {
 
 #[derive(Clone, Default)]
 struct Stored {
-    tables: BTreeMap<u64, Arc<Vec<Bytes>>>,
+    tables: BTreeMap<u64, Arc<BTreeMap<u32, Bytes>>>,
     manifest: Option<Bytes>,
     damaged: BTreeSet<Block>,
 }
@@ -219,8 +219,9 @@ impl BlockStore for MemoryStore {
     fn append(&self, table: u64, first: u32, blocks: Vec<Bytes>) -> Result<()> {
         let mut stored = self.0.lock();
         let table = Arc::make_mut(stored.tables.entry(table).or_default());
-        assert_eq!(table.len(), first as usize, "a table's id was used twice");
-        table.extend(blocks);
+        for (number, block) in (first..).zip(blocks) {
+            assert!(table.insert(number, block).is_none(), "a table's id was used twice");
+        }
         Ok(())
     }
 
@@ -230,7 +231,7 @@ impl BlockStore for MemoryStore {
         if stored.damaged.contains(&(table, block)) {
             return Err(Error::Corrupt(format!("block {block} of table {table} is damaged")));
         }
-        let found = stored.tables.get(&table).and_then(|blocks| blocks.get(block as usize));
+        let found = stored.tables.get(&table).and_then(|blocks| blocks.get(&block));
         found.cloned().ok_or_else(|| Error::Corrupt(format!("table {table} lacks block {block}")))
     }
 

@@ -41,6 +41,10 @@ pub struct Options {
     pub slack_bytes: u64,
     /// Up to this size a snapshot goes through the write buffer, and gets no table of its own.
     pub small_snapshot_bytes: usize,
+    /// A snapshot is divided into at most this many parts. Each has a chunk in memory, on both nodes.
+    pub snapshot_parts: usize,
+    /// No part of up to this size is divided further.
+    pub undivided_bytes: u64,
     /// A scan stops after this many rows or entries, so that no query takes long.
     pub scan_step: usize,
     /// A page in the archive ends once it is this large. A point read there fetches a whole page.
@@ -70,6 +74,8 @@ impl Options {
         min_epoch_bytes: 2 << 10,
         slack_bytes: 256,
         small_snapshot_bytes: 512,
+        snapshot_parts: 3,
+        undivided_bytes: 1 << 10,
         scan_step: 100,
         archive_page_bytes: 256,
         archive_file_pages: 4,
@@ -97,6 +103,8 @@ impl Options {
             min_epoch_bytes: 512 << 20,
             slack_bytes: 2 << 20,
             small_snapshot_bytes: 512 << 10,
+            snapshot_parts: if memory_bytes >= 256 << 20 { 8 } else { 2 },
+            undivided_bytes: 4 << 20,
             scan_step: 1 << 16,
             archive_page_bytes: 64 << 10,
             archive_file_pages: 128,

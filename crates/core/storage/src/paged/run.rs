@@ -438,15 +438,38 @@ impl RunWriter {
         Ok(())
     }
 
+    /// Adds all the entries of `next`, which has been writing to the same table.
+    pub fn join(&mut self, mut next: Self, table: &mut TableWriter) -> Result<()> {
+        self.end_open_section(table)?;
+        next.end_open_section(table)?;
+        let meeting = self.sections.last().zip(next.sections.first());
+        assert!(meeting.is_none_or(|(last, first)| last.first < first.first), "a run is sorted");
+        self.sections.extend(next.sections);
+        let (own, other) = (self.summary, next.summary);
+        self.summary = Summary {
+            kind: own.kind,
+            oldest: own.oldest.min(other.oldest),
+            newest: own.newest.max(other.newest),
+            highest_id: own.highest_id.max(other.highest_id),
+            forgotten_bytes: own.forgotten_bytes + other.forgotten_bytes,
+        };
+        Ok(())
+    }
+
     /// Writes the rest, and returns the block for [`Run::open`].
     pub fn finish(mut self, table: &mut TableWriter) -> Result<u32> {
+        self.end_open_section(table)?;
+        table.add(wire::encode(&(self.summary, self.sections)).into())
+    }
+
+    fn end_open_section(&mut self, table: &mut TableWriter) -> Result<()> {
         if self.page.bytes() > 0 {
             self.end_page(table)?;
         }
         if !self.pages.is_empty() {
             self.end_section(table)?;
         }
-        table.add(wire::encode(&(self.summary, self.sections)).into())
+        Ok(())
     }
 }
 

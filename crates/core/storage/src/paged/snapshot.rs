@@ -7,21 +7,22 @@
 //!
 //! What has been evicted is not fetched back. Instead, the last chunks carry the span's
 //! [catalog](super::catalog).
+//!
+//! A large span is divided into *parts*, whose chunks several threads export and [stage](super::area) at
+//! once. Each part has a first and a last chunk, and the last part has the catalog.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{Key, Position, Span, Timestamp, is_collected, testhooks::reached, wire};
+use tally_types::{Key, Position, Span, Timestamp, wire};
 
 use super::{
-    catalog::{CatalogPart, CatalogWriter, ImportedCatalog},
-    cursor::Wanted,
+    catalog::CatalogPart,
+    cursor::{Merge, Wanted},
     overlap::PartialPage,
-    page::{Entry, PageReader, PageWriter},
-    run::{Kind, Run, RunWriter},
-    scan::Flow,
-    table::{TableWriter, Tables},
+    page::{PageReader, PageWriter},
+    table::Tables,
     view::View,
 };
 use crate::{Answer, Error, Result, Supplement, chunk};
@@ -45,6 +46,11 @@ enum Resume {
     Catalog(u128),
     /// With what another engine could read of a gap.
     Completing(Box<PartialPage>),
+    /// With the rest of one part.
+    Part {
+        rest: Span,
+        is_first: bool,
+    },
 }
 
 /// A chunk whose checksum and format are right.
@@ -69,17 +75,52 @@ impl Chunk {
         self.header.catalog.as_ref()
     }
 
-    pub fn for_each(&self, mut take: impl FnMut(&[u8], Entry) -> Result<()>) -> Result<()> {
-        PageReader::default().read_all(self.page.clone(), |key, entry| match entry {
-            Entry::Forgotten { .. } => {
-                Err(Error::UnknownFormat("a chunk holds a tombstone".into()))
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.header.is_last
+    }
+
+    pub fn epoch_ends(&self) -> &[Timestamp] {
+        &self.header.epoch_ends
+    }
+
+    pub fn for_each(&self, mut take: impl FnMut(&PageReader) -> Result<()>) -> Result<()> {
+        let mut entry = PageReader::default();
+        entry.open(self.page.clone());
+        while entry.advance()? {
+            if entry.is_forgotten() {
+                return Err(Error::UnknownFormat("a chunk holds a tombstone".into()));
             }
-            entry => take(key, entry),
-        })
+            entry.unpack_key();
+            take(&entry)?;
+        }
+        Ok(())
     }
 }
 
 impl View {
+    /// Answers [`Query::Divide`](crate::Query::Divide), by halving the largest part again and again.
+    pub fn divide(&self, span: &Span) -> Result<Answer> {
+        let mut parts = vec![(span.clone(), self.measure(span)?)];
+        while parts.len() < self.options.snapshot_parts {
+            let largest =
+                (0..parts.len()).max_by_key(|&it| parts[it].1.bytes).expect("there is one");
+            let (Span { start, end }, size) = parts[largest].clone();
+            let is_large = size.bytes > self.options.undivided_bytes;
+            let Some(middle) = size.middle.filter(|it| is_large && start < *it && *it < end) else {
+                break;
+            };
+            let [left, right] = [Span { start, end: middle.clone() }, Span { start: middle, end }];
+            let sizes = [self.measure(&left)?, self.measure(&right)?];
+            parts.splice(largest..=largest, [left, right].into_iter().zip(sizes));
+        }
+        let start_of = |(rest, _)| wire::encode(&Resume::Part { rest, is_first: true }).into();
+        Ok(Answer::Parts(parts.into_iter().map(start_of).collect()))
+    }
+
     pub fn export(
         &self,
         span: &Span,
@@ -87,10 +128,12 @@ impl View {
         max_bytes: usize,
         tables: &Arc<Tables>,
     ) -> Result<Answer> {
-        let (resume, epoch_ends) = match resume {
-            Some(resume) => (wire::decode(resume)?, Vec::new()),
-            None => (Resume::Entries(span.start.clone()), self.epoch_ends(span)),
+        let (resume, is_first) = match resume.map(wire::decode).transpose()? {
+            Some(resume @ Resume::Part { is_first, .. }) => (resume, is_first),
+            Some(resume) => (resume, false),
+            None => (Resume::Entries(span.start.clone()), true),
         };
+        let epoch_ends = if is_first { self.epoch_ends(span) } else { Vec::new() };
         let mut page = PageWriter::default();
         let after_entries = |next: Option<Position>| {
             let catalog = self.layout.has_archived(span).then_some(Resume::Catalog(0));
@@ -99,23 +142,14 @@ impl View {
         let (next, catalog) = match resume {
             Resume::Entries(start) => {
                 let rest = Span { start, end: span.end.clone() };
-                let (mut last_key, mut last_at) = (Vec::new(), None);
-                let walked = self.walk(&rest, Wanted::ALL, |key, entry, _| {
-                    if page.bytes() >= max_bytes.max(1) {
-                        return Flow::Break(());
-                    }
-                    last_at = Some(entry.at());
-                    key.clone_into(&mut last_key);
-                    page.add(key, entry);
-                    Flow::Continue(())
-                });
-                let next = match (walked, last_at) {
-                    // The next chunk fails, and another engine may be able to give that one.
-                    (Err(error), Some(at)) if error.is_damage() => Some(just_after(&last_key, at)),
-                    (walked, _) => walked?,
-                };
-                (after_entries(next), None)
+                (after_entries(self.fill_page(&mut page, &rest, max_bytes)?), None)
             }
+            Resume::Part { rest, .. } => match self.fill_page(&mut page, &rest, max_bytes)? {
+                Some(start) => {
+                    (Some(Resume::Part { rest: Span { start, ..rest }, is_first: false }), None)
+                }
+                None => (after_entries(None).filter(|_| rest.end == span.end), None),
+            },
             Resume::Completing(partial) => {
                 let end;
                 (page, end) = self.complete(*partial, max_bytes)?;
@@ -128,6 +162,37 @@ impl View {
         };
         let header = Header { format: CHUNK_FORMAT, is_last: next.is_none(), epoch_ends, catalog };
         Ok(chunk_of(&header, page, next))
+    }
+
+    /// Copies about `max_bytes` of a span's entries to `page`. Returns where the rest begin, if any are left.
+    fn fill_page(
+        &self,
+        page: &mut PageWriter,
+        span: &Span,
+        max_bytes: usize,
+    ) -> Result<Option<Position>> {
+        let (mut last_key, mut last_at) = (Vec::new(), None);
+        let mut copy = || -> Result<_> {
+            for (partition, part) in self.layout.within(span) {
+                let runs = self.history_runs(partition, None);
+                let mut merge = Merge::open(&runs, &part, Wanted::ALL)?;
+                while let Some(entry) = merge.skip_forgotten()?.peek() {
+                    if page.bytes() >= max_bytes.max(1) {
+                        return Ok(Some(Position { key: Key::new(entry.key()), at: entry.at() }));
+                    }
+                    last_at = Some(entry.at());
+                    entry.key().clone_into(&mut last_key);
+                    page.add_packed(&entry.packed());
+                    merge.advance()?;
+                }
+            }
+            Ok(None)
+        };
+        match (copy(), last_at) {
+            // The next chunk fails, and another engine may be able to give that one.
+            (Err(error), Some(at)) if error.is_damage() => Ok(Some(just_after(&last_key, at))),
+            (copied, _) => copied,
+        }
     }
 
     /// Answers [`Query::Supplement`](crate::Query::Supplement).
@@ -216,134 +281,6 @@ pub fn just_after(key: &[u8], at: Timestamp) -> Position {
     match at {
         Timestamp::ZERO => Position::of(Key::concat(&[key, &[0]])),
         at => Position { key: Key::new(key), at: at.previous() },
-    }
-}
-
-/// A snapshot that waits to be installed.
-pub enum Area {
-    /// Its chunks, while they are few enough to go through the write buffer.
-    Small(Vec<Chunk>),
-    Writing(Box<Epochs>),
-    Written(Box<Written>),
-}
-
-impl Default for Area {
-    fn default() -> Self {
-        Self::Small(Vec::new())
-    }
-}
-
-/// A snapshot's runs, oldest first.
-pub struct Written {
-    pub lasting: Vec<Arc<Run>>,
-    pub collected: Vec<Arc<Run>>,
-    pub catalog: Option<ImportedCatalog>,
-}
-
-impl Area {
-    /// Adds a chunk. Returns false if it came after the last.
-    pub fn add(&mut self, chunk: Chunk, tables: &Arc<Tables>) -> Result<bool> {
-        let is_last = chunk.header.is_last;
-        match self {
-            Self::Written(_) => return Ok(false),
-            Self::Writing(epochs) => epochs.add(&chunk)?,
-            Self::Small(chunks) => {
-                chunks.push(chunk);
-                let bytes: usize = chunks.iter().map(|chunk| chunk.bytes).sum();
-                if bytes > tables.options.small_snapshot_bytes {
-                    reached("snapshot staged in the store");
-                    let mut epochs = Epochs::new(&chunks[0].header.epoch_ends, tables);
-                    chunks.iter().try_for_each(|chunk| epochs.add(chunk))?;
-                    *self = Self::Writing(Box::new(epochs));
-                }
-            }
-        }
-        // Finishing takes a sync, which the thread that installs the snapshot should be spared.
-        if is_last {
-            *self = std::mem::take(self).finish()?;
-        }
-        Ok(true)
-    }
-
-    /// Makes sure that it is not `Writing`.
-    pub fn finish(self) -> Result<Self> {
-        match self {
-            Self::Writing(epochs) => Ok(Self::Written(epochs.finish()?.into())),
-            done => Ok(done),
-        }
-    }
-}
-
-/// Writes the runs and checkpoints of all of a snapshot's epochs at once.
-pub struct Epochs {
-    table: TableWriter,
-    ends: Vec<Timestamp>,
-    /// One for each end, and one for the open epoch.
-    histories: Vec<RunWriter>,
-    checkpoints: Vec<RunWriter>,
-    collected: RunWriter,
-    catalog: CatalogWriter,
-    /// The last row, and how many checkpoints, from the oldest, still lack a version of it.
-    row: Option<(Key, usize)>,
-}
-
-impl Epochs {
-    fn new(ends: &[Timestamp], tables: &Arc<Tables>) -> Self {
-        let writer = |kind| RunWriter::new(kind, tables.options);
-        Self {
-            table: tables.create(),
-            ends: ends.to_vec(),
-            histories: (0..=ends.len()).map(|_| writer(Kind::History)).collect(),
-            checkpoints: ends.iter().map(|_| writer(Kind::Checkpoint)).collect(),
-            collected: writer(Kind::History),
-            catalog: CatalogWriter::new(tables),
-            row: None,
-        }
-    }
-
-    fn add(&mut self, chunk: &Chunk) -> Result<()> {
-        self.catalog.add(chunk.catalog())?;
-        chunk.for_each(|key, entry| {
-            if is_collected(key) {
-                return self.collected.add(key, entry, &mut self.table);
-            }
-            let epoch = self.ends.partition_point(|end| *end < entry.time());
-            self.histories[epoch].add(key, entry, &mut self.table)?;
-            let Entry::Version(version) = entry else { return Ok(()) };
-            self.row.take_if(|(row, _)| **row != *key);
-            let (_, lacking) = self.row.get_or_insert_with(|| (Key::new(key), self.ends.len()));
-            // Versions come newest first, so each is the row's state from its own epoch on, until
-            // the epoch of the version before.
-            let head = Entry::head(version.written, version.row);
-            for checkpoint in self.checkpoints.iter_mut().take(*lacking).skip(epoch) {
-                checkpoint.add(key, head, &mut self.table)?;
-            }
-            *lacking = epoch.min(*lacking);
-            Ok(())
-        })
-    }
-
-    fn finish(self) -> Result<Written> {
-        let Self { mut table, histories, checkpoints, collected, catalog, .. } = self;
-        let (mut roots, mut checkpoints) = (Vec::new(), checkpoints.into_iter());
-        for history in histories {
-            for run in [history].into_iter().chain(checkpoints.next()) {
-                roots.push(run.finish(&mut table)?);
-            }
-        }
-        let collected = collected.finish(&mut table)?;
-        let table = table.finish()?;
-        let open = |roots: Vec<u32>| {
-            let runs = roots.into_iter().map(|root| Run::open(Arc::clone(&table), root));
-            let mut runs = runs.collect::<Result<Vec<_>>>()?;
-            runs.retain(|run| run.is_checkpoint() || !run.sections.items.is_empty());
-            Ok::<_, Error>(runs)
-        };
-        Ok(Written {
-            lasting: open(roots)?,
-            collected: open(vec![collected])?,
-            catalog: catalog.finish()?,
-        })
     }
 }
 

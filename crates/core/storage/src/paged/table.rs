@@ -76,8 +76,20 @@ impl Tables {
 
     /// Starts a table in the store.
     pub fn create(self: &Arc<Self>) -> TableWriter {
-        let stored = self.stored(self.next_id.fetch_add(1, Relaxed));
-        TableWriter { stored: Some(stored), ..TableWriter::default() }
+        self.create_shared(1).next().expect("one was asked for")
+    }
+
+    /// Starts a table that `count` writers fill at once, each in its own range of block numbers. They
+    /// must be [joined](TableWriter::join) in the end.
+    pub fn create_shared(self: &Arc<Self>, count: u8) -> impl Iterator<Item = TableWriter> {
+        let stored = Arc::new(self.stored(self.next_id.fetch_add(1, Relaxed)));
+        (0..count).map(move |number| TableWriter {
+            stored: Some(Arc::clone(&stored)),
+            first_pending: u32::MAX / u32::from(count) * u32::from(number),
+            // Each is half full on average.
+            append_bytes: self.options.append_bytes / usize::from(count.div_ceil(2)),
+            ..TableWriter::default()
+        })
     }
 
     /// A table that is in the store, and has `bytes` of pages.
@@ -190,9 +202,11 @@ impl Table {
 /// A table in the making. The default stays in memory.
 #[derive(Default)]
 pub struct TableWriter {
-    stored: Option<Stored>,
-    /// How many blocks the store has been given.
-    appended: u32,
+    stored: Option<Arc<Stored>>,
+    /// The store is given blocks once this many bytes are pending.
+    append_bytes: usize,
+    /// The number of the first block that the store has yet to be given.
+    first_pending: u32,
     pending: Vec<Bytes>,
     pending_bytes: usize,
     /// The size of the pages so far, which those who write them add to.
@@ -202,27 +216,38 @@ pub struct TableWriter {
 impl TableWriter {
     /// Adds a block, and returns its number.
     pub fn add(&mut self, block: Bytes) -> Result<u32> {
-        let number = self.appended + self.pending.len() as u32;
+        let number = self.first_pending + self.pending.len() as u32;
         self.pending_bytes += block.len();
         self.pending.push(block);
-        if let Some(stored) = &self.stored
-            && self.pending_bytes >= stored.tables.options.append_bytes
-        {
-            stored.tables.store.append(stored.id, self.appended, mem::take(&mut self.pending))?;
-            (self.appended, self.pending_bytes) = (number + 1, 0);
+        if self.pending_bytes >= self.append_bytes {
+            self.append_pending()?;
         }
         Ok(number)
     }
 
-    pub fn finish(self) -> Result<Arc<Table>> {
+    /// Takes over from another writer of the same table.
+    pub fn join(&mut self, mut other: Self) -> Result<()> {
+        self.page_bytes += other.page_bytes;
+        other.append_pending()
+    }
+
+    pub fn finish(mut self) -> Result<Arc<Table>> {
+        self.append_pending()?;
         let blocks = match self.stored {
             None => Blocks::Memory(self.pending),
-            Some(stored) if self.pending.is_empty() => Blocks::Stored(stored),
             Some(stored) => {
-                stored.tables.store.append(stored.id, self.appended, self.pending)?;
-                Blocks::Stored(stored)
+                Blocks::Stored(Arc::into_inner(stored).expect("its writers were joined"))
             }
         };
         Ok(Arc::new(Table { blocks, bytes: self.page_bytes }))
+    }
+
+    fn append_pending(&mut self) -> Result<()> {
+        let Some(stored) = self.stored.as_ref().filter(|_| !self.pending.is_empty()) else {
+            return Ok(());
+        };
+        let (first, blocks) = (self.first_pending, mem::take(&mut self.pending));
+        (self.first_pending, self.pending_bytes) = (first + blocks.len() as u32, 0);
+        stored.tables.store.append(stored.id, first, blocks)
     }
 }

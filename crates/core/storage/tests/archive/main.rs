@@ -135,11 +135,13 @@ impl Rig {
             chunks.push(chunk);
             next = resume.map(Some);
         }
+        let parts = export_in_parts(source, view, span, 200).filter(|_| chunks.len() % 2 == 1);
         source.write(&[Write::Release(view), Write::Clear(span.clone())]).unwrap();
         if is_staged {
-            for chunk in chunks {
+            let whole = chunks.into_iter().map(|chunk| (SnapshotPart::WHOLE, chunk));
+            for (part, chunk) in parts.unwrap_or_else(|| whole.collect()) {
                 assert_eq!(
-                    target.query(&Query::Stage { area: staged, chunk }).unwrap(),
+                    target.query(&Query::Stage { area: staged, part, chunk }).unwrap(),
                     Answer::Staged
                 );
             }

@@ -39,7 +39,9 @@ impl Rig {
         }
         let target = &self.engines[*home];
         for chunk in chunks {
-            let answer = target.query(&Query::Stage { area: staged, chunk }).unwrap();
+            let answer = target
+                .query(&Query::Stage { area: staged, part: SnapshotPart::WHOLE, chunk })
+                .unwrap();
             assert_eq!(answer, Answer::Staged);
         }
         let (range, state, clear) = (RangeId(1), Bytes::new(), span.clone());

@@ -1,7 +1,8 @@
 //! The frames that wait for one peer's connection.
 //!
 //! Frames come out cut to size. Heartbeats take a second queue, which has strict priority, so that
-//! head-of-line blocking by other frames costs no lease.
+//! head-of-line blocking by other frames costs no lease. The chunks of snapshots take a third, which comes
+//! last, so that commits do not wait behind a repair.
 //!
 //! Admission control bounds the calls in the backlog. Replies are shed here by their size, since a
 //! small look-up can bring a large record. The node itself limits the entries that catch a peer up.
@@ -31,30 +32,39 @@ type Queued = (Sent<Frame>, Option<OwnedSemaphorePermit>);
 pub fn frame_queue(frame_bytes: usize) -> (FrameSender, FrameQueue) {
     let (heartbeats, heartbeat_lane) = Lane::new();
     let (frames, frame_lane) = Lane::new();
+    let (chunks, chunk_lane) = Lane::new();
     let read_bytes = Arc::new(Semaphore::new(MAX_READ_BYTES));
     let splitter = Splitter::new(frame_bytes);
     let queue = FrameQueue {
-        lanes: [heartbeat_lane, frame_lane],
+        lanes: [heartbeat_lane, frame_lane, chunk_lane],
         splitter,
         lab_delay: Box::new(Duration::default),
     };
-    (FrameSender { heartbeats, frames, read_bytes }, queue)
+    (FrameSender { heartbeats, frames, chunks, read_bytes }, queue)
 }
 
 pub struct FrameSender {
     heartbeats: mpsc::Sender<Queued>,
     frames: mpsc::Sender<Queued>,
+    chunks: mpsc::Sender<Queued>,
     read_bytes: Arc<Semaphore>,
 }
 
 impl FrameSender {
     /// Never waits.
     pub fn send(&self, mut frame: Sent<Frame>) {
-        if let Some(message) = frame.message.take_heartbeats() {
-            let _ = self.heartbeats.try_send((Sent { at: frame.at, message }, None));
-            if frame.message.is_empty() {
-                return;
-            }
+        let apart = [
+            (frame.message.take_heartbeats(), &self.heartbeats),
+            (frame.message.take_chunks(), &self.chunks),
+        ];
+        let mut was_divided = false;
+        for (message, lane) in apart {
+            let Some(message) = message else { continue };
+            let _ = lane.try_send((Sent { at: frame.at, message }, None));
+            was_divided = true;
+        }
+        if was_divided && frame.message.is_empty() {
+            return;
         }
         let mut share = None;
         if frame.message.bytes_read() > 0 {
@@ -70,10 +80,10 @@ impl FrameSender {
 
 pub struct FrameQueue {
     /// In order of priority.
-    lanes: [Lane; 2],
+    lanes: [Lane; 3],
     splitter: Splitter,
-    /// How long a lab holds each frame back. A heartbeat passes no frame until it is due itself, or that
-    /// frame would wait out the heartbeat's delay as well as its own.
+    /// How long a lab holds each frame back. A frame passes no other until it is due itself, or the
+    /// other would wait out its delay as well as its own.
     pub lab_delay: Box<dyn Fn() -> Duration + Send>,
 }
 
@@ -101,14 +111,6 @@ impl Lane {
         }
         Poll::Ready(Some(self.at))
     }
-
-    fn poll(
-        &mut self,
-        splitter: &mut Splitter,
-        context: &mut Context,
-    ) -> Poll<Option<Sent<Frame>>> {
-        self.peek(splitter, context).map(|at| Some(Sent { at: at?, message: self.parts.next()? }))
-    }
 }
 
 impl FrameQueue {
@@ -125,16 +127,19 @@ impl Stream for FrameQueue {
     type Item = Sent<Frame>;
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        let Self { lanes: [heartbeats, frames], splitter, lab_delay } = self.get_mut();
-        let Poll::Ready(Some(queued)) = heartbeats.peek(splitter, context) else {
-            return frames.poll(splitter, context);
-        };
-        let keeps_its_place = queued.elapsed() < lab_delay()
-            && matches!(frames.peek(splitter, context), Poll::Ready(Some(other)) if other < queued);
-        if keeps_its_place {
-            frames.poll(splitter, context)
-        } else {
-            heartbeats.poll(splitter, context)
+        let Self { lanes, splitter, lab_delay } = self.get_mut();
+        let queued = lanes.each_mut().map(|lane| lane.peek(splitter, context));
+        let waiting = queued.iter().enumerate().filter_map(|(lane, queued)| match queued {
+            Poll::Ready(Some(at)) => Some((*at, lane)),
+            _ => None,
+        });
+        let oldest = waiting.clone().min();
+        match waiting.clone().find(|next| Some(*next) == oldest || next.0.elapsed() >= lab_delay())
+        {
+            Some((at, lane)) => {
+                Poll::Ready(lanes[lane].parts.next().map(|message| Sent { at, message }))
+            }
+            None => queued[0].map(|_| None),
         }
     }
 }
@@ -170,6 +175,18 @@ mod tests {
         assert!(wire::size(&next(&mut queue).unwrap()) <= FRAME_BYTES);
         sender.send(Sent::now(Frame::specimen(true, Vec::new())));
         assert!(next(&mut queue).unwrap().take_heartbeats().is_some());
+    }
+
+    #[test]
+    fn every_frame_passes_the_chunks_of_a_snapshot() {
+        let (sender, mut queue) = frame_queue(FRAME_BYTES);
+        sender.send(Sent::now(bulk().message.with_chunk(vec![0; 1000].into())));
+        sender.send(bulk());
+        let frames = iter::from_fn(|| next(&mut queue));
+        let has_chunk = Vec::from_iter(frames.map(|mut frame| frame.take_chunks().is_some()));
+        assert!(
+            has_chunk.len() > 8 && has_chunk.iter().position(|it| *it) == Some(has_chunk.len() - 1)
+        );
     }
 
     #[test]

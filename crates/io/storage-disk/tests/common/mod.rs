@@ -8,7 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use tally_storage::{
-    Answer, Change, Changes, Engine, Entry, Handle, Options, Query, Write, summary::Gathered,
+    Answer, Change, Changes, Engine, Entry, Handle, Options, Query, SnapshotPart, Write,
+    summary::Gathered,
 };
 use tally_storage_disk::EngineOptions;
 use tally_types::{
@@ -143,7 +144,10 @@ pub fn export(
 
 pub fn stage(engine: &dyn Engine, area: Handle, chunks: Vec<Bytes>) {
     for chunk in chunks {
-        assert_eq!(engine.query(&Query::Stage { area, chunk }).unwrap(), Answer::Staged);
+        assert_eq!(
+            engine.query(&Query::Stage { area, part: SnapshotPart::WHOLE, chunk }).unwrap(),
+            Answer::Staged
+        );
     }
 }
 

@@ -1,23 +1,23 @@
 //! The sender's side of a snapshot. The sender is the range's leader, except in a rescue.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tally_storage::{Answer, Handle, Query};
+use tally_storage::{Answer, Handle, Query, SnapshotPart};
 use tally_types::{NodeId, RangeId, Span, Uptime, testhooks::reached};
 
-use super::{KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext};
+use super::{
+    KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext, throttle::Throttle,
+};
 use crate::{Limits, net::frame::SnapshotStep, store::queries::Job};
 
 #[derive(Debug)]
 pub(crate) struct Sender {
     outgoing: BTreeMap<u64, OutgoingSnapshot>,
     chunk_bytes: usize,
-    /// In bytes a second.
-    rate: u64,
-    /// The throttle: no chunk is read before this.
-    send_at: Uptime,
+    /// The parts whose next chunk is wanted, each after its snapshot's id.
+    throttle: Throttle<(u64, u8)>,
     pub sent_bytes: u64,
 }
 
@@ -25,10 +25,6 @@ pub(crate) struct Sender {
 struct OutgoingSnapshot {
     range: RangeId,
     to: NodeId,
-    /// `None` until the receiver's membership has been checked.
-    source: Option<Source>,
-    /// The number of the next chunk.
-    number: u64,
     step: Step,
 }
 
@@ -49,32 +45,52 @@ struct Source {
     span: Span,
     state: Bytes,
     applied: u64,
-    resume: Option<Bytes>,
-    /// For while the next chunk is throttled or being read.
+    /// None until the engine has divided the range.
+    parts: Vec<Part>,
+    /// For while it is this side's turn in some part.
     reading: KeepAlive,
+    /// When the receiver was last sent a chunk, or was last heard.
+    awaited_since: Uptime,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl Source {
+    fn awaits_receiver(&self) -> bool {
+        !self.parts.is_empty() && self.parts.iter().all(|part| part.is_sent)
+    }
+}
+
+#[derive(Debug)]
+struct Part {
+    /// The number of its next chunk, and where that starts.
+    number: u64,
+    resume: Option<Bytes>,
+    /// The receiver has yet to ask for that chunk.
+    is_sent: bool,
+}
+
+#[derive(Debug)]
 enum Step {
-    Offered {
-        at: Uptime,
-        is_rescue: bool,
-    },
-    Accepted {
-        at: Uptime,
-        check: MembershipCheck,
-    },
-    /// The receiver has yet to ask for the next chunk. It was sent one, or said that it was busy, then.
-    Sent(Uptime),
-    Throttled,
-    Reading,
+    Offered { at: Uptime, is_rescue: bool },
+    Accepted { at: Uptime, check: MembershipCheck },
+    Sending(Box<Source>),
+}
+
+impl OutgoingSnapshot {
+    fn source(&self) -> Option<&Source> {
+        let Step::Sending(source) = &self.step else { return None };
+        Some(source)
+    }
+
+    fn source_mut(&mut self) -> Option<&mut Source> {
+        let Step::Sending(source) = &mut self.step else { return None };
+        Some(source)
+    }
 }
 
 impl Sender {
-    pub fn new(Limits { chunk_bytes, snapshot_rate: rate, .. }: Limits) -> Self {
-        // Paying for one chunk must not hold the other snapshots up until their receivers give up.
-        let chunk_bytes = chunk_bytes.min((rate / 8).max(1) as usize);
-        Self { outgoing: BTreeMap::new(), chunk_bytes, rate, send_at: Uptime::ZERO, sent_bytes: 0 }
+    pub fn new(limits: Limits) -> Self {
+        let (chunk_bytes, throttle) = (super::chunk_bytes(&limits), Throttle::new(&limits));
+        Self { outgoing: BTreeMap::new(), chunk_bytes, throttle, sent_bytes: 0 }
     }
 
     /// Offers a snapshot to a node that seems to be a member.
@@ -110,7 +126,7 @@ impl Sender {
         };
         let (id, step) =
             (context.host.rng.random(), Step::Offered { at: context.host.uptime, is_rescue });
-        self.outgoing.insert(id, OutgoingSnapshot { range, to, source: None, number: 0, step });
+        self.outgoing.insert(id, OutgoingSnapshot { range, to, step });
         context.tell(to, id, offer);
     }
 
@@ -152,91 +168,120 @@ impl Sender {
         }
     }
 
-    /// Pins the range as it is now, and queues its first chunk.
+    /// Pins the range as it is now, and has the engine divide it.
     fn start(&mut self, id: u64, context: &mut SnapshotContext) {
         let Some(mut out) = self.outgoing.remove(&id) else { return };
         let Some(replica) = context.replicas.replica(out.range) else { return };
         let (span, state) = (replica.descriptor().span.clone(), replica.state().encode());
         let applied = replica.state().applied.index;
-        let (view, pinned_in) = (context.pin(), context.engine.last_cut());
-        let reading = KeepAlive::new(context.host.uptime);
-        out.source = Some(Source { view, pinned_in, span, state, applied, resume: None, reading });
-        out.step = Step::Throttled;
+        let is_damaged = replica.is_damaged();
+        let (view, pinned_in, now) =
+            (context.pin(), context.engine.last_cut(), context.host.uptime);
+        let divide = Query::Divide { view, span: span.clone() };
+        let (parts, reading) = (Vec::new(), KeepAlive::new(now));
+        let source =
+            Source { view, pinned_in, span, state, applied, parts, reading, awaited_since: now };
+        out.step = Step::Sending(source.into());
         self.outgoing.insert(id, out);
+        if is_damaged {
+            self.begin_parts(id, vec![None], context);
+        } else {
+            context.queries.ask_after(pinned_in, divide, Job::Divide(id));
+        }
+    }
+
+    /// The engine has divided the range. If it could not, the range goes whole.
+    pub fn divided(&mut self, id: u64, answer: Answer, context: &mut SnapshotContext) {
+        let starts = match answer {
+            Answer::Parts(starts) if starts.len() > 1 => starts.into_iter().map(Some).collect(),
+            _ => vec![None],
+        };
+        self.begin_parts(id, starts, context);
+    }
+
+    fn begin_parts(&mut self, id: u64, starts: Vec<Option<Bytes>>, context: &mut SnapshotContext) {
+        let Some(source) = self.outgoing.get_mut(&id).and_then(|out| out.source_mut()) else {
+            return;
+        };
+        for resume in starts {
+            self.throttle.push((id, source.parts.len() as u8));
+            source.parts.push(Part { number: 0, resume, is_sent: false });
+        }
+        self.read_chunks(context);
     }
 
     pub fn is_sending(&self, range: RangeId) -> bool {
-        self.outgoing.values().any(|out| out.range == range && out.source.is_some())
+        self.outgoing.values().any(|out| out.range == range && out.source().is_some())
     }
 
     /// Each snapshot under way: its range, its receiver, and the last entry that it includes.
     pub fn under_way(&self) -> Vec<(RangeId, NodeId, u64)> {
         let all = self.outgoing.values();
-        all.filter_map(|out| Some((out.range, out.to, out.source.as_ref()?.applied))).collect()
+        all.filter_map(|out| Some((out.range, out.to, out.source()?.applied))).collect()
     }
 
-    /// The receiver wants this chunk.
-    pub fn wanted(&mut self, id: u64, number: u64, context: &mut SnapshotContext) {
-        let Some(out) = self.outgoing.get_mut(&id) else { return };
-        if number == out.number && matches!(out.step, Step::Sent(_)) {
-            out.step = Step::Throttled;
-            out.source.iter_mut().for_each(|it| it.reading = KeepAlive::new(context.host.uptime));
-        }
-        self.tick(context);
-    }
-
-    /// The receiver has filled a gap, and wants this chunk.
-    pub fn wanted_from(
+    /// The receiver wants this chunk of this part. If it has filled a gap, it says where the chunk starts.
+    pub fn wanted(
         &mut self,
         id: u64,
-        (number, resume): (u64, Bytes),
+        (index, number): (u8, u64),
+        resume: Option<Bytes>,
         context: &mut SnapshotContext,
     ) {
-        if let Some(out @ OutgoingSnapshot { step: Step::Sent(_), .. }) = self.outgoing.get_mut(&id)
-            && let Some(source) = out.source.as_mut().filter(|_| number == out.number)
-        {
-            source.resume = Some(resume);
+        // Other snapshots' chunks may have been waiting behind this one's, on a slow link.
+        let to = self.outgoing.get(&id).map(|out| out.to);
+        for out in self.outgoing.values_mut().filter(|out| Some(out.to) == to) {
+            out.source_mut().into_iter().for_each(|it| it.awaited_since = context.host.uptime);
         }
-        self.wanted(id, number, context);
+        let Some(source) = self.outgoing.get_mut(&id).and_then(|out| out.source_mut()) else {
+            return;
+        };
+        let Some(part) = source.parts.get_mut(usize::from(index)) else { return };
+        if part.is_sent && part.number == number {
+            (part.is_sent, part.resume) = (false, resume.or(part.resume.take()));
+            source.reading.note_progress(context.host.uptime);
+            self.throttle.push((id, index));
+            self.read_chunks(context);
+        }
     }
 
-    /// The receiver is still staging the last chunk.
+    /// The receiver is still staging a chunk.
     pub fn receiver_is_busy(&mut self, id: u64, now: Uptime) {
-        if let Some(OutgoingSnapshot { step: Step::Sent(heard), .. }) = self.outgoing.get_mut(&id) {
-            *heard = now;
+        if let Some(source) = self.outgoing.get_mut(&id).and_then(|out| out.source_mut()) {
+            source.awaited_since = now;
         }
     }
 
-    pub fn tick(&mut self, context: &mut SnapshotContext) {
-        let (now, max_bytes) = (context.host.uptime, self.chunk_bytes);
+    pub fn tick(&mut self, is_strained: bool, context: &mut SnapshotContext) {
+        let now = context.host.uptime;
         let (mut checked, mut stalled) = (Vec::new(), Vec::new());
         for (id, out) in &mut self.outgoing {
-            if let (Step::Throttled | Step::Reading, Some(source)) = (out.step, &mut out.source)
-                && source.reading.take_due(now)
-            {
-                context.tell(out.to, *id, SnapshotStep::Busy);
-            }
-            match (out.step, &out.source) {
-                (Step::Offered { at, .. } | Step::Accepted { at, .. } | Step::Sent(at), _)
-                    if now - at > STEP_TIMEOUT =>
+            match &mut out.step {
+                Step::Offered { at, .. } | Step::Accepted { at, .. }
+                    if now - *at > STEP_TIMEOUT =>
                 {
-                    stalled.push(*id)
+                    stalled.push(*id);
                 }
-                (Step::Accepted { check: MembershipCheck::Quorum { round }, .. }, _)
+                Step::Accepted { check: MembershipCheck::Quorum { round }, .. } => {
                     if context
                         .replicas
                         .replica(out.range)
-                        .is_some_and(|it| it.has_led_since(round)) =>
-                {
-                    checked.push(*id)
+                        .is_some_and(|it| it.has_led_since(*round))
+                    {
+                        checked.push(*id);
+                    }
                 }
-                (Step::Throttled, Some(source)) if now >= self.send_at => {
-                    let (span, resume) = (source.span.clone(), source.resume.clone());
-                    let query = Query::Export { view: source.view, span, resume, max_bytes };
-                    context.queries.ask_after(source.pinned_in, query, Job::Export(*id));
-                    out.step = Step::Reading;
+                Step::Sending(source) if source.awaits_receiver() => {
+                    if now - source.awaited_since > STEP_TIMEOUT {
+                        stalled.push(*id);
+                    }
                 }
-                _ => {}
+                Step::Sending(source) => {
+                    if source.reading.take_due(now) {
+                        context.tell(out.to, *id, SnapshotStep::Busy);
+                    }
+                }
+                Step::Offered { .. } | Step::Accepted { .. } => {}
             }
         }
         checked.into_iter().for_each(|id| self.start(id, context));
@@ -244,34 +289,57 @@ impl Sender {
             reached("snapshot stalled");
             self.stop(id, context);
         }
+        self.throttle.adjust(now, is_strained);
+        self.read_chunks(context);
+    }
+
+    /// Has the engine read as many of the wanted chunks as the throttle allows.
+    fn read_chunks(&mut self, context: &mut SnapshotContext) {
+        while let Some((id, index)) = self.throttle.pop(context.host.uptime) {
+            let Some(source) = self.outgoing.get(&id).and_then(|out| out.source()) else {
+                continue;
+            };
+            let (span, resume) =
+                (source.span.clone(), source.parts[usize::from(index)].resume.clone());
+            let query =
+                Query::Export { view: source.view, span, resume, max_bytes: self.chunk_bytes };
+            context.queries.ask_after(source.pinned_in, query, Job::Export(id, index));
+            self.throttle.charge(self.chunk_bytes);
+        }
     }
 
     /// The engine has read a chunk.
-    pub fn exported(&mut self, id: u64, answer: Answer, context: &mut SnapshotContext) {
-        let Some(OutgoingSnapshot { to, source: Some(source), number, step, .. }) =
+    pub fn exported(&mut self, id: u64, index: u8, answer: Answer, context: &mut SnapshotContext) {
+        let Some(OutgoingSnapshot { to, step: Step::Sending(source), .. }) =
             self.outgoing.get_mut(&id)
         else {
             return;
         };
-        let now = context.host.uptime;
-        if answer == Answer::Damaged {
-            let (resume, state) = (source.resume.clone(), source.state.clone());
-            context.tell(*to, id, SnapshotStep::Gap { number: *number, resume, state });
-            (*number, *step) = (*number + 1, Step::Sent(now));
-            return;
-        }
-        let Answer::Chunk { chunk, resume } = answer else { return self.stop(id, context) };
-        let cost = Duration::from_secs_f64(chunk.len() as f64 / self.rate as f64);
-        self.send_at = self.send_at.max(now) + cost;
-        self.sent_bytes += chunk.len() as u64;
-
-        let state = resume.is_none().then(|| source.state.clone());
-        context.tell(*to, id, SnapshotStep::Chunk { number: *number, data: chunk, state });
-        (source.resume, *number, *step) = (resume, *number + 1, Step::Sent(now));
+        let which = SnapshotPart { number: index, count: source.parts.len() as u8 };
+        let part = &mut source.parts[usize::from(index)];
+        let step = match answer {
+            Answer::Chunk { chunk: data, resume } => {
+                self.throttle.settle(self.chunk_bytes, data.len());
+                self.sent_bytes += data.len() as u64;
+                let state = resume.is_none().then(|| source.state.clone());
+                part.resume = resume;
+                SnapshotStep::Chunk { part: which, number: part.number, data, state }
+            }
+            Answer::Damaged => {
+                let (resume, state) = (part.resume.clone(), source.state.clone());
+                SnapshotStep::Gap { part: which, number: part.number, resume, state }
+            }
+            _ => return self.stop(id, context),
+        };
+        context.tell(*to, id, step);
+        (part.number, part.is_sent, source.awaited_since) =
+            (part.number + 1, true, context.host.uptime);
     }
 
     pub fn stop(&mut self, id: u64, context: &mut SnapshotContext) {
-        if let Some(source) = self.outgoing.remove(&id).and_then(|out| out.source) {
+        if let Some(OutgoingSnapshot { step: Step::Sending(source), .. }) =
+            self.outgoing.remove(&id)
+        {
             context.release(source.view);
         }
     }
