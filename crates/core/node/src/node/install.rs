@@ -25,6 +25,9 @@ impl Node {
         let is_strained = self.log.stalled(self.host.uptime) > SLOW_LOG_WRITE
             || self.engine.backlog() > BACKLOG_STOPS_CALLS / 2
             || self.is_overloaded();
+        let is_learner = |it: &Replica| it.descriptor().learners.contains(&self.host.id);
+        self.engine.holds_up_move =
+            self.engine.flush_wanted && !is_strained && self.replicas.iter().any(is_learner);
         let (snapshots, context) = &mut self.snapshots_and_context();
         snapshots.tick(is_strained, context);
     }

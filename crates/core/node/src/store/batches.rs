@@ -31,8 +31,8 @@ const STATE_RATE: f64 = 480e6;
 const FLUSH_EVERY: Duration = Duration::from_secs(60);
 /// When ranges have changed shape, the engine is flushed sooner, but at most this often.
 const PROMPT_FLUSH_EVERY: Duration = Duration::from_secs(1);
-/// Or this often, while a new cluster's ranges wait for that.
-const FOUNDING_FLUSH_EVERY: Duration = Duration::from_millis(100);
+/// Or this often, while a new cluster's ranges or a move wait for that.
+const AWAITED_FLUSH_EVERY: Duration = Duration::from_millis(100);
 /// Or this often, while there are files of the archive that the engine may evict for once it has
 /// been flushed.
 const EVICTING_FLUSH_EVERY: Duration = Duration::from_secs(10);
@@ -151,6 +151,8 @@ pub(crate) struct EngineQueue {
     pub flush_wanted: bool,
     /// Some range serves only after the next flushes. See `tally_range`'s `adoption.rs`.
     pub is_founding: bool,
+    /// A learner becomes a voter only after the next flush.
+    pub holds_up_move: bool,
     has_unflushed_files: bool,
     pub ready: Vec<EngineBatch>,
 }
@@ -196,7 +198,7 @@ impl EngineQueue {
     fn wants_flush(&self, flushed: u64, now: Uptime) -> bool {
         let (batch, at) = self.flushing;
         let every = match (self.flush_wanted, self.has_unflushed_files) {
-            (true, _) if self.is_founding => FOUNDING_FLUSH_EVERY,
+            (true, _) if self.is_founding || self.holds_up_move => AWAITED_FLUSH_EVERY,
             (true, _) => PROMPT_FLUSH_EVERY,
             (false, true) => EVICTING_FLUSH_EVERY,
             (false, false) => FLUSH_EVERY,
