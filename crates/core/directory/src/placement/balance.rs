@@ -262,7 +262,11 @@ fn most_cores(cluster: &Projection, cell: &Cell) -> f64 {
 /// The directory's range stays put, since clients with stale routes need it most during moves.
 fn can_move(cluster: &Projection, cells: &Cells, index: RangeIndex) -> bool {
     let range = &cluster.ranges[index];
+    // A restore has spread its ranges for the sizes that they will have, unless one outgrows that plan.
+    let is_being_filled =
+        range.view.status.is_shut && range.view.usage.bytes < cluster.policy.split_bytes / 3;
     range.allows(Freedom::LeaseJustMoved)
+        && !is_being_filled
         && !range.is_directory()
         && !range.is_gathered
         && cluster.can_send(index)
