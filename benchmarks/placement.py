@@ -2,7 +2,7 @@
 """Measures what it costs to lose a zone, and to move a replica. Founds a lab, and removes it.
 
     benchmarks/placement.py outage [--nodes 25] [--ranges 500] [--seconds 45] [--zones 1 2 3 4 5]
-    benchmarks/placement.py move [--accounts 7000000] [--moves 4] [--rate 0]
+    benchmarks/placement.py move [--accounts 11000000] [--moves 4] [--rate 0]
 
 `outage` kills each zone in turn under load, starts it again, waits as long again, and counts the replicas that moved.
 `move` sends one large replica back and forth between two nodes, with a load of `--rate` if that is given.
@@ -94,7 +94,7 @@ def snapshot_megabytes(lab: Path) -> float:
 
 
 def move(lab: Path, args: argparse.Namespace) -> None:
-    tallydb("lab", "up", "--memory-mib", 2048)
+    tallydb("lab", "up", "--memory-mib", 8192)
     # A node has as many threads for snapshots as half of the cores that it claims.
     tallydb("lab", "down")
     manifest = lab / "lab.json"
@@ -130,7 +130,7 @@ def main() -> None:
     trials = parser.add_subparsers(required=True)
     settings = {
         outage: {"nodes": 25, "ranges": 500, "seconds": 45, "rate": 200},
-        move: {"accounts": 7_000_000, "moves": 4, "rate": 0, "cores": 8},
+        move: {"accounts": 11_000_000, "moves": 4, "rate": 0, "cores": 8},
     }
     for trial, defaults in settings.items():
         options = trials.add_parser(trial.__name__)
