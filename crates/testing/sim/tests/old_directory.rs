@@ -112,13 +112,17 @@ fn a_disk_from_before_it_joined_and_left_does_not_raise_the_old_directory() {
 #[test]
 fn a_restart_before_it_is_ready_does_not_raise_the_old_directory() {
     let Moved { mut scene, informed, .. } = leave(cluster(5), &[N4, N5]);
-    scene.swap_disk(N3, Disk::default());
-    scene.start(N3);
     let is_back = |world: &mut World| {
         world.replica(N3, RangeId::FIRST_DATA).is_some_and(Replica::is_confirmed)
     };
-    assert!(scene.run_until(ms(10), ms(5000), is_back));
-    assert!(!scene.status(N3).unwrap().ready);
+    // A node can become ready at the very moment that its replica is back. It is then emptied again.
+    let is_caught_between = |_| {
+        scene.swap_disk(N3, Disk::default());
+        scene.start(N3);
+        assert!(scene.run_until(ms(10), ms(5000), is_back));
+        !scene.status(N3).unwrap().ready
+    };
+    assert!((0..10).any(is_caught_between));
     let admitted = scene.copy_disk(N3);
     assert_old_group_stays_dead(scene, &informed, admitted, Disk::default());
 }
