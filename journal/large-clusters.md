@@ -3,7 +3,7 @@
 **Decision.** Placement plans on a thread of its own, with its own copy of the range table, and plans further than nodes can go at once. The directory leader starts each queued move when its two nodes have room.
 Nothing that it does often reads every range.
 
-**Status.** In use.
+**Status.** In use. [scale.md](../docs/measurements/scale.md#placement-at-60000-ranges) has today's figures.
 
 **Prior art.** The waiting operators and store limits of TiKV's Placement Driver.
 
@@ -58,7 +58,7 @@ Queueing everything at every size was wrong in two ways.
 The second choice had another motive, which should be on record. Two scenarios on 15 nodes failed with the queue. Over 25 seeds of the toy's noise, `a_hot_key_finds_the_one_large_node` failed 12 times with it and **7 times without**,
 and `a_hot_key_gets_a_range_and_a_leaseholder_of_its_own` 13 and **14**. So their limits, of 20% from even and of three further splits, hold for the toy's one seed and not in general. They are unchanged.
 
-What limits a real cluster of small ranges is something else: a move waits for the receiver's engine to flush, which it does at most once a second. 25 real nodes spread 500 ranges in 134 s with the queue, and in 90 to 159 s without.
+What limited a real cluster of small ranges was something else. 25 real nodes spread 500 ranges in 134 and 138 s with the queue, and in 90 to 159 s without. Each move was waiting for [a timer](snapshot-speed.md#what-each-step-gained).
 
 ## Idle connections
 

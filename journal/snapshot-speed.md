@@ -35,9 +35,14 @@ A range of 307 MB, timed from the order to its answer, on a machine that was sha
 |---|---|---|
 | Before | | 29 |
 | Parts, and packed entries, which were not timed apart | 3.3 to 3.5 s | 89 to 92 |
+| A prompt flush; and a range of 483 MB on larger nodes, which helps too | 3.6 to 3.8 s | 127 to 135 |
 
 I had expected 150 from that. The chunks did flow at about 160 MB/s, but **1.2 s of each move was a timer.** A learner's store must be admitted, and that flushed, before it may vote. The snapshot had just been flushed,
 and the next flush was allowed a second later. That second was also most of a small range's move. A node with a learner now flushes after 0.1 s, unless it is strained.
+25 nodes then spread 500 small ranges 12 s after they were made, where that had taken 134 and 138 s.
+
+**The target of 150 MB/s is missed.** By the code, an append fills RocksDB's memory table, flushes it at the limited rate, and syncs, all under one lock, so chunks flow at about four fifths of that rate. Half a second of rounds comes on top.
+Raising the rate would raise it for compactions too, whose bursts set the tail of commits, and that could not be judged on a shared disk. Writing a snapshot's files outside the limiter, and ingesting them, is the next thing to try.
 
 ## Yielding to commits
 

@@ -3,7 +3,7 @@
 **Decision.** A zone that falls silent is waited for much longer than a node is, unless that leaves a range with a bare majority. The directory stores which zone has the anchors,
 which nodes were given up, and how long each outage has lasted.
 
-**Status.** In use.
+**Status.** In use. [scale.md](../docs/measurements/scale.md#a-zone-that-is-away) has today's figures.
 
 **Prior art.** Ceph's `mon_osd_down_out_subtree_limit`, above which a failed part of the cluster is not rebuilt unasked.
 
@@ -45,6 +45,8 @@ Storing each range's cell, or each node's, was the other way to read "keep the c
 already say it. In the toy a zone or a node that was rebuilt, and returns under three new directory leaders in nine seconds, now gets exactly its own replicas back.
 
 ## What is left
+
+On real nodes the wait alone was not enough: outages still moved up to 234 replicas, which was [another bug](bug-228-moves-for-noise.md). Balancing still moves 5 to 35 around an outage, and 15 in as long with none.
 
 A zone that is away for longer than the logs reach, which is 2 GiB on each node, catches up by snapshots. No replica changes its node, but each of its ranges is copied whole.
 A snapshot of only what is new would mend that, and was not built.
