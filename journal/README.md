@@ -117,6 +117,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [checking-histories.md](checking-histories.md): checking every answer of a long run
 - [checking-the-new-recovery.md](checking-the-new-recovery.md): black-box scenarios of reboots and recoveries, and which fail on 0.1.0
 - [simulator.md](simulator.md): seeds, faults and planted bugs
+- [checking-an-issuer.md](checking-an-issuer.md): black-box scenarios of cards, sweeps, names and dates, and what they found
 - [model-overlapping-leases.md](model-overlapping-leases.md): checking every schedule of a commit, whatever the clocks say
 - [lucky-scenarios.md](lucky-scenarios.md): scenarios that passed only by their seed
 - [replaced-tests.md](replaced-tests.md): a language model's reviews of the tests that the new recovery and the redesigned hot path replaced

@@ -51,6 +51,11 @@ func main() {
 		names = append(names, s.Name)
 		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
 	}
+	for _, s := range scenario.WithIssuer {
+		s := s
+		names = append(names, s.Name)
+		runs[s.Name] = func(cluster *lab.Lab) check.Violations { return s.Run(cluster, *seed, *duration) }
+	}
 	for _, s := range scenario.WithStock {
 		s := s
 		names = append(names, s.Name)

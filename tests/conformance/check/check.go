@@ -56,6 +56,13 @@ const (
 	Confined     Promise = "confined"
 	Formats      Promise = "formats"
 	Histories    Promise = "histories"
+	Names        Promise = "names"
+	Sweeps       Promise = "sweeps"
+	Periods      Promise = "periods"
+	Tags         Promise = "tags"
+	Tenants      Promise = "tenants"
+	Digests      Promise = "digests"
+	Imports      Promise = "imports"
 	Exercised    Promise = "exercised"
 )
 

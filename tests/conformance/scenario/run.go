@@ -115,8 +115,9 @@ type run struct {
 	lied     bool                 // whether every clock told one lie, which may cost real-time order
 	pairs    int                  // how many openPair has opened
 	taken    []backup             // the backups that were finished, oldest first
-	others   workloads            // nil if there is only the load
-	features *features            // the same, in a Featured scenario
+	tenants  []tenant
+	others   workloads // nil if there is only the load
+	features *features // the same, in a Featured scenario
 }
 
 // The workloads are the clients that run beside the load, and their checks.

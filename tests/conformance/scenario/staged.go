@@ -86,6 +86,8 @@ var WithStage = []Staged{
 	{"spoiled-backups", plain(5), restoreSpoiled},
 	{"listed-as-gone", plain(7), watchDecommission},
 	{"quiet-feed", plain(7), followQuietRange},
+	{"zone-away", withManyRanges, zoneAway},
+	{"tenants", withTenants, trespassAmongTenants},
 }
 
 func (s Staged) Run(cluster *lab.Lab, seed int64) check.Violations {

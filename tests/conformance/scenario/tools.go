@@ -108,9 +108,15 @@ func (r *run) restoreBackups() {
 	fmt.Printf("  %d backups, 2 restored\n", len(backups))
 }
 
+// sibling makes room for a second cluster, inside this one's directory.
+func (r *run) sibling(name string) *run {
+	dir := filepath.Join(r.lab.Dir, name)
+	lab.Must(os.Mkdir(dir, 0o755))
+	return newRun(&lab.Lab{Binary: r.lab.Binary, Dir: dir}, r.Int63(), r.load)
+}
+
 func (r *run) restore(b backup, size int) {
-	target := newRun(&lab.Lab{Binary: r.lab.Binary, Dir: filepath.Join(r.lab.Dir, fmt.Sprint("restored-", size))}, r.Int63(), r.load)
-	lab.Must(os.Mkdir(target.lab.Dir, 0o755))
+	target := r.sibling(fmt.Sprint("restored-", size))
 	defer target.lab.Run("down")
 	target.lab.Up(size)
 	restore := func() error {

@@ -1,0 +1,119 @@
+package issuer
+
+import (
+	"testing"
+	"time"
+
+	"tallydb/conformance/api"
+	"tallydb/conformance/check"
+	"tallydb/conformance/history"
+)
+
+// A story is a sound history, whose operations have names. Each begins once the one before has ended.
+type story struct {
+	ops   []*Op
+	named map[string]*Op
+}
+
+const tick = 1_000_000 // between timestamps, which is a hold's millisecond
+
+func (s *story) add(name string, op Op) int64 {
+	began := time.Duration(2 * len(s.ops))
+	op.Attempt = history.Attempt{Call: began, Return: began + 1, Result: history.Answered}
+	s.ops, s.named[name] = append(s.ops, &op), &op
+	return Day("2027-01-01").start() + int64(len(s.ops))*tick
+}
+
+func (s *story) write(status string, w Write) *Receipt {
+	receipt := &Receipt{Receipt: api.Receipt{Status: status}}
+	receipt.Timestamp = s.add(w.ID, Op{Write: &w, Receipt: receipt})
+	return receipt
+}
+
+func (s *story) read(name string, r Read, view View) {
+	if t := s.add(name, Op{Read: &r, View: &view}); r.Limit == 0 {
+		view.Timestamp = t
+	}
+}
+
+func newStory() *story {
+	s, alice, shop := &story{named: map[string]*Op{}}, member(0, 0), member(1, 0)
+	tagged := func(id string, day Day) Item {
+		w := Write{Verb: Pay, ID: id, Legs: between(bank, alice, 50), Day: day, Tags: []string{"t"}}
+		return Item{Timestamp: s.write("committed", w).Timestamp, Kind: "transfer", ID: id, Legs: w.Legs, EffectiveAt: day.start(), Tags: w.Tags}
+	}
+	first, second := tagged("first", "2020-01-01"), tagged("second", "2020-01-03")
+	s.named["second"].Write.Follows = "first"
+	s.read("feed", Read{Subject: OfFeed, Limit: 9}, View{Items: []Item{first, second}})
+	s.read("statement", Read{Subject: OfStatement, Account: alice, Through: "2020-01-02", Limit: 9}, View{Items: []Item{{Timestamp: first.Timestamp, ID: "first", Amount: 50}}})
+	s.named["feed"].Restored, s.named["statement"].Restored = second.Timestamp, second.Timestamp
+	s.read("tag", Read{Subject: OfTag, Text: "t", Limit: 9}, View{Items: []Item{second, first}})
+	s.read("dated", Read{Subject: OfAccount, Account: alice, Through: "2020-01-02"}, View{Balance: 50, Available: 50, State: "open"})
+	s.read("prefix", Read{Subject: OfPrefix, Text: prefixOf(alice)}, View{Totals: map[string]string{"USD": "100"}})
+	s.write("committed", Write{Verb: ClosePeriod, ID: "period", Day: "2020-01-02"})
+	s.write("declined", Write{Verb: Pay, ID: "late", Legs: between(bank, shop, 1), Day: "2020-01-02"}).Reason = "period_closed"
+
+	dispute := s.write("held", Write{Verb: Hold, ID: "dispute", Legs: between(alice, bank, 30), Value: 2, Reverses: &api.Identity{ID: "first"}})
+	dispute.ExpiresAt = dispute.Timestamp + 2*tick
+	s.write("declined", Write{Verb: Pay, ID: "refund", Legs: between(alice, bank, 21), Reverses: &api.Identity{ID: "first"}}).Reason = "exceeds_original"
+	placed := s.write("held", Write{Verb: Hold, ID: "hold", Legs: between(alice, shop, 40), Value: 50})
+	placed.ExpiresAt = placed.Timestamp + 50*tick
+	s.write("adjusted", Write{Verb: Adjust, ID: "raise", Hold: "hold", Legs: between(alice, shop, 70)}).ExpiresAt = placed.ExpiresAt
+	s.read("raised", Read{Subject: OfHold, Text: "hold"}, View{Status: "held", Legs: between(alice, shop, 70), ExpiresAt: placed.ExpiresAt})
+	s.read("account", Read{Subject: OfAccount, Account: alice}, View{Balance: 100, Available: 30, State: "open"})
+	s.write("captured", Write{Verb: Capture, ID: "tip", Hold: "hold", Legs: between(alice, shop, 80), Over: true})
+	s.write("committed", Write{Verb: Pay, ID: "sweep", Legs: between(alice, shop, 99), UpTo: true}).Amount = 20
+	forced := s.write("committed", Write{Verb: Pay, ID: "forced", Legs: between(alice, shop, 5), Force: true})
+	s.write("committed", Write{Verb: Close, ID: "close", Account: shop, SweepTo: bank}).Amount = 105
+	s.read("actions", Read{Subject: OfActions, Limit: 9}, View{Items: []Item{{Timestamp: forced.Timestamp}}})
+	return s
+}
+
+func (s *story) judge() check.Violations {
+	var ops []Op
+	for _, op := range s.ops {
+		ops = append(ops, *op)
+	}
+	found, moments := Check(ops)
+	return append(found, check.Order(moments, nil)...)
+}
+
+func TestPlantedAnomalies(t *testing.T) {
+	if found := newStory().judge(); len(found) > 0 {
+		t.Fatalf("a sound history has %v", found)
+	}
+	setAmount := func(op *Op, amount int64) { op.Write.Legs[0].Amount, op.Write.Legs[1].Amount = -amount, amount }
+	for name, anomaly := range map[string]struct {
+		broken check.Promise
+		in     string
+		plant  func(*Op)
+	}{
+		"a raise that overdraws":            {check.Holds, "raise", func(op *Op) { setAmount(op, 101) }},
+		"a raise that moves the expiry":     {check.Holds, "raise", func(op *Op) { op.Receipt.ExpiresAt++ }},
+		"a hold shown as it was placed":     {check.Holds, "raised", func(op *Op) { op.View.Legs[1].Amount = 40 }},
+		"a raise that holds nothing more":   {check.Snapshots, "account", func(op *Op) { op.View.Available = 60 }},
+		"a tip that overdraws":              {check.Holds, "tip", func(op *Op) { setAmount(op, 101) }},
+		"a tip that was not asked for":      {check.Holds, "tip", func(op *Op) { op.Write.Over = false }},
+		"a refund in a dispute's place":     {check.Reversals, "refund", func(op *Op) { op.Receipt.Status, op.Receipt.Reason = "committed", "" }},
+		"an overdraft with no force":        {check.Decisions, "forced", func(op *Op) { op.Write.Force = false }},
+		"a forced posting with no entry":    {check.ActionLog, "actions", func(op *Op) { op.View.Items = nil }},
+		"a sweep that leaves a cent":        {check.Sweeps, "sweep", func(op *Op) { op.Receipt.Amount-- }},
+		"a closing that leaves a cent":      {check.Sweeps, "close", func(op *Op) { op.Receipt.Amount-- }},
+		"a commit in a closed period":       {check.Periods, "late", func(op *Op) { op.Receipt.Status, op.Receipt.Reason = "committed", "" }},
+		"an open day that is called closed": {check.Periods, "late", func(op *Op) { op.Write.Day = "2020-01-03" }},
+		"a day that is closed too soon":     {check.Periods, "period", func(op *Op) { op.Write.Day = dayOf(op.Receipt.Timestamp) }},
+		"a later day in a dated balance":    {check.Periods, "dated", func(op *Op) { op.View.Balance = 100 }},
+		"a dated statement with a gap":      {check.Statements, "statement", func(op *Op) { op.View.Items = nil }},
+		"a wrong total of a prefix":         {check.Audits, "prefix", func(op *Op) { op.View.Totals["USD"] = "50" }},
+		"a tag that has lost a transfer":    {check.Tags, "tag", func(op *Op) { op.View.Items = op.View.Items[:1] }},
+		"a tag's list that is stale":        {check.RealTime, "tag", func(op *Op) { op.View.Items = op.View.Items[1:] }},
+		"a change without its tags":         {check.Feed, "feed", func(op *Op) { op.View.Items[1].Tags = nil }},
+		"a batch out of its order":          {check.Batches, "first", func(op *Op) { op.Write.Follows = "second" }},
+		"a retry with another outcome":      {check.Once, "second", func(op *Op) { op.Write.ID = "first" }},
+	} {
+		s := newStory()
+		if anomaly.plant(s.named[anomaly.in]); !s.judge().Has(anomaly.broken) {
+			t.Errorf("%s went unnoticed", name)
+		}
+	}
+}
