@@ -20,7 +20,7 @@ func invalid(s *session) {
 		{"legs", `{"account":91,"amount":1},{"account":90,"amount":1}`},
 		{"legs", `{"account":90,"amount":-1},{"account":90,"amount":1}`},
 		{"legs", `{"account":90,"amount":-1},{"account":91,"amount":1,"currency":"EUR"}`},
-		{"amount", `{"account":90,"amount":-1},{"account":91,"amount":1},{"account":10,"amount":0}`},
+		{"amount", `{"account":90,"amount":-1},{"account":91,"amount":1},{"account":10}`},
 		{"amount", `{"account":90,"amount":-1.5},{"account":91,"amount":1.5}`},
 		{"amount", `{"account":90,"amount":"-9223372036854775808"},{"account":91,"amount":"9223372036854775808"}`},
 		{"amount", `{"account":90,"amount":null},{"account":91,"amount":1}`},
