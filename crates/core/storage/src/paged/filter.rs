@@ -1,14 +1,17 @@
 //! A split block Bloom filter (Putze, Sanders and Singler, *Cache-, Hash- and Space-Efficient Bloom
 //! Filters*, 2007), in the form that Parquet specifies. A look-up reads one cache line.
 
+mod ribbon;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tally_types::prefetch;
 
+pub use self::ribbon::Ribbon;
 use crate::{Error, Result};
 
-/// In a stored filter. About one absent key in 800 then seems to be there.
+/// About one absent key in 800 then seems to be there.
 const BITS_PER_KEY: usize = 16;
 /// Odd numbers, each of which picks one bit in one word of a block.
 const SALTS: [u32; 8] = [
@@ -32,7 +35,7 @@ pub struct Filter(Arc<[Block]>);
 
 impl Filter {
     /// A filter with these hashes, of about this size.
-    pub fn new(hashes: &[u64], bytes: usize) -> Self {
+    fn new(hashes: &[u64], bytes: usize) -> Self {
         let mut blocks = vec![Block::default(); (bytes / size_of::<Block>()).max(1)];
         for hash in hashes {
             let (block, bits) = place(*hash, blocks.len());
@@ -41,14 +44,9 @@ impl Filter {
         Self(blocks.into())
     }
 
-    /// The size of a filter for this many keys.
-    pub fn bytes_for(keys: usize, bits_per_key: usize) -> usize {
-        (keys * bits_per_key / 8).max(1).next_multiple_of(size_of::<Block>())
-    }
-
     /// The stored form of a filter with these hashes, cut into equal pieces of about `piece_bytes` at most.
     pub fn encode(hashes: &[u64], piece_bytes: usize) -> Vec<Bytes> {
-        let bytes = Self::bytes_for(hashes.len(), BITS_PER_KEY);
+        let bytes = (hashes.len() * BITS_PER_KEY / 8).max(1);
         let pieces = bytes.div_ceil(piece_bytes);
         let filter = Self::new(hashes, bytes.next_multiple_of(pieces * size_of::<Block>()));
         let encode = |piece: &[Block]| {

@@ -30,7 +30,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Options,
-    filter::Filter,
+    filter::Ribbon,
     key_codec::name,
     resident::{Slot, Usage},
     table::{Access, Table, TableWriter, Tables},
@@ -154,7 +154,7 @@ struct Section {
     pages: Slot<Arc<Pages>>,
     /// Made from the pages when first needed, and never stored.
     #[serde(skip)]
-    filter: Slot<Filter>,
+    filter: Slot<Ribbon>,
     /// How many look-ups have read a page for want of the filter.
     #[serde(skip)]
     unfiltered: AtomicUsize,
@@ -281,7 +281,7 @@ impl IdIndex {
 
     /// A section's filter. It is made once the look-ups without it have cost about as much as that does,
     /// and by one thread at a time, so that the others go on answering.
-    fn filter<'a>(&self, section: &'a Section) -> Result<Option<&'a Filter>> {
+    fn filter<'a>(&self, section: &'a Section) -> Result<Option<&'a Ribbon>> {
         if section.filter.get().is_none()
             && let Some(memory) = self.table.memory()
             && section.unfiltered.fetch_add(1, Relaxed) >= section.ids() / IDS_PER_READ
@@ -305,7 +305,7 @@ impl IdIndex {
             })?;
         }
         let bytes = memory.sizing().filter_bytes(self.table.bytes, section.ids());
-        section.filter.keep(Filter::new(&hashes, bytes), Some(memory.id_filters.charge(bytes)));
+        section.filter.keep(Ribbon::new(&hashes, bytes), Some(memory.id_filters.charge(bytes)));
         Ok(())
     }
 

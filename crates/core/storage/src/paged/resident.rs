@@ -16,12 +16,12 @@ use std::sync::{
 
 use parking_lot::Mutex;
 
-use super::filter::Filter;
+use super::filter::Ribbon;
 
-/// The sizes that a filter of ids can have. It lets through about 33% of new ids with 4 bits for each id,
-/// 3% with 8, and 0.1% with 16.
-const MIN_BITS_PER_ID: usize = 4;
-const MAX_BITS_PER_ID: usize = 16;
+/// The sizes that a filter of ids can have. It lets through about 25% of new ids with 3 bits for each id,
+/// and half as many with each further bit.
+const MIN_BITS_PER_ID: usize = 3;
+const MAX_BITS_PER_ID: usize = 12;
 /// A slot is in use until nobody has wanted it for this many flushes.
 const IN_USE_FOR: u8 = 8;
 
@@ -127,7 +127,7 @@ impl Sizing {
     /// The size of a filter for so many `ids`, in an index whose pages take `index_bytes`.
     pub fn filter_bytes(self, index_bytes: u64, ids: usize) -> usize {
         let halvings = (self.largest / index_bytes.max(1)).max(1).ilog2() as usize;
-        Filter::bytes_for(ids, (self.bits_per_id + 2 * halvings).min(MAX_BITS_PER_ID))
+        Ribbon::bytes_for(ids, (self.bits_per_id + halvings).min(MAX_BITS_PER_ID))
     }
 }
 
