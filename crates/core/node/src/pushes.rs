@@ -52,6 +52,8 @@ struct Push {
     began: Uptime,
     unasked: Vec<Part>,
     asked: BTreeMap<usize, Span>,
+    /// This grows with each scan that fits, as in slow start. A push that is soon full then wastes few.
+    max_scans: usize,
     bytes: usize,
     max_bytes: usize,
 }
@@ -82,6 +84,7 @@ impl Pushes {
             began: now,
             unasked: parts,
             asked: BTreeMap::new(),
+            max_scans: 1,
             bytes: 0,
             max_bytes: follow.max_bytes as usize,
         };
@@ -92,7 +95,7 @@ impl Pushes {
     /// The next scan that a push has room for.
     pub fn next_scan(&mut self, number: u64) -> Option<PartScan> {
         let push = self.pushes.get_mut(&number)?;
-        if push.asked.len() >= MAX_SCANS || push.bytes >= push.max_bytes {
+        if push.asked.len() >= push.max_scans || push.bytes >= push.max_bytes {
             return None;
         }
         let part = push.unasked.pop()?;
@@ -126,6 +129,7 @@ impl Pushes {
         }
         push.answer.complete.push(span);
         push.answer.commits.extend(commits);
+        push.max_scans = (push.max_scans * 2).min(MAX_SCANS);
         push.bytes += bytes;
         self.bytes += bytes;
     }
@@ -200,6 +204,7 @@ mod tests {
         let mut pushes = Pushes::default();
         for _ in 0..20 {
             let push = begin(&mut pushes, Follow::MAX_BYTES);
+            pushes.pushes.get_mut(&push).unwrap().max_scans = MAX_SCANS;
             let _stuck = pushes.next_scan(push);
             answer_scans(&mut pushes, push);
             assert!(pushes.take_finished(push).is_none() && pushes.bytes <= MAX_GATHERED_BYTES);
