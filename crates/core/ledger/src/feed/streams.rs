@@ -46,8 +46,10 @@ pub struct CatchUp {
 struct Stream {
     /// The credit of the call that is under way, if one is.
     calling: Option<usize>,
-    /// About how many bytes its next push will need.
-    need: usize,
+    /// The bytes of its last push, with those of the catch-up scans that followed.
+    last_bytes: usize,
+    /// The most of any earlier push, halved with each push since.
+    earlier_bytes: usize,
     /// The node had no room for its last push.
     is_overloaded: bool,
     /// How many catch-up scans it waits for.
@@ -113,8 +115,14 @@ impl Streams {
             let Some(node) = node else { continue };
             let stream = self.streams.entry(node).or_default();
             if stream.calling.is_none() && stream.scans == 0 && *after < window.through {
-                let wanted = MIN_CREDIT.max(stream.need * CREDIT_GROWTH);
-                let credit = if stream.is_overloaded { 0 } else { wanted.min(max_credit) };
+                let wanted =
+                    MIN_CREDIT.max(stream.last_bytes.max(stream.earlier_bytes) * CREDIT_GROWTH);
+                // A push that cannot have everything would only delay the scans.
+                let credit = if stream.is_overloaded || stream.last_bytes > max_credit {
+                    0
+                } else {
+                    wanted.min(max_credit)
+                };
                 stream.calling = Some(credit);
                 calls
                     .push((Ticket::Stream(node), follow(position, *after, window.through, credit)));
@@ -133,7 +141,7 @@ impl Streams {
 
     /// Takes the answer to a call for the commits above `after`.
     pub fn pushed(&mut self, ticket: &Ticket, after: Timestamp, push: Followed) {
-        let (credit, bytes) = (self.end_call(ticket), push.bytes());
+        self.end_call(ticket);
         let Followed { node, through, complete, unscanned, commits } = push;
         for (_, span) in Vec::from_iter(self.frontier.parts_of(Some(node))) {
             self.frontier.update(&span, |part| part.node = None);
@@ -141,11 +149,11 @@ impl Streams {
         for span in complete.iter().chain(&unscanned) {
             self.frontier.update(span, |part| part.node = Some(node));
         }
-        let needed = if unscanned.is_empty() { bytes } else { credit };
         let unscanned = unscanned.iter().filter_map(|span| span.within(&self.frontier.span));
         let scans = Vec::from_iter(unscanned.map(|span| CatchUp { span, after, through, node }));
         let stream = self.streams.entry(node).or_default();
-        (stream.need, stream.is_overloaded) = (needed.max(stream.need / 2), false);
+        stream.earlier_bytes = stream.earlier_bytes.max(stream.last_bytes) / 2;
+        (stream.last_bytes, stream.is_overloaded) = (bytes_of(&commits), false);
         stream.scans += scans.len();
         self.unasked.extend(scans);
         self.add(&complete, after, through, commits);
@@ -201,6 +209,7 @@ impl Streams {
     /// Takes what a scan has found, before the position `next` if it stopped there.
     pub fn scanned(&mut self, mut scan: CatchUp, commits: Vec<Committed>, next: Option<Position>) {
         self.end_scan(&scan);
+        self.streams.entry(scan.node).or_default().last_bytes += bytes_of(&commits);
         match next.filter(|next| *next < scan.span.end) {
             Some(start) => {
                 let span =
@@ -275,6 +284,10 @@ impl Streams {
             self.frontier.update(&all, |part| part.resolved = part.resolved.min(window.through));
         }
     }
+}
+
+fn bytes_of(commits: &[Committed]) -> usize {
+    commits.iter().map(Committed::bytes).sum()
 }
 
 /// A window that ends at a marked timestamp, if it can. If no page can end where it begins, that is the first.
