@@ -57,6 +57,18 @@ Three things were not obvious (`range/src/node_ceiling.rs`):
 | Polled | 0.74, 0.75, 0.78 | 5.88, 5.62, 5.42 |
 | Pushed | 0.63, 0.58, 0.96 | 0.16, 0.23, 0.15 |
 
+Five nodes then took the standard mix at 100,000 transfers a second for 8 s, with `bench --feed grpc`. The two builds took turns on that machine, and differed by other changes too. Every run was verified.
+
+| | Lag at the median, ms | At p99 | Read again, thousands a second |
+|---|---|---|---|
+| Polled | 211, 218, 224, 219 | 296, 466, 342, 351 | 582, 537, 507, 530 |
+| Pushed | 155 | 258 | 471 |
+| A push begins with one scan, and doubles that | 173, and 1,415 | 327, and 3,107 | 411, 442 |
+| **No credit for a push that cannot have everything** | 168 | 304 | 551 |
+
+In the run with the long lag the cluster also committed only 95% of its load, and the cause was not found. I first blamed the slower catching up on the scans that a full push throws away. But starting those slowly gained nothing:
+the cost was in waiting for a small push before each round of the consumer's own scans.
+
 ## Costs, and what is left
 
 - A new leader opens its range once a quorum of *admitted* disks has answered its heartbeats. Such a quorum has just elected it, so this matters only if one of those dies in between.
