@@ -12,7 +12,7 @@
 //! |---|---|
 //! | Is so low that nothing would gather | At once |
 //! | Is light | As the next slot begins |
-//! | Is heavy | When a batch's worth has gathered, which takes less than a slot |
+//! | Is heavy | When a batch's worth has gathered, but at most twice in a slot |
 //!
 //! The rule never looks at latency, so a slow disk or a far region cannot switch it off. And the
 //! nodes of a cell log the same entries, so they all choose alike. Turns do not wait for a slot if the
@@ -39,7 +39,7 @@ use tally_storage::LogWrite;
 use tally_types::{Interval, Uptime};
 
 /// A little longer than a frame takes between zones, so that a frame which leaves as one slot begins
-/// is there for the next.
+/// is there for the next. A longer slot saves CPU, but slows contended transfers: see journal/light-load.md.
 pub(crate) const TIME_SLOT: Duration = Duration::from_micros(1500);
 const PROPOSAL_INTERVAL: Duration = TIME_SLOT.saturating_mul(2);
 /// A shorter commit wait, 2ε, would hide too little of the delay.
@@ -48,6 +48,8 @@ const MIN_COMMIT_WAIT: Duration = Duration::from_millis(6);
 const TOLERANCE: Duration = Duration::from_micros(200);
 /// A batch's worth: what the log grows by for some twenty transfers.
 const BATCH_BYTES: u32 = 4 << 10;
+/// Under a heavy load, turns that are closer than this cost a tenth more CPU to gain a millisecond.
+const MIN_FILL_TIME: Duration = TIME_SLOT.checked_div(2).unwrap();
 /// The node is busy from when it logs this many entries between two reviews, until it logs
 /// fewer than half as many. One client that commits transfers one after another stays below both.
 const BUSY_ENTRIES: usize = 120;
@@ -94,7 +96,8 @@ impl Cadence {
         let enough = if self.fill_time.is_some() { BUSY_ENTRIES / 2 } else { BUSY_ENTRIES };
         let is_busy = mem::take(&mut self.entries) >= enough;
         let bytes = u32::try_from(mem::take(&mut self.bytes)).unwrap_or(u32::MAX);
-        self.fill_time = is_busy.then(|| HEARTBEAT_INTERVAL * BATCH_BYTES / bytes.max(1));
+        let fill_time = HEARTBEAT_INTERVAL * BATCH_BYTES / bytes.max(1);
+        self.fill_time = is_busy.then_some(fill_time.max(MIN_FILL_TIME));
     }
 
     /// Whether the node proposes at the same moments as its peers.
@@ -140,8 +143,8 @@ mod tests {
     use super::*;
 
     const LIGHT: usize = 100_000;
-    /// It fills a batch in 500 µs.
-    const HEAVY: usize = 200 * BATCH_BYTES as usize;
+    /// It fills a batch in 1 ms.
+    const HEAVY: usize = 100 * BATCH_BYTES as usize;
 
     fn us(micros: u64) -> Duration {
         Duration::from_micros(micros)
@@ -182,7 +185,8 @@ mod tests {
 
     #[test]
     fn a_heavy_load_waits_only_for_a_full_batch_and_proposes_in_step() {
-        assert_eq!(waits(&busy(HEAVY, 0, 0, 4000)), [us(500), us(3000)]);
+        assert_eq!(waits(&busy(HEAVY, 0, 0, 4000)), [us(1000), us(3000)]);
+        assert_eq!(waits(&busy(10 * HEAVY, 0, 0, 4000))[0], us(750));
         assert_eq!(waits(&busy(HEAVY, 0, 2700, 4000)), [us(300); 2]);
     }
 
