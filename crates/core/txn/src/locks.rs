@@ -26,10 +26,7 @@ use serde::{Deserialize, Serialize};
 use tally_types::{Action, Attempt, Key, Span, Timestamp, Value};
 
 pub(crate) use self::log::{LockLog, LockNumber};
-use self::{
-    log::SegmentSummary,
-    segment::{Decoder, LockChange},
-};
+use self::{log::SegmentSummary, segment::LockChange};
 
 /// A prepared operation on one row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -134,10 +131,8 @@ impl Locks {
         for segment in &self.0 {
             let first = table.names.len() as u64;
             table.segments.push(SegmentSummary { first, current: 0, bytes: segment.len() });
-            for change in Decoder::new(segment) {
-                let (change, bytes) = change.expect(tally_types::wire::ANOTHER_FORMAT);
-                table.apply(change, bytes);
-            }
+            segment::decode(segment, |change, bytes| table.apply(change, bytes))
+                .expect(tally_types::wire::ANOTHER_FORMAT);
         }
         table
     }

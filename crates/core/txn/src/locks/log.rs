@@ -7,7 +7,7 @@ use tally_types::{Attempt, Key, Value, testhooks::reached};
 
 use super::{Intent, LockTable, segment::Encoder};
 
-/// Followers may keep this many bytes for each current lock, which is about eight times the size of
+/// Followers may keep this many bytes for each current lock, which is over ten times the size of
 /// a lock, before a checkpoint is due.
 const KEPT_BYTES_PER_LOCK: usize = 240;
 
@@ -157,7 +157,7 @@ impl LockLog {
 mod tests {
     use bytes::Bytes;
     use proptest::prelude::*;
-    use tally_types::{Action, Timestamp};
+    use tally_types::{Action, Timestamp, wire};
 
     use super::*;
     use crate::locks::{Locks, StagingRecord};
@@ -258,6 +258,64 @@ mod tests {
             }
             pair.replicate();
         }
+    }
+
+    /// Mostly like the ledger's, which have short forms.
+    fn owned_keys() -> impl Strategy<Value = (u64, Key)> {
+        let owners = prop_oneof![0..3u64, 126..130u64, u64::MAX - 1.., any::<u64>()];
+        let ends = prop_oneof![5 => Just(vec![1]), 1 => prop::collection::vec(0..2u8, 0..10)];
+        (owners, ends)
+            .prop_map(|(owner, end)| (owner, Key::concat(&[&[1], &owner.to_be_bytes(), &end])))
+    }
+
+    proptest! {
+        #[test]
+        fn a_follower_has_locks_of_every_short_form(
+            steps in prop::collection::vec(
+                (
+                    0..8usize,
+                    prop::collection::vec((owned_keys(), prop::collection::vec(prop_oneof![Just(0x80), 0..2u8], 0..4)), 1..7),
+                    (0..9u32, -99..99i64, 0..2u64),
+                    prop_oneof![any::<i64>().prop_map(Action::Add), Just(Action::Add(i64::MIN)), Just(Action::Delete)],
+                ),
+                1..100,
+            ),
+        ) {
+            let mut pair = Pair::default();
+            for (which, keys, (incarnation, slot, lane), action) in steps {
+                let attempt = Attempt { began: Timestamp((slot << 10).cast_unsigned() + lane), incarnation };
+                let memo = keys.iter().flat_map(|((owner, _), before)| [before.clone(), wire::encode(owner)]);
+                let memo = Value::new(&Vec::from_iter(memo.flatten()));
+                let mut rows = Vec::from_iter(keys.into_iter().map(|((_, key), _)| key));
+                let (id, row) = (rows[0].clone(), rows[which % rows.len()].clone());
+                pair.add_intent(attempt, row, Intent { id: id.clone(), prepared: attempt.began, action });
+                pair.stage(id, StagingRecord { attempt, memo, rows: rows.split_off(which % 2) });
+                pair.remove(which * 3);
+            }
+            pair.replicate();
+        }
+    }
+
+    #[test]
+    fn a_leader_carries_on_from_segments_of_format_9() {
+        // An intent of the id `a` on the row `b`, its staging record, and one on `c` that is removed.
+        let segment =
+            [0, 16, b'a', 14, 9, 0, 0, 0, 16, b'b', 1, 10, 6, 1, b'm', 1, 1, 20, 16, b'c', 2, 0, 3];
+        let mut pair = Pair::default();
+        pair.follower.extend(0, Bytes::copy_from_slice(&segment));
+        pair.take_over();
+        credit(&mut pair, 8);
+        pair.replicate();
+
+        let (mut expected, [id, row]) = (Pair::default(), [b"a", b"b"].map(|key| Key::new(key)));
+        let attempt = Attempt { began: Timestamp(7), incarnation: 9 };
+        let intent = Intent { id: id.clone(), prepared: attempt.began, action: Action::Add(5) };
+        expected.add_intent(attempt, row.clone(), intent);
+        expected.stage(id, StagingRecord { attempt, memo: Value::new(b"m"), rows: vec![row] });
+        credit(&mut expected, 8);
+        assert_same(&pair.follower.decode(), &expected.table);
+        pair.remove(0);
+        pair.replicate();
     }
 
     fn credit(pair: &mut Pair, began: u64) {

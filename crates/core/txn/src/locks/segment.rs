@@ -1,42 +1,71 @@
 //! The encoding of one redo's changes to locks.
 //!
-//! Locks would be most of the log if each change spelled out its keys and timestamps. So a removal
-//! names its lock by age, and an addition says only how it differs from the one before it: by delta
-//! encoding for timestamps, and by prefix compression for keys. No segment needs another's bytes.
+//! Locks would be most of the log if each change spelled out its keys and timestamps, and the disk's
+//! bandwidth bounds a busy node. So each change says only how it differs from those before it. No segment needs
+//! another's bytes.
 //!
 //! ```text
-//! removal          age * 2 + 1
-//! intent           flags | transaction | key | delay, if DELAYED | action
-//! staging record   flags | transaction | memo | count | keys
+//! segment          MARK | changes
+//! removal          change in the lock's number * 2 + 1
+//! intent           flags | transaction | row, unless OWN_ROW | delay, if DELAYED | action
+//! staging record   flags | transaction | memo | count, unless in the flags | rows, but for an OWN_ROW
 //!
-//! transaction      nothing, if SAME_TRANSACTION; otherwise
-//!                  id | change in timestamp | incarnation, unless SAME_INCARNATION
-//! id               as the engine's pages pack it, if PACKED_ID; otherwise a key
-//! key              length of the rest * 16 + length of the shared prefix | the rest
+//! transaction      nothing, if it is the last one again; otherwise
+//!                  id | slots since its source's last attempt     if the flags name a source
+//!                  id | change in timestamp | incarnation         if they say NEW_SOURCE
+//! id               as the engine's pages pack it
+//! row              change in owner * 4 + NEAR
+//!                  place of its owner in the memo * 4 + IN_MEMO
+//!                  (length of the rest * 16 + length of the shared prefix) * 4 + SPELLED | the rest
+//! memo             length * 8 + place from which the id's owner was cut, or 7 | bytes
 //! ```
 //!
-//! Numbers are varints. A transfer's staging record follows the payer's intent, and so names
-//! neither the id nor the attempt again.
+//! Flags take a byte, and numbers are varints. A *source* is a coordinator's process that the segment has named
+//! before. A key's *owner* is the number in its second to ninth bytes, which for the ledger is an account. The
+//! first two forms of a row say that it differs from the last row only in that.
+
+mod decoder;
+mod format9;
 
 use tally_storage::IdCodec;
-use tally_types::{
-    Attempt, Key, Timestamp, Value,
-    wire::{self, Malformed},
-};
+use tally_types::{Action, Attempt, Key, TimestampLane, Value, wire};
 
+pub(super) use self::decoder::decode;
 use super::{Intent, StagingRecord};
 
-const REMOVAL: u64 = 1;
-const STAGING_RECORD: u64 = 1 << 1;
-const SAME_TRANSACTION: u64 = 1 << 2;
-const SAME_INCARNATION: u64 = 1 << 3;
-/// The intent was prepared above its attempt's timestamp.
-const DELAYED: u64 = 1 << 4;
-/// Every id is packed, except in what format 9 wrote.
-const PACKED_ID: u64 = 1 << 5;
+/// Begins a segment. In format 9, that would be a removal of no lock.
+const MARK: u8 = 1;
 
-/// A key shares fewer bytes than this with the key before it.
+const REMOVAL: u8 = 1;
+const STAGING_RECORD: u8 = 1 << 1;
+/// Three bits have the number of the transaction's source, or one of the next two.
+const SOURCE_SHIFT: u32 = 2;
+const NEW_SOURCE: u8 = 6;
+const SAME_TRANSACTION: u8 = 7;
+/// The first row has the id's owner, and is otherwise like the last row.
+const OWN_ROW: u8 = 1 << 5;
+/// The intent was prepared above its attempt's timestamp.
+const DELAYED: u8 = 1 << 6;
+/// The intent's action is an [`Action::Add`], of which only the amount follows.
+const ADDS: u8 = 1 << 7;
+/// A staging record has its count of rows in those two bits instead, if that fits, and otherwise zero.
+const COUNT_SHIFT: u32 = 6;
+
+const ROW_FORMS: u64 = 4;
+const NEAR: u64 = 0;
+const IN_MEMO: u64 = 1;
+const SPELLED: u64 = 2;
+/// A row shares fewer bytes than this with the row before it.
 const PREFIX_LIMIT: usize = 16;
+/// Owners are looked for only at the start of a memo: the id's in fewer places than the rows'.
+const CUT_PLACES: usize = 8;
+const UNCUT: usize = CUT_PLACES - 1;
+const ROW_PLACES: usize = 32;
+
+/// One source's timestamps differ by multiples of this, unless it has changed its lane.
+const SLOT: i64 = TimestampLane::COUNT as i64;
+/// Where a key's [rank](Key::rank) has its owner.
+const OWNER_SHIFT: u32 = 56;
 
 #[derive(Debug)]
 pub(super) enum LockChange {
@@ -48,25 +77,80 @@ pub(super) enum LockChange {
     },
 }
 
-/// What the next addition is compared with.
-#[derive(Debug)]
-struct Previous {
+/// What the changes so far have said. The encoder and the decoder keep it alike.
+#[derive(Debug, Default)]
+struct Context {
+    /// The last transaction.
     id: Key,
-    attempt: Attempt,
-    /// The [rank](Key::rank) of the last key, whether of a row or an id: its first bytes.
-    rank: u128,
+    attempt: Option<Attempt>,
+    /// Each source's last attempt. A new source takes the place of the one that was named longest ago.
+    sources: [Option<Attempt>; NEW_SOURCE as usize],
+    sources_named: usize,
+    /// The last row's first bytes, and its length.
+    row_rank: u128,
+    row_length: usize,
+    /// The owner of the last intent's row. All intents lie in one range, so their owners are near each other.
+    near: u64,
+    /// The age that the lock which was removed last would have by now.
+    removed_age: u64,
 }
 
-impl Default for Previous {
-    fn default() -> Self {
-        Self { id: Key::default(), attempt: Attempt::OLDEST, rank: 0 }
+impl Context {
+    fn last_began(&self) -> u64 {
+        self.attempt.map_or(0, |attempt| attempt.began.0)
     }
+
+    fn note_transaction(&mut self, id: Key, attempt: Attempt, source: Option<usize>) {
+        self.sources_named += usize::from(source.is_none());
+        let source = source.unwrap_or(self.sources_named % self.sources.len());
+        self.sources[source] = Some(attempt);
+        if self.row_length == 0 {
+            // The first row is likely to begin as its id does.
+            self.row_rank = id.rank();
+        }
+        (self.id, self.attempt) = (id, Some(attempt));
+    }
+
+    fn note_row(&mut self, row: &Key) {
+        (self.row_rank, self.row_length) = (row.rank(), row.len());
+    }
+
+    /// The rank that the last row would have with this owner.
+    fn rank_with(&self, owner: u64) -> u128 {
+        self.row_rank & !(u128::from(u64::MAX) << OWNER_SHIFT) | u128::from(owner) << OWNER_SHIFT
+    }
+
+    /// Whether the row differs from the last only in its owner, and its rank has all of it.
+    fn is_alike(&self, row: &Key) -> bool {
+        row.len() <= size_of::<u128>()
+            && (row.rank(), row.len()) == (self.rank_with(owner(row)), self.row_length)
+    }
+}
+
+fn owner(key: &Key) -> u64 {
+    (key.rank() >> OWNER_SHIFT) as u64
+}
+
+/// Maps small numbers of either sign to small numbers.
+fn zigzag(difference: u64) -> u64 {
+    difference << 1 ^ (difference.cast_signed() >> 63).cast_unsigned()
+}
+
+/// Where the first `places` of a memo have `number` as a varint, and where that ends.
+fn find_varint(memo: &[u8], places: usize, number: u64) -> Option<(usize, usize)> {
+    (0..places.min(memo.len())).find_map(|start| {
+        let (mut rest, mut end) = (number, start);
+        while rest >= 0x80 && memo.get(end) == Some(&(rest as u8 | 0x80)) {
+            (rest, end) = (rest >> 7, end + 1);
+        }
+        (rest < 0x80 && memo.get(end) == Some(&(rest as u8))).then_some((start, end + 1))
+    })
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Encoder {
     bytes: Vec<u8>,
-    previous: Previous,
+    context: Context,
     ids: IdCodec,
 }
 
@@ -79,22 +163,31 @@ impl Encoder {
     pub fn clear(&mut self, capacity: usize) {
         self.bytes.clear();
         self.bytes.shrink_to(capacity);
-        self.previous = Previous::default();
+        self.context = Context::default();
         self.ids.reset();
     }
 
     pub fn remove(&mut self, age: u64) {
-        wire::append_varint(age << 1 | REMOVAL, &mut self.bytes);
+        self.begin_change();
+        let change = zigzag(age.wrapping_sub(self.context.removed_age));
+        self.number(change << 1 | u64::from(REMOVAL));
+        self.context.removed_age = age;
     }
 
     pub fn add_intent(&mut self, attempt: Attempt, key: &Key, intent: &Intent) {
-        let delay = intent.prepared.0.wrapping_sub(attempt.began.0);
-        self.transaction(if delay == 0 { 0 } else { DELAYED }, &intent.id, attempt);
-        self.key(key);
-        if delay != 0 {
-            wire::append_varint(delay, &mut self.bytes);
+        let flags = self.begin_addition(&intent.id, attempt);
+        self.bytes[flags] |= self.first_row(key, &[]);
+        self.context.near = owner(key);
+        if intent.prepared != attempt.began {
+            self.bytes[flags] |= DELAYED;
+            self.number(intent.prepared.0.wrapping_sub(attempt.began.0));
         }
-        wire::append(&intent.action, &mut self.bytes);
+        if let Action::Add(amount) = intent.action {
+            self.bytes[flags] |= ADDS;
+            self.number(zigzag(amount.cast_unsigned()));
+        } else {
+            wire::append(&intent.action, &mut self.bytes);
+        }
     }
 
     pub fn stage<'a>(
@@ -102,102 +195,90 @@ impl Encoder {
         id: &Key,
         attempt: Attempt,
         memo: &Value,
-        rows: impl ExactSizeIterator<Item = &'a Key>,
+        mut rows: impl ExactSizeIterator<Item = &'a Key>,
     ) {
-        self.transaction(STAGING_RECORD, id, attempt);
-        wire::append(&(memo, rows.len()), &mut self.bytes);
-        rows.for_each(|row| self.key(row));
+        let flags = self.begin_addition(id, attempt);
+        self.bytes[flags] |= STAGING_RECORD;
+        self.memo(memo, owner(id));
+        match rows.len() {
+            count @ 1..=3 => self.bytes[flags] |= (count as u8) << COUNT_SHIFT,
+            count => self.number(count as u64),
+        }
+        if let Some(first) = rows.next() {
+            self.bytes[flags] |= self.first_row(first, memo);
+        }
+        rows.for_each(|row| self.row(row, memo));
     }
 
-    /// Begins an addition.
-    fn transaction(&mut self, flags: u64, id: &Key, attempt: Attempt) {
-        let before = self.previous.attempt;
-        if attempt == before && *id == self.previous.id {
-            return wire::append_varint(flags | SAME_TRANSACTION, &mut self.bytes);
+    fn number(&mut self, number: u64) {
+        wire::append_varint(number, &mut self.bytes);
+    }
+
+    fn begin_change(&mut self) {
+        if self.bytes.is_empty() {
+            self.bytes.push(MARK);
         }
-        let is_same_incarnation = attempt.incarnation == before.incarnation;
-        let flags = if is_same_incarnation { flags | SAME_INCARNATION } else { flags };
-        wire::append_varint(flags | PACKED_ID, &mut self.bytes);
+    }
+
+    /// Writes the flags and the transaction, and returns where the flags are.
+    fn begin_addition(&mut self, id: &Key, attempt: Attempt) -> usize {
+        self.begin_change();
+        self.context.removed_age += 1;
+        let flags = self.bytes.len();
+        if self.context.attempt == Some(attempt) && self.context.id == *id {
+            self.bytes.push(SAME_TRANSACTION << SOURCE_SHIFT);
+            return flags;
+        }
+        let known = self.context.sources.iter().enumerate().find_map(|(source, last)| {
+            let last = last.filter(|last| last.incarnation == attempt.incarnation)?;
+            let since = attempt.began.0.wrapping_sub(last.began.0).cast_signed();
+            (since % SLOT == 0).then_some((source, since / SLOT))
+        });
+        let (source, slots) = known.unzip();
+        self.bytes.push(source.map_or(NEW_SOURCE, |source| source as u8) << SOURCE_SHIFT);
         self.ids.write(id, &mut self.bytes);
-        self.previous.rank = id.rank();
-        wire::append(&attempt.began.0.wrapping_sub(before.began.0).cast_signed(), &mut self.bytes);
-        if !is_same_incarnation {
+        if let Some(slots) = slots {
+            self.number(zigzag(slots.cast_unsigned()));
+        } else {
+            self.number(zigzag(attempt.began.0.wrapping_sub(self.context.last_began())));
             self.bytes.extend_from_slice(&attempt.incarnation.to_le_bytes());
         }
-        (self.previous.id, self.previous.attempt) = (id.clone(), attempt);
+        self.context.note_transaction(id.clone(), attempt, source);
+        flags
     }
 
-    fn key(&mut self, key: &Key) {
-        let alike = (key.rank() ^ self.previous.rank).leading_zeros() as usize / 8;
-        let (shared, rest) = key.split_at(alike.min(key.len()).min(PREFIX_LIMIT - 1));
-        wire::append_varint((rest.len() * PREFIX_LIMIT + shared.len()) as u64, &mut self.bytes);
-        self.bytes.extend_from_slice(rest);
-        self.previous.rank = key.rank();
-    }
-}
-
-pub(super) struct Decoder<'a> {
-    rest: &'a [u8],
-    previous: Previous,
-    ids: IdCodec,
-}
-
-impl<'a> Decoder<'a> {
-    pub fn new(segment: &'a [u8]) -> Self {
-        Self { rest: segment, previous: Previous::default(), ids: IdCodec::default() }
-    }
-
-    fn change(&mut self) -> Result<LockChange, Malformed> {
-        let flags: u64 = wire::take(&mut self.rest)?;
-        if flags & REMOVAL != 0 {
-            return Ok(LockChange::Remove { age: flags >> 1 });
+    /// Returns the flags for it.
+    fn first_row(&mut self, row: &Key, memo: &[u8]) -> u8 {
+        if owner(row) == owner(&self.context.id) && self.context.is_alike(row) {
+            return OWN_ROW;
         }
-        let (id, attempt) = self.transaction(flags)?;
-        if flags & STAGING_RECORD != 0 {
-            let (memo, count): (_, usize) = wire::take(&mut self.rest)?;
-            let rows = (0..count).map(|_| self.key()).collect::<Result<_, _>>()?;
-            return Ok(LockChange::Stage(id, StagingRecord { attempt, memo, rows }));
-        }
-        let key = self.key()?;
-        let delay = if flags & DELAYED != 0 { wire::take(&mut self.rest)? } else { 0 };
-        let prepared = Timestamp(attempt.began.0.wrapping_add(delay));
-        let action = wire::take(&mut self.rest)?;
-        Ok(LockChange::AddIntent(attempt, key, Intent { id, prepared, action }))
+        self.row(row, memo);
+        0
     }
 
-    fn transaction(&mut self, flags: u64) -> Result<(Key, Attempt), Malformed> {
-        if flags & SAME_TRANSACTION == 0 {
-            self.previous.id = if flags & PACKED_ID == 0 { self.key()? } else { self.id()? };
-            let Attempt { began, incarnation } = &mut self.previous.attempt;
-            began.0 = began.0.wrapping_add_signed(wire::take(&mut self.rest)?);
-            if flags & SAME_INCARNATION == 0 {
-                *incarnation = u32::from_le_bytes(wire::take(&mut self.rest)?);
+    fn row(&mut self, row: &Key, memo: &[u8]) {
+        if self.context.is_alike(row) {
+            if let Some((place, _)) = find_varint(memo, ROW_PLACES, owner(row)) {
+                return self.number(place as u64 * ROW_FORMS + IN_MEMO);
+            }
+            let change = zigzag(owner(row).wrapping_sub(self.context.near));
+            if let Some(change) = change.checked_mul(ROW_FORMS) {
+                return self.number(change + NEAR);
             }
         }
-        Ok((self.previous.id.clone(), self.previous.attempt))
+        let alike = (row.rank() ^ self.context.row_rank).leading_zeros() as usize / 8;
+        let (shared, rest) = row.split_at(alike.min(row.len()).min(PREFIX_LIMIT - 1));
+        self.number((rest.len() * PREFIX_LIMIT + shared.len()) as u64 * ROW_FORMS + SPELLED);
+        self.bytes.extend_from_slice(rest);
+        self.context.note_row(row);
     }
 
-    fn id(&mut self) -> Result<Key, Malformed> {
-        let id = self.ids.read(&mut self.rest).ok_or(Malformed::Id)?;
-        self.previous.rank = id.rank();
-        Ok(id)
-    }
-
-    fn key(&mut self) -> Result<Key, Malformed> {
-        let lengths: usize = wire::take(&mut self.rest)?;
-        let shared = &self.previous.rank.to_be_bytes()[..lengths % PREFIX_LIMIT];
-        let key = Key::concat(&[shared, wire::take_bytes(&mut self.rest, lengths / PREFIX_LIMIT)?]);
-        self.previous.rank = key.rank();
-        Ok(key)
-    }
-}
-
-impl Iterator for Decoder<'_> {
-    /// Each change, and how many bytes it takes.
-    type Item = Result<(LockChange, usize), Malformed>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let before = self.rest.len();
-        (before > 0).then(|| Ok((self.change()?, before - self.rest.len())))
+    fn memo(&mut self, memo: &[u8], owner: u64) {
+        let cut = find_varint(memo, UNCUT, owner);
+        let (start, end) = cut.unwrap_or_default();
+        let place = cut.map_or(UNCUT, |_| start);
+        self.number(((memo.len() - (end - start)) * CUT_PLACES + place) as u64);
+        self.bytes.extend_from_slice(&memo[..start]);
+        self.bytes.extend_from_slice(&memo[end..]);
     }
 }
