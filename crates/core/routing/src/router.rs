@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 use tally_types::{
     Call, CallId, Failure, Forward, NodeId, Overload, RangeId, Rejection, Reply, Request, Response,
-    Route, Serial, Uptime,
+    Route, Serial, Uptime, prefetch_requests,
 };
 
 use self::next_hop::NextHop;
@@ -173,9 +173,12 @@ impl<T> Router<T> {
         self.dispatch(now, serial);
     }
 
-    /// Prefetches what the reply to this call will need, and does nothing else.
-    pub fn prefetch(&self, call: CallId) {
-        self.pending.prefetch(&call.serial());
+    /// Prefetches what these replies will need, and does nothing else.
+    pub fn prefetch(&self, replies: &[Reply]) {
+        let serials = || replies.iter().map(|reply| reply.id.serial());
+        serials().for_each(|serial| self.pending.prefetch(&serial));
+        let requests = serials().filter_map(|serial| Some(&self.pending.get(&serial)?.request));
+        prefetch_requests(requests);
     }
 
     /// Takes a node's reply.

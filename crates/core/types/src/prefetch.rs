@@ -3,7 +3,12 @@
 //! The node's thread mostly waits for memory. A cache miss that is waited for costs over ten times
 //! as much as one that overlaps with others, and unlike a load, a prefetch is never waited for.
 
+use crate::{DataRequest, ProtocolRequest, Request};
+
 const CACHE_LINE: usize = 64;
+/// Operations are prefetched for this many transactions at once, and only so many for each.
+const MAX_TRANSACTIONS: usize = 32;
+const MAX_OPS: usize = 4;
 
 /// Starts bringing all of `value` into the processor's cache, and does nothing else.
 #[inline]
@@ -25,6 +30,25 @@ pub fn prefetch_spare<T>(list: &mut Vec<T>) {
     let spare = list.spare_capacity_mut();
     let next = &spare[..spare.len().min((4 * CACHE_LINE).div_ceil(size_of::<T>()))];
     prefetch_for_writing(next.as_ptr().addr(), size_of_val(next));
+}
+
+/// Prefetches the transactions and the operations that a group of requests point to.
+pub fn prefetch_requests<'a>(requests: impl Iterator<Item = &'a Request>) {
+    let mut transactions = [None; MAX_TRANSACTIONS];
+    let mut places = transactions.iter_mut();
+    for request in requests {
+        match request {
+            Request::Data(DataRequest::Commit(transaction)) => {
+                prefetch(&**transaction);
+                places.next().into_iter().for_each(|place| *place = Some(transaction));
+            }
+            Request::Protocol(ProtocolRequest::Prepare { ranked, .. }) => prefetch(&**ranked),
+            _ => {}
+        }
+    }
+    for transaction in transactions.into_iter().map_while(|it| it) {
+        transaction.ops.iter().take(MAX_OPS).for_each(prefetch);
+    }
 }
 
 /// Prefetches `bytes` at `address`, and also takes them from other cores' caches, as a write would have to.

@@ -460,7 +460,8 @@ impl<T: Transport> Driver<T> {
             };
             let ids = replies.as_slice().iter().take(PREFETCH_GROUP).map(|reply| reply.id);
             let group = ids.take_while(|id| id.tag() == tag);
-            let count = group.inspect(|id| router.prefetch(*id)).count();
+            let count = group.count();
+            router.prefetch(&replies.as_slice()[..count]);
             replies.by_ref().take(count).for_each(|reply| router.receive(now, from, reply));
         }
     }

@@ -13,8 +13,11 @@ use crate::{
 };
 
 const READS_PER_TRANSFER: f64 = 14.0 / 3.0;
-/// Leaves each thread about half idle. More threads would only make smaller batches.
-const REQUESTS_PER_THREAD: f64 = 230_000.0;
+/// About two thirds of what a thread can send. Each further thread makes the batches smaller, and its
+/// messages cost the machine over half a core. See journal/cheaper-clients.md.
+const REQUESTS_PER_THREAD: f64 = 340_000.0;
+/// A hostile request counts as this many, since some take several calls, or have hundreds of legs.
+const HOSTILE_COST: f64 = 1.5;
 /// The same, when a thread has a stream. There must be streams enough to share among the gateways.
 const STREAMED_REQUESTS_PER_THREAD: f64 = 150_000.0;
 /// The same, when each request is a call of its own.
@@ -196,7 +199,9 @@ impl Args {
         };
         let reads = reads * f64::from(self.accounts_per_read);
         let peak = f64::from(self.surge) * self.workload.burstiness();
-        mix.plan(self.threads((self.rate + reads) * peak, choices))
+        let is_dearer = (self.workload, self.via) == (Workload::Hostile, Via::Rust);
+        let cost = if is_dearer { HOSTILE_COST } else { 1.0 };
+        mix.plan(self.threads((self.rate + reads) * peak * cost, choices))
     }
 
     /// On all machines together.

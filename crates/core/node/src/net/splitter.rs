@@ -12,7 +12,9 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{NodeId, Uptime, limits::MAX_HEADER_BYTES, testhooks::reached, wire};
+use tally_types::{
+    NodeId, Uptime, limits::MAX_HEADER_BYTES, prefetch, prefetch_requests, testhooks::reached, wire,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Frame;
@@ -48,6 +50,9 @@ impl Splitter {
 
     /// Returns frames that each fit, and that together say what `frame` does. Heartbeats go first.
     pub fn split(&mut self, frame: Frame) -> Vec<Frame> {
+        // Another thread made the calls.
+        prefetch(&frame.calls[..]);
+        prefetch_requests(frame.calls.iter().map(|call| &call.request));
         if wire::size(&frame) <= self.frame_bytes {
             return vec![frame];
         }

@@ -11,9 +11,10 @@ use tally_range::Replica;
 use tally_txn::{Caller, Origin};
 use tally_types::{
     Call, DataRequest, Overload, ProtocolRequest, RangeRequest, Rejection, Request, Stage, Uptime,
+    prefetch_requests,
 };
 
-use super::{Node, engine::WaitingScan, prefetch::prefetch_requests};
+use super::{Node, engine::WaitingScan};
 use crate::{
     Arrival, Limits,
     admission::{

@@ -2,12 +2,9 @@
 
 use tally_storage::Answer;
 use tally_txn::PREFETCH_GROUP;
-use tally_types::{Call, DataRequest, ProtocolRequest, Reply, Request, prefetch};
+use tally_types::{Call, Reply, prefetch, prefetch_requests};
 
 use super::Node;
-
-/// Only this many of a transaction's operations are prefetched.
-const MAX_OPS: usize = 4;
 
 impl Node {
     /// Gives each item to `take`, in order, and shows each group of them to `prefetch` first.
@@ -32,27 +29,11 @@ impl Node {
 
     pub(super) fn prefetch_replies(&self, replies: &[Reply]) {
         prefetch(replies);
-        replies.iter().for_each(|reply| self.router.prefetch(reply.id));
+        self.router.prefetch(replies);
     }
 
     pub(super) fn prefetch_answers(&self, answers: &[(u64, Answer)]) {
         prefetch(answers);
         answers.iter().for_each(|(number, _)| prefetch(self.queries.job(*number)));
-    }
-}
-
-/// Prefetches what the node reads of requests, to admit them and to find their ranges.
-pub(super) fn prefetch_requests<'a>(requests: impl Iterator<Item = &'a Request> + Clone) {
-    for request in requests.clone() {
-        match request {
-            Request::Data(DataRequest::Commit(transaction)) => prefetch(&**transaction),
-            Request::Protocol(ProtocolRequest::Prepare { ranked, .. }) => prefetch(&**ranked),
-            _ => {}
-        }
-    }
-    for request in requests {
-        if let Request::Data(DataRequest::Commit(transaction)) = request {
-            transaction.ops.iter().take(MAX_OPS).for_each(prefetch);
-        }
     }
 }

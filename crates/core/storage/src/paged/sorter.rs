@@ -22,6 +22,8 @@ const MAX_KEPT_BYTES: usize = 2 << 20;
 /// A busy batch is larger than the nearest caches, so entries are fetched this far ahead.
 const PREFETCH_DISTANCE: usize = 4;
 
+const MIN_SORTED_BY_WORDS: usize = 32;
+
 /// The entries of a batch, in the order of their arrival. Each is a few numbers, and has the rest in
 /// lists that all share.
 #[derive(Default)]
@@ -43,6 +45,34 @@ struct Place {
     length: u8,
     at: Reverse<Timestamp>,
     index: Reverse<u32>,
+}
+
+/// Sorts as `sort_unstable` does, but mostly by single words, which are compared without a branch. A word has
+/// the first bits in which the ranks differ, and then tells whose it is.
+fn sort_by_words(places: &mut [Place]) {
+    let differing = places.iter().fold(0, |bits, place| bits | (place.rank ^ places[0].rank));
+    if places.len() < MIN_SORTED_BY_WORDS || differing == 0 {
+        return places.sort_unstable();
+    }
+    // Numbered from the last, a row's versions come out newest first, and so need no more sorting.
+    let (unsorted, low) =
+        (Vec::from_iter(places.iter().rev().copied()), places.len().next_power_of_two() as u64 - 1);
+    let word = |(place, number): (&Place, u64)| {
+        (place.rank << differing.leading_zeros() >> 64) as u64 & !low | number
+    };
+    let mut words = Vec::from_iter(unsorted.iter().zip(0..).map(word));
+    words.sort_unstable();
+    places
+        .iter_mut()
+        .zip(&words)
+        .for_each(|(place, word)| *place = unsorted[(word & low) as usize]);
+    let mut rest = places;
+    for alike in words.chunk_by(|a, b| a ^ b <= low) {
+        let alike = rest.split_off_mut(..alike.len()).expect("each place has a word");
+        if alike.len() > 1 {
+            sort_by_words(alike);
+        }
+    }
 }
 
 /// A stretch of one of the sorter's lists.
@@ -201,7 +231,7 @@ impl Sorter {
         let Self { places, entries, bytes, .. } = self;
         let key = |place: &Place| entries[place.index.0 as usize].spelled.of(bytes);
         let is_long = |place: &Place| usize::from(place.length) > RANK_BYTES;
-        places.sort_unstable();
+        sort_by_words(places);
         for alike in places.chunk_by_mut(|a, b| a.rank == b.rank && is_long(a) && is_long(b)) {
             alike.sort_by(|a, b| key(a).cmp(key(b)));
         }
@@ -220,5 +250,30 @@ impl Sorter {
         self.rows.clear();
         self.refusals.clear();
         self.tied.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn sorting_by_words_gives_the_usual_order(
+            parts in prop::collection::vec((0..3u128, 0..3u128, 0..40u128, 0..3u8, 0..5u64), 0..2000),
+            shift in 0..126,
+        ) {
+            let places = parts.into_iter().zip(0..).map(|((high, middle, low, length, at), index)| {
+                let rank = high << 126 | middle << shift | low;
+                Place { rank, length, at: Reverse(Timestamp(at)), index: Reverse(index) }
+            });
+            let mut places = Vec::from_iter(places);
+            let mut expected = places.clone();
+            expected.sort_unstable();
+            sort_by_words(&mut places);
+            prop_assert!(places == expected);
+        }
     }
 }
