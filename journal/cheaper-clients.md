@@ -61,3 +61,21 @@ One lab on 29 cores, with 500,000 accounts, at afaac6d8. Nothing was refused. CP
 
 Within a p99 of 50 ms the stream held 67% of the Rust client's rate, in these coarse steps. At a p99 of 100 ms it held 85%. An HTTP read at 150,000/s took 90 µs, of which 61 were on the clients' threads.
 Still fewer threads save the generator another 2 µs, but that run had a worse tail, so the default stays.
+
+## A second round
+
+The router's index now has one line for fourteen consecutive requests. A submission and an action are small enough to move without a call, the Zipf sampler takes a whole power, and a latency goes into one histogram and not two.
+Together with [magazines](magazines.md), those took the generator from 6.5, 6.6 and 6.5 cores to 6.0 and 6.0, at 350,000 a second on 32 quiet cores. They were not timed apart. I had expected a third, from adding up the profile.
+
+The number of threads matters more, since each sends every node a message each millisecond, and gets one back from each turn. In one lab, one run each:
+
+| Threads | The generator's cores | The servers' threads for calls, µs a transfer | Commit p50, ms |
+|---|---|---|---|
+| 9 | 6.0 | 10.7 | 28 |
+| 5 | 4.8, 4.7 | 8.7, 8.2 | 27, 27 |
+| 4, which could not keep up | 3.9 | 7.0 | 55 |
+| With no reads: 5 | 2.9 | 9.0 | 18 |
+| With no reads: 2, in another lab | 1.7 | 5.3 | 18 |
+
+So a thread costs the machine over half a core, and can send about 490,000 requests a second. It is now given 340,000, which makes six at this rate. That does not halve the generator: a saturated thread still takes 2 µs for a request, or 11 for a transfer with its reads.
+Reads in lists would be cheaper, but a list is answered when its slowest row is, so they would be another workload.

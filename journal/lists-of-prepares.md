@@ -33,3 +33,17 @@ The timeline's part should matter more than its size, since the longest timeline
 The transaction code is 13% of the servers' CPU, and flat. Its largest item, at 2.3%, is the prefetching of rows, intents and ids, which is where the cache misses are paid.
 A busy row takes about a dozen lines: its entry, its timeline, and the ends of two lists. Keeping one intent inline in the row would be the next step.
 In the router, the largest item is dropping a prepare's shared operation, at 0.4%.
+
+## A second look
+
+The lists were counted again, by drawing the standard mix at 350,000 a second on 67 ranges:
+
+| Prepares in a list, on average | In a turn of 1 ms | 1.75 ms | 3.5 ms |
+|---|---|---|---|
+| From a range to a range | 1.2 | 1.3 | 1.5 |
+| From a node to a range | 2.2 | 2.8 | 4.3 |
+
+The sender must still route each prepare. So a list saves only the receiver's finding of the range and its queueing, which are 1.1% of the servers' samples for all calls together. Neither kind was built.
+
+The profile did show that dropping an answered request waited for its operations, and so did measuring a frame. The router and the splitter now prefetch them. In one profile of each build, at 200,000 transfers a second
+with no reads, dropping and prefetching went from 0.55 to 0.27% of all samples on the node's thread, and from 0.8 to about 0.2% in the generator. Encoding operations went from 0.3% to under 0.1%.

@@ -2,7 +2,7 @@
 
 **Decision.** A busy node's next turn comes when a batch's worth of work has gathered, or when the time slot ends. The time to fill a batch follows from how fast the log grows. Latency has no say.
 
-**Status.** In use, in `node/src/cadence.rs`. Five nodes at 5,000 transfers a second take about 3 cores, which misses the goal of 2.
+**Status.** In use, in `node/src/cadence.rs`. Five nodes at 5,000 transfers a second took about 3 cores, which missed the goal of 2. [light-load.md](light-load.md) goes on from there.
 
 **Prior art.** A size or a timeout, whichever comes first, as in group commit. The slots are from [cadence.md](cadence.md).
 

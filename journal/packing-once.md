@@ -35,3 +35,5 @@ The log's spare file was paced in the same step, and was not timed by itself.
 - **Sorting only at a flush,** and keeping log entries as they came until then. By the profile that saves 2 µs more. But an audit or the change feed needs sorted batches, and would take half of it back. Not built.
 
 The profile is now flat: decoding, sorting, encoding and the merge's heap each take about as long. The three threads still take 12 µs.
+
+Later, the sorter came to sort single words, each with the first bits in which the batch's keys differ, and to compare whole positions only where those are alike. Sorting went from 1.6 to 0.7% of all samples, in one profile of each build at 200,000 a second.
