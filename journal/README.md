@@ -78,6 +78,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [cadence.md](cadence.md): spending commit wait on larger batches, and profile-guided optimisation
 - [one-rule-for-batching.md](one-rule-for-batching.md): batching by the load, and not by the latency
 - [light-load.md](light-load.md): packing a lightly loaded node's threads on one core, and the length of a time slot
+- [magazines.md](magazines.md): a cache of freed blocks for each thread, in front of mimalloc
 - [leader-checks.md](leader-checks.md): confirming a leader once for each pair of nodes
 - [the-way-in.md](the-way-in.md): a streaming call for any language, and cheaper reads over HTTP
 - [cheaper-clients.md](cheaper-clients.md): where the time of the generator, the Rust client and a gateway goes
