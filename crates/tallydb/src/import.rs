@@ -20,7 +20,7 @@ use tally_types::Map;
 
 use self::{
     file::ChangeFile,
-    line::Line,
+    line::{Line, is_distant},
     rounds::{Round, Rounds},
 };
 use crate::{exit::Unfinished, output::Output, remote::Verb};
@@ -44,7 +44,7 @@ pub struct Import {
 /// What the first pass learns.
 struct Survey {
     changes: u64,
-    /// For each hold that the file does not end: its last line's number, and its expiry.
+    /// For each hold that the file does not end: the number of the line that sets its expiry, and that.
     expiries: Map<u64, Timestamp>,
 }
 
@@ -91,8 +91,8 @@ fn survey(file: &mut ChangeFile) -> anyhow::Result<Survey> {
             Err(problem) => problems.push(problem.to_string()),
             Ok(Line { hold: Some(hold), ends_hold: true, .. }) => drop(holds.remove(&hold)),
             Ok(Line { hold: Some(hold), number, expires_at, .. }) => {
-                let expiry = expires_at.or(holds.get(&hold).map(|(_, expiry)| *expiry));
-                holds.extend(expiry.map(|expiry| (hold, (number, expiry))));
+                let (first, _, expiry) = holds.get(&hold).copied().unwrap_or((number, 0, None));
+                holds.insert(hold, (first, number, expires_at.or(expiry)));
             }
             Ok(_) => {}
         }
@@ -102,7 +102,10 @@ fn survey(file: &mut ChangeFile) -> anyhow::Result<Survey> {
         let problem = format!("nothing was imported\n  {}{more}", problems.join("\n  "));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
-    Ok(Survey { changes, expiries: holds.into_values().collect() })
+    let expiries = holds.into_values().filter_map(|(first, last, expiry)| {
+        Some((if is_distant(expiry?) { first } else { last }, expiry?))
+    });
+    Ok(Survey { changes, expiries: expiries.collect() })
 }
 
 /// Sends a round, and reports the earliest of its lines that failed.

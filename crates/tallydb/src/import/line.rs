@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use tally_client::{
     AccountId, AccountSpec, Capture, CaptureOptions, Change, Client, Error, Hold, Invalid, Leg,
-    Portion, Timestamp, Transfer, TransferId, TransferKey,
+    PeriodClosing, Portion, Status, Timestamp, Transfer, TransferId, TransferKey,
 };
 use tally_ledger::MAX_HOLD_DURATION;
 use tally_server::proto;
@@ -21,7 +21,7 @@ pub struct Line {
     pub hold: Option<TransferKey>,
     pub ends_hold: bool,
     pub expires_at: Option<Timestamp>,
-    /// The expiry that it must leave its hold with, if no later line is about that hold.
+    /// The expiry that it must leave its hold with, if no later line is to set that.
     pub final_expiry: Option<Timestamp>,
 }
 
@@ -34,6 +34,7 @@ pub enum Write {
     Void,
     Opening(AccountId, AccountSpec),
     Change(AccountId, TransferId, Change),
+    Period(PeriodClosing),
     /// A sweep that found nothing.
     Nothing,
 }
@@ -94,6 +95,7 @@ impl Line {
                 let receipt = client.change_account(*account, id, change.clone()).await?;
                 receipt.ok_or_else(|| Invalid::new("account", "has not been opened"))?
             }
+            Write::Period(closing) => client.close_period(closing).await?,
             Write::Nothing => return Ok(()),
         };
         receipt.status.require_commit()?;
@@ -116,6 +118,10 @@ impl Line {
         let id = TransferId::new(&format!("import-{}", self.final_expiry.unwrap_or_default()))?;
         match client.adjust((hold.payer, &hold.id), &id, None, Some(life)).await {
             Err(Error::IdConflict(_)) => Ok(()),
+            // A frozen account declines an adjustment, but not a void.
+            Ok(it) if it.receipt.status != Status::Committed && life == SHORTEST_LIFE => {
+                client.void(hold.payer, &hold.id).await.map(drop)
+            }
             adjusted => Ok(adjusted?.receipt.status.require_commit()?),
         }
     }
@@ -164,6 +170,11 @@ impl Write {
                 amend(Change::CreditLimit(*required(&change.credit_limit, "credit_limit")?))
             }
             "metadata_set" => amend(Change::Metadata(metadata())),
+            "period_closed" => {
+                let day = required(&change.through, "through")?.parse();
+                let through = day.map_err(|problem| Invalid::new("through", problem))?;
+                Ok(Self::Period(PeriodClosing { id: id()?, through }))
+            }
             other => Err(Invalid::new("kind", format!("{other:?} is unknown"))),
         }
     }
@@ -213,6 +224,11 @@ fn transfer(change: &proto::Change, effective_at: Option<u64>) -> Result<Transfe
         ..Default::default()
     })?;
     transfer.fitness().map(|()| transfer)
+}
+
+/// Whether a hold with this expiry is sure to outlast the import, and so needs no provisional life.
+pub fn is_distant(expiry: Timestamp) -> bool {
+    time_until(expiry) > Duration::from_secs(24 * 3600)
 }
 
 fn time_until(expiry: Timestamp) -> Duration {

@@ -48,6 +48,8 @@ pub struct Rounds {
     rounds: Vec<Round>,
     /// For each account and each use of it, the round after the last that has such a use.
     free_from: Map<AccountId, [usize; Use::ALL.len()]>,
+    /// The round after the last closing of a period, which no line passes.
+    open_from: usize,
     /// The round of the last plain transfer.
     transfers_from: usize,
     /// The debited accounts of the open holds that have several. A line that ends a hold need not name them.
@@ -57,7 +59,10 @@ pub struct Rounds {
 impl Rounds {
     pub fn add(&mut self, line: Line) {
         let (uses, is_plain) = (self.uses(&line), matches!(line.write, Write::Transfer(_)));
-        let mut place = if is_plain { self.transfers_from } else { 0 };
+        let mut place = self.open_from.max(if is_plain { self.transfers_from } else { 0 });
+        if let Write::Period(_) = line.write {
+            (place, self.open_from) = (self.rounds.len(), self.rounds.len() + 1);
+        }
         for (account, wanted) in &uses {
             let earlier = Use::ALL.iter().zip(self.free_from.get(account).into_iter().flatten());
             let conflicts = earlier.filter(|(earlier, _)| wanted.must_follow(**earlier));
@@ -81,7 +86,7 @@ impl Rounds {
     /// The rounds so far, which must all be sent before any line that is added later.
     pub fn take(&mut self) -> Vec<Round> {
         self.free_from.clear();
-        self.transfers_from = 0;
+        (self.open_from, self.transfers_from) = (0, 0);
         mem::take(&mut self.rounds)
     }
 
@@ -106,7 +111,7 @@ impl Rounds {
             Write::Opening(account, _) | Write::Change(account, ..) => {
                 vec![(*account, Use::Exclusive)]
             }
-            Write::Void | Write::Nothing => Vec::new(),
+            Write::Void | Write::Period(_) | Write::Nothing => Vec::new(),
         };
         let Some(hold) = &line.hold else { return uses };
         if let Write::Hold(held, _) = &line.write {

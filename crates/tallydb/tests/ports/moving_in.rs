@@ -52,7 +52,13 @@ fn varied_ledger() -> Cluster {
     post("accounts/12/holds/part/capture", json!({"id": "first", "amount": 15, "final": false}));
     post("accounts/13/credit_limit", json!({"id": "limit", "credit_limit": 5}));
     post("transfers", transfer("overdraft", 13, 15, 45));
+    let mut dated = transfer("dated", 11, 13, 9);
+    dated["effective_at"] = "2026-01-01".into();
+    post("transfers", dated);
+    post("periods/close", json!({"id": "january", "through": "2026-01-31"}));
+    post("holds", hold("lowered", &[(13, -9), (15, 9)], 7 * 24 * 3_600_000));
     post("accounts/13/freeze", json!({"id": "freeze"}));
+    post("accounts/13/holds/lowered/adjust", transfer("less", 13, 15, 4));
     post("accounts/14/close", json!({"id": "goodbye", "sweep_to": 11}));
     cluster
 }
