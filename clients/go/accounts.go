@@ -13,6 +13,9 @@ import (
 // time.Time asks for the books as they were then, to the nanosecond.
 var Now time.Time
 
+// A Day is a business day in UTC, such as "2026-12-31".
+type Day string
+
 // A NewAccount is an account to open, with a balance of zero.
 type NewAccount struct {
 	ID uint64
@@ -20,6 +23,9 @@ type NewAccount struct {
 	Currency string
 	// Money enters the books from accounts that may go below zero.
 	AllowNegative bool
+	// How far below zero it may go.
+	CreditLimit int64
+	Metadata    string
 }
 
 // An Account is an account at some moment.
@@ -35,23 +41,60 @@ type Account struct {
 	State string
 	// All this reflects exactly the commits at or before this time.
 	Time time.Time
+	// Unless it was read by number and without Details.
+	Name string
+	// If it was read by name, or with Details.
+	Metadata string
 }
 
 // OpenAccount opens an account. To find it open already, on the same terms, is no error.
 func (c *Client) OpenAccount(ctx context.Context, account NewAccount) error {
-	request := &pb.NewAccount{Id: account.ID, Currency: optional(account.Currency), AllowNegative: &account.AllowNegative}
+	request := toNewAccount(account)
 	_, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_OpenAccount{OpenAccount: request}})
 	return err
 }
 
+func toNewAccount(account NewAccount) *pb.NewAccount {
+	return &pb.NewAccount{
+		Id:            &account.ID,
+		Currency:      optional(account.Currency),
+		AllowNegative: &account.AllowNegative,
+		CreditLimit:   optional(account.CreditLimit),
+		Metadata:      optional(account.Metadata),
+	}
+}
+
 // Account reads an account, or fails with ErrNotFound if it did not exist at that time.
 func (c *Client) Account(ctx context.Context, id uint64, at time.Time) (Account, error) {
-	request := &pb.GetAccountRequest{Id: id, At: toTimestamp(at)}
+	return c.QueryAccount(ctx, AccountQuery{ID: id, At: at})
+}
+
+// An AccountQuery says which account to read, and how.
+type AccountQuery struct {
+	ID uint64
+	At time.Time
+	// If it is given, only the transfers that are dated up to this day count.
+	EffectiveThrough Day
+	// Whether the account has its name and metadata.
+	Details bool
+}
+
+// QueryAccount is Account with more choices.
+func (c *Client) QueryAccount(ctx context.Context, query AccountQuery) (Account, error) {
+	request := &pb.GetAccountRequest{
+		Id:               query.ID,
+		At:               toTimestamp(query.At),
+		EffectiveThrough: optional(string(query.EffectiveThrough)),
+		Details:          optional(query.Details),
+	}
 	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetAccount{GetAccount: request}})
+	return fromAccount(answer.GetAccount(), err)
+}
+
+func fromAccount(found *pb.Account, err error) (Account, error) {
 	if err != nil {
 		return Account{}, err
 	}
-	found := answer.GetAccount()
 	return Account{
 		ID:            found.GetId(),
 		Balance:       found.GetBalance(),
@@ -61,6 +104,8 @@ func (c *Client) Account(ctx context.Context, id uint64, at time.Time) (Account,
 		AllowNegative: found.GetAllowNegative(),
 		State:         found.GetState(),
 		Time:          fromTimestamp(found.GetTimestamp()),
+		Name:          found.GetName(),
+		Metadata:      found.GetMetadata(),
 	}, nil
 }
 
@@ -73,8 +118,14 @@ type Snapshot struct {
 
 // Balances reads up to 65,536 balances at one moment.
 func (c *Client) Balances(ctx context.Context, ids []uint64, at time.Time) (Snapshot, error) {
+	return c.BalancesThrough(ctx, ids, "", at)
+}
+
+// BalancesThrough is Balances, of only the transfers that are dated up to this day.
+func (c *Client) BalancesThrough(ctx context.Context, ids []uint64, day Day, at time.Time) (Snapshot, error) {
 	// The stream may still be encoding the request when a caller that gave up changes its slice.
 	request := &pb.GetBalancesRequest{Accounts: append([]uint64(nil), ids...), At: toTimestamp(at)}
+	request.EffectiveThrough = optional(string(day))
 	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetBalances{GetBalances: request}})
 	if err != nil {
 		return Snapshot{}, err
@@ -112,6 +163,8 @@ type StatementQuery struct {
 	OldestFirst bool
 	// Whether each entry has its transfer's metadata, reference and effective date.
 	Details bool
+	// As in an AccountQuery.
+	EffectiveThrough Day
 }
 
 // A Statement goes through an account's entries, and fetches pages as it needs them.
@@ -144,11 +197,12 @@ func (s *Statement) Next(ctx context.Context) bool {
 			return false
 		}
 		request := &pb.ListEntriesRequest{
-			Account: s.query.Account,
-			After:   toTimestamp(s.query.After),
-			Through: toTimestamp(s.query.Through),
-			Details: &s.query.Details,
-			Cursor:  s.cursor,
+			Account:          s.query.Account,
+			After:            toTimestamp(s.query.After),
+			Through:          toTimestamp(s.query.Through),
+			Details:          &s.query.Details,
+			Cursor:           s.cursor,
+			EffectiveThrough: optional(string(s.query.EffectiveThrough)),
 		}
 		if s.query.OldestFirst {
 			request.Order = optional("oldest")
@@ -194,16 +248,40 @@ type Audit struct {
 	Totals map[string]*big.Int
 	// Whether every total is zero.
 	Balanced bool
+	// Of all history up to the Time, in hex, if that was asked for.
+	Digest string
+}
+
+// An AuditQuery says what to sum.
+type AuditQuery struct {
+	At time.Time
+	// If it is given, only the accounts whose names begin with this.
+	Prefix string
+	// As in an AccountQuery.
+	EffectiveThrough Day
+	// Whether to hash all history too.
+	Digest bool
 }
 
 // Audit sums every balance. It needs the role of an auditor or an admin.
 func (c *Client) Audit(ctx context.Context, at time.Time) (Audit, error) {
+	return c.QueryAudit(ctx, AuditQuery{At: at})
+}
+
+// QueryAudit is Audit with more choices.
+func (c *Client) QueryAudit(ctx context.Context, query AuditQuery) (Audit, error) {
+	request := &pb.AuditRequest{
+		At:               toTimestamp(query.At),
+		Prefix:           optional(query.Prefix),
+		EffectiveThrough: optional(string(query.EffectiveThrough)),
+		Digest:           optional(query.Digest),
+	}
 	sums := &pb.Audit{}
-	err := c.call(ctx, pb.Ledger_RunAudit_FullMethodName, &pb.AuditRequest{At: toTimestamp(at)}, sums, unbounded)
+	err := c.call(ctx, pb.Ledger_RunAudit_FullMethodName, request, sums, unbounded)
 	if err != nil {
 		return Audit{}, err
 	}
-	audit := Audit{fromTimestamp(sums.Timestamp), sums.Accounts, map[string]*big.Int{}, sums.Balanced}
+	audit := Audit{fromTimestamp(sums.Timestamp), sums.Accounts, map[string]*big.Int{}, sums.Balanced, sums.GetDigest()}
 	for currency, total := range sums.Totals {
 		audit.Totals[currency], _ = new(big.Int).SetString(total, 10)
 	}

@@ -182,7 +182,8 @@ func (c *Client) ask(ctx context.Context, effect effect, request *pb.StreamReque
 	err = c.retry(ctx, effect, func(ctx context.Context) (problem *Error) {
 		answer, problem = c.try(ctx, &attempt{request: request, size: len(encoded), done: make(chan result, 1)})
 		// The ledger does not remember this decline, so an earlier try may yet find the hold.
-		if problem == nil && inDoubt && answer.GetReceipt().GetReason() == "unknown_hold" {
+		reason := answer.GetReceipt().GetReason() + answer.GetHoldReceipt().GetReason()
+		if problem == nil && inDoubt && reason == "unknown_hold" {
 			answer, problem = nil, &Error{Code: ErrOutcomeUnknown.Code, Detail: "there is no such hold yet, but an earlier try is in doubt"}
 		}
 		inDoubt = inDoubt || problem != nil && problem.Is(ErrOutcomeUnknown)

@@ -29,6 +29,11 @@ type Change struct {
 	Currency      string
 	AllowNegative bool
 	CreditLimit   int64
+	Name          string
+	Tags          []string
+	Force         bool
+	UpTo          bool
+	Through       Day
 }
 
 // A ChangePage is one page of the change feed.
@@ -111,5 +116,10 @@ func fromChange(change *pb.Change) Change {
 		Currency:      change.GetCurrency(),
 		AllowNegative: change.GetAllowNegative(),
 		CreditLimit:   change.GetCreditLimit(),
+		Name:          change.GetName(),
+		Tags:          change.Tags,
+		Force:         change.GetForce(),
+		UpTo:          change.GetUpTo(),
+		Through:       Day(change.GetThrough()),
 	}
 }

@@ -10,17 +10,52 @@ import (
 // PlaceHold sets a transfer's debits aside until it is captured or voided, or its lifetime is over.
 // Placing a hold again does not extend it: the receipt's ExpiresAt stays as it was.
 func (c *Client) PlaceHold(ctx context.Context, hold Transfer, lifetime time.Duration) (Receipt, error) {
-	if hold.Reverses != nil || !hold.EffectiveAt.IsZero() {
-		return Receipt{}, &Error{Code: ErrInvalid.Code, Detail: "a hold reverses nothing, and has no effective date"}
+	if !hold.EffectiveAt.IsZero() || hold.Force || hold.UpTo {
+		return Receipt{}, &Error{Code: ErrInvalid.Code, Detail: "a hold has no effective date, and is neither forced nor a sweep"}
+	}
+	held, err := toTransfer(hold)
+	if err != nil {
+		return Receipt{}, err
 	}
 	request := &pb.Hold{
-		Id:          hold.ID,
-		Legs:        toLegs(hold.Legs),
-		Metadata:    optional(hold.Metadata),
-		Reference:   optional(hold.Reference),
+		Id:          held.Id,
+		Legs:        held.Legs,
+		Metadata:    held.Metadata,
+		Reference:   held.Reference,
+		Reverses:    held.Reverses,
+		Tags:        held.Tags,
 		ExpiresInMs: uint64(lifetime.Milliseconds()),
 	}
 	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_PlaceHold{PlaceHold: request}})
+	return fromHoldReceipt(answer.GetHoldReceipt(), err)
+}
+
+// An Adjustment is a request to give a hold new totals, or a new lifetime, or both.
+type Adjustment struct {
+	// These two identify the hold.
+	Payer uint64
+	Hold  string
+	// The adjustment happens once for this ID.
+	ID string
+	// The new totals, with what has been captured so far. With none, they stay.
+	Legs []Leg
+	// How long the hold is to last from now. With zero, its expiry stays.
+	Lifetime time.Duration
+}
+
+// AdjustHold raises, lowers or extends a hold.
+func (c *Client) AdjustHold(ctx context.Context, adjustment Adjustment) (Receipt, error) {
+	request := &pb.AdjustHoldRequest{
+		Payer:        adjustment.Payer,
+		Id:           adjustment.Hold,
+		AdjustmentId: adjustment.ID,
+		Legs:         toLegs(adjustment.Legs),
+	}
+	if adjustment.Lifetime != 0 {
+		milliseconds := uint64(adjustment.Lifetime.Milliseconds())
+		request.ExpiresInMs = &milliseconds
+	}
+	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_AdjustHold{AdjustHold: request}})
 	return fromHoldReceipt(answer.GetHoldReceipt(), err)
 }
 
@@ -35,27 +70,39 @@ type Capture struct {
 	Legs []Leg
 	// Keeps the rest held for later captures, and needs an ID. Otherwise the rest is given back.
 	NotFinal bool
+	// Whether a final capture may exceed the hold, as for a tip.
+	Over bool
+	// These three are as in a Transfer.
+	Force       bool
+	Metadata    string
+	EffectiveAt time.Time
 }
 
 // CaptureHold moves money that a hold set aside.
 func (c *Client) CaptureHold(ctx context.Context, capture Capture) (Receipt, error) {
+	own, err := toTransfer(Transfer{Legs: capture.Legs, Metadata: capture.Metadata, EffectiveAt: capture.EffectiveAt})
+	if err != nil {
+		return Receipt{}, err
+	}
 	isFinal := !capture.NotFinal
 	request := &pb.CaptureHoldRequest{
-		Payer:     capture.Payer,
-		Id:        capture.Hold,
-		CaptureId: optional(capture.ID),
-		Legs:      toLegs(capture.Legs),
-		Final:     &isFinal,
+		Payer:       capture.Payer,
+		Id:          capture.Hold,
+		CaptureId:   optional(capture.ID),
+		Legs:        own.Legs,
+		Final:       &isFinal,
+		Over:        optional(capture.Over),
+		Force:       optional(capture.Force),
+		Metadata:    own.Metadata,
+		EffectiveAt: own.EffectiveAt,
 	}
-	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_CaptureHold{CaptureHold: request}})
-	return fromReceipt(answer.GetReceipt(), err)
+	return c.write(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_CaptureHold{CaptureHold: request}})
 }
 
 // VoidHold gives back what is left of a hold.
 func (c *Client) VoidHold(ctx context.Context, payer uint64, id string) (Receipt, error) {
 	request := &pb.VoidHoldRequest{Payer: payer, Id: id}
-	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_VoidHold{VoidHold: request}})
-	return fromReceipt(answer.GetReceipt(), err)
+	return c.write(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_VoidHold{VoidHold: request}})
 }
 
 // A RecordedHold is a hold, the outcome of placing it, and what has become of it.
@@ -126,6 +173,7 @@ func fromRecordedHold(found *pb.RecordedHold, err error) (RecordedHold, error) {
 		return RecordedHold{}, err
 	}
 	transfer := Transfer{ID: found.Id, Legs: fromLegs(found.Legs), Metadata: found.GetMetadata(), Reference: found.GetReference()}
+	transfer.Reverses, transfer.Tags = fromKey(found.Reverses), found.Tags
 	hold := RecordedHold{Transfer: transfer, Receipt: receipt, State: found.Status, Captured: fromLegs(found.Captured)}
 	hold.ExpiresAt = receipt.ExpiresAt
 	for _, capture := range found.Captures {

@@ -11,7 +11,7 @@ import (
 type Transfer struct {
 	// 1 to 128 bytes. See NewID.
 	ID string
-	// 2 to 4,096, on distinct accounts, summing to zero in each currency.
+	// 2 to 4,096, summing to zero in each currency.
 	Legs []Leg
 	// Up to 16 KiB of text that is kept with the transfer.
 	Metadata string
@@ -19,8 +19,14 @@ type Transfer struct {
 	Reference string
 	// The transfer that this one refunds. All its reversals together can never exceed it.
 	Reverses *TransferKey
-	// The business date, from 1971 on. It is only kept, and never changes the receipt's time.
+	// The business date, from 1971 on. It never changes the receipt's time.
 	EffectiveAt time.Time
+	// Up to eight labels, by which it can be found. They need not be unique.
+	Tags []string
+	// Whether it passes limits and freezes. That needs the role of a treasurer or an admin.
+	Force bool
+	// Whether it is a sweep, which moves what is available, and at most its two legs.
+	UpTo bool
 }
 
 // A TransferKey is the identity of a transfer. In a request, any account that it debits will do
@@ -37,6 +43,8 @@ type Leg struct {
 	Amount int64
 	// Empty means USD.
 	Currency string
+	// In a request, the account's name in place of its number.
+	Name string
 }
 
 // A Receipt is the first and only outcome of a write.
@@ -46,8 +54,10 @@ type Receipt struct {
 	Time time.Time
 	// Nil if it took effect.
 	Decline *Decline
-	// For a hold that was placed: when it expires, by the lifetime that it was first given.
+	// For a hold that was placed or adjusted: when it expires, by the lifetime that it was given then.
 	ExpiresAt time.Time
+	// For a sweep that committed: what it moved.
+	Amount int64
 }
 
 // A Decline is the ledger's final "no". To try again, use a new ID.
@@ -78,6 +88,8 @@ const (
 	BatchDeclined     Reason = "batch_declined"
 	ExceedsHold       Reason = "exceeds_hold"
 	TooManyCaptures   Reason = "too_many_captures"
+	AccountNotEmpty   Reason = "account_not_empty"
+	PeriodClosed      Reason = "period_closed"
 )
 
 // Transfer commits or declines a transfer, once however often it is sent.
@@ -86,14 +98,57 @@ func (c *Client) Transfer(ctx context.Context, transfer Transfer) (Receipt, erro
 	if err != nil {
 		return Receipt{}, err
 	}
-	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_CreateTransfer{CreateTransfer: request}})
+	return c.write(ctx, &pb.StreamRequest{Call: &pb.StreamRequest_CreateTransfer{CreateTransfer: request}})
+}
+
+func (c *Client) write(ctx context.Context, request *pb.StreamRequest) (Receipt, error) {
+	answer, err := c.ask(ctx, writes, request)
 	return fromReceipt(answer.GetReceipt(), err)
 }
 
 // TransferAtomically commits all of up to 1,000 transfers or declines all. What one credits, a later
 // one may spend.
 func (c *Client) TransferAtomically(ctx context.Context, transfers ...Transfer) ([]Receipt, error) {
-	request := &pb.CreateTransfersRequest{Mode: optional("atomic")}
+	results, err := c.sendBatch(ctx, "atomic", transfers)
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]Receipt, len(results))
+	for i, result := range results {
+		if receipts[i], err = fromReceipt(result.GetReceipt(), nil); err != nil {
+			return nil, err
+		}
+	}
+	return receipts, nil
+}
+
+// A Result is the receipt of one transfer in a batch, or else its error.
+type Result struct {
+	Receipt Receipt
+	Err     error
+}
+
+// TransferInOrder sends up to 1,000 transfers as if each had waited for the outcome of the one before.
+// If any result is ErrOutcomeUnknown, send all of them again.
+func (c *Client) TransferInOrder(ctx context.Context, transfers ...Transfer) ([]Result, error) {
+	messages, err := c.sendBatch(ctx, "ordered", transfers)
+	results := make([]Result, len(messages))
+	for i, message := range messages {
+		switch problem := message.GetProblem(); problem.GetCode() {
+		case "":
+			results[i].Receipt, results[i].Err = fromReceipt(message.GetReceipt(), nil)
+		case ErrInvalid.Code, ErrIDConflict.Code, ErrForbidden.Code:
+			results[i].Err = fromProblem(problem)
+		default:
+			// An earlier try of the batch may have sent the item.
+			results[i].Err = &Error{Code: ErrOutcomeUnknown.Code, Detail: problem.Detail}
+		}
+	}
+	return results, err
+}
+
+func (c *Client) sendBatch(ctx context.Context, mode string, transfers []Transfer) ([]*pb.TransferResult, error) {
+	request := &pb.CreateTransfersRequest{Mode: &mode}
 	for _, transfer := range transfers {
 		message, err := toTransfer(transfer)
 		if err != nil {
@@ -102,16 +157,7 @@ func (c *Client) TransferAtomically(ctx context.Context, transfers ...Transfer) 
 		request.Transfers = append(request.Transfers, message)
 	}
 	answer, err := c.ask(ctx, writes, &pb.StreamRequest{Call: &pb.StreamRequest_CreateTransfers{CreateTransfers: request}})
-	if err != nil {
-		return nil, err
-	}
-	receipts := make([]Receipt, len(answer.GetResults().GetResults()))
-	for i, result := range answer.GetResults().GetResults() {
-		if receipts[i], err = fromReceipt(result.GetReceipt(), nil); err != nil {
-			return nil, err
-		}
-	}
-	return receipts, nil
+	return answer.GetResults().GetResults(), err
 }
 
 // A RecordedTransfer is a transfer and its outcome.
@@ -137,7 +183,10 @@ func (c *Client) FindTransferByReference(ctx context.Context, reference string) 
 
 func (c *Client) readTransfer(ctx context.Context, request *pb.StreamRequest) (RecordedTransfer, error) {
 	answer, err := c.ask(ctx, reads, request)
-	found := answer.GetTransfer()
+	return fromRecordedTransfer(answer.GetTransfer(), err)
+}
+
+func fromRecordedTransfer(found *pb.RecordedTransfer, err error) (RecordedTransfer, error) {
 	receipt, err := fromReceipt(found, err)
 	if err != nil {
 		return RecordedTransfer{}, err
@@ -149,6 +198,9 @@ func (c *Client) readTransfer(ctx context.Context, request *pb.StreamRequest) (R
 		Reference:   found.GetReference(),
 		Reverses:    fromKey(found.Reverses),
 		EffectiveAt: fromOptionalTimestamp(found.EffectiveAt),
+		Tags:        found.Tags,
+		Force:       found.GetForce(),
+		UpTo:        found.GetUpTo(),
 	}
 	return RecordedTransfer{transfer, receipt, found.GetHold()}, nil
 }
@@ -173,6 +225,9 @@ func fromReceipt(message outcome, err error) (Receipt, error) {
 	if reason := message.GetReason(); reason != "" {
 		receipt.Decline = &Decline{Reason: Reason(reason), Account: message.GetAccount()}
 	}
+	if sweep, ok := message.(interface{ GetAmount() int64 }); ok {
+		receipt.Amount = sweep.GetAmount()
+	}
 	return receipt, nil
 }
 
@@ -183,6 +238,9 @@ func toTransfer(transfer Transfer) (*pb.Transfer, error) {
 		Metadata:    optional(transfer.Metadata),
 		Reference:   optional(transfer.Reference),
 		EffectiveAt: toTimestamp(transfer.EffectiveAt),
+		Tags:        append([]string(nil), transfer.Tags...),
+		Force:       optional(transfer.Force),
+		UpTo:        optional(transfer.UpTo),
 	}
 	if original := transfer.Reverses; original != nil {
 		message.Reverses = &pb.TransferKey{Payer: original.Payer, Id: original.ID}
@@ -203,7 +261,7 @@ func fromKey(message *pb.TransferKey) *TransferKey {
 func toLegs(legs []Leg) []*pb.Leg {
 	messages := make([]*pb.Leg, len(legs))
 	for i, leg := range legs {
-		messages[i] = &pb.Leg{Account: leg.Account, Amount: leg.Amount, Currency: optional(leg.Currency)}
+		messages[i] = &pb.Leg{Account: leg.Account, Amount: leg.Amount, Currency: optional(leg.Currency), Name: optional(leg.Name)}
 	}
 	return messages
 }
@@ -216,10 +274,11 @@ func fromLegs(messages []*pb.Leg) []Leg {
 	return legs
 }
 
-func optional(text string) *string {
-	if text == "" {
+// optional leaves a zero value out of its message.
+func optional[T comparable](value T) *T {
+	if value == *new(T) {
 		return nil
 	}
-	present := text
+	present := value
 	return &present
 }

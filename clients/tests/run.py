@@ -42,6 +42,8 @@ class Play:
     def __init__(self, lab, driver):
         self.lab, self.driver = lab, driver
         self.variables = {"huge": "x" * (2 << 20), "reference": f"order-{uuid.uuid4()}"}
+        prefix = f"{uuid.uuid4()}/"
+        self.variables |= {"prefix": prefix, "name": {it: prefix + it for it in ("ann", "ben", "nobody")}}
 
     async def begin(self, accounts):
         self.variables |= {name: next(account_ids) for name in accounts}

@@ -125,6 +125,133 @@
     - statement: {account: $shop, through: 7258118400000000000, details: true}
       gives: [{payer: $ann, id: rest, amount: 90}, {id: share}]
 
+- name: accounts have names, and are limited, frozen and closed
+  accounts: {bank: {allowNegative: true}}
+  steps:
+    - openNamedAccount: &ann {name: $name.ann, creditLimit: 30, metadata: "7"}
+      save: ann
+    - openNamedAccount: *ann
+      gives: $ann
+    - openNamedAccount: {name: $name.ann, currency: EUR}
+      fails: {code: id_conflict}
+    - openNamedAccount: {name: $name.ben}
+      save: ben
+    - transfer: {transfer: {id: loan, legs: [{name: $name.ann, amount: -30}, {name: $name.ben, amount: 30}]}}
+      gives: {payer: $ann, decline: null}
+    - transfer: {transfer: {id: lost, legs: [{name: $name.ben, amount: -1}, {name: $name.nobody, amount: 1}]}}
+      fails: {code: invalid, field: "legs[1].name"}
+    - findAccount: {name: $name.ann}
+      gives: &anns {id: $ann, name: $name.ann, metadata: "7", balance: -30, creditLimit: 30}
+    - account: {account: $ann, details: true}
+      gives: *anns
+    - findAccount: {name: $name.nobody}
+      fails: {code: not_found}
+    - accounts: {prefix: $prefix}
+      gives: [{name: $name.ann}, {id: $ben, name: $name.ben, balance: 30}]
+    - freezeAccount: {account: $ben, id: fraud}
+    - transfer: {transfer: {id: frozen, legs: {$ben: -1, $ann: 1}}}
+      gives: {decline: {reason: account_frozen}}
+    - unfreezeAccount: {account: $ben, id: cleared}
+    - setCreditLimit: {account: $ben, id: trusted, creditLimit: 5}
+    - setMetadata: {account: $ben, id: note, metadata: "8"}
+    - findAccount: {name: $name.ben}
+      gives: {state: open, creditLimit: 5, metadata: "8"}
+    - closeAccount: {account: $ben, id: too-soon}
+      gives: {decline: {reason: account_not_empty}}
+    - closeAccount: {account: $bank, id: unused}
+    - account: {account: $bank}
+      gives: {state: closed}
+
+- name: a card's hold is raised, captured with a tip, and disputed
+  accounts: {bank: {allowNegative: true}, alice: {}, cafe: {}}
+  steps:
+    - transfer: {transfer: {id: top-up, legs: {$bank: -100, $alice: 100}}}
+    - placeHold: {transfer: {id: tab, legs: {$alice: -40, $cafe: 40}}, lifetimeMs: 3600000}
+    - adjustHold: {payer: $alice, hold: tab, id: feast, legs: {$alice: -101, $cafe: 101}}
+      gives: {decline: {reason: insufficient_funds}}
+    - adjustHold: {payer: $alice, hold: tab, id: dessert, legs: {$alice: -60, $cafe: 60}, lifetimeMs: 7200000}
+      save: raised
+    - findHold: {payer: $alice, hold: tab}
+      gives: {transfer: {legs: {$alice: -60, $cafe: 60}}, receipt: {expiresAt: $raised.expiresAt}}
+    - captureHold:
+        <<: &bill {id: bill, legs: {$alice: -70, $cafe: 70}, metadata: "7", effectiveAt: "2026-01-02T00:00:00Z"}
+        payer: $alice
+        hold: tab
+        over: true
+    - findTransfer: {payer: $alice, id: bill}
+      gives: {transfer: *bill, receipt: {decline: null}}
+    - placeHold:
+        transfer: &dispute {id: dispute, legs: {$cafe: -70, $alice: 70}, reverses: {payer: $alice, id: bill}}
+        lifetimeMs: 3600000
+    - findHold: {payer: $cafe, hold: dispute}
+      gives: {transfer: *dispute, state: held}
+    - transfer: {transfer: &clearing {id: clearing, legs: {$alice: -50, $bank: 50}, force: true}}
+    - findTransfer: {payer: $alice, id: clearing}
+      gives: {transfer: *clearing}
+    - account: {account: $alice}
+      gives: {balance: -20}
+
+- name: a sweep moves what there is
+  accounts: *bank-and-alice
+  steps:
+    - transfer: {transfer: {id: top-up, legs: {$bank: -100, $alice: 100}}}
+    - transfer: {transfer: {id: payout, legs: {$alice: -500, $bank: 500}, upTo: true}}
+      gives: {amount: 100, decline: null}
+      save: swept
+    - findTransfer: {payer: $alice, id: payout}
+      gives: {transfer: {upTo: true}, receipt: $swept}
+    - transfer: {transfer: {id: late, legs: {$bank: -7, $alice: 7}}}
+    - closeAccount: {account: $alice, id: goodbye, sweepTo: $bank}
+      gives: {amount: 7, decline: null}
+
+- name: transfers and holds are found by tag, and accounts are summed by prefix
+  accounts: {bank: {allowNegative: true}}
+  steps:
+    - openNamedAccount: {name: $name.ann}
+      save: ann
+    - transfer: {transfer: &tagged {id: first, legs: {$bank: -5, $ann: 5}, tags: [$reference, $prefix]}}
+    - transfer: {transfer: {id: second, legs: {$bank: -6, $ann: 6}, tags: [$reference]}}
+    - placeHold: {transfer: &tagged-hold {id: third, legs: {$ann: -1, $bank: 1}, tags: [$reference]}, lifetimeMs: 3600000}
+    - taggedTransfers: {label: $reference}
+      gives: [{transfer: {id: second}}, {transfer: *tagged}]
+    - taggedHolds: {label: $reference}
+      gives: [{transfer: *tagged-hold, state: held}]
+    - audit: {prefix: $prefix}
+      gives: {accounts: 1, totals: {USD: 11}}
+
+- name: the books are read by business date, and a period is closed
+  accounts: *bank-and-alice
+  steps:
+    - transfer: {transfer: {id: june, legs: {$bank: -5, $alice: 5}, effectiveAt: "2026-06-30T23:00:00Z"}}
+    - transfer: {transfer: {id: july, legs: {$bank: -6, $alice: 6}, effectiveAt: "2026-07-01T00:00:00Z"}}
+    - account: {account: $alice, day: "2026-06-30"}
+      gives: {balance: 5}
+    - balances: {accounts: [$alice], day: "2026-06-30"}
+      gives: {balances: {$alice: 5}}
+    - statement: {account: $alice, day: "2026-06-30"}
+      gives: [{id: june}]
+    - audit: {day: "2026-06-30"}
+      gives: {balanced: true}
+    - closePeriod: {id: seventies, day: "1975-12-31"}
+    - transfer: {transfer: {id: old, legs: {$bank: -1, $alice: 1}, effectiveAt: "1975-12-31T00:00:00Z"}}
+      gives: {decline: {reason: period_closed}}
+
+- name: an ordered batch goes on after a decline and a mistake, and history has one digest
+  accounts: *bank-and-alice
+  steps:
+    - transferInOrder:
+        transfers:
+          - {id: early, legs: {$alice: -5, $bank: 5}}
+          - {id: fund, legs: {$bank: -5, $alice: 5}}
+          - {id: lopsided, legs: {$alice: -5}}
+          - {id: spend, legs: {$alice: -5, $bank: 5}}
+      gives: [{decline: {reason: insufficient_funds}}, {payer: $bank}, {code: invalid}, {payer: $alice, decline: null}]
+    - audit: {digest: true}
+      save: audited
+    - transfer: {transfer: {id: later, legs: {$bank: -5, $alice: 5}}}
+    - audit: {digest: true, at: $audited.timestamp}
+      gives: {digest: $audited.digest}
+
 - name: an order is found by reference, captured in parcels and refunded
   accounts: {bank: {allowNegative: true}, shop: {}}
   steps:

@@ -9,7 +9,18 @@ from collections import UserString, deque
 from datetime import UTC, datetime
 from decimal import Decimal
 
-from tallydb import Client, ClockUncertain, Closed, Invalid, Leg, Reason, Transfer, TransferKey, _calls
+from tallydb import (
+    Client,
+    ClockUncertain,
+    Closed,
+    Invalid,
+    Leg,
+    Reason,
+    Transfer,
+    TransferKey,
+    _calls,
+    _messages,
+)
 from tallydb.v1.ledger_pb2 import Entry
 from tallydb.v1.stream_pb2 import StreamAnswer
 
@@ -20,13 +31,13 @@ class Test(unittest.TestCase):
 
     def test_the_last_moment_of_a_business_day_stays_in_that_day(self):
         last = int(datetime(2027, 1, 1, tzinfo=UTC).timestamp()) * 10**9 - 1
-        self.assertEqual(_calls._from_entry(Entry(effective_at=last)).effective_at.year, 2026)
+        self.assertEqual(_messages.from_entry(Entry(effective_at=last)).effective_at.year, 2026)
 
     def test_a_datetime_with_nanoseconds_keeps_them(self):
         class Exact(datetime):
             nanosecond = 7
 
-        self.assertEqual(_calls._timestamp(Exact(1970, 1, 1, 0, 0, 1, 2, UTC)), 1_000_002_007)
+        self.assertEqual(_messages.to_timestamp(Exact(1970, 1, 1, 0, 0, 1, 2, UTC)), 1_000_002_007)
 
     def test_a_leg_holds_only_exact_integers(self):
         for leg in (

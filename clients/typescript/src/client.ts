@@ -6,16 +6,21 @@ import { ChangePage, ListChangesRequest } from "./generated/tallydb/v1/changes.j
 import * as pb from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, type StreamRequest, StreamRequests } from "./generated/tallydb/v1/stream.js";
 import {
+  ACCOUNT_FIELDS,
   encode,
+  fromAccount,
   fromChange,
   fromEntry,
   fromHoldReceipt,
   fromReceipt,
   fromRecordedHold,
   fromRecordedTransfer,
+  fromResult,
   timestamped,
   toHold,
   toLegs,
+  toLifetime,
+  toNewAccount,
   toTimestamp,
   toTransfer,
 } from "./messages.js";
@@ -30,6 +35,10 @@ const POLL_MS = 1000;
 /** Makes a time-ordered id (UUID version 7). Store it first, to send the write again after a crash. */
 export function newId(): string {
   return uuidV7();
+}
+
+function dayOf(options: types.DatedOptions | undefined): string | undefined {
+  return optional(text, options?.effectiveThrough, "effectiveThrough");
 }
 
 /**
@@ -67,28 +76,102 @@ export class Client {
 
   /** Opens an account. To find it open already, on the same terms, is no error. */
   async openAccount(account: types.NewAccount, options?: types.CallOptions): Promise<void> {
-    const { id, currency, allowNegative } = only(["id", "currency", "allowNegative"], account, "account");
-    const openAccount = {
-      id,
-      currency: optional(text, currency, "currency"),
-      allowNegative: optional(flag, allowNegative, "allowNegative"),
-    };
+    const openAccount = toNewAccount(only(ACCOUNT_FIELDS, account, "account"));
+    if (openAccount.id === undefined) throw new TallyError("invalid", "id: is required", "id");
     await this.#ask("write", { openAccount }, options);
   }
 
+  /** The same for an account with a name. Gives its number. */
+  async openNamedAccount(account: types.NewNamedAccount, options?: types.CallOptions): Promise<bigint> {
+    const { name } = only([...ACCOUNT_FIELDS, "name"], account, "account");
+    const openAccount = { ...toNewAccount(account), name: text(name, "name") };
+    return (await this.#ask("write", { openAccount }, options)).opened!.id;
+  }
+
   /** Reads an account, or fails with `not_found` if it did not exist at that moment. */
-  async account(id: bigint, options?: types.ReadOptions): Promise<types.Account> {
-    const answer = await this.#ask("read", { getAccount: { id, at: toTimestamp(options?.at) } }, options, [
-      "at",
-    ]);
-    const { timestamp, state, ...rest } = answer.account!;
-    return { ...rest, ...timestamped(timestamp), state: state as types.Account["state"] };
+  async account(id: bigint, options?: types.AccountOptions): Promise<types.Account> {
+    const getAccount = {
+      id,
+      at: toTimestamp(options?.at),
+      effectiveThrough: dayOf(options),
+      details: optional(flag, options?.details, "details"),
+    };
+    const answer = await this.#ask("read", { getAccount }, options, ["at", "effectiveThrough", "details"]);
+    return fromAccount(answer.account!);
+  }
+
+  /** Reads the account that has this name. */
+  async findAccount(name: string, options?: types.ReadOptions): Promise<types.Account> {
+    const findAccount = { name: text(name, "name"), at: toTimestamp(options?.at) };
+    return fromAccount((await this.#ask("read", { findAccount }, options, ["at"])).account!);
+  }
+
+  /** Goes through the accounts whose names begin with this prefix, in order of name. */
+  async *accounts(prefix: string, options?: types.CallOptions): AsyncGenerator<types.Account, void> {
+    const listAccounts: pb.ListAccountsRequest = { prefix: text(prefix, "prefix") };
+    do {
+      const page = (await this.#ask("read", { listAccounts }, options)).accounts!;
+      yield* page.accounts.map(fromAccount);
+      listAccounts.cursor = page.next;
+    } while (listAccounts.cursor !== undefined);
+  }
+
+  /** Has the account decline transfers. Like each change below, it happens once for its `id`. */
+  async freezeAccount(account: bigint, id: string, options?: types.CallOptions): Promise<types.Receipt> {
+    const freezeAccount = { account, id: text(id, "id") };
+    return fromReceipt((await this.#ask("write", { freezeAccount }, options)).receipt);
+  }
+
+  /** Ends a freeze. */
+  async unfreezeAccount(account: bigint, id: string, options?: types.CallOptions): Promise<types.Receipt> {
+    const unfreezeAccount = { account, id: text(id, "id") };
+    return fromReceipt((await this.#ask("write", { unfreezeAccount }, options)).receipt);
+  }
+
+  /** Closes an account for good. */
+  async closeAccount(account: bigint, id: string, options?: types.CloseOptions): Promise<types.Receipt> {
+    const closeAccount = { account, id: text(id, "id"), sweepTo: options?.sweepTo ?? undefined };
+    return fromReceipt((await this.#ask("write", { closeAccount }, options, ["sweepTo"])).receipt);
+  }
+
+  /** Sets how far below zero the account may go. */
+  async setCreditLimit(
+    account: bigint,
+    id: string,
+    creditLimit: bigint,
+    options?: types.CallOptions,
+  ): Promise<types.Receipt> {
+    const setCreditLimit = { account, id: text(id, "id"), creditLimit };
+    return fromReceipt((await this.#ask("write", { setCreditLimit }, options)).receipt);
+  }
+
+  /** Replaces the account's metadata, or with null clears it. */
+  async setMetadata(
+    account: bigint,
+    id: string,
+    metadata: string | null,
+    options?: types.CallOptions,
+  ): Promise<types.Receipt> {
+    const setMetadata = {
+      account,
+      id: text(id, "id"),
+      metadata: metadata === null ? undefined : text(metadata, "metadata"),
+    };
+    return fromReceipt((await this.#ask("write", { setMetadata }, options)).receipt);
   }
 
   /** Reads up to 65,536 balances at one moment. */
-  async balances(ids: Iterable<bigint>, options?: types.ReadOptions): Promise<types.Snapshot> {
-    const getBalances = { accounts: [...iterable(ids, "ids")], at: toTimestamp(options?.at) };
-    const snapshot = (await this.#ask("read", { getBalances }, options, ["at"])).balances!;
+  async balances(
+    ids: Iterable<bigint>,
+    options?: types.ReadOptions & types.DatedOptions,
+  ): Promise<types.Snapshot> {
+    const getBalances = {
+      accounts: [...iterable(ids, "ids")],
+      at: toTimestamp(options?.at),
+      effectiveThrough: dayOf(options),
+    };
+    const snapshot = (await this.#ask("read", { getBalances }, options, ["at", "effectiveThrough"]))
+      .balances!;
     const balances = new Map<bigint, bigint>();
     for (const { account, balance } of snapshot.balances) {
       if (balance !== undefined) balances.set(account, balance);
@@ -104,8 +187,9 @@ export class Client {
       through: toTimestamp(options?.through),
       order: optional(flag, options?.oldestFirst, "oldestFirst") ? "oldest" : "newest",
       details: optional(flag, options?.details, "details"),
+      effectiveThrough: dayOf(options),
     };
-    const names = ["after", "through", "oldestFirst", "details"] as const;
+    const names = ["after", "through", "oldestFirst", "details", "effectiveThrough"] as const;
     do {
       const page = (await this.#ask("read", { listEntries }, options, names)).statement!;
       if (page.through !== undefined && listEntries.through! <= toTimestamp(new Date())!) {
@@ -135,23 +219,34 @@ export class Client {
   }
 
   /** Sums every balance. It needs the role of an auditor or an admin. */
-  async audit(options?: types.ReadOptions): Promise<types.Audit> {
-    const timeoutMs = this.#timeoutOf(options, ["at"]);
-    const request = encode(pb.AuditRequest, { at: toTimestamp(options?.at) });
+  async audit(options?: types.AuditOptions): Promise<types.Audit> {
+    const timeoutMs = this.#timeoutOf(options, ["at", "prefix", "effectiveThrough", "digest"]);
+    const request = encode(pb.AuditRequest, {
+      at: toTimestamp(options?.at),
+      prefix: optional(text, options?.prefix, "prefix"),
+      effectiveThrough: dayOf(options),
+      digest: optional(flag, options?.digest, "digest"),
+    });
     const sums = pb.Audit.decode(await this.#call("Ledger/RunAudit", request, Infinity, timeoutMs));
     const totals = new Map(Object.entries(sums.totals).map(([currency, total]) => [currency, BigInt(total)]));
     return { ...sums, ...timestamped(sums.timestamp), totals };
   }
 
+  /** Has later transfers declined if they are dated up to this day. It is for a treasurer or an admin. */
+  async closePeriod(id: string, through: string, options?: types.CallOptions): Promise<types.Receipt> {
+    const closePeriod = { id: text(id, "id"), through: text(through, "through") };
+    return fromReceipt((await this.#ask("write", { closePeriod }, options)).receipt);
+  }
+
   /** Commits or declines a transfer, once however often it is sent. */
-  async transfer(transfer: types.Transfer, options?: types.CallOptions): Promise<types.Receipt> {
+  async transfer(transfer: types.NewTransfer, options?: types.CallOptions): Promise<types.Receipt> {
     const answer = await this.#ask("write", { createTransfer: toTransfer(transfer) }, options);
     return fromReceipt(answer.receipt);
   }
 
   /** Commits all of up to 1,000 transfers or declines all. What one credits, a later one may spend. */
   async transferAtomically(
-    transfers: readonly types.Transfer[],
+    transfers: readonly types.NewTransfer[],
     options?: types.CallOptions,
   ): Promise<types.Receipt[]> {
     const createTransfers = {
@@ -160,6 +255,34 @@ export class Client {
     };
     const answer = await this.#ask("write", { createTransfers }, options);
     return answer.results!.results.map((result) => fromReceipt(result.receipt));
+  }
+
+  /**
+   * Sends up to 1,000 transfers as if each had waited for the outcome of the one before. If the list has an
+   * `outcome_unknown`, send all of them again.
+   */
+  async transferInOrder(
+    transfers: readonly types.NewTransfer[],
+    options?: types.CallOptions,
+  ): Promise<(types.Receipt | TallyError)[]> {
+    const createTransfers = {
+      transfers: Array.from(list(transfers, "transfers"), toTransfer),
+      mode: "ordered",
+    };
+    return (await this.#ask("write", { createTransfers }, options)).results!.results.map(fromResult);
+  }
+
+  /** Goes through the transfers that committed with this tag, newest first. */
+  async *taggedTransfers(
+    tag: string,
+    options?: types.CallOptions,
+  ): AsyncGenerator<types.RecordedTransfer, void> {
+    const listTaggedTransfers: pb.ListTaggedRequest = { tag: text(tag, "tag") };
+    do {
+      const page = (await this.#ask("read", { listTaggedTransfers }, options)).transfers!;
+      yield* page.transfers.map(fromRecordedTransfer);
+      listTaggedTransfers.cursor = page.next;
+    } while (listTaggedTransfers.cursor !== undefined);
   }
 
   /**
@@ -192,12 +315,32 @@ export class Client {
    * again does not extend it: the receipt's `expiresAt` stays as it was.
    */
   async placeHold(
-    hold: types.Transfer,
+    hold: types.NewTransfer,
     lifetimeMs: number,
     options?: types.CallOptions,
   ): Promise<types.Receipt> {
     return fromHoldReceipt(
       (await this.#ask("write", { placeHold: toHold(hold, lifetimeMs) }, options)).holdReceipt,
+    );
+  }
+
+  /** Gives a hold new totals, or a new lifetime, or both. It happens once for its `id`. */
+  async adjustHold(
+    payer: bigint,
+    hold: string,
+    id: string,
+    options: types.AdjustOptions,
+  ): Promise<types.Receipt> {
+    const lifetimeMs = options?.lifetimeMs ?? undefined;
+    const adjustHold = {
+      payer,
+      id: text(hold, "hold"),
+      adjustmentId: text(id, "id"),
+      legs: toLegs(options?.legs ?? []),
+      expiresInMs: lifetimeMs === undefined ? undefined : toLifetime(lifetimeMs),
+    };
+    return fromHoldReceipt(
+      (await this.#ask("write", { adjustHold }, options, ["legs", "lifetimeMs"])).holdReceipt,
     );
   }
 
@@ -209,8 +352,13 @@ export class Client {
       captureId: optional(text, options?.id, "options.id"),
       legs: toLegs(options?.legs ?? []),
       final: optional(flag, options?.final, "final"),
+      over: optional(flag, options?.over, "over"),
+      force: optional(flag, options?.force, "force"),
+      metadata: optional(text, options?.metadata, "metadata"),
+      effectiveAt: toTimestamp(options?.effectiveAt),
     };
-    return fromReceipt((await this.#ask("write", { captureHold }, options, ["id", "legs", "final"])).receipt);
+    const names = ["id", "legs", "final", "over", "force", "metadata", "effectiveAt"] as const;
+    return fromReceipt((await this.#ask("write", { captureHold }, options, names)).receipt);
   }
 
   /** Gives back what is left of a hold. */
@@ -244,6 +392,16 @@ export class Client {
     } while (listHolds.cursor !== undefined);
   }
 
+  /** Goes through the holds that were placed with this tag, newest first. */
+  async *taggedHolds(tag: string, options?: types.CallOptions): AsyncGenerator<types.RecordedHold, void> {
+    const listTaggedHolds: pb.ListTaggedRequest = { tag: text(tag, "tag") };
+    do {
+      const page = (await this.#ask("read", { listTaggedHolds }, options)).holds!;
+      yield* page.holds.map(fromRecordedHold);
+      listTaggedHolds.cursor = page.next;
+    } while (listTaggedHolds.cursor !== undefined);
+  }
+
   /** Every call comes here before it sends anything, so this also refuses all but its `names` of options. */
   #timeoutOf<T extends types.CallOptions>(options: T | undefined, names: readonly (keyof T)[]): number {
     const { timeoutMs } = only([...names, "timeoutMs"], options ?? ({} as T), "options");
@@ -260,7 +418,8 @@ export class Client {
     const tag = ++this.#lastTag;
     const encoded = encode(StreamRequests, { requests: [{ tag, ...call }] }, MAX_REQUEST_BYTES);
     const tryOnce = (msLeft: number) => this.#connection.send(tag, encoded, msLeft);
-    const isUnrecorded = (answer: StreamAnswer) => answer.receipt?.reason === "unknown_hold";
+    const isUnrecorded = (answer: StreamAnswer) =>
+      (answer.receipt ?? answer.holdReceipt)?.reason === "unknown_hold";
     return withRetries(effect, this.#timeoutOf(options, names), tryOnce, isUnrecorded);
   }
 

@@ -1,26 +1,40 @@
 // Between the library's types and protobuf's.
 
-import { list, object, only, optional, text } from "./checks.js";
-import { TallyError } from "./errors.js";
+import { flag, list, object, only, optional, text } from "./checks.js";
+import { type ErrorCode, TallyError } from "./errors.js";
 import type * as feed from "./generated/tallydb/v1/changes.js";
 import type * as pb from "./generated/tallydb/v1/ledger.js";
 import type {
+  Account,
   Change,
   Entry,
   Leg,
+  LegByNumberOrName,
   Moment,
+  NewAccount,
+  NewTransfer,
   Reason,
   Receipt,
   RecordedHold,
   RecordedTransfer,
   Timestamped,
-  Transfer,
   TransferKey,
 } from "./types.js";
 
 const NANOS_PER_MS = 1_000_000n;
-const LEG_FIELDS = ["account", "amount", "currency"] as const;
-const TRANSFER_FIELDS = ["id", "legs", "metadata", "reference", "reverses", "effectiveAt"] as const;
+const LEG_FIELDS = ["account", "name", "amount", "currency"] as const;
+const TRANSFER_FIELDS = [
+  "id",
+  "legs",
+  "metadata",
+  "reference",
+  "reverses",
+  "effectiveAt",
+  "tags",
+  "force",
+  "upTo",
+] as const;
+export const ACCOUNT_FIELDS = ["id", "currency", "allowNegative", "creditLimit", "metadata"] as const;
 
 /** Makes `invalid` of what protobuf cannot hold exactly, such as a number or an integer of 65 bits. */
 export function encode<T>(type: pb.MessageFns<T>, message: T, maxBytes = Infinity): Uint8Array {
@@ -55,11 +69,31 @@ function toBusinessDate(timestamp: bigint | undefined): Date | undefined {
   return timestamp === undefined ? undefined : new Date(Number(timestamp / NANOS_PER_MS));
 }
 
-export function toLegs(legs: readonly Leg[]): pb.Leg[] {
+export function toLegs(legs: readonly LegByNumberOrName[]): pb.Leg[] {
   return Array.from(list(legs, "legs"), (leg) => {
-    const { account, amount, currency } = only(LEG_FIELDS, leg, "legs");
-    return { account, amount, currency: optional(text, currency, "currency") };
+    const { account, name, amount, currency } = only(LEG_FIELDS, leg as Leg & { name?: string }, "legs");
+    const named = optional(text, name, "name");
+    return {
+      account: named === undefined ? account : (account ?? 0n),
+      name: named,
+      amount,
+      currency: optional(text, currency, "currency"),
+    };
   });
+}
+
+export function toNewAccount(account: Partial<NewAccount>): pb.NewAccount {
+  return {
+    id: account.id ?? undefined,
+    currency: optional(text, account.currency, "currency"),
+    allowNegative: optional(flag, account.allowNegative, "allowNegative"),
+    creditLimit: account.creditLimit ?? undefined,
+    metadata: optional(text, account.metadata, "metadata"),
+  };
+}
+
+export function fromAccount({ timestamp, state, ...rest }: pb.Account): Account {
+  return { ...rest, ...timestamped(timestamp), state: state as Account["state"] };
 }
 
 function toKey(key: TransferKey, field: string): TransferKey {
@@ -67,8 +101,8 @@ function toKey(key: TransferKey, field: string): TransferKey {
   return { payer, id: text(id, `${field}.id`) };
 }
 
-export function toTransfer(transfer: Transfer): pb.Transfer {
-  const { id, legs, metadata, reference, reverses, effectiveAt } = only(
+export function toTransfer(transfer: NewTransfer): pb.Transfer {
+  const { id, legs, metadata, reference, reverses, effectiveAt, tags, force, upTo } = only(
     TRANSFER_FIELDS,
     transfer,
     "transfer",
@@ -80,19 +114,26 @@ export function toTransfer(transfer: Transfer): pb.Transfer {
     reference: optional(text, reference, "reference"),
     reverses: optional(toKey, reverses, "reverses"),
     effectiveAt: toTimestamp(effectiveAt),
+    tags: Array.from(list(tags ?? [], "tags"), (tag) => text(tag, "tags")),
+    force: optional(flag, force, "force"),
+    upTo: optional(flag, upTo, "upTo"),
   };
 }
 
-export function toHold(hold: Transfer, lifetimeMs: number): pb.Hold {
+export function toHold(hold: NewTransfer, lifetimeMs: number): pb.Hold {
   const transfer = toTransfer(hold);
-  if (transfer.reverses !== undefined || transfer.effectiveAt !== undefined)
-    throw new TallyError("invalid", "a hold reverses nothing, and has no effective date");
-  if (!Number.isFinite(lifetimeMs)) throw new TallyError("invalid", "a hold needs a lifetime");
-  return { ...transfer, expiresInMs: BigInt(Math.ceil(lifetimeMs)) };
+  if (transfer.effectiveAt !== undefined || transfer.force || transfer.upTo)
+    throw new TallyError("invalid", "a hold has no effective date, and is neither forced nor a sweep");
+  return { ...transfer, expiresInMs: toLifetime(lifetimeMs) };
+}
+
+export function toLifetime(ms: number): bigint {
+  if (!Number.isFinite(ms)) throw new TallyError("invalid", "a hold needs a lifetime");
+  return BigInt(Math.ceil(ms));
 }
 
 export function fromRecordedTransfer(found: pb.RecordedTransfer): RecordedTransfer {
-  const { id, legs, metadata, reference, reverses, hold } = found;
+  const { id, legs, metadata, reference, reverses, hold, tags, force, upTo } = found;
   const transfer = {
     id,
     legs,
@@ -100,15 +141,18 @@ export function fromRecordedTransfer(found: pb.RecordedTransfer): RecordedTransf
     reference,
     reverses,
     effectiveAt: toBusinessDate(found.effectiveAt),
+    tags,
+    force,
+    upTo,
   };
   return { transfer, receipt: fromReceipt(found), hold };
 }
 
 export function fromRecordedHold(found: pb.RecordedHold): RecordedHold {
-  const { id, legs, metadata, reference, captured } = found;
+  const { id, legs, metadata, reference, reverses, tags, captured } = found;
   const receipt = fromHoldReceipt(found);
   return {
-    transfer: { id, legs, metadata, reference },
+    transfer: { id, legs, metadata, reference, reverses, tags },
     receipt,
     expiresAt: receipt.expiresAt,
     state: found.status as RecordedHold["state"],
@@ -138,7 +182,18 @@ export function fromHoldReceipt(message: Omit<pb.HoldReceipt, "status"> | undefi
 export function fromReceipt(message: Omit<pb.Receipt, "status"> | undefined): Receipt {
   // An answer of another kind must not pass for a commit.
   if (!message) throw new TallyError("outcome_unknown", "the answer is no receipt");
-  const { timestamp, payer = 0n, reason, account = 0n } = message;
+  const { timestamp, payer = 0n, reason, account = 0n, amount } = message;
   const decline = reason === undefined ? undefined : { reason: reason as Reason, account };
-  return { timestamp, time: toDate(timestamp), payer, decline };
+  return { timestamp, time: toDate(timestamp), payer, decline, amount };
+}
+
+/** Unless an item's problem is for good, an earlier try of its batch may have sent the item. */
+export function fromResult({ receipt, problem }: pb.TransferResult): Receipt | TallyError {
+  if (!problem) return fromReceipt(receipt);
+  const isLasting = ["invalid", "id_conflict", "forbidden"].includes(problem.code);
+  return new TallyError(
+    isLasting ? (problem.code as ErrorCode) : "outcome_unknown",
+    problem.detail,
+    problem.field,
+  );
 }

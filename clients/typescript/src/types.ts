@@ -35,7 +35,36 @@ export interface ReadOptions extends CallOptions {
   at?: Moment;
 }
 
-export interface StatementOptions extends CallOptions {
+export interface DatedOptions {
+  /** Counts only the transfers that are dated up to this day in UTC, such as "2026-12-31". */
+  effectiveThrough?: string;
+}
+
+export interface AccountOptions extends ReadOptions, DatedOptions {
+  /** Whether the account has its name and metadata. */
+  details?: boolean;
+}
+
+export interface AuditOptions extends ReadOptions, DatedOptions {
+  /** Sums only the accounts whose names begin with this. */
+  prefix?: string;
+  /** Whether to hash all history too. */
+  digest?: boolean;
+}
+
+export interface CloseOptions extends CallOptions {
+  /** The account that gets the balance. Without it, the account must be empty. */
+  sweepTo?: bigint;
+}
+
+export interface AdjustOptions extends CallOptions {
+  /** The hold's new totals, with what has been captured so far. */
+  legs?: readonly LegByNumberOrName[];
+  /** How long it is to last from now. */
+  lifetimeMs?: number;
+}
+
+export interface StatementOptions extends CallOptions, DatedOptions {
   /** Only entries that are later than this. */
   after?: Moment;
   /** Only entries that are no later than this. */
@@ -58,9 +87,15 @@ export interface CaptureOptions extends CallOptions {
   /** Makes the capture a transfer of the payer's, with this id. */
   id?: string;
   /** What to move. By default, all that is left of the hold. */
-  legs?: readonly Leg[];
+  legs?: readonly LegByNumberOrName[];
   /** Whether the rest is given back, as by default. Otherwise it stays held, and the capture needs an id. */
   final?: boolean;
+  /** Whether a final capture may exceed the hold, as for a tip. */
+  over?: boolean;
+  /** These three are as in a transfer. */
+  force?: boolean;
+  metadata?: string;
+  effectiveAt?: Date;
 }
 
 export interface Timestamped {
@@ -79,13 +114,16 @@ export interface Leg {
   currency?: string;
 }
 
+/** In a request, a leg may give its account's name in place of its number. */
+export type LegByNumberOrName = Leg | (Omit<Leg, "account"> & { name: string });
+
 /** What a transfer, its entries and its change in the feed all have. */
 export interface Details {
   /** Text to keep with the transfer. SQL can look inside it if it is JSON. */
   metadata?: string;
   /** Such as an order's number. It is unique in the whole ledger, and finds the transfer. */
   reference?: string;
-  /** The business date, from 1971 on. It is only kept, and never changes the timestamp. */
+  /** The business date, from 1971 on. It never changes the timestamp. */
   effectiveAt?: Date;
 }
 
@@ -97,14 +135,23 @@ export interface TransferKey {
 }
 
 /** A movement of money. Each account can be debited once under its id. */
-export interface Transfer extends Details {
+export interface Transfer<L extends LegByNumberOrName = Leg> extends Details {
   /** 1 to 128 bytes. See `newId`. */
   id: string;
-  /** On distinct accounts, and summing to zero in each currency. */
-  legs: readonly Leg[];
+  /** They sum to zero in each currency. */
+  legs: readonly L[];
   /** The transfer that this one refunds. All its reversals together can never exceed it. */
   reverses?: TransferKey;
+  /** Up to eight labels, by which it can be found. They need not be unique. */
+  tags?: readonly string[];
+  /** Whether it passes limits and freezes. That needs the role of a treasurer or an admin. */
+  force?: boolean;
+  /** Whether it is a sweep, which moves what is available, and at most its two legs. */
+  upTo?: boolean;
 }
+
+/** A transfer as it is sent. */
+export type NewTransfer = Transfer<LegByNumberOrName>;
 
 /** Why a write was declined. A later release may add more. */
 export type Reason =
@@ -123,7 +170,9 @@ export type Reason =
   | "exceeds_original"
   | "batch_declined"
   | "exceeds_hold"
-  | "too_many_captures";
+  | "too_many_captures"
+  | "account_not_empty"
+  | "period_closed";
 
 /** The ledger's final "no". To try again, use a new id. */
 export interface Decline {
@@ -137,8 +186,10 @@ export interface Receipt extends Timestamped {
   payer: bigint;
   /** Undefined if the write took effect. */
   decline: Decline | undefined;
-  /** For a hold that was placed: when it expires, by the lifetime that it was first given. */
+  /** For a hold that was placed or adjusted: when it expires, by the lifetime that it was given then. */
   expiresAt?: Date;
+  /** For a sweep that committed: what it moved. */
+  amount?: bigint;
 }
 
 export interface RecordedTransfer {
@@ -173,15 +224,26 @@ export interface NewAccount {
   currency?: string;
   /** Money enters the books from accounts that may go below zero. */
   allowNegative?: boolean;
+  /** How far below zero it may go. */
+  creditLimit?: bigint;
+  metadata?: string;
+}
+
+/** The same with a name, which is unique and never changes. By default the cluster picks the `id`. */
+export interface NewNamedAccount extends Partial<NewAccount> {
+  name: string;
 }
 
 /** An account at one moment. */
-export interface Account extends Required<NewAccount>, Timestamped {
+export interface Account extends Required<Omit<NewAccount, "metadata">>, Timestamped {
   balance: bigint;
   /** The balance, less the holds in force. */
   available: bigint;
-  creditLimit: bigint;
   state: "open" | "frozen" | "closed";
+  /** Unless it was read by number and without details. */
+  name?: string;
+  /** If it was read by name, or with details. */
+  metadata?: string;
 }
 
 /** Balances at one moment. */
@@ -203,6 +265,8 @@ export interface Audit extends Timestamped {
   /** By currency. */
   totals: Map<string, bigint>;
   balanced: boolean;
+  /** Of all history up to the timestamp, in hex, if that was asked for. */
+  digest?: string;
 }
 
 /** Something that committed. docs/developers/change-feed.md says which fields each kind has. */
@@ -219,6 +283,11 @@ export interface Change extends Partial<TransferKey>, Details, Timestamped {
   currency?: string;
   allowNegative?: boolean;
   creditLimit?: bigint;
+  name?: string;
+  tags?: string[];
+  force?: boolean;
+  upTo?: boolean;
+  through?: string;
 }
 
 export interface ChangePage {

@@ -46,28 +46,35 @@ import (
 const _ = grpc.SupportPackageIsVersion7
 
 const (
-	Ledger_OpenAccount_FullMethodName     = "/tallydb.v1.Ledger/OpenAccount"
-	Ledger_OpenAccounts_FullMethodName    = "/tallydb.v1.Ledger/OpenAccounts"
-	Ledger_CreateTransfer_FullMethodName  = "/tallydb.v1.Ledger/CreateTransfer"
-	Ledger_CreateTransfers_FullMethodName = "/tallydb.v1.Ledger/CreateTransfers"
-	Ledger_GetTransfer_FullMethodName     = "/tallydb.v1.Ledger/GetTransfer"
-	Ledger_FindTransfer_FullMethodName    = "/tallydb.v1.Ledger/FindTransfer"
-	Ledger_GetAccount_FullMethodName      = "/tallydb.v1.Ledger/GetAccount"
-	Ledger_GetBalances_FullMethodName     = "/tallydb.v1.Ledger/GetBalances"
-	Ledger_ListEntries_FullMethodName     = "/tallydb.v1.Ledger/ListEntries"
-	Ledger_RunAudit_FullMethodName        = "/tallydb.v1.Ledger/RunAudit"
-	Ledger_PlaceHold_FullMethodName       = "/tallydb.v1.Ledger/PlaceHold"
-	Ledger_CaptureHold_FullMethodName     = "/tallydb.v1.Ledger/CaptureHold"
-	Ledger_VoidHold_FullMethodName        = "/tallydb.v1.Ledger/VoidHold"
-	Ledger_GetHold_FullMethodName         = "/tallydb.v1.Ledger/GetHold"
-	Ledger_FindHold_FullMethodName        = "/tallydb.v1.Ledger/FindHold"
-	Ledger_ListHolds_FullMethodName       = "/tallydb.v1.Ledger/ListHolds"
-	Ledger_FreezeAccount_FullMethodName   = "/tallydb.v1.Ledger/FreezeAccount"
-	Ledger_UnfreezeAccount_FullMethodName = "/tallydb.v1.Ledger/UnfreezeAccount"
-	Ledger_CloseAccount_FullMethodName    = "/tallydb.v1.Ledger/CloseAccount"
-	Ledger_SetCreditLimit_FullMethodName  = "/tallydb.v1.Ledger/SetCreditLimit"
-	Ledger_SetMetadata_FullMethodName     = "/tallydb.v1.Ledger/SetMetadata"
-	Ledger_GetMetadata_FullMethodName     = "/tallydb.v1.Ledger/GetMetadata"
+	Ledger_OpenAccount_FullMethodName         = "/tallydb.v1.Ledger/OpenAccount"
+	Ledger_OpenAccounts_FullMethodName        = "/tallydb.v1.Ledger/OpenAccounts"
+	Ledger_CreateTransfer_FullMethodName      = "/tallydb.v1.Ledger/CreateTransfer"
+	Ledger_CreateTransfers_FullMethodName     = "/tallydb.v1.Ledger/CreateTransfers"
+	Ledger_GetTransfer_FullMethodName         = "/tallydb.v1.Ledger/GetTransfer"
+	Ledger_FindTransfer_FullMethodName        = "/tallydb.v1.Ledger/FindTransfer"
+	Ledger_ListTaggedTransfers_FullMethodName = "/tallydb.v1.Ledger/ListTaggedTransfers"
+	Ledger_GetAccount_FullMethodName          = "/tallydb.v1.Ledger/GetAccount"
+	Ledger_FindAccount_FullMethodName         = "/tallydb.v1.Ledger/FindAccount"
+	Ledger_ListAccounts_FullMethodName        = "/tallydb.v1.Ledger/ListAccounts"
+	Ledger_GetBalances_FullMethodName         = "/tallydb.v1.Ledger/GetBalances"
+	Ledger_ListEntries_FullMethodName         = "/tallydb.v1.Ledger/ListEntries"
+	Ledger_RunAudit_FullMethodName            = "/tallydb.v1.Ledger/RunAudit"
+	Ledger_PlaceHold_FullMethodName           = "/tallydb.v1.Ledger/PlaceHold"
+	Ledger_CaptureHold_FullMethodName         = "/tallydb.v1.Ledger/CaptureHold"
+	Ledger_AdjustHold_FullMethodName          = "/tallydb.v1.Ledger/AdjustHold"
+	Ledger_VoidHold_FullMethodName            = "/tallydb.v1.Ledger/VoidHold"
+	Ledger_GetHold_FullMethodName             = "/tallydb.v1.Ledger/GetHold"
+	Ledger_FindHold_FullMethodName            = "/tallydb.v1.Ledger/FindHold"
+	Ledger_ListTaggedHolds_FullMethodName     = "/tallydb.v1.Ledger/ListTaggedHolds"
+	Ledger_ListHolds_FullMethodName           = "/tallydb.v1.Ledger/ListHolds"
+	Ledger_FreezeAccount_FullMethodName       = "/tallydb.v1.Ledger/FreezeAccount"
+	Ledger_UnfreezeAccount_FullMethodName     = "/tallydb.v1.Ledger/UnfreezeAccount"
+	Ledger_CloseAccount_FullMethodName        = "/tallydb.v1.Ledger/CloseAccount"
+	Ledger_SetCreditLimit_FullMethodName      = "/tallydb.v1.Ledger/SetCreditLimit"
+	Ledger_SetMetadata_FullMethodName         = "/tallydb.v1.Ledger/SetMetadata"
+	Ledger_GetMetadata_FullMethodName         = "/tallydb.v1.Ledger/GetMetadata"
+	Ledger_ClosePeriod_FullMethodName         = "/tallydb.v1.Ledger/ClosePeriod"
+	Ledger_GetPeriods_FullMethodName          = "/tallydb.v1.Ledger/GetPeriods"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -86,8 +93,14 @@ type LedgerClient interface {
 	GetTransfer(ctx context.Context, in *GetTransferRequest, opts ...grpc.CallOption) (*RecordedTransfer, error)
 	// Finds the transfer that committed with a reference.
 	FindTransfer(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*RecordedTransfer, error)
+	// Reads a page of the transfers and captures that committed with a tag.
+	ListTaggedTransfers(ctx context.Context, in *ListTaggedRequest, opts ...grpc.CallOption) (*TransferPage, error)
 	// Reads an account, now or at a past timestamp.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
+	// Reads the account that has a name.
+	FindAccount(ctx context.Context, in *FindAccountRequest, opts ...grpc.CallOption) (*Account, error)
+	// Reads a page of the accounts whose names start with a prefix.
+	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*AccountPage, error)
 	// Reads many balances from one snapshot.
 	GetBalances(ctx context.Context, in *GetBalancesRequest, opts ...grpc.CallOption) (*Balances, error)
 	// Reads a page of an account's statement.
@@ -98,19 +111,23 @@ type LedgerClient interface {
 	PlaceHold(ctx context.Context, in *Hold, opts ...grpc.CallOption) (*HoldReceipt, error)
 	// Moves some or all of what a hold set aside, once however often it is sent.
 	CaptureHold(ctx context.Context, in *CaptureHoldRequest, opts ...grpc.CallOption) (*Receipt, error)
+	// Raises, lowers, extends or shortens a hold, once however often it is sent.
+	AdjustHold(ctx context.Context, in *AdjustHoldRequest, opts ...grpc.CallOption) (*HoldReceipt, error)
 	// Gives back what is left of a hold.
 	VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Looks a hold up, now or at a past timestamp.
 	GetHold(ctx context.Context, in *GetHoldRequest, opts ...grpc.CallOption) (*RecordedHold, error)
 	// Finds the hold that was placed with a reference.
 	FindHold(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*RecordedHold, error)
+	// Reads a page of the holds that were placed with a tag, each as it is now.
+	ListTaggedHolds(ctx context.Context, in *ListTaggedRequest, opts ...grpc.CallOption) (*HoldPage, error)
 	// Reads a page of the holds that are in force against an account.
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*HoldPage, error)
 	// Has every transfer, hold and capture that touches an account declined.
 	FreezeAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Undoes a freeze.
 	UnfreezeAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error)
-	// Closes an account for good, if its balance is zero and it has nothing held.
+	// Closes an account for good, if it has nothing held, and its balance is zero or is swept away.
 	CloseAccount(ctx context.Context, in *ChangeStateRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Sets how far an account may be overdrawn.
 	SetCreditLimit(ctx context.Context, in *SetCreditLimitRequest, opts ...grpc.CallOption) (*Receipt, error)
@@ -118,6 +135,10 @@ type LedgerClient interface {
 	SetMetadata(ctx context.Context, in *SetMetadataRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Reads an account's metadata, now or at a past timestamp.
 	GetMetadata(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*AccountMetadata, error)
+	// Closes every day up to one for good, so that nothing more can be dated on those days.
+	ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Receipt, error)
+	// Says which days are closed.
+	GetPeriods(ctx context.Context, in *GetPeriodsRequest, opts ...grpc.CallOption) (*Periods, error)
 }
 
 type ledgerClient struct {
@@ -182,9 +203,36 @@ func (c *ledgerClient) FindTransfer(ctx context.Context, in *FindRequest, opts .
 	return out, nil
 }
 
+func (c *ledgerClient) ListTaggedTransfers(ctx context.Context, in *ListTaggedRequest, opts ...grpc.CallOption) (*TransferPage, error) {
+	out := new(TransferPage)
+	err := c.cc.Invoke(ctx, Ledger_ListTaggedTransfers_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error) {
 	out := new(Account)
 	err := c.cc.Invoke(ctx, Ledger_GetAccount_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) FindAccount(ctx context.Context, in *FindAccountRequest, opts ...grpc.CallOption) (*Account, error) {
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Ledger_FindAccount_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*AccountPage, error) {
+	out := new(AccountPage)
+	err := c.cc.Invoke(ctx, Ledger_ListAccounts_FullMethodName, in, out, opts...)
 	if err != nil {
 		return nil, err
 	}
@@ -236,6 +284,15 @@ func (c *ledgerClient) CaptureHold(ctx context.Context, in *CaptureHoldRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) AdjustHold(ctx context.Context, in *AdjustHoldRequest, opts ...grpc.CallOption) (*HoldReceipt, error) {
+	out := new(HoldReceipt)
+	err := c.cc.Invoke(ctx, Ledger_AdjustHold_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*Receipt, error) {
 	out := new(Receipt)
 	err := c.cc.Invoke(ctx, Ledger_VoidHold_FullMethodName, in, out, opts...)
@@ -257,6 +314,15 @@ func (c *ledgerClient) GetHold(ctx context.Context, in *GetHoldRequest, opts ...
 func (c *ledgerClient) FindHold(ctx context.Context, in *FindRequest, opts ...grpc.CallOption) (*RecordedHold, error) {
 	out := new(RecordedHold)
 	err := c.cc.Invoke(ctx, Ledger_FindHold_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListTaggedHolds(ctx context.Context, in *ListTaggedRequest, opts ...grpc.CallOption) (*HoldPage, error) {
+	out := new(HoldPage)
+	err := c.cc.Invoke(ctx, Ledger_ListTaggedHolds_FullMethodName, in, out, opts...)
 	if err != nil {
 		return nil, err
 	}
@@ -326,6 +392,24 @@ func (c *ledgerClient) GetMetadata(ctx context.Context, in *GetAccountRequest, o
 	return out, nil
 }
 
+func (c *ledgerClient) ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Receipt, error) {
+	out := new(Receipt)
+	err := c.cc.Invoke(ctx, Ledger_ClosePeriod_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetPeriods(ctx context.Context, in *GetPeriodsRequest, opts ...grpc.CallOption) (*Periods, error) {
+	out := new(Periods)
+	err := c.cc.Invoke(ctx, Ledger_GetPeriods_FullMethodName, in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility
@@ -342,8 +426,14 @@ type LedgerServer interface {
 	GetTransfer(context.Context, *GetTransferRequest) (*RecordedTransfer, error)
 	// Finds the transfer that committed with a reference.
 	FindTransfer(context.Context, *FindRequest) (*RecordedTransfer, error)
+	// Reads a page of the transfers and captures that committed with a tag.
+	ListTaggedTransfers(context.Context, *ListTaggedRequest) (*TransferPage, error)
 	// Reads an account, now or at a past timestamp.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
+	// Reads the account that has a name.
+	FindAccount(context.Context, *FindAccountRequest) (*Account, error)
+	// Reads a page of the accounts whose names start with a prefix.
+	ListAccounts(context.Context, *ListAccountsRequest) (*AccountPage, error)
 	// Reads many balances from one snapshot.
 	GetBalances(context.Context, *GetBalancesRequest) (*Balances, error)
 	// Reads a page of an account's statement.
@@ -354,19 +444,23 @@ type LedgerServer interface {
 	PlaceHold(context.Context, *Hold) (*HoldReceipt, error)
 	// Moves some or all of what a hold set aside, once however often it is sent.
 	CaptureHold(context.Context, *CaptureHoldRequest) (*Receipt, error)
+	// Raises, lowers, extends or shortens a hold, once however often it is sent.
+	AdjustHold(context.Context, *AdjustHoldRequest) (*HoldReceipt, error)
 	// Gives back what is left of a hold.
 	VoidHold(context.Context, *VoidHoldRequest) (*Receipt, error)
 	// Looks a hold up, now or at a past timestamp.
 	GetHold(context.Context, *GetHoldRequest) (*RecordedHold, error)
 	// Finds the hold that was placed with a reference.
 	FindHold(context.Context, *FindRequest) (*RecordedHold, error)
+	// Reads a page of the holds that were placed with a tag, each as it is now.
+	ListTaggedHolds(context.Context, *ListTaggedRequest) (*HoldPage, error)
 	// Reads a page of the holds that are in force against an account.
 	ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error)
 	// Has every transfer, hold and capture that touches an account declined.
 	FreezeAccount(context.Context, *ChangeStateRequest) (*Receipt, error)
 	// Undoes a freeze.
 	UnfreezeAccount(context.Context, *ChangeStateRequest) (*Receipt, error)
-	// Closes an account for good, if its balance is zero and it has nothing held.
+	// Closes an account for good, if it has nothing held, and its balance is zero or is swept away.
 	CloseAccount(context.Context, *ChangeStateRequest) (*Receipt, error)
 	// Sets how far an account may be overdrawn.
 	SetCreditLimit(context.Context, *SetCreditLimitRequest) (*Receipt, error)
@@ -374,6 +468,10 @@ type LedgerServer interface {
 	SetMetadata(context.Context, *SetMetadataRequest) (*Receipt, error)
 	// Reads an account's metadata, now or at a past timestamp.
 	GetMetadata(context.Context, *GetAccountRequest) (*AccountMetadata, error)
+	// Closes every day up to one for good, so that nothing more can be dated on those days.
+	ClosePeriod(context.Context, *ClosePeriodRequest) (*Receipt, error)
+	// Says which days are closed.
+	GetPeriods(context.Context, *GetPeriodsRequest) (*Periods, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -399,8 +497,17 @@ func (UnimplementedLedgerServer) GetTransfer(context.Context, *GetTransferReques
 func (UnimplementedLedgerServer) FindTransfer(context.Context, *FindRequest) (*RecordedTransfer, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method FindTransfer not implemented")
 }
+func (UnimplementedLedgerServer) ListTaggedTransfers(context.Context, *ListTaggedRequest) (*TransferPage, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ListTaggedTransfers not implemented")
+}
 func (UnimplementedLedgerServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method GetAccount not implemented")
+}
+func (UnimplementedLedgerServer) FindAccount(context.Context, *FindAccountRequest) (*Account, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method FindAccount not implemented")
+}
+func (UnimplementedLedgerServer) ListAccounts(context.Context, *ListAccountsRequest) (*AccountPage, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ListAccounts not implemented")
 }
 func (UnimplementedLedgerServer) GetBalances(context.Context, *GetBalancesRequest) (*Balances, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method GetBalances not implemented")
@@ -417,6 +524,9 @@ func (UnimplementedLedgerServer) PlaceHold(context.Context, *Hold) (*HoldReceipt
 func (UnimplementedLedgerServer) CaptureHold(context.Context, *CaptureHoldRequest) (*Receipt, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method CaptureHold not implemented")
 }
+func (UnimplementedLedgerServer) AdjustHold(context.Context, *AdjustHoldRequest) (*HoldReceipt, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method AdjustHold not implemented")
+}
 func (UnimplementedLedgerServer) VoidHold(context.Context, *VoidHoldRequest) (*Receipt, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method VoidHold not implemented")
 }
@@ -425,6 +535,9 @@ func (UnimplementedLedgerServer) GetHold(context.Context, *GetHoldRequest) (*Rec
 }
 func (UnimplementedLedgerServer) FindHold(context.Context, *FindRequest) (*RecordedHold, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method FindHold not implemented")
+}
+func (UnimplementedLedgerServer) ListTaggedHolds(context.Context, *ListTaggedRequest) (*HoldPage, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ListTaggedHolds not implemented")
 }
 func (UnimplementedLedgerServer) ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ListHolds not implemented")
@@ -446,6 +559,12 @@ func (UnimplementedLedgerServer) SetMetadata(context.Context, *SetMetadataReques
 }
 func (UnimplementedLedgerServer) GetMetadata(context.Context, *GetAccountRequest) (*AccountMetadata, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method GetMetadata not implemented")
+}
+func (UnimplementedLedgerServer) ClosePeriod(context.Context, *ClosePeriodRequest) (*Receipt, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ClosePeriod not implemented")
+}
+func (UnimplementedLedgerServer) GetPeriods(context.Context, *GetPeriodsRequest) (*Periods, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method GetPeriods not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 
@@ -568,6 +687,24 @@ func _Ledger_FindTransfer_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ListTaggedTransfers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTaggedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListTaggedTransfers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListTaggedTransfers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListTaggedTransfers(ctx, req.(*ListTaggedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetAccountRequest)
 	if err := dec(in); err != nil {
@@ -582,6 +719,42 @@ func _Ledger_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).GetAccount(ctx, req.(*GetAccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_FindAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindAccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).FindAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_FindAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).FindAccount(ctx, req.(*FindAccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAccountsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListAccounts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListAccounts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListAccounts(ctx, req.(*ListAccountsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -676,6 +849,24 @@ func _Ledger_CaptureHold_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_AdjustHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdjustHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).AdjustHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_AdjustHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).AdjustHold(ctx, req.(*AdjustHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_VoidHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VoidHoldRequest)
 	if err := dec(in); err != nil {
@@ -726,6 +917,24 @@ func _Ledger_FindHold_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).FindHold(ctx, req.(*FindRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListTaggedHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTaggedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListTaggedHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListTaggedHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListTaggedHolds(ctx, req.(*ListTaggedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -856,6 +1065,42 @@ func _Ledger_GetMetadata_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ClosePeriod_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClosePeriodRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ClosePeriod(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ClosePeriod_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ClosePeriod(ctx, req.(*ClosePeriodRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetPeriods_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetPeriodsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetPeriods(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetPeriods_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetPeriods(ctx, req.(*GetPeriodsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -888,8 +1133,20 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_FindTransfer_Handler,
 		},
 		{
+			MethodName: "ListTaggedTransfers",
+			Handler:    _Ledger_ListTaggedTransfers_Handler,
+		},
+		{
 			MethodName: "GetAccount",
 			Handler:    _Ledger_GetAccount_Handler,
+		},
+		{
+			MethodName: "FindAccount",
+			Handler:    _Ledger_FindAccount_Handler,
+		},
+		{
+			MethodName: "ListAccounts",
+			Handler:    _Ledger_ListAccounts_Handler,
 		},
 		{
 			MethodName: "GetBalances",
@@ -912,6 +1169,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_CaptureHold_Handler,
 		},
 		{
+			MethodName: "AdjustHold",
+			Handler:    _Ledger_AdjustHold_Handler,
+		},
+		{
 			MethodName: "VoidHold",
 			Handler:    _Ledger_VoidHold_Handler,
 		},
@@ -922,6 +1183,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindHold",
 			Handler:    _Ledger_FindHold_Handler,
+		},
+		{
+			MethodName: "ListTaggedHolds",
+			Handler:    _Ledger_ListTaggedHolds_Handler,
 		},
 		{
 			MethodName: "ListHolds",
@@ -950,6 +1215,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetMetadata",
 			Handler:    _Ledger_GetMetadata_Handler,
+		},
+		{
+			MethodName: "ClosePeriod",
+			Handler:    _Ledger_ClosePeriod_Handler,
+		},
+		{
+			MethodName: "GetPeriods",
+			Handler:    _Ledger_GetPeriods_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

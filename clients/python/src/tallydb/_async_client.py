@@ -4,7 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import suppress
-from datetime import timedelta
+from datetime import date, datetime, timedelta
 from functools import partial
 from typing import Any, Self, TypeVar
 
@@ -43,14 +43,64 @@ class AsyncClient(BaseClient):
     async def __aexit__(self, *exception: object) -> None:
         self.close()
 
-    async def open_account(self, id: int, *, currency: str = "USD", allow_negative: bool = False) -> None:
-        await self._run(calls.open_account(id, currency, allow_negative))
+    async def open_account(
+        self,
+        id: int,
+        *,
+        currency: str = "USD",
+        allow_negative: bool = False,
+        credit_limit: int | None = None,
+        metadata: str | None = None,
+    ) -> None:
+        await self._run(calls.open_account(id, None, currency, allow_negative, credit_limit, metadata))
 
-    async def account(self, id: int, *, at: Moment | None = None) -> Account:
-        return await self._run(calls.account(id, at))
+    async def open_named_account(
+        self,
+        name: str,
+        *,
+        id: int | None = None,
+        currency: str = "USD",
+        allow_negative: bool = False,
+        credit_limit: int | None = None,
+        metadata: str | None = None,
+    ) -> int:
+        return await self._run(calls.open_account(id, name, currency, allow_negative, credit_limit, metadata))
 
-    async def balances(self, ids: Iterable[int], *, at: Moment | None = None) -> Snapshot:
-        return await self._run(calls.balances(ids, at))
+    async def account(
+        self,
+        id: int,
+        *,
+        at: Moment | None = None,
+        effective_through: date | None = None,
+        details: bool = False,
+    ) -> Account:
+        return await self._run(calls.account(id, at, effective_through, details))
+
+    async def find_account(self, name: str, *, at: Moment | None = None) -> Account:
+        return await self._run(calls.find_account(name, at))
+
+    def accounts(self, prefix: str) -> AsyncIterator[Account]:
+        return self._pages(calls.accounts(prefix))
+
+    async def freeze_account(self, account: int, id: str) -> Receipt:
+        return await self._run(calls.change_account("freeze_account", account, id))
+
+    async def unfreeze_account(self, account: int, id: str) -> Receipt:
+        return await self._run(calls.change_account("unfreeze_account", account, id))
+
+    async def close_account(self, account: int, id: str, *, sweep_to: int | None = None) -> Receipt:
+        return await self._run(calls.close_account(account, id, sweep_to))
+
+    async def set_credit_limit(self, account: int, id: str, credit_limit: int) -> Receipt:
+        return await self._run(calls.set_credit_limit(account, id, credit_limit))
+
+    async def set_metadata(self, account: int, id: str, metadata: str | None) -> Receipt:
+        return await self._run(calls.change_account("set_metadata", account, id, metadata=metadata))
+
+    async def balances(
+        self, ids: Iterable[int], *, at: Moment | None = None, effective_through: date | None = None
+    ) -> Snapshot:
+        return await self._run(calls.balances(ids, at, effective_through))
 
     def statement(
         self,
@@ -60,8 +110,9 @@ class AsyncClient(BaseClient):
         through: Moment | None = None,
         oldest_first: bool = False,
         details: bool = False,
+        effective_through: date | None = None,
     ) -> AsyncIterator[Entry]:
-        return self._pages(calls.statement(account, after, through, oldest_first, details))
+        return self._pages(calls.statement(account, after, through, oldest_first, details, effective_through))
 
     def changes(
         self,
@@ -72,8 +123,18 @@ class AsyncClient(BaseClient):
     ) -> AsyncIterator[ChangePage]:
         return self._pages(calls.changes(after, first_account, last_account))
 
-    async def audit(self, *, at: Moment | None = None) -> Audit:
-        return await self._run(calls.audit(at))
+    async def audit(
+        self,
+        *,
+        at: Moment | None = None,
+        prefix: str | None = None,
+        effective_through: date | None = None,
+        digest: bool = False,
+    ) -> Audit:
+        return await self._run(calls.audit(at, prefix, effective_through, digest))
+
+    async def close_period(self, id: str, through: date) -> Receipt:
+        return await self._run(calls.close_period(id, through))
 
     async def transfer(self, transfer: Transfer) -> Receipt:
         return await self._run(calls.transfer(transfer))
@@ -81,19 +142,42 @@ class AsyncClient(BaseClient):
     async def transfer_atomically(self, transfers: Iterable[Transfer]) -> list[Receipt]:
         return await self._run(calls.transfer_atomically(transfers))
 
+    async def transfer_in_order(self, transfers: Iterable[Transfer]) -> list[Receipt | Error]:
+        return await self._run(calls.transfer_in_order(transfers))
+
     async def find_transfer(self, payer: int, id: str) -> RecordedTransfer:
         return await self._run(calls.find_transfer(payer, id))
 
     async def find_transfer_by_reference(self, reference: str) -> RecordedTransfer:
         return await self._run(calls.find_transfer_by_reference(reference))
 
+    def tagged_transfers(self, tag: str) -> AsyncIterator[RecordedTransfer]:
+        return self._pages(calls.tagged_transfers(tag))
+
     async def place_hold(self, hold: Transfer, lifetime: timedelta) -> Receipt:
         return await self._run(calls.place_hold(hold, lifetime))
 
-    async def capture_hold(
-        self, payer: int, hold: str, *, id: str | None = None, legs: Sequence[Leg] = (), final: bool = True
+    async def adjust_hold(
+        self, payer: int, hold: str, id: str, *, legs: Sequence[Leg] = (), lifetime: timedelta | None = None
     ) -> Receipt:
-        return await self._run(calls.capture_hold(payer, hold, id, legs, final))
+        return await self._run(calls.adjust_hold(payer, hold, id, legs, lifetime))
+
+    async def capture_hold(
+        self,
+        payer: int,
+        hold: str,
+        *,
+        id: str | None = None,
+        legs: Sequence[Leg] = (),
+        final: bool = True,
+        over: bool = False,
+        force: bool = False,
+        metadata: str | None = None,
+        effective_at: datetime | None = None,
+    ) -> Receipt:
+        return await self._run(
+            calls.capture_hold(payer, hold, id, legs, final, metadata, effective_at, over=over, force=force)
+        )
 
     async def void_hold(self, payer: int, hold: str) -> Receipt:
         return await self._run(calls.void_hold(payer, hold))
@@ -106,6 +190,9 @@ class AsyncClient(BaseClient):
 
     def holds(self, account: int) -> AsyncIterator[RecordedHold]:
         return self._pages(calls.holds(account))
+
+    def tagged_holds(self, tag: str) -> AsyncIterator[RecordedHold]:
+        return self._pages(calls.tagged_holds(tag))
 
     async def _pages(self, call: calls.Call[calls.Page[T]] | None) -> AsyncIterator[T]:
         while call:

@@ -3,7 +3,7 @@
 import queue
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from datetime import timedelta
+from datetime import date, datetime, timedelta
 from typing import Any, Self, TypeVar
 
 from . import _calls as calls
@@ -40,17 +40,79 @@ class Client(BaseClient):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def open_account(self, id: int, *, currency: str = "USD", allow_negative: bool = False) -> None:
+    def open_account(
+        self,
+        id: int,
+        *,
+        currency: str = "USD",
+        allow_negative: bool = False,
+        credit_limit: int | None = None,
+        metadata: str | None = None,
+    ) -> None:
         """Opens an account. To find it open already, on the same terms, is no error."""
-        self._run(calls.open_account(id, currency, allow_negative))
+        self._run(calls.open_account(id, None, currency, allow_negative, credit_limit, metadata))
 
-    def account(self, id: int, *, at: Moment | None = None) -> Account:
-        """Reads an account, or raises `NotFound` if it did not exist at that moment."""
-        return self._run(calls.account(id, at))
+    def open_named_account(
+        self,
+        name: str,
+        *,
+        id: int | None = None,
+        currency: str = "USD",
+        allow_negative: bool = False,
+        credit_limit: int | None = None,
+        metadata: str | None = None,
+    ) -> int:
+        """The same for an account with a name. Returns its number, which by default the cluster picks."""
+        return self._run(calls.open_account(id, name, currency, allow_negative, credit_limit, metadata))
 
-    def balances(self, ids: Iterable[int], *, at: Moment | None = None) -> Snapshot:
+    def account(
+        self,
+        id: int,
+        *,
+        at: Moment | None = None,
+        effective_through: date | None = None,
+        details: bool = False,
+    ) -> Account:
+        """Reads an account, or raises `NotFound` if it did not exist at that moment.
+
+        Here and in other reads, `effective_through` counts only the transfers dated up to that day.
+        With `details`, the account has its name and metadata.
+        """
+        return self._run(calls.account(id, at, effective_through, details))
+
+    def find_account(self, name: str, *, at: Moment | None = None) -> Account:
+        """Reads the account that has this name."""
+        return self._run(calls.find_account(name, at))
+
+    def accounts(self, prefix: str) -> Iterator[Account]:
+        """Goes through the accounts whose names begin with this prefix, in order of name."""
+        return self._pages(calls.accounts(prefix))
+
+    def freeze_account(self, account: int, id: str) -> Receipt:
+        """Has the account decline transfers. Like each change below, it happens once for its `id`."""
+        return self._run(calls.change_account("freeze_account", account, id))
+
+    def unfreeze_account(self, account: int, id: str) -> Receipt:
+        """Ends a freeze."""
+        return self._run(calls.change_account("unfreeze_account", account, id))
+
+    def close_account(self, account: int, id: str, *, sweep_to: int | None = None) -> Receipt:
+        """Closes an account for good. It must be empty, unless its balance is to move to `sweep_to`."""
+        return self._run(calls.close_account(account, id, sweep_to))
+
+    def set_credit_limit(self, account: int, id: str, credit_limit: int) -> Receipt:
+        """Sets how far below zero the account may go."""
+        return self._run(calls.set_credit_limit(account, id, credit_limit))
+
+    def set_metadata(self, account: int, id: str, metadata: str | None) -> Receipt:
+        """Replaces the account's metadata, or with None clears it."""
+        return self._run(calls.change_account("set_metadata", account, id, metadata=metadata))
+
+    def balances(
+        self, ids: Iterable[int], *, at: Moment | None = None, effective_through: date | None = None
+    ) -> Snapshot:
         """Reads up to 65,536 balances at one moment."""
-        return self._run(calls.balances(ids, at))
+        return self._run(calls.balances(ids, at, effective_through))
 
     def statement(
         self,
@@ -60,12 +122,13 @@ class Client(BaseClient):
         through: Moment | None = None,
         oldest_first: bool = False,
         details: bool = False,
+        effective_through: date | None = None,
     ) -> Iterator[Entry]:
         """Goes through an account's entries, newest first by default, and fetches pages as it needs them.
 
         With `details`, each entry has its transfer's metadata, reference and effective date.
         """
-        return self._pages(calls.statement(account, after, through, oldest_first, details))
+        return self._pages(calls.statement(account, after, through, oldest_first, details, effective_through))
 
     def changes(
         self,
@@ -81,9 +144,23 @@ class Client(BaseClient):
         """
         return self._pages(calls.changes(after, first_account, last_account))
 
-    def audit(self, *, at: Moment | None = None) -> Audit:
-        """Sums every balance. It needs the role of an auditor or an admin."""
-        return self._run(calls.audit(at))
+    def audit(
+        self,
+        *,
+        at: Moment | None = None,
+        prefix: str | None = None,
+        effective_through: date | None = None,
+        digest: bool = False,
+    ) -> Audit:
+        """Sums every balance, or those of the accounts whose names have a prefix.
+
+        It needs the role of an auditor or an admin. With `digest`, it also hashes all history.
+        """
+        return self._run(calls.audit(at, prefix, effective_through, digest))
+
+    def close_period(self, id: str, through: date) -> Receipt:
+        """Has later transfers declined if they are dated up to this day. For a treasurer or an admin."""
+        return self._run(calls.close_period(id, through))
 
     def transfer(self, transfer: Transfer) -> Receipt:
         """Commits or declines a transfer, once however often it is sent."""
@@ -118,6 +195,13 @@ class Client(BaseClient):
         """Commits all of up to 1,000 transfers or declines all. What one credits, a later one may spend."""
         return self._run(calls.transfer_atomically(transfers))
 
+    def transfer_in_order(self, transfers: Iterable[Transfer]) -> list[Receipt | Error]:
+        """Sends up to 1,000 transfers as if each had waited for the outcome of the one before.
+
+        If the list has an `OutcomeUnknown`, send all of them again.
+        """
+        return self._run(calls.transfer_in_order(transfers))
+
     def find_transfer(self, payer: int, id: str) -> RecordedTransfer:
         """Looks a transfer up under any account that it debits.
 
@@ -129,6 +213,10 @@ class Client(BaseClient):
         """Finds the transfer that committed with this reference."""
         return self._run(calls.find_transfer_by_reference(reference))
 
+    def tagged_transfers(self, tag: str) -> Iterator[RecordedTransfer]:
+        """Goes through the transfers that committed with this tag, newest first."""
+        return self._pages(calls.tagged_transfers(tag))
+
     def place_hold(self, hold: Transfer, lifetime: timedelta) -> Receipt:
         """Sets a transfer's debits aside until it is captured or voided, or its lifetime is over.
 
@@ -136,15 +224,33 @@ class Client(BaseClient):
         """
         return self._run(calls.place_hold(hold, lifetime))
 
+    def adjust_hold(
+        self, payer: int, hold: str, id: str, *, legs: Sequence[Leg] = (), lifetime: timedelta | None = None
+    ) -> Receipt:
+        """Gives a hold new totals, or a new lifetime from now, or both. It happens once for its `id`."""
+        return self._run(calls.adjust_hold(payer, hold, id, legs, lifetime))
+
     def capture_hold(
-        self, payer: int, hold: str, *, id: str | None = None, legs: Sequence[Leg] = (), final: bool = True
+        self,
+        payer: int,
+        hold: str,
+        *,
+        id: str | None = None,
+        legs: Sequence[Leg] = (),
+        final: bool = True,
+        over: bool = False,
+        force: bool = False,
+        metadata: str | None = None,
+        effective_at: datetime | None = None,
     ) -> Receipt:
         """Moves all that is left of a hold, or only these legs.
 
         A final capture gives the rest back. Any other keeps it held, and needs an `id`, which makes the
-        capture a transfer of the payer's.
+        capture a transfer of the payer's. With `over`, a final capture may exceed the hold.
         """
-        return self._run(calls.capture_hold(payer, hold, id, legs, final))
+        return self._run(
+            calls.capture_hold(payer, hold, id, legs, final, metadata, effective_at, over=over, force=force)
+        )
 
     def void_hold(self, payer: int, hold: str) -> Receipt:
         """Gives back what is left of a hold."""
@@ -161,6 +267,10 @@ class Client(BaseClient):
     def holds(self, account: int) -> Iterator[RecordedHold]:
         """Goes through the holds that are in force against an account, newest first."""
         return self._pages(calls.holds(account))
+
+    def tagged_holds(self, tag: str) -> Iterator[RecordedHold]:
+        """Goes through the holds that were placed with this tag, newest first."""
+        return self._pages(calls.tagged_holds(tag))
 
     def _pages(self, call: calls.Call[calls.Page[T]] | None) -> Iterator[T]:
         while call:

@@ -29,7 +29,11 @@ class Retries:
     def judge(self, result: Any) -> Any:
         """Passes a try's result on, unless it says nothing of the tries before it."""
         # The ledger does not remember `unknown_hold`, so an earlier try may yet find the hold.
-        if self._in_doubt and isinstance(result, StreamAnswer) and result.receipt.reason == "unknown_hold":
+        if (
+            self._in_doubt
+            and isinstance(result, StreamAnswer)
+            and "unknown_hold" in (result.receipt.reason, result.hold_receipt.reason)
+        ):
             return OutcomeUnknown("there is no such hold yet, but an earlier try is in doubt")
         return result
 

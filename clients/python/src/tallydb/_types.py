@@ -4,9 +4,9 @@ import os
 import time
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from enum import StrEnum
-from typing import Literal
+from typing import Literal, Self
 
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -46,6 +46,16 @@ class Leg:
     amount: int
     """In minor units, such as cents. It is negative for a debit."""
     currency: str = "USD"
+    _: KW_ONLY
+    name: str | None = None
+    """In a request, the account's name in place of its number, which is then 0."""
+
+    @classmethod
+    def named(cls, name: str, amount: int, currency: str = "USD") -> Self:
+        """A leg for the account that has this name."""
+        if not isinstance(name, str):
+            raise TypeError(f"{name!r} is no name")
+        return cls(0, amount, currency, name=name)
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,7 +72,7 @@ class Transfer:
 
     id: str
     legs: Sequence[Leg]
-    """On distinct accounts, and summing to zero in each currency."""
+    """They sum to zero in each currency."""
     _: KW_ONLY
     metadata: str | None = None
     """Text to keep with it. SQL can look inside it if it is JSON."""
@@ -72,6 +82,12 @@ class Transfer:
     """The transfer that this one refunds. All its reversals together can never exceed it."""
     effective_at: datetime | None = None
     """The business date, from 1971 on and with a time zone. It never changes the timestamp."""
+    tags: Sequence[str] = ()
+    """Up to eight labels, by which it can be found. They need not be unique."""
+    force: bool = False
+    """Whether it passes limits and freezes. That needs the role of a treasurer or an admin."""
+    up_to: bool = False
+    """Whether it is a sweep, which moves what is available, and at most its two legs."""
 
 
 class Reason(StrEnum):
@@ -93,6 +109,8 @@ class Reason(StrEnum):
     BATCH_DECLINED = "batch_declined"
     EXCEEDS_HOLD = "exceeds_hold"
     TOO_MANY_CAPTURES = "too_many_captures"
+    ACCOUNT_NOT_EMPTY = "account_not_empty"
+    PERIOD_CLOSED = "period_closed"
     OTHER = "other"
     """A reason that is newer than this library."""
 
@@ -118,7 +136,9 @@ class Receipt(Timestamped):
     decline: Decline | None
     """None if the write took effect."""
     expires_at: datetime | None = None
-    """For a hold that was placed: when it expires, by the lifetime that it was first given."""
+    """For a hold that was placed or adjusted: when it expires, by the lifetime that it was given then."""
+    amount: int | None = None
+    """For a sweep that committed: what it moved."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -162,6 +182,10 @@ class Account(Timestamped):
     currency: str
     allow_negative: bool
     state: Literal["open", "frozen", "closed"]
+    name: str | None = None
+    """Unless it was read by number and without details."""
+    metadata: str | None = None
+    """If it was read by name, or with details."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -195,6 +219,8 @@ class Audit(Timestamped):
     totals: dict[str, int]
     """By currency."""
     balanced: bool
+    digest: str | None = None
+    """Of all history up to the timestamp, in hex, if that was asked for."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -218,6 +244,11 @@ class Change(Timestamped):
     currency: str | None
     allow_negative: bool | None
     credit_limit: int | None
+    name: str | None = None
+    tags: Sequence[str] = ()
+    force: bool = False
+    up_to: bool = False
+    through: date | None = None
 
 
 @dataclass(frozen=True, slots=True)

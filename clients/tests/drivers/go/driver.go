@@ -43,6 +43,12 @@ type request struct {
 	Transfers                                        []tallydb.Transfer
 	Legs                                             []tallydb.Leg
 	Pairs                                            [][2]uint64
+	Name, Prefix, Label, Metadata                    string
+	Day                                              tallydb.Day
+	CreditLimit                                      int64
+	SweepTo                                          *uint64
+	Over, Force, Digest                              bool
+	EffectiveAt                                      time.Time
 	UntilID                                          string
 }
 
@@ -66,6 +72,8 @@ func run(r request) (any, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), r.TimeoutMs*time.Millisecond)
 	defer cancel()
 	client := current.Load()
+	account := tallydb.NewAccount{ID: r.Account, Currency: r.Currency, AllowNegative: r.AllowNegative}
+	account.CreditLimit, account.Metadata = r.CreditLimit, r.Metadata
 	switch r.Call {
 	case "connect":
 		return nil, connect(r)
@@ -79,14 +87,38 @@ func run(r request) (any, error) {
 	case "newId":
 		return tallydb.NewID(), nil
 	case "openAccount":
-		return nil, client.OpenAccount(ctx, tallydb.NewAccount{ID: r.Account, Currency: r.Currency, AllowNegative: r.AllowNegative})
+		return nil, client.OpenAccount(ctx, account)
+	case "openNamedAccount":
+		return client.OpenNamedAccount(ctx, r.Name, account)
 	case "account":
-		return client.Account(ctx, r.Account, r.At.Time)
+		if r.Day == "" && !r.Details {
+			return client.Account(ctx, r.Account, r.At.Time)
+		}
+		return client.QueryAccount(ctx, tallydb.AccountQuery{ID: r.Account, At: r.At.Time, EffectiveThrough: r.Day, Details: r.Details})
+	case "findAccount":
+		return client.FindAccount(ctx, r.Name, r.At.Time)
+	case "accounts":
+		return collect(ctx, client.Accounts(r.Prefix))
+	case "freezeAccount":
+		return client.FreezeAccount(ctx, r.Account, r.ID)
+	case "unfreezeAccount":
+		return client.UnfreezeAccount(ctx, r.Account, r.ID)
+	case "closeAccount":
+		return client.CloseAccount(ctx, r.Account, r.ID, r.SweepTo)
+	case "setCreditLimit":
+		return client.SetCreditLimit(ctx, r.Account, r.ID, r.CreditLimit)
+	case "setMetadata":
+		return client.SetMetadata(ctx, r.Account, r.ID, r.Metadata)
+	case "closePeriod":
+		return client.ClosePeriod(ctx, r.ID, r.Day)
 	case "balances":
+		if r.Day != "" {
+			return client.BalancesThrough(ctx, r.Accounts, r.Day, r.At.Time)
+		}
 		return client.Balances(ctx, r.Accounts, r.At.Time)
 	case "statement":
 		query := tallydb.StatementQuery{Account: r.Account, After: r.After.Time, Through: r.Through.Time}
-		query.OldestFirst, query.Details = r.OldestFirst, r.Details
+		query.OldestFirst, query.Details, query.EffectiveThrough = r.OldestFirst, r.Details, r.Day
 		entries, statement := []tallydb.Entry{}, client.Statement(query)
 		for statement.Next(ctx) {
 			entries = append(entries, statement.Entry())
@@ -95,6 +127,9 @@ func run(r request) (any, error) {
 	case "changes":
 		return follow(ctx, client, r)
 	case "audit":
+		if r.Prefix != "" || r.Day != "" || r.Digest {
+			return client.QueryAudit(ctx, tallydb.AuditQuery{At: r.At.Time, Prefix: r.Prefix, EffectiveThrough: r.Day, Digest: r.Digest})
+		}
 		return client.Audit(ctx, r.At.Time)
 	case "transfer":
 		return client.Transfer(ctx, r.Transfer)
@@ -102,6 +137,19 @@ func run(r request) (any, error) {
 		return transferMany(ctx, client, r.Transfers), nil
 	case "transferAtomically":
 		return client.TransferAtomically(ctx, r.Transfers...)
+	case "transferInOrder":
+		results, err := client.TransferInOrder(ctx, r.Transfers...)
+		outcomes := make([]any, len(results))
+		for i, result := range results {
+			if outcomes[i] = result.Receipt; result.Err != nil {
+				outcomes[i] = result.Err
+			}
+		}
+		return outcomes, err
+	case "taggedTransfers":
+		return collect(ctx, client.TaggedTransfers(r.Label))
+	case "taggedHolds":
+		return collect(ctx, client.TaggedHolds(r.Label))
 	case "findTransferByReference":
 		return client.FindTransferByReference(ctx, r.Reference)
 	case "findHoldByReference":
@@ -110,9 +158,14 @@ func run(r request) (any, error) {
 		return client.FindTransfer(ctx, r.Payer, r.ID)
 	case "placeHold":
 		return client.PlaceHold(ctx, r.Transfer, r.LifetimeMs*time.Millisecond)
+	case "adjustHold":
+		lifetime := r.LifetimeMs * time.Millisecond
+		return client.AdjustHold(ctx, tallydb.Adjustment{Payer: r.Payer, Hold: r.Hold, ID: r.ID, Legs: r.Legs, Lifetime: lifetime})
 	case "captureHold":
 		notFinal := r.Final != nil && !*r.Final
-		return client.CaptureHold(ctx, tallydb.Capture{Payer: r.Payer, Hold: r.Hold, ID: r.ID, Legs: r.Legs, NotFinal: notFinal})
+		capture := tallydb.Capture{Payer: r.Payer, Hold: r.Hold, ID: r.ID, Legs: r.Legs, NotFinal: notFinal}
+		capture.Over, capture.Force, capture.Metadata, capture.EffectiveAt = r.Over, r.Force, r.Metadata, r.EffectiveAt
+		return client.CaptureHold(ctx, capture)
 	case "voidHold":
 		return client.VoidHold(ctx, r.Payer, r.Hold)
 	case "findHold":
@@ -123,6 +176,14 @@ func run(r request) (any, error) {
 		return keepPaying(ctx, client, r), nil
 	}
 	panic("no such call: " + r.Call)
+}
+
+func collect[T any](ctx context.Context, list *tallydb.List[T]) ([]T, error) {
+	all := []T{}
+	for list.Next(ctx) {
+		all = append(all, list.Item())
+	}
+	return all, list.Err()
 }
 
 func follow(ctx context.Context, client *tallydb.Client, r request) (all tallydb.ChangePage, err error) {

@@ -12,7 +12,7 @@ import sys
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timedelta
+from datetime import date, datetime, timedelta
 
 import tallydb
 from tallydb import Leg, Transfer, TransferKey
@@ -26,7 +26,7 @@ def moment(value):
 
 
 def legs(values):
-    return [Leg(**value) for value in values]
+    return [Leg.named(**value) if "name" in value else Leg(**value) for value in values]
 
 
 def transfer(value):
@@ -37,6 +37,9 @@ def transfer(value):
         reference=value.get("reference"),
         reverses=TransferKey(**value["reverses"]) if "reverses" in value else None,
         effective_at=moment(value.get("effectiveAt")),
+        tags=value.get("tags", ()),
+        force=value.get("force", False),
+        up_to=value.get("upTo", False),
     )
 
 
@@ -45,6 +48,13 @@ def start(r):
     global current
     client = current and current.with_timeout(r["timeoutMs"] / 1000)
     at, after, through = (moment(r.get(name)) for name in ("at", "after", "through"))
+    day = date.fromisoformat(r["day"]) if "day" in r else None
+    terms = {
+        "currency": r.get("currency", "USD"),
+        "allow_negative": r.get("allowNegative", False),
+        "credit_limit": r.get("creditLimit"),
+        "metadata": r.get("metadata"),
+    }
     match r["call"]:
         case "connect":
             kind = tallydb.AsyncClient if IS_ASYNC else tallydb.Client
@@ -66,21 +76,41 @@ def start(r):
         case "newId":
             return tallydb.new_id()
         case "openAccount":
-            return client.open_account(
-                r["account"], currency=r["currency"], allow_negative=r["allowNegative"]
-            )
+            return client.open_account(r["account"], **terms)
+        case "openNamedAccount":
+            return client.open_named_account(r["name"], id=r.get("account"), **terms)
         case "account":
-            return client.account(r["account"], at=at)
+            return client.account(r["account"], at=at, effective_through=day, details=r.get("details", False))
+        case "findAccount":
+            return client.find_account(r["name"], at=at)
+        case "accounts":
+            return collect(client.accounts(r["prefix"]))
+        case "freezeAccount":
+            return client.freeze_account(r["account"], r["id"])
+        case "unfreezeAccount":
+            return client.unfreeze_account(r["account"], r["id"])
+        case "closeAccount":
+            return client.close_account(r["account"], r["id"], sweep_to=r.get("sweepTo"))
+        case "setCreditLimit":
+            return client.set_credit_limit(r["account"], r["id"], r["creditLimit"])
+        case "setMetadata":
+            return client.set_metadata(r["account"], r["id"], r.get("metadata"))
+        case "closePeriod":
+            return client.close_period(r["id"], day)
         case "balances":
-            return client.balances(r["accounts"], at=at)
+            return client.balances(r["accounts"], at=at, effective_through=day)
         case "statement":
             style = {"oldest_first": r.get("oldestFirst", False), "details": r.get("details", False)}
-            return collect(client.statement(r["account"], after=after, through=through, **style))
+            return collect(
+                client.statement(r["account"], after=after, through=through, effective_through=day, **style)
+            )
         case "changes":
             span = {"first_account": r.get("firstAccount"), "last_account": r.get("lastAccount")}
             return follow(client.changes(after=after, **span), r["untilId"])
         case "audit":
-            return client.audit(at=at)
+            return client.audit(
+                at=at, prefix=r.get("prefix"), effective_through=day, digest=r.get("digest", False)
+            )
         case "transfer":
             return client.transfer(transfer(r["transfer"]))
         case "transferMany" if IS_ASYNC:
@@ -91,6 +121,12 @@ def start(r):
             return client.transfer_many(map(transfer, r["transfers"]))
         case "transferAtomically":
             return client.transfer_atomically(map(transfer, r["transfers"]))
+        case "transferInOrder":
+            return client.transfer_in_order(map(transfer, r["transfers"]))
+        case "taggedTransfers":
+            return collect(client.tagged_transfers(r["label"]))
+        case "taggedHolds":
+            return collect(client.tagged_holds(r["label"]))
         case "findTransferByReference":
             return client.find_transfer_by_reference(r["reference"])
         case "findHoldByReference":
@@ -99,8 +135,14 @@ def start(r):
             return client.find_transfer(r["payer"], r["id"])
         case "placeHold":
             return client.place_hold(transfer(r["transfer"]), timedelta(milliseconds=r["lifetimeMs"]))
+        case "adjustHold":
+            lifetime = timedelta(milliseconds=r["lifetimeMs"]) if "lifetimeMs" in r else None
+            return client.adjust_hold(
+                r["payer"], r["hold"], r["id"], legs=legs(r.get("legs", [])), lifetime=lifetime
+            )
         case "captureHold":
-            options = {key: r[key] for key in ("id", "final") if key in r}
+            options = {key: r[key] for key in ("id", "final", "over", "force", "metadata") if key in r}
+            options["effective_at"] = moment(r.get("effectiveAt"))
             return client.capture_hold(r["payer"], r["hold"], legs=legs(r.get("legs", [])), **options)
         case "voidHold":
             return client.void_hold(r["payer"], r["hold"])
@@ -163,7 +205,7 @@ async def pay_on_tasks(client, pairs, end):
 def to_json(value):
     if isinstance(value, tallydb.Error):
         return {"code": value.code, "detail": value.detail, "field": value.field}
-    if isinstance(value, datetime):
+    if isinstance(value, date):
         return value.isoformat()
     fields = {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
     return fields | ({"time": value.time} if hasattr(value, "time") else {})

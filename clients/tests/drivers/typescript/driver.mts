@@ -14,9 +14,17 @@ function transfer(value: any): Transfer {
   return { ...value, effectiveAt: moment(value.effectiveAt) };
 }
 
+async function collect<T>(items: AsyncIterable<T>): Promise<T[]> {
+  const all = [];
+  for await (const item of items) all.push(item);
+  return all;
+}
+
 async function run(r: any): Promise<unknown> {
   const options = { timeoutMs: Number(r.timeoutMs) };
   const [at, after, through] = [r.at, r.after, r.through].map(moment);
+  const { currency, allowNegative, creditLimit, metadata, day: effectiveThrough } = r;
+  const account = { id: r.account, currency, allowNegative, creditLimit, metadata };
   switch (r.call) {
     case "connect":
       const ca = r.ca ? readFileSync(r.ca) : undefined;
@@ -38,19 +46,32 @@ async function run(r: any): Promise<unknown> {
     case "newId":
       return newId();
     case "openAccount":
-      return client.openAccount(
-        { id: r.account, currency: r.currency, allowNegative: r.allowNegative },
-        options,
-      );
+      return client.openAccount(account, options);
+    case "openNamedAccount":
+      return client.openNamedAccount({ ...account, name: r.name }, options);
     case "account":
-      return client.account(r.account, { ...options, at });
+      return client.account(r.account, { ...options, at, effectiveThrough, details: r.details });
+    case "findAccount":
+      return client.findAccount(r.name, { ...options, at });
+    case "accounts":
+      return collect(client.accounts(r.prefix, options));
+    case "freezeAccount":
+      return client.freezeAccount(r.account, r.id, options);
+    case "unfreezeAccount":
+      return client.unfreezeAccount(r.account, r.id, options);
+    case "closeAccount":
+      return client.closeAccount(r.account, r.id, { ...options, sweepTo: r.sweepTo });
+    case "setCreditLimit":
+      return client.setCreditLimit(r.account, r.id, creditLimit, options);
+    case "setMetadata":
+      return client.setMetadata(r.account, r.id, metadata ?? null, options);
+    case "closePeriod":
+      return client.closePeriod(r.id, r.day, options);
     case "balances":
-      return client.balances(r.accounts, { ...options, at });
+      return client.balances(r.accounts, { ...options, at, effectiveThrough });
     case "statement":
-      const entries = [];
       const query = { ...options, after, through, oldestFirst: r.oldestFirst, details: r.details };
-      for await (const entry of client.statement(r.account, query)) entries.push(entry);
-      return entries;
+      return collect(client.statement(r.account, { ...query, effectiveThrough }));
     case "changes":
       const changes = [];
       const span = { firstAccount: r.firstAccount, lastAccount: r.lastAccount };
@@ -60,7 +81,7 @@ async function run(r: any): Promise<unknown> {
       }
       throw new Error("the feed has ended");
     case "audit":
-      return client.audit({ ...options, at });
+      return client.audit({ ...options, at, prefix: r.prefix, effectiveThrough, digest: r.digest });
     case "transfer":
       return client.transfer(transfer(r.transfer), options);
     case "transferMany":
@@ -69,6 +90,12 @@ async function run(r: any): Promise<unknown> {
       );
     case "transferAtomically":
       return client.transferAtomically(r.transfers.map(transfer), options);
+    case "transferInOrder":
+      return client.transferInOrder(r.transfers.map(transfer), options);
+    case "taggedTransfers":
+      return collect(client.taggedTransfers(r.label, options));
+    case "taggedHolds":
+      return collect(client.taggedHolds(r.label, options));
     case "findTransferByReference":
       return client.findTransferByReference(r.reference, options);
     case "findHoldByReference":
@@ -77,16 +104,19 @@ async function run(r: any): Promise<unknown> {
       return client.findTransfer(r.payer, r.id, options);
     case "placeHold":
       return client.placeHold(transfer(r.transfer), Number(r.lifetimeMs), options);
+    case "adjustHold":
+      const lifetimeMs = r.lifetimeMs && Number(r.lifetimeMs);
+      return client.adjustHold(r.payer, r.hold, r.id, { ...options, legs: r.legs, lifetimeMs });
     case "captureHold":
-      return client.captureHold(r.payer, r.hold, { ...options, id: r.id, legs: r.legs, final: r.final });
+      const { id, legs, final, over, force, effectiveAt } = transfer(r) as any;
+      const capture = { id, legs, final, over, force, metadata, effectiveAt };
+      return client.captureHold(r.payer, r.hold, { ...options, ...capture });
     case "voidHold":
       return client.voidHold(r.payer, r.hold, options);
     case "findHold":
       return client.findHold(r.payer, r.hold, options);
     case "holds":
-      const holds = [];
-      for await (const hold of client.holds(r.account, options)) holds.push(hold);
-      return holds;
+      return collect(client.holds(r.account, options));
     case "keepPaying":
       return keepPaying(r.pairs, Number(r.seconds));
   }

@@ -6,6 +6,8 @@ import java.time.Instant;
  * An account at one moment.
  *
  * @param available the balance, less the holds in force
+ * @param name null if it was read by number and without details
+ * @param metadata if it was read by name, or with details
  */
 public record Account(
     long id,
@@ -15,7 +17,9 @@ public record Account(
     String currency,
     boolean allowNegative,
     State state,
-    Instant time) {
+    Instant time,
+    String name,
+    String metadata) {
   public enum State {
     OPEN,
     FROZEN,

@@ -1,5 +1,6 @@
 package tallydb.client;
 
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -9,10 +10,26 @@ import java.util.List;
  * @param legs what to move, or none for all that is left of the hold
  * @param isFinal whether the rest is given back. Otherwise it stays held, and the capture needs an
  *     id.
+ * @param over whether a final capture may exceed the hold, as for a tip
+ * @param force this and the next two are as in a {@link Transfer}
  */
-public record Capture(long payer, String hold, String id, List<Leg> legs, boolean isFinal) {
+public record Capture(
+    long payer,
+    String hold,
+    String id,
+    List<Leg> legs,
+    boolean isFinal,
+    boolean over,
+    boolean force,
+    String metadata,
+    Instant effectiveAt) {
   public Capture {
     legs = List.copyOf(legs);
+  }
+
+  /** A capture within the hold, with the hold's metadata. */
+  public Capture(long payer, String hold, String id, List<Leg> legs, boolean isFinal) {
+    this(payer, hold, id, legs, isFinal, false, false, null, null);
   }
 
   /** A final capture. */
@@ -21,10 +38,26 @@ public record Capture(long payer, String hold, String id, List<Leg> legs, boolea
   }
 
   public Capture withId(String id) {
-    return new Capture(payer, hold, id, legs, isFinal);
+    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
   }
 
   public Capture withFinal(boolean isFinal) {
-    return new Capture(payer, hold, id, legs, isFinal);
+    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+  }
+
+  public Capture withOver(boolean over) {
+    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+  }
+
+  public Capture withForce(boolean force) {
+    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+  }
+
+  public Capture withMetadata(String metadata) {
+    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
+  }
+
+  public Capture withEffectiveAt(Instant effectiveAt) {
+    return new Capture(payer, hold, id, legs, isFinal, over, force, metadata, effectiveAt);
   }
 }

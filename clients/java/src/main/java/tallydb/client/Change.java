@@ -1,6 +1,7 @@
 package tallydb.client;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 
 /**
@@ -26,4 +27,9 @@ public record Change(
     Instant expiresAt,
     String currency,
     Boolean allowNegative,
-    Long creditLimit) {}
+    Long creditLimit,
+    String name,
+    List<String> tags,
+    boolean force,
+    boolean upTo,
+    LocalDate through) {}

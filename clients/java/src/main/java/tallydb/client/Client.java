@@ -1,15 +1,16 @@
 package tallydb.client;
 
 import static tallydb.client.Messages.set;
+import static tallydb.client.Messages.setDay;
 import static tallydb.client.Messages.setTime;
 import static tallydb.client.Retries.Effect.READ;
 import static tallydb.client.Retries.Effect.WRITE;
-
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -18,12 +19,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tallydb.client.Retries.Effect;
 import tallydb.client.TallyException.Code;
+import tallydb.v1.AccountPage;
+import tallydb.v1.AdjustHoldRequest;
 import tallydb.v1.AuditRequest;
 import tallydb.v1.CaptureHoldRequest;
+import tallydb.v1.ChangeStateRequest;
+import tallydb.v1.ClosePeriodRequest;
 import tallydb.v1.CreateTransfersRequest;
+import tallydb.v1.FindAccountRequest;
 import tallydb.v1.FindRequest;
 import tallydb.v1.GetAccountRequest;
 import tallydb.v1.GetBalancesRequest;
@@ -31,13 +41,19 @@ import tallydb.v1.GetHoldRequest;
 import tallydb.v1.GetTransferRequest;
 import tallydb.v1.Hold;
 import tallydb.v1.HoldPage;
+import tallydb.v1.ListAccountsRequest;
 import tallydb.v1.ListChangesRequest;
 import tallydb.v1.ListEntriesRequest;
 import tallydb.v1.ListHoldsRequest;
+import tallydb.v1.ListTaggedRequest;
+import tallydb.v1.SetCreditLimitRequest;
+import tallydb.v1.SetMetadataRequest;
 import tallydb.v1.Statement;
 import tallydb.v1.StreamAnswer;
 import tallydb.v1.StreamRequest;
 import tallydb.v1.StreamRequests;
+import tallydb.v1.TransferPage;
+import tallydb.v1.TransferResult;
 import tallydb.v1.VoidHoldRequest;
 
 /**
@@ -111,12 +127,18 @@ public final class Client implements AutoCloseable {
 
   /** Opens an account. To find it open already, on the same terms, is no error. */
   public CompletableFuture<Void> openAccount(NewAccount account) {
-    var message =
-        tallydb.v1.NewAccount.newBuilder()
-            .setId(account.id())
-            .setAllowNegative(account.allowNegative());
-    set(message::setCurrency, account.currency());
-    return ask(WRITE, request().setOpenAccount(message)).thenApply(answer -> null);
+    return ask(WRITE, request().setOpenAccount(Messages.toNewAccount(account)))
+        .thenApply(answer -> null);
+  }
+
+  /**
+   * The same for an account with a name, which is unique and never changes. Gives its number. If
+   * the account's id is zero, the cluster picks one.
+   */
+  public CompletableFuture<Long> openNamedAccount(String name, NewAccount account) {
+    var message = Messages.toNewAccount(account).setName(name);
+    if (account.id() == 0) message.clearId();
+    return ask(WRITE, request().setOpenAccount(message)).thenApply(it -> it.getOpened().getId());
   }
 
   public CompletableFuture<Account> account(long id) {
@@ -125,10 +147,74 @@ public final class Client implements AutoCloseable {
 
   /** Reads an account, or fails as not found if it did not exist at that time. */
   public CompletableFuture<Account> account(long id, Instant at) {
+    return account(id, at, null, false);
+  }
+
+  /**
+   * The same, but unless {@code effectiveThrough} is null, only the transfers that are dated up to
+   * that day count. With {@code details}, the account has its name and metadata.
+   */
+  public CompletableFuture<Account> account(
+      long id, Instant at, LocalDate effectiveThrough, boolean details) {
     var message = GetAccountRequest.newBuilder().setId(id);
     setTime(message::setAt, at);
-    return ask(READ, request().setGetAccount(message))
-        .thenApply(answer -> Messages.fromAccount(answer.getAccount()));
+    setDay(message::setEffectiveThrough, effectiveThrough);
+    if (details) message.setDetails(true);
+    return readAccount(request().setGetAccount(message));
+  }
+
+  /** Reads the account that has this name, at this time, or with null at present. */
+  public CompletableFuture<Account> findAccount(String name, Instant at) {
+    var message = FindAccountRequest.newBuilder().setName(name);
+    setTime(message::setAt, at);
+    return readAccount(request().setFindAccount(message));
+  }
+
+  /**
+   * Goes through the accounts whose names begin with this prefix, in order of name. It blocks and
+   * throws as {@link #statement} does.
+   */
+  public Stream<Account> accounts(String prefix) {
+    var message = ListAccountsRequest.newBuilder().setPrefix(prefix);
+    return pages(
+            () -> request().setListAccounts(message),
+            StreamAnswer::getAccounts,
+            AccountPage::hasNext,
+            page -> message.setCursor(page.getNext()))
+        .flatMap(page -> page.getAccountsList().stream().map(Messages::fromAccount));
+  }
+
+  /** Has the account decline transfers. Like each change below, it happens once for its id. */
+  public CompletableFuture<Receipt> freezeAccount(long account, String id) {
+    return write(request().setFreezeAccount(change(account, id)));
+  }
+
+  /** Ends a freeze. */
+  public CompletableFuture<Receipt> unfreezeAccount(long account, String id) {
+    return write(request().setUnfreezeAccount(change(account, id)));
+  }
+
+  /**
+   * Closes an account for good. Its balance moves to {@code sweepTo}, and if that is null, the
+   * account must be empty.
+   */
+  public CompletableFuture<Receipt> closeAccount(long account, String id, Long sweepTo) {
+    var message = change(account, id);
+    set(message::setSweepTo, sweepTo);
+    return write(request().setCloseAccount(message));
+  }
+
+  /** Sets how far below zero the account may go. */
+  public CompletableFuture<Receipt> setCreditLimit(long account, String id, long creditLimit) {
+    var message = SetCreditLimitRequest.newBuilder().setAccount(account).setId(id);
+    return write(request().setSetCreditLimit(message.setCreditLimit(creditLimit)));
+  }
+
+  /** Replaces the account's metadata, or with null clears it. */
+  public CompletableFuture<Receipt> setMetadata(long account, String id, String metadata) {
+    var message = SetMetadataRequest.newBuilder().setAccount(account).setId(id);
+    set(message::setMetadata, metadata);
+    return write(request().setSetMetadata(message));
   }
 
   public CompletableFuture<Snapshot> balances(Collection<Long> ids) {
@@ -137,7 +223,14 @@ public final class Client implements AutoCloseable {
 
   /** Reads up to 65,536 balances at one moment. */
   public CompletableFuture<Snapshot> balances(Collection<Long> ids, Instant at) {
+    return balances(ids, at, null);
+  }
+
+  /** The same, of only the transfers that are dated up to this day. */
+  public CompletableFuture<Snapshot> balances(
+      Collection<Long> ids, Instant at, LocalDate effectiveThrough) {
     var message = GetBalancesRequest.newBuilder().addAllAccounts(ids);
+    setDay(message::setEffectiveThrough, effectiveThrough);
     setTime(message::setAt, at);
     return ask(READ, request().setGetBalances(message))
         .thenApply(answer -> Messages.fromBalances(answer.getBalances()));
@@ -152,6 +245,7 @@ public final class Client implements AutoCloseable {
     message.setOrder(query.oldestFirst() ? "oldest" : "newest").setDetails(query.details());
     setTime(message::setAfter, query.after());
     setTime(message::setThrough, query.through());
+    setDay(message::setEffectiveThrough, query.effectiveThrough());
     return Stream.iterate(
             entries(message),
             Objects::nonNull,
@@ -173,10 +267,26 @@ public final class Client implements AutoCloseable {
 
   /** Sums every balance. It needs the role of an auditor or an admin. */
   public CompletableFuture<Audit> audit(Instant at) {
-    var message = AuditRequest.newBuilder();
-    setTime(message::setAt, at);
+    return queryAudit(AuditQuery.at(at));
+  }
+
+  /** The same, with more choices. */
+  public CompletableFuture<Audit> queryAudit(AuditQuery query) {
+    var message = AuditRequest.newBuilder().setDigest(query.digest());
+    setTime(message::setAt, query.at());
+    set(message::setPrefix, query.prefix());
+    setDay(message::setEffectiveThrough, query.effectiveThrough());
     return call("Ledger/RunAudit", message, tallydb.v1.Audit.parser(), null)
         .thenApply(Messages::fromAudit);
+  }
+
+  /**
+   * Has later transfers declined if they are dated up to this day. It is for a treasurer or an
+   * admin.
+   */
+  public CompletableFuture<Receipt> closePeriod(String id, LocalDate through) {
+    var message = ClosePeriodRequest.newBuilder().setId(id).setThrough(through.toString());
+    return write(request().setClosePeriod(message));
   }
 
   /** Commits or declines a transfer, once however often it is sent. */
@@ -192,16 +302,32 @@ public final class Client implements AutoCloseable {
    * Commits all of up to 1,000 transfers or declines all. What one credits, a later one may spend.
    */
   public CompletableFuture<List<Receipt>> transferAtomically(List<Transfer> transfers) {
-    var message = CreateTransfersRequest.newBuilder().setMode("atomic");
-    try {
-      transfers.forEach(transfer -> message.addTransfers(Messages.toTransfer(transfer)));
-    } catch (TallyException invalid) {
-      return CompletableFuture.failedFuture(invalid);
-    }
-    return ask(WRITE, request().setCreateTransfers(message))
-        .thenApply(answer -> answer.getResults().getResultsList())
+    return sendBatch("atomic", transfers)
         .thenApply(
             results -> results.stream().map(it -> Messages.fromReceipt(it.getReceipt())).toList());
+  }
+
+  /**
+   * Sends up to 1,000 transfers as if each had waited for the outcome of the one before. If any
+   * outcome is unknown, send all of them again.
+   */
+  public CompletableFuture<List<Result>> transferInOrder(List<Transfer> transfers) {
+    return sendBatch("ordered", transfers)
+        .thenApply(results -> results.stream().map(Messages::fromResult).toList());
+  }
+
+  /**
+   * Goes through the transfers that committed with this tag, newest first. It blocks and throws as
+   * {@link #statement} does.
+   */
+  public Stream<RecordedTransfer> taggedTransfers(String tag) {
+    var message = ListTaggedRequest.newBuilder().setTag(tag);
+    return pages(
+            () -> request().setListTaggedTransfers(message),
+            StreamAnswer::getTransfers,
+            TransferPage::hasNext,
+            page -> message.setCursor(page.getNext()))
+        .flatMap(page -> page.getTransfersList().stream().map(Messages::fromRecordedTransfer));
   }
 
   /**
@@ -224,15 +350,27 @@ public final class Client implements AutoCloseable {
    * a hold again does not extend it: the receipt's {@code expiresAt} stays as it was.
    */
   public CompletableFuture<Receipt> placeHold(Transfer hold, Duration lifetime) {
-    if (hold.reverses() != null || hold.effectiveAt() != null) {
-      String detail = "a hold reverses nothing, and has no effective date";
+    if (hold.effectiveAt() != null || hold.force() || hold.upTo()) {
+      String detail = "a hold has no effective date, and is neither forced nor a sweep";
       return CompletableFuture.failedFuture(new TallyException(Code.INVALID, detail));
     }
     var message = Hold.newBuilder().setId(hold.id()).addAllLegs(Messages.toLegs(hold.legs()));
     message.setExpiresInMs(TimeUnit.MILLISECONDS.convert(lifetime));
     set(message::setMetadata, hold.metadata());
     set(message::setReference, hold.reference());
+    message.addAllTags(hold.tags());
+    if (hold.reverses() != null) message.setReverses(Messages.toTransfer(hold).getReverses());
     return ask(WRITE, request().setPlaceHold(message))
+        .thenApply(answer -> Messages.fromHoldReceipt(answer.getHoldReceipt()));
+  }
+
+  /** Raises, lowers or extends a hold. */
+  public CompletableFuture<Receipt> adjustHold(Adjustment adjustment) {
+    var message = AdjustHoldRequest.newBuilder().setPayer(adjustment.payer());
+    message.setId(adjustment.hold()).setAdjustmentId(adjustment.id());
+    message.addAllLegs(Messages.toLegs(adjustment.legs()));
+    set(it -> message.setExpiresInMs(TimeUnit.MILLISECONDS.convert(it)), adjustment.lifetime());
+    return ask(WRITE, request().setAdjustHold(message))
         .thenApply(answer -> Messages.fromHoldReceipt(answer.getHoldReceipt()));
   }
 
@@ -241,6 +379,13 @@ public final class Client implements AutoCloseable {
     var message = CaptureHoldRequest.newBuilder().setPayer(capture.payer()).setId(capture.hold());
     message.addAllLegs(Messages.toLegs(capture.legs())).setFinal(capture.isFinal());
     set(message::setCaptureId, capture.id());
+    message.setOver(capture.over()).setForce(capture.force());
+    set(message::setMetadata, capture.metadata());
+    try {
+      Messages.setDate(message::setEffectiveAt, capture.effectiveAt());
+    } catch (TallyException invalid) {
+      return CompletableFuture.failedFuture(invalid);
+    }
     return write(request().setCaptureHold(message));
   }
 
@@ -265,15 +410,44 @@ public final class Client implements AutoCloseable {
    */
   public Stream<RecordedHold> holds(long account) {
     var message = ListHoldsRequest.newBuilder().setAccount(account);
-    return Stream.iterate(
-            holdPage(message),
-            Objects::nonNull,
-            page -> page.hasNext() ? holdPage(message.setCursor(page.getNext())) : null)
+    return holdPages(() -> request().setListHolds(message), message::setCursor);
+  }
+
+  /** The same for the holds that were placed with this tag, in force or not. */
+  public Stream<RecordedHold> taggedHolds(String tag) {
+    var message = ListTaggedRequest.newBuilder().setTag(tag);
+    return holdPages(() -> request().setListTaggedHolds(message), message::setCursor);
+  }
+
+  private Stream<RecordedHold> holdPages(
+      Supplier<StreamRequest.Builder> request, Consumer<Long> setCursor) {
+    return pages(
+            request,
+            StreamAnswer::getHolds,
+            HoldPage::hasNext,
+            page -> setCursor.accept(page.getNext()))
         .flatMap(page -> page.getHoldsList().stream().map(Messages::fromRecordedHold));
   }
 
-  private HoldPage holdPage(ListHoldsRequest.Builder message) {
-    return await(ask(READ, request().setListHolds(message))).getHolds();
+  /** The pages of a list. {@code moveOn} makes {@code request} ask for what follows a page. */
+  private <P> Stream<P> pages(
+      Supplier<StreamRequest.Builder> request,
+      Function<StreamAnswer, P> pageOf,
+      Predicate<P> hasNext,
+      Consumer<P> moveOn) {
+    Supplier<P> fetch = () -> pageOf.apply(await(ask(READ, request.get())));
+    return Stream.iterate(
+        fetch.get(),
+        Objects::nonNull,
+        page -> {
+          if (!hasNext.test(page)) return null;
+          moveOn.accept(page);
+          return fetch.get();
+        });
+  }
+
+  private static ChangeStateRequest.Builder change(long account, String id) {
+    return ChangeStateRequest.newBuilder().setAccount(account).setId(id);
   }
 
   private ChangePage poll(FeedQuery query, Instant after) {
@@ -300,6 +474,21 @@ public final class Client implements AutoCloseable {
 
   private CompletableFuture<Receipt> write(StreamRequest.Builder request) {
     return ask(WRITE, request).thenApply(answer -> Messages.fromReceipt(answer.getReceipt()));
+  }
+
+  private CompletableFuture<List<TransferResult>> sendBatch(String mode, List<Transfer> transfers) {
+    var message = CreateTransfersRequest.newBuilder().setMode(mode);
+    try {
+      transfers.forEach(transfer -> message.addTransfers(Messages.toTransfer(transfer)));
+    } catch (TallyException invalid) {
+      return CompletableFuture.failedFuture(invalid);
+    }
+    return ask(WRITE, request().setCreateTransfers(message))
+        .thenApply(answer -> answer.getResults().getResultsList());
+  }
+
+  private CompletableFuture<Account> readAccount(StreamRequest.Builder request) {
+    return ask(READ, request).thenApply(answer -> Messages.fromAccount(answer.getAccount()));
   }
 
   private CompletableFuture<RecordedTransfer> readTransfer(StreamRequest.Builder request) {

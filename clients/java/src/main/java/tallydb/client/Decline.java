@@ -23,6 +23,8 @@ public record Decline(Reason reason, long account) {
     BATCH_DECLINED,
     EXCEEDS_HOLD,
     TOO_MANY_CAPTURES,
+    ACCOUNT_NOT_EMPTY,
+    PERIOD_CLOSED,
     /** A reason that is newer than this library. */
     OTHER
   }

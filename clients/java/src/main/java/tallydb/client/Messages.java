@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -59,6 +60,18 @@ final class Messages {
     else setter.accept(time.getEpochSecond() * 1_000_000_000 + time.getNano());
   }
 
+  /** The same for a business date, which must be exact. */
+  static void setDate(LongConsumer setter, Instant date) {
+    if (date != null && (date.isBefore(Instant.EPOCH) || date.isAfter(LAST_TIMESTAMP))) {
+      throw new TallyException(Code.INVALID, "no timestamp can hold this time", "effective_at");
+    }
+    setTime(setter, date);
+  }
+
+  static void setDay(Consumer<String> setter, LocalDate day) {
+    if (day != null) setter.accept(day.toString());
+  }
+
   static Instant fromTimestamp(long timestamp) {
     return Instant.ofEpochSecond(0, timestamp);
   }
@@ -77,11 +90,10 @@ final class Messages {
         tallydb.v1.Transfer.newBuilder().setId(transfer.id()).addAllLegs(toLegs(transfer.legs()));
     set(message::setMetadata, transfer.metadata());
     set(message::setReference, transfer.reference());
-    setTime(message::setEffectiveAt, transfer.effectiveAt());
-    if (message.hasEffectiveAt()
-        && !fromTimestamp(message.getEffectiveAt()).equals(transfer.effectiveAt())) {
-      throw new TallyException(Code.INVALID, "no timestamp can hold this time", "effective_at");
-    }
+    setDate(message::setEffectiveAt, transfer.effectiveAt());
+    message.addAllTags(transfer.tags());
+    if (transfer.force()) message.setForce(true);
+    if (transfer.upTo()) message.setUpTo(true);
     if (transfer.reverses() != null) {
       message
           .getReversesBuilder()
@@ -91,8 +103,27 @@ final class Messages {
     return message.build();
   }
 
+  static tallydb.v1.NewAccount.Builder toNewAccount(NewAccount account) {
+    var message = tallydb.v1.NewAccount.newBuilder().setId(account.id());
+    set(message::setCurrency, account.currency());
+    set(message::setMetadata, account.metadata());
+    if (account.creditLimit() != 0) message.setCreditLimit(account.creditLimit());
+    return message.setAllowNegative(account.allowNegative());
+  }
+
   static Receipt fromReceipt(tallydb.v1.Receipt it) {
-    return receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
+    var receipt = receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
+    return it.hasAmount() ? sweeping(receipt, it.getAmount()) : receipt;
+  }
+
+  /** Unless an item's problem is for good, an earlier try of its batch may have sent the item. */
+  static Result fromResult(tallydb.v1.TransferResult it) {
+    if (!it.hasProblem()) return new Result(fromReceipt(it.getReceipt()), null);
+    var error = fromProblem(it.getProblem());
+    return switch (error.code()) {
+      case INVALID, ID_CONFLICT, FORBIDDEN -> new Result(null, error);
+      default -> new Result(null, new TallyException(Code.OUTCOME_UNKNOWN, error.detail()));
+    };
   }
 
   static Receipt fromHoldReceipt(tallydb.v1.HoldReceipt it) {
@@ -108,17 +139,25 @@ final class Messages {
             orNull(it.getMetadata()),
             orNull(it.getReference()),
             it.hasReverses() ? fromKey(it.getReverses()) : null,
-            it.hasEffectiveAt() ? fromTimestamp(it.getEffectiveAt()) : null);
+            it.hasEffectiveAt() ? fromTimestamp(it.getEffectiveAt()) : null,
+            it.getTagsList(),
+            it.getForce(),
+            it.getUpTo());
     var receipt = receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
+    if (it.hasAmount()) receipt = sweeping(receipt, it.getAmount());
     return new RecordedTransfer(transfer, receipt, orNull(it.getHold()));
   }
 
   static RecordedHold fromRecordedHold(tallydb.v1.RecordedHold it) {
-    var legs = fromLegs(it.getLegsList());
+    var held =
+        Transfer.of(it.getId(), fromLegs(it.getLegsList()).toArray(Leg[]::new))
+            .withMetadata(orNull(it.getMetadata()))
+            .withReference(orNull(it.getReference()))
+            .withReverses(it.hasReverses() ? fromKey(it.getReverses()) : null)
+            .withTags(it.getTagsList());
     var receipt = receipt(it.getPayer(), it.getTimestamp(), it.getReason(), it.getAccount());
     return new RecordedHold(
-        new Transfer(
-            it.getId(), legs, orNull(it.getMetadata()), orNull(it.getReference()), null, null),
+        held,
         expiring(receipt, it.getExpiresAt()),
         named(it.getStatus(), RecordedHold.State.OTHER),
         fromLegs(it.getCapturedList()),
@@ -134,7 +173,9 @@ final class Messages {
         it.getCurrency(),
         it.getAllowNegative(),
         named(it.getState(), Account.State.OTHER),
-        fromTimestamp(it.getTimestamp()));
+        fromTimestamp(it.getTimestamp()),
+        orNull(it.getName()),
+        orNull(it.getMetadata()));
   }
 
   static Snapshot fromBalances(tallydb.v1.Balances snapshot) {
@@ -165,7 +206,8 @@ final class Messages {
   static Audit fromAudit(tallydb.v1.Audit it) {
     Map<String, BigInteger> totals = new HashMap<>();
     it.getTotalsMap().forEach((currency, total) -> totals.put(currency, new BigInteger(total)));
-    return new Audit(it.getAccounts(), totals, it.getBalanced(), fromTimestamp(it.getTimestamp()));
+    var time = fromTimestamp(it.getTimestamp());
+    return new Audit(it.getAccounts(), totals, it.getBalanced(), time, orNull(it.getDigest()));
   }
 
   private static Receipt receipt(long payer, long timestamp, String reason, long account) {
@@ -180,7 +222,11 @@ final class Messages {
   private static Receipt expiring(Receipt hold, long expiresAt) {
     if (hold.decline().isPresent()) return hold;
     var expiry = Optional.of(fromTimestamp(expiresAt));
-    return new Receipt(hold.payer(), hold.time(), hold.decline(), expiry);
+    return new Receipt(hold.payer(), hold.time(), hold.decline(), expiry, Optional.empty());
+  }
+
+  private static Receipt sweeping(Receipt it, long amount) {
+    return new Receipt(it.payer(), it.time(), it.decline(), it.expiresAt(), Optional.of(amount));
   }
 
   private static Change fromChange(tallydb.v1.Change it) {
@@ -200,7 +246,12 @@ final class Messages {
         it.hasExpiresAt() ? fromTimestamp(it.getExpiresAt()) : null,
         orNull(it.getCurrency()),
         it.hasAllowNegative() ? it.getAllowNegative() : null,
-        it.hasCreditLimit() ? it.getCreditLimit() : null);
+        it.hasCreditLimit() ? it.getCreditLimit() : null,
+        orNull(it.getName()),
+        List.copyOf(it.getTagsList()),
+        it.getForce(),
+        it.getUpTo(),
+        it.hasThrough() ? LocalDate.parse(it.getThrough()) : null);
   }
 
   private static RecordedCapture fromCapture(tallydb.v1.Capture it) {
@@ -215,6 +266,7 @@ final class Messages {
   private static tallydb.v1.Leg toLeg(Leg leg) {
     var message = tallydb.v1.Leg.newBuilder().setAccount(leg.account()).setAmount(leg.amount());
     set(message::setCurrency, leg.currency());
+    set(message::setName, leg.name());
     return message.build();
   }
 

@@ -53,7 +53,7 @@ final class Retries<T> {
     // The ledger does not remember this decline, so an earlier try may yet find the hold.
     if (inDoubt
         && answer instanceof StreamAnswer it
-        && it.getReceipt().getReason().equals("unknown_hold")) {
+        && (it.getReceipt().getReason() + it.getHoldReceipt().getReason()).equals("unknown_hold")) {
       String detail = "there is no such hold yet, but an earlier try is in doubt";
       failure = new TallyException(Code.OUTCOME_UNKNOWN, detail);
     }

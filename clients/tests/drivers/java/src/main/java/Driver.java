@@ -43,6 +43,17 @@ public class Driver {
       Long lastAccount,
       String untilId,
       List<long[]> pairs,
+      String name,
+      String prefix,
+      String label,
+      String metadata,
+      String day,
+      long creditLimit,
+      Long sweepTo,
+      boolean over,
+      boolean force,
+      boolean digest,
+      Instant effectiveAt,
       long seconds) {}
 
   static final Gson GSON =
@@ -58,6 +69,7 @@ public class Driver {
                           ? Instant.ofEpochSecond(0, json.getAsLong())
                           : Instant.parse(json.getAsString())))
           .registerTypeAdapter(Instant.class, writing(Instant::toString))
+          .registerTypeAdapter(LocalDate.class, writing(LocalDate::toString))
           .registerTypeAdapter(Optional.class, writing((Optional<?> value) -> value.orElse(null)))
           .registerTypeHierarchyAdapter(
               Enum.class, writing((Enum<?> value) -> value.name().toLowerCase(Locale.ROOT)))
@@ -82,6 +94,9 @@ public class Driver {
   /** Gives the call's result, or a future of it. */
   static Object start(Request r) throws IOException {
     var client = current == null ? null : current.withTimeout(Duration.ofMillis(r.timeoutMs));
+    var account = new NewAccount(r.account, r.currency, r.allowNegative, r.creditLimit, r.metadata);
+    var day = r.day == null ? null : LocalDate.parse(r.day);
+    var legs = r.legs == null ? new Leg[0] : r.legs.toArray(Leg[]::new);
     return switch (r.call) {
       case "connect" -> {
         var config =
@@ -100,18 +115,26 @@ public class Driver {
       case "history" -> client.history();
       case "address" -> client.address();
       case "newId" -> Client.newId();
-      case "openAccount" ->
-          client.openAccount(new NewAccount(r.account, r.currency, r.allowNegative));
-      case "account" -> client.account(r.account, r.at);
-      case "balances" -> client.balances(r.accounts, r.at);
+      case "openAccount" -> client.openAccount(account);
+      case "openNamedAccount" -> client.openNamedAccount(r.name, account);
+      case "account" -> client.account(r.account, r.at, day, r.details);
+      case "findAccount" -> client.findAccount(r.name, r.at);
+      case "accounts" -> client.accounts(r.prefix).toList();
+      case "freezeAccount" -> client.freezeAccount(r.account, r.id);
+      case "unfreezeAccount" -> client.unfreezeAccount(r.account, r.id);
+      case "closeAccount" -> client.closeAccount(r.account, r.id, r.sweepTo);
+      case "setCreditLimit" -> client.setCreditLimit(r.account, r.id, r.creditLimit);
+      case "setMetadata" -> client.setMetadata(r.account, r.id, r.metadata);
+      case "closePeriod" -> client.closePeriod(r.id, day);
+      case "balances" -> client.balances(r.accounts, r.at, day);
       case "statement" -> {
-        var query = StatementQuery.of(r.account).between(r.after, r.through);
+        var query = StatementQuery.of(r.account).between(r.after, r.through).withEffectiveThrough(day);
         yield client
             .statement(query.withOldestFirst(r.oldestFirst).withDetails(r.details))
             .toList();
       }
       case "changes" -> follow(client, r);
-      case "audit" -> client.audit(r.at);
+      case "audit" -> client.queryAudit(new AuditQuery(r.at, r.prefix, day, r.digest));
       case "transfer" -> client.transfer(r.transfer);
       case "transferMany" -> {
         var sent = r.transfers.stream().map(client::transfer).toList();
@@ -120,13 +143,23 @@ public class Driver {
             .toList();
       }
       case "transferAtomically" -> client.transferAtomically(r.transfers);
+      case "transferInOrder" ->
+          client.transferInOrder(r.transfers).join().stream()
+              .map(it -> it.error() == null ? it.receipt() : it.error())
+              .toList();
+      case "taggedTransfers" -> client.taggedTransfers(r.label).toList();
+      case "taggedHolds" -> client.taggedHolds(r.label).toList();
       case "findTransferByReference" -> client.findTransferByReference(r.reference);
       case "findHoldByReference" -> client.findHoldByReference(r.reference);
       case "findTransfer" -> client.findTransfer(r.payer, r.id);
       case "placeHold" -> client.placeHold(r.transfer, Duration.ofMillis(r.lifetimeMs));
+      case "adjustHold" -> {
+        var lifetime = r.lifetimeMs == 0 ? null : Duration.ofMillis(r.lifetimeMs);
+        yield client.adjustHold(Adjustment.of(r.payer, r.hold, r.id, legs).withLifetime(lifetime));
+      }
       case "captureHold" -> {
-        var legs = r.legs == null ? new Leg[0] : r.legs.toArray(Leg[]::new);
-        var capture = Capture.of(r.payer, r.hold, legs).withId(r.id);
+        var capture = Capture.of(r.payer, r.hold, legs).withId(r.id).withOver(r.over);
+        capture = capture.withForce(r.force).withMetadata(r.metadata).withEffectiveAt(r.effectiveAt);
         yield client.captureHold(r.isFinal == null ? capture : capture.withFinal(r.isFinal));
       }
       case "voidHold" -> client.voidHold(r.payer, r.hold);

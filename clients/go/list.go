@@ -1,0 +1,60 @@
+package tallydb
+
+import "context"
+
+// A List goes through items, and fetches pages as it needs them.
+//
+//	accounts := client.Accounts("customer/")
+//	for accounts.Next(ctx) {
+//		fmt.Println(accounts.Item())
+//	}
+//	return accounts.Err()
+type List[T any] struct {
+	fetch      func(context.Context) error
+	page       []T
+	isLastPage bool
+	item       T
+	err        error
+}
+
+// newList takes a function that fetches the page at a cursor, and gives a zero cursor with the last.
+func newList[Message, T any, Cursor comparable](
+	convert func(Message, error) (T, error),
+	fetch func(context.Context, *Cursor) ([]Message, Cursor, error),
+) *List[T] {
+	var cursor *Cursor
+	list := &List[T]{}
+	list.fetch = func(ctx context.Context) error {
+		messages, next, err := fetch(ctx, cursor)
+		page := make([]T, len(messages))
+		for i, message := range messages {
+			page[i], err = convert(message, err)
+		}
+		if err == nil {
+			list.page, list.isLastPage, cursor = page, next == *new(Cursor), &next
+		}
+		return err
+	}
+	return list
+}
+
+// Next moves to the next item. It returns false at the end, or on an error. After an error it can be
+// called again, and goes on from where it was.
+func (l *List[T]) Next(ctx context.Context) bool {
+	for len(l.page) == 0 {
+		if l.isLastPage {
+			return false
+		}
+		if l.err = l.fetch(ctx); l.err != nil {
+			return false
+		}
+	}
+	l.item, l.page = l.page[0], l.page[1:]
+	return true
+}
+
+// Item is the one that Next moved to.
+func (l *List[T]) Item() T { return l.item }
+
+// Err is why Next returned false, or nil at the end of the list.
+func (l *List[T]) Err() error { return l.err }

@@ -1,0 +1,24 @@
+package tallydb.client;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A request to give a hold new totals, or a new lifetime, or both. It happens once for its id.
+ *
+ * @param legs the new totals, with what has been captured so far, or none to keep them
+ * @param lifetime how long it is to last from now, or null to keep its expiry
+ */
+public record Adjustment(long payer, String hold, String id, List<Leg> legs, Duration lifetime) {
+  public Adjustment {
+    legs = List.copyOf(legs);
+  }
+
+  public static Adjustment of(long payer, String hold, String id, Leg... legs) {
+    return new Adjustment(payer, hold, id, List.of(legs), null);
+  }
+
+  public Adjustment withLifetime(Duration lifetime) {
+    return new Adjustment(payer, hold, id, legs, lifetime);
+  }
+}
