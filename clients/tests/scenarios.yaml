@@ -285,7 +285,7 @@
     - transfer: {transfer: {<<: *refund, id: second-refund}}
       gives: {decline: {reason: exceeds_original}}
     - placeHold: {transfer: {<<: *refund, id: held-refund}, lifetimeMs: 1000}
-      fails: {code: invalid}
+      gives: {decline: {reason: exceeds_original}}
     - changes: {after: $held.timestamp-1, firstAccount: $bank, lastAccount: $shop, untilId: refund}
       gives:
         changes:
