@@ -16,6 +16,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [holds.md](holds.md): reservations that expire with nothing running
 - [adjustments.md](adjustments.md): changing a hold that others quote, and forcing a debit past escrow
 - [sweeps.md](sweeps.md): an amount that the payer's row measures
+- [business-dates.md](business-dates.md): a counter for each account and day, which only dated transfers pay for
 - [many-holds.md](many-holds.md): a summary in the row, and a log of reservations in its history
 - [merchants-reads.md](merchants-reads.md): revocable votes, so that reads pass the credits of a stalled node
 - [lists-of-prepares.md](lists-of-prepares.md): why prepares stay single calls, and what a tenure's time goes to

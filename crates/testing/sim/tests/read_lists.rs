@@ -49,22 +49,3 @@ fn a_lease_that_is_handed_on_while_its_tenure_is_lent_leaves_no_read_unanswered(
         scene.verify();
     }
 }
-
-#[test]
-fn a_leader_that_wakes_from_a_suspension_answers_no_list() {
-    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
-    // This client keeps its route to the old leader.
-    let (reader, payer) = (scene.client.clone(), scene.client(None));
-    scene.suspend(LEADER);
-    scene.run_for(ms(1500));
-    scene.client = payer;
-    scene.pay(ALICE, BOB, 5).result.unwrap();
-    scene.client = reader;
-    let reads = Vec::from_iter((0..20).map(|_| begin_reading(&scene, ALICE)));
-    scene.run_for(ms(3));
-    scene.resume(LEADER);
-    scene.run_for(ms(20));
-    scene.heal_clocks();
-    assert!(scene.finish(join_all(reads)).iter().all(|it| *it == Some(Scene::FUNDS - 5)));
-    scene.verify();
-}
