@@ -2,7 +2,7 @@
 
 **Decision.** While the threads that every request passes through take less than a core together, they are confined to one. A time slot stays at 1.5 ms.
 
-**Status.** In use, in `server/src/packing.rs` and `node/src/cadence.rs`.
+**Status.** In use, in `server/src/packing.rs` and `node/src/cadence.rs`. The goal of 2 cores is missed: five nodes took 2.6 on a quiet machine, and a later build took 3.1 in one run on a busy one.
 
 **Prior art.** Task packing in schedulers, which is usually done to save energy.
 
