@@ -35,13 +35,13 @@ if an operator has placed the range since, or if its target has stopped taking r
 
 I had guessed a microsecond of planning for each range. It is three or four, so rounds are now 10 µs apart for each range, and take up to a third of a core at a low priority.
 
-That left three stalls, which the model showed one after another.
+That left three stalls in the model. I guessed their causes from the code, without a profile, and was right about one.
 
-| At 60,000 ranges | Took | Now |
-|---|---|---|
-| Listing the nodes, which the console does every second | 20 ms | Each node's totals are kept as ranges change: 0.2 ms |
-| A new leader compares every route with its row | 69 ms | 1,024 in each step |
-| Checking that the ranges leave no gap, before a node may leave | 15 ms | A count of unmatched bounds is kept instead |
+| At 60,000 ranges | Took | The change | Now |
+|---|---|---|---|
+| Listing the nodes, which the console does every second | 20 ms | Each node's totals are kept as ranges change | 0.3 ms |
+| A new leader's first seconds | 69 ms | It compares 1,024 routes with their rows in a step, and not all | 58 ms, so that was not the main cause |
+| A node leaves | 15 ms | A count of unmatched bounds replaces one pass over the ranges | 16 ms, so nor was that |
 
 A node that has lost its disk still costs two passes for each report that can be answered, and a deposed leader frees its tables on the node's thread. Neither was timed.
 
