@@ -1,7 +1,7 @@
 //! `tallydb import`: replays a file in the change feed's form.
 //!
 //! The file is read twice. The first pass only checks it, so a bad line changes nothing. The second sends it, a
-//! window at a time, in the [rounds](rounds) that its accounts allow. Every line is an idempotent write, so the
+//! window at a time, in the [`rounds`] that its accounts allow. Every line is an idempotent write, so the
 //! command keeps no state: after an interruption, it is run again.
 
 mod file;

@@ -2,7 +2,7 @@
 //!
 //! A batch is one transaction, under the id of its first transfer. It has one operation for each
 //! account, with that account's legs in order, so a transfer can spend what an earlier one credits. It
-//! *claims* the ids of the other transfers, and the [pointers](mod@pointer) of all. Each transfer thus ends with an ordinary record and ordinary
+//! *claims* the ids of the other transfers, and the [pointers](crate::pointer) of all. Each transfer thus ends with an ordinary record and ordinary
 //! entries, and nothing that reads those needs to know of batches.
 
 use std::{
