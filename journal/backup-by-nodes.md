@@ -54,3 +54,46 @@ What is lost: a layer does not notice that the cluster or its archive has lost o
 Users' keys were copied whole in every layer. Now a layer has only their new versions, while the nodes still have those. A restore must still load just one version of each key, so the command gathers which keys were rewritten, and gives each task those within its file's bounds.
 
 One task for each range would make 16,000 files for each layer of 8,000 ranges. So a task begins with all the ranges that one node leads, and whenever it fills a file, what is left is halved.
+
+## Parts hold the engine's pages
+
+The first version kept the parts of format 9: one list of items, from one scan for versions and another for records. A profile showed no single hot spot, only items being built, encoded and compressed, at 75 bytes or so each where the engine has 17.
+Now one scan, `ScanKind::History`, merges the runs into pages as a compaction does, and a part is those pages. That alone took a backup of 18.8 million items from 696 MB to 309, which is the size of the store.
+Its own gain in time was not measured on a quiet machine. The price is that the page codec is now a format of backups too, as it already was of logs and disks.
+
+## Splitting first
+
+The pass that checks the files also samples where their bytes lie, so backups of format 9 are split for too. Three things were wrong at first.
+
+- **Placement undid the scatter.** It saw ranges that were full and ranges that were still empty, and had about a third of 55 between cells when the load ended. It now leaves a shut range alone, unless that outgrows a third of `split_bytes`.
+- **Cuts were only at keys.** The standard mix's merchant has about a tenth of all items in one row, which at 3 TB would all have gone to one cell. A long history is now cut just below a version, as a split by size does.
+- **An operator's split is pinned,** and a restore would have left thousands for good. So it has an order of its own, which works only on shut ranges.
+
+A move of an empty range takes 1.1 s, for a reason that was not found, and a range needs five. So scattering takes about 8 s on 15 nodes or on 25.
+
+## Measured
+
+    benchmarks/backup.py target/release/tallydb --nodes 5 --cores 5 --transfers 6000000
+    benchmarks/backup.py target/release/tallydb --nodes 25 --cores 25 --transfers 30000000
+
+Release builds on one idle machine of 32 virtual cores, three runs of each, in turn with 124bf988. The nodes had 1,024 MiB, and were held to one core each on average, which they used up. The command was not held.
+Backups and the restored cluster were in memory. Five nodes stored 320 MB of the standard mix, and 25 stored 1,630. Each restore passed its checksum, and gave its source's audit.
+
+| | 124bf988, 5 nodes | 5 nodes | 25 nodes |
+|---|---|---|---|
+| Backup, MB of the store a second | 16 to 20 | 91 to 92 | 306 to 377 |
+| The same for each second of all processes' CPU | 6.7 to 9.4 | 21 to 22 | 14 to 18 |
+| Restore, MB a second | 11 to 12 | 21 to 23 | 53 to 56 |
+| The same for each second of CPU | 3.5 to 4.1 | 4.6 to 5.2 | 3.1 to 3.3 |
+| The command's CPU in either, s | 15 to 18 | 0.1 | 0.4 to 0.7 |
+| An empty layer, s | 1.24 to 1.56 | 0.28, 0.41, 0.44 | 0.34 to 0.36 |
+| The same with a ninth of the history | | 0.27 | |
+
+We wanted 25 MB/s of backup and 15 of restore for each core, four times as much of both on 25 nodes, and an empty layer within 1.5 times. **Most of that was missed.**
+
+- A backup made 18 MB/s for each core. Copying is now a little over a third of its time. Reading back and the cluster's checksum are the rest, and each builds every item in order to hash it. Hashing entries in place is the next step.
+- A restore made 4.5. Five replicas each log, sort and flush every item, so 23 MB/s a core are written. Handing replicas finished runs, as a snapshot does, would avoid most of that. It was not built.
+- 25 nodes were 3.4 to 4.1 times as fast at a backup, and 2.4 to 2.6 at a restore. The machine had no CPU to spare, and the same work took a seventh to a half more of it. The scatter was a quarter of that restore.
+- An empty layer took 1.0 times as long in the run that made the data, and 1.55 and 1.65 times in the two that had just restarted the nodes. Why was not looked into.
+
+Not measured: what a backup does to the latency of commits, separate machines, and a real S3.

@@ -26,7 +26,7 @@ Ten minutes of silence would be a poor answer to a mistyped endpoint. So the com
 
 ## Test
 
-`tests/faults/store_habits.py`. Each of the five habits broke it on 0.1.0.
+`tests/faults/store_habits.py`. Each of the five habits broke it on 0.1.0. `backup_under_faults.py` adds faults of the nodes and of the command, and `backup_private_places.py` stores that the nodes see otherwise.
 
 ## Cost
 

@@ -223,6 +223,7 @@ fn admit_scan(span: &Span, kind: ScanKind) -> Result<(), Invalid> {
         // A backup takes other schemas' keys too.
         ScanKind::Versions(_)
         | ScanKind::Records(_)
+        | ScanKind::History(_)
         | ScanKind::Files(_)
         | ScanKind::ChecksumAfter(_) => {
             let lasting = Span::of_schemas().contains(&span.start)

@@ -37,12 +37,21 @@ impl From<Garbage> for Change {
 impl Change {
     /// Reads the contents of a [`Write::Changes`](crate::Write::Changes).
     pub fn decode_all(encoded: Bytes) -> Result<Vec<Self>> {
-        let mut changes = Vec::new();
-        PageReader::default().read_all(encoded, |key, entry| {
-            changes.push(entry.to_change(key));
-            Ok(())
-        })?;
-        Ok(changes)
+        Self::decode_each(encoded).collect()
+    }
+
+    /// The same, one change at a time. Take nothing after an error.
+    pub fn decode_each(encoded: Bytes) -> impl Iterator<Item = Result<Self>> {
+        let (mut reader, mut scratch) = (PageReader::default(), Vec::new());
+        reader.open(encoded);
+        std::iter::from_fn(move || match reader.advance() {
+            Ok(true) => {
+                reader.unpack_key();
+                Some(Ok(reader.entry(&mut scratch).to_change(reader.key())))
+            }
+            Ok(false) => None,
+            Err(error) => Some(Err(error)),
+        })
     }
 }
 

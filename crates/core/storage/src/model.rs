@@ -231,6 +231,24 @@ impl Data {
                 let commits = commits.filter(|it| after < it.timestamp && it.timestamp <= at);
                 return Answer::Scanned { result: Scanned::Commits(commits.collect()), next: None };
             }
+            ScanKind::History(after) => {
+                let counts = |time| after < time && time <= at;
+                let changes =
+                    self.within(span).filter_map(|(Position { key, .. }, item)| {
+                        match item.clone() {
+                            Item::Record(it) => {
+                                counts(it.timestamp).then(|| Change::Record(key.clone(), it))
+                            }
+                            Item::Version(it) => {
+                                counts(it.head.written).then(|| Change::Version(key.clone(), it))
+                            }
+                        }
+                    });
+                let changes = Vec::from_iter(changes);
+                let items = changes.len() as u32;
+                let encoded = tally_types::Value::new(&crate::Changes::encode(changes));
+                return Answer::Scanned { result: Scanned::History(items, encoded), next: None };
+            }
             ScanKind::Records(after) => {
                 return self.page(span, Scanned::Records, |item| match item {
                     Item::Record(it) if after < it.timestamp && it.timestamp <= at => {

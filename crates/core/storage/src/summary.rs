@@ -87,6 +87,7 @@ impl Gathered {
 pub struct Checksum {
     at: Timestamp,
     sum: u64,
+    hashed_bytes: u64,
     scratch: Vec<u8>,
     /// The last collected row that has been counted.
     counted: Option<Key>,
@@ -95,7 +96,7 @@ pub struct Checksum {
 impl Checksum {
     /// A checksum that leaves out whatever is newer than `at`.
     pub fn up_to(at: Timestamp) -> Self {
-        Self { at, sum: 0, scratch: Vec::new(), counted: None }
+        Self { at, sum: 0, hashed_bytes: 0, scratch: Vec::new(), counted: None }
     }
 
     /// Takes in a version.
@@ -124,7 +125,13 @@ impl Checksum {
             self.scratch.clear();
             wire::append(item, &mut self.scratch);
             self.sum = self.sum.wrapping_add(xxh3_64(&self.scratch));
+            self.hashed_bytes += self.scratch.len() as u64;
         }
+    }
+
+    /// The size of the encodings of what it has counted.
+    pub fn hashed_bytes(&self) -> u64 {
+        self.hashed_bytes
     }
 
     /// The sum so far.

@@ -110,6 +110,7 @@ impl Request {
                 kind:
                     ScanKind::Versions(_)
                     | ScanKind::Records(_)
+                    | ScanKind::History(_)
                     | ScanKind::Commits(_)
                     | ScanKind::Digest(_),
                 ..

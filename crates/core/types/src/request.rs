@@ -119,6 +119,7 @@ impl Scanned {
             Self::Records(all) => all.iter().map(|(key, it)| item(key, it.memo.len())).sum(),
             Self::Commits(all) => all.iter().map(Committed::bytes).sum(),
             Self::Files(encoded) => encoded.len(),
+            Self::History(_, encoded) => encoded.len(),
             Self::Digest(lanes) => size_of_val(&lanes[..]),
             Self::Periods(ends) => size_of_val(&ends[..]),
             Self::Sums(_) | Self::Checksum(_) | Self::LastChange(_) => 0,
@@ -422,6 +423,8 @@ pub enum ScanKind {
     ChecksumAfter(Timestamp),
     /// A hash of the `Commits` after this timestamp. An engine answers with those, and a server hashes them.
     Digest(Timestamp),
+    /// What `Versions` and `Records` return together, but packed, in a span whose whole history is kept.
+    History(Timestamp),
 }
 
 /// The result of a scan, one variant per [`ScanKind`].
@@ -449,6 +452,8 @@ pub enum Scanned {
     Periods(Vec<Timestamp>),
     /// The lanes of a multiset hash. Those of disjoint scans add up.
     Digest(Vec<u16>),
+    /// So many versions and records, in order of position, encoded as a log entry's changes are.
+    History(u32, Value),
 }
 
 /// The rows that share one value.

@@ -78,6 +78,13 @@ impl Item {
         key.cmp(other_key).then(other_at.cmp(&at))
     }
 
+    /// Its row's or its record's key.
+    #[inline]
+    pub fn key(&self) -> &Key {
+        self.place().0
+    }
+
+    #[inline]
     fn place(&self) -> (&Key, Timestamp) {
         match self {
             Self::Record(key, _) => (key, Timestamp::MAX),

@@ -69,6 +69,7 @@ impl ScanKind {
             Self::Checksum | Self::ChecksumAfter(_) => Self::ChecksumAfter(after),
             Self::Versions(_) => Self::Versions(after),
             Self::Records(_) => Self::Records(after),
+            Self::History(_) => Self::History(after),
             Self::Digest(_) => Self::Digest(after),
             Self::Commits(_) => Self::Commits(after),
             Self::Sum | Self::Rows(_) | Self::LastChange(_) | Self::Files(_) => self,

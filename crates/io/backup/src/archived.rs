@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_archive::{list_history, parse_name, read_history};
-use tally_storage::Change;
 use tally_types::{Item, Timestamp};
 
-use crate::{Progress, Repository, Result, damaged, part::Items};
+use crate::{
+    Progress, Repository, Result, damaged,
+    part::{Items, item_of},
+};
 
 /// Says that a part is a file in an archive, of which an interval of time counts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,15 +50,10 @@ impl Archived {
         let Self { after, through, .. } = *self;
         let unreadable = move || damaged(&name, "is unreadable");
         let changes = read_history(file).map_err(|_| unreadable())?;
-        Ok(Box::new(changes.filter_map(move |change| {
-            let item = match change {
-                Ok(Change::Version(key, version)) => Item::Version(key, version),
-                Ok(Change::Record(key, record)) => Item::Record(key, record),
-                Ok(Change::Forget { .. }) => return None,
-                Err(_) => return Some(Err(unreadable())),
-            };
-            let (written, bytes) = (item.timestamp(), item.bytes());
-            (after < written && written <= through).then_some(Ok((item, bytes)))
+        let counts = move |item: &Item| after < item.timestamp() && item.timestamp() <= through;
+        Ok(Box::new(changes.filter_map(move |change| match change {
+            Ok(change) => item_of(change).filter(counts).map(Ok),
+            Err(_) => Some(Err(unreadable())),
         })))
     }
 }

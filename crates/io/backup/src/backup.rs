@@ -45,7 +45,7 @@ pub async fn backup(
 }
 
 /// Takes a layer `every` so often, for ever, and tells `saved` of each. It begins with a full backup if
-/// the repository has none, and outlasts any outage of the cluster or the store.
+/// the repository has none, and from then on outlasts any outage of the cluster or the store.
 pub async fn follow(
     client: &Client,
     repository: &Repository,
@@ -54,6 +54,7 @@ pub async fn follow(
     mut saved: impl FnMut(Summary),
 ) -> Result<Infallible> {
     repository.reach().await?;
+    let mut has_ever_saved = false;
     loop {
         let (reviewed, mut has_saved) = (Instant::now(), false);
         let layers = async {
@@ -66,10 +67,12 @@ pub async fn follow(
             }
             Result::Ok(())
         };
-        match layers.await {
+        let ended = layers.await;
+        has_ever_saved |= has_saved;
+        match ended {
             Ok(()) => {}
             // What the last layer rested on may have been deleted, in favour of a newer full backup.
-            Err(error) if error.is_passing() || has_saved => {
+            Err(error) if has_saved || (has_ever_saved && error.is_passing()) => {
                 progress
                     .note(&format!("warning: a layer failed, and will be taken again: {error}"));
                 sleep(Duration::from_secs(1)).await;

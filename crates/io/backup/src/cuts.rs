@@ -2,26 +2,27 @@
 
 use std::mem;
 
-use tally_types::{Key, Position};
+use tally_types::Position;
 
-/// A range is to get this much, in bytes of encoded items. It stores about half of that, and so is far
-/// from splitting.
+/// A range is to get this much, in bytes of encoded items. The standard mix stores a quarter of that, and
+/// nothing stores much more than all of it.
 const RANGE_BYTES: u64 = 512 << 20;
 /// No smaller range is made for the sake of keeping every node busy.
 const MIN_RANGE_BYTES: u64 = 8 << 20;
 const RANGES_PER_NODE: u64 = 4;
 const MAX_SAMPLES: usize = 1 << 20;
 
-/// How a backup's bytes are spread over the keys: some keys, each with the bytes that it stands for.
+/// How a backup's bytes are spread over the keys: some places to cut, each with the bytes that it stands for.
 #[derive(Default)]
-pub struct Histogram(Vec<(Key, u64)>);
+pub struct Histogram(Vec<(Position, u64)>);
 
 impl Histogram {
-    pub fn add(&mut self, samples: Vec<(Key, u64)>) {
+    pub fn add(&mut self, samples: Vec<(Position, u64)>) {
         self.0.extend(samples);
         if self.0.len() > MAX_SAMPLES {
             self.0.sort();
-            let merge = |pair: &[(Key, u64)]| (pair[0].0.clone(), pair.iter().map(|it| it.1).sum());
+            let merge =
+                |pair: &[(Position, u64)]| (pair[0].0.clone(), pair.iter().map(|it| it.1).sum());
             self.0 = self.0.chunks(2).map(merge).collect();
         }
     }
@@ -33,9 +34,9 @@ impl Histogram {
         let for_nodes = (nodes as u64 * RANGES_PER_NODE).min(total / MIN_RANGE_BYTES);
         let share = total.div_ceil(total.div_ceil(RANGE_BYTES).max(for_nodes).max(1)).max(1);
         let (mut cuts, mut below, mut range) = (Vec::new(), 0, 0);
-        for (key, bytes) in self.0 {
+        for (cut, bytes) in self.0 {
             if mem::replace(&mut range, below / share) < range {
-                cuts.push(Position::of(key));
+                cuts.push(cut);
             }
             below += bytes;
         }
@@ -46,8 +47,11 @@ impl Histogram {
 
 #[test]
 fn cuts_follow_the_bytes_and_a_small_backup_has_none() {
+    use tally_types::Key;
+
     let cuts = |mibs: &[u64], nodes| {
-        let samples = (0u8..).zip(mibs).map(|(key, mib)| (Key::new(&[key]), mib << 20));
+        let samples =
+            (0u8..).zip(mibs).map(|(key, mib)| (Position::of(Key::new(&[key])), mib << 20));
         let mut histogram = Histogram::default();
         histogram.add(samples.collect());
         Vec::from_iter(histogram.cuts(nodes).iter().map(|cut| cut.key[0]))

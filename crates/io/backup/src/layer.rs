@@ -195,7 +195,7 @@ impl Layer<'_> {
             }
             None => (self.after(), self.after(), Vec::new()),
         };
-        let scans = [ScanKind::Versions, ScanKind::Records].map(|kind| (self.at, kind(planned)));
+        let scans = [(self.at, ScanKind::History(planned))];
         tasks.extend(self.copies(&cluster::lasting(client).await, &scans));
         Ok(Plan { purpose, after, through: self.at, tasks })
     }

@@ -196,12 +196,12 @@ pub enum Error {
 impl Error {
     const UNINTELLIGIBLE: Self = Self::Cluster(tally_client::Error::Unintelligible);
 
-    /// Whether the cluster or the store failed, so that the same work may succeed later.
+    /// Whether the cluster, a clock or the store failed, so that the same work may succeed later.
     fn is_passing(&self) -> bool {
         match self {
             Self::Cluster(error) => error.is_passing(),
             Self::Bucket(error) => matches!(error, BucketError::Store(_) | BucketError::Disk(_)),
-            other => matches!(other, Self::Store(_) | Self::Disk(_)),
+            other => matches!(other, Self::Store(_) | Self::Disk(_) | Self::FromTheFuture(_)),
         }
     }
 }

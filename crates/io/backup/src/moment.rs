@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use tally_ledger::user_keys::may_have_written;
 use tally_storage::summary::Checksum;
-use tally_types::{Item, Key, Timestamp, is_collected};
+use tally_types::{Item, Key, Position, Timestamp, Version, is_collected};
 
 use crate::{Result, manifest::Manifest, part::Items};
 
-/// A survey samples a key once in this many bytes.
+/// A survey samples a place once in this many bytes.
 const SAMPLE_BYTES: u64 = 1 << 20;
 
 /// A moment, as the reader of one part needs to know it.
@@ -37,8 +37,9 @@ pub struct Survey {
     /// The last write to collected rows between the moment and `rows_since`. If there is any, the
     /// backup cannot tell what those rows were at the moment. If it has no such rows, any write counts.
     pub unknown_write: Option<Timestamp>,
-    /// Some keys that the moment needs, the first among them, each with the bytes up to the next.
-    pub samples: Vec<(Key, u64)>,
+    /// Some places where a range may start, the first item's among them, each with the bytes that the
+    /// moment needs up to the next.
+    pub samples: Vec<(Position, u64)>,
 }
 
 impl Moment {
@@ -62,12 +63,11 @@ impl Moment {
     }
 
     pub fn survey(&self, items: Items) -> Result<Survey> {
-        let mut survey = Survey::default();
+        let (mut survey, mut next_sample) = (Survey::default(), 0);
         let [mut needed, mut rest] = [(); 2].map(|()| Checksum::up_to(Timestamp::MAX));
         for item in items {
-            let (item, bytes) = &item?;
-            let (Item::Version(key, _) | Item::Record(key, _)) = item;
-            let written = item.timestamp();
+            let item = &item?;
+            let (key, written) = (item.key(), item.timestamp());
             if Some(written) <= self.after {
                 continue;
             }
@@ -77,8 +77,9 @@ impl Moment {
             }
             self.note_collected_rows(item, &mut survey);
             let is_needed = self.needs(item);
-            if is_needed {
-                survey.sample(key, *bytes as u64);
+            if is_needed && needed.hashed_bytes() >= next_sample {
+                survey.samples.push((cut_near(item), needed.hashed_bytes()));
+                next_sample = needed.hashed_bytes() + SAMPLE_BYTES;
             }
             let checksum = if is_needed { &mut needed } else { &mut rest };
             match item {
@@ -86,6 +87,7 @@ impl Moment {
                 Item::Record(key, record) => checksum.add_record(key, record),
             }
         }
+        finish_samples(&mut survey.samples, needed.hashed_bytes());
         survey.checksum = needed.sum();
         survey.whole_checksum = needed.sum().wrapping_add(rest.sum());
         Ok(survey)
@@ -121,25 +123,60 @@ impl Moment {
     }
 }
 
-impl Survey {
-    fn sample(&mut self, key: &Key, bytes: u64) {
-        match self.samples.last_mut() {
-            Some((_, weight)) if *weight < SAMPLE_BYTES => *weight += bytes,
-            _ => self.samples.push((key.clone(), bytes)),
+/// Where a range may start: just below this version if its row's history may be cut there, and otherwise
+/// at its key. The log of a row's reservations must stay with the row's head.
+fn cut_near(item: &Item) -> Position {
+    match item {
+        Item::Version(key, Version { head, .. })
+            if !is_collected(key)
+                && head.written > Timestamp::ZERO
+                && head.row.as_ref().is_some_and(|row| row.reserved.logged_from().is_none()) =>
+        {
+            Position { key: key.clone(), at: head.written.previous() }
+        }
+        _ => Position::of(item.key().clone()),
+    }
+}
+
+/// Takes samples that each have the bytes before them, of `total`. A history is cheaper to read when it is
+/// whole, so only one that has several samples keeps them.
+fn finish_samples(samples: &mut [(Position, u64)], total: u64) {
+    let mut end = total;
+    for (_, bytes) in samples.iter_mut().rev() {
+        (*bytes, end) = (end - *bytes, *bytes);
+    }
+    for of_one_key in samples.chunk_by_mut(|a, b| a.0.key == b.0.key) {
+        if let [(only, _)] = of_one_key {
+            only.at = Timestamp::MAX;
         }
     }
 }
 
 #[test]
+fn only_a_long_history_that_is_kept_for_good_is_cut_and_just_below_a_version() {
+    use tally_types::{COLLECTED_PREFIX, Head, Row, Value};
+
+    let versions = [(1, 9), (2, 30), (2, 20), (COLLECTED_PREFIX, 30), (COLLECTED_PREFIX, 20)];
+    let items = versions.map(|(key, written)| {
+        let row = Some(Row::new(Value::new(&[0; SAMPLE_BYTES as usize]), 0, 0));
+        let head = Head { written: Timestamp(written), row };
+        Ok(Item::Version(Key::new(&[key]), Version::new(head, 0, None)))
+    });
+    let samples = Moment::LAST.survey(Box::new(items.into_iter())).unwrap().samples;
+    let cuts = Vec::from_iter(samples.iter().map(|(cut, _)| cut.at.0));
+    assert_eq!(cuts, [u64::MAX, 29, 19, u64::MAX, u64::MAX]);
+}
+
+#[test]
 fn a_key_that_was_written_after_the_moment_is_unknown_even_without_its_record() {
-    use tally_types::{COLLECTED_PREFIX, Head, Row, Value, Version};
+    use tally_types::{COLLECTED_PREFIX, Head, Row, Value};
 
     let moment = Moment { at: Timestamp(5), rows_since: Timestamp(9), ..Moment::LAST };
     let unknown_write = |written| {
         let head =
             Head { written: Timestamp(written), row: Some(Row::new(Value::default(), 0, 0)) };
         let item = Item::Version(Key::new(&[COLLECTED_PREFIX, 0]), Version::new(head, 0, None));
-        moment.survey(Box::new(std::iter::once(Ok((item, 0))))).unwrap().unknown_write
+        moment.survey(Box::new(std::iter::once(Ok(item)))).unwrap().unknown_write
     };
     assert_eq!([5, 6, 10].map(unknown_write), [None, Some(Timestamp(6)), None]);
 }

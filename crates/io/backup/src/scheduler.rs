@@ -57,6 +57,8 @@ impl Work {
 enum Takers {
     Command,
     Replicas(Vec<NodeId>),
+    /// The leaseholder, which spares a load a hop, or else the replicas.
+    Leader(NodeId, Vec<NodeId>),
     AnyNode,
 }
 
@@ -79,6 +81,12 @@ struct NodeWorker {
     state: NodeState,
     running: usize,
     backoff: Duration,
+}
+
+impl NodeWorker {
+    fn is_enlisted(&self) -> bool {
+        matches!(self.state, NodeState::Enlisted { .. })
+    }
 }
 
 /// A task that has ended, in a node or else in the command.
@@ -186,7 +194,7 @@ impl<'a> Scheduler<'a> {
             let worker = self.worker(node);
             worker.running -= 1;
             if let Err(error) = answer {
-                if let NodeState::Enlisted { .. } = worker.state {
+                if worker.is_enlisted() {
                     self.dismiss(node, error.to_string());
                 }
                 queued.failures += 1;
@@ -232,7 +240,11 @@ impl<'a> Scheduler<'a> {
         let is_too_large = wire::size(&(&self.job, &queued.work.task)) > MAX_CALL_BYTES / 2;
         let takers = match queued.work.near.as_ref().and_then(|near| self.nodes.route(near)) {
             _ if queued.failures >= MAX_FAILURES || is_too_large => Takers::Command,
-            Some(route) => Takers::Replicas(route.descriptor.voters.clone()),
+            Some(route) => match (&queued.work.task, route.leader, route.descriptor.voters.clone())
+            {
+                (Task::Load(..), Some(leader), voters) => Takers::Leader(leader, voters),
+                (.., voters) => Takers::Replicas(voters),
+            },
             None => Takers::AnyNode,
         };
         let queue = self.queues.entry(takers).or_default();
@@ -256,7 +268,12 @@ impl<'a> Scheduler<'a> {
     fn taker(&self, takers: &Takers) -> Option<Option<NodeId>> {
         let nodes: &mut dyn Iterator<Item = _> = match takers {
             Takers::Command => &mut std::iter::empty(),
-            Takers::Replicas(all) => {
+            Takers::Leader(node, _)
+                if self.workers.get(node).is_some_and(NodeWorker::is_enlisted) =>
+            {
+                &mut self.workers.get_key_value(node).into_iter()
+            }
+            Takers::Replicas(all) | Takers::Leader(_, all) => {
                 &mut all.iter().filter_map(|it| self.workers.get_key_value(it))
             }
             Takers::AnyNode => &mut self.workers.iter(),

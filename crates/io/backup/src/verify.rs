@@ -114,7 +114,7 @@ async fn survey_all(
     let work = Vec::from_iter(loads.iter().enumerate().map(|(id, it)| Work::new(id, task(it))));
     let take = |id: usize, answer| {
         let Answer::Surveyed(survey) = answer else { return Err(Error::UNINTELLIGIBLE) };
-        loads[id].start = survey.samples.first().map(|(key, _)| Position::of(key.clone()));
+        loads[id].start = survey.samples.first().map(|(start, _)| start.clone());
         take(id, *survey);
         progress.advance(1, loads[id].part.bytes);
         Ok(Vec::new())

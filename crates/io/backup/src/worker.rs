@@ -10,6 +10,7 @@ use std::{
 use futures::{TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use tally_client::{Client, Cluster, Error as ClusterError, Via, with_retries};
+use tally_storage::{Change, Changes};
 use tally_types::{Contents, Item, Scanned, Version};
 use tokio::{
     runtime::{Builder, Runtime},
@@ -83,16 +84,16 @@ impl<C: Cluster + Clone> Worker<C> {
             (Task::Adopt(part), Backup { claim, .. }) => self.adopt(part, claim, number).await,
             (Task::Describe(name, archived), Backup { .. }) => self.describe(name, archived).await,
             (Task::Sum(scans), _) => self.sum(scans).await,
-            (Task::Survey(part, moment), _) => {
-                Ok(Answer::Surveyed(moment.survey(self.items(&part).await?)?.into()))
-            }
+            // The survey of any other moment may list keys, which takes memory.
+            (Task::Survey(part, _), Backup { .. }) => self.survey(&part, &Moment::LAST).await,
+            (Task::Survey(part, moment), Restore(_)) => self.survey(&part, &moment).await,
             (Task::Load(part, moment, step), Restore(_)) => self.load(&part, &moment, step).await,
             _ => Err(Error::Refused("the task is not of that direction".into())),
         }
     }
 
     async fn copy(&self, scans: Vec<TimedScan>, claim: Claim, number: u64) -> Result<Answer> {
-        let (mut scans, mut writer) = (VecDeque::from(scans), PartWriter::new());
+        let (mut scans, mut writer) = (VecDeque::from(scans), PartWriter::default());
         let began = Instant::now();
         while !writer.is_full()
             && began.elapsed() < TIME_SLICE
@@ -142,6 +143,10 @@ impl<C: Cluster + Clone> Worker<C> {
         let mut part = Part::of(name, survey.items, &file);
         part.archived = Some(archived);
         Ok(Answer::Described(part, survey.into()))
+    }
+
+    async fn survey(&self, part: &Part, moment: &Moment) -> Result<Answer> {
+        Ok(Answer::Surveyed(moment.survey(self.items(part).await?)?.into()))
     }
 
     async fn load(&self, part: &Part, moment: &Moment, step: Contents) -> Result<Answer> {
@@ -201,17 +206,20 @@ impl<C: Cluster + Clone> Worker<C> {
 }
 
 fn add_page(writer: &mut PartWriter, page: Scanned) -> Result<()> {
-    let mut add = |item| writer.add(&item);
-    match page {
-        Scanned::Versions(all) => all.into_iter().for_each(|(key, it)| add(Item::Version(key, it))),
-        Scanned::Records(all) => all.into_iter().for_each(|(key, it)| add(Item::Record(key, it))),
-        Scanned::Rows(all) => {
-            for (key, head) in all {
-                add(Item::Version(key, Version::new(head, 0, None)));
-            }
+    let versions = match page {
+        Scanned::History(items, page) => {
+            writer.add(&page, items as usize);
+            return Ok(());
+        }
+        Scanned::Versions(versions) => versions,
+        Scanned::Rows(rows) => {
+            rows.into_iter().map(|(key, head)| (key, Version::new(head, 0, None))).collect()
         }
         _ => return Err(Error::UNINTELLIGIBLE),
-    }
+    };
+    let items = versions.len();
+    let changes = versions.into_iter().map(|(key, version)| Change::Version(key, version));
+    writer.add(&Changes::encode(changes), items);
     Ok(())
 }
 
@@ -219,11 +227,11 @@ fn add_page(writer: &mut PartWriter, page: Scanned) -> Result<()> {
 fn next_batch(items: &mut Items, moment: &Moment) -> Result<Option<Vec<Item>>> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
     while bytes < LOAD_BYTES
-        && let Some((item, size)) = items.next().transpose()?
+        && let Some(item) = items.next().transpose()?
     {
         if moment.needs(&item) {
+            bytes += item.bytes();
             batch.push(item);
-            bytes += size;
         }
     }
     // They may be of several periods, and a range takes items only up to the first that is another's.

@@ -390,7 +390,7 @@ fn a_damaged_backup_or_a_used_cluster_is_refused_before_anything_changes() {
     source.post("/v1/transfers", transfer("later", 2, 300, 1)).ok();
     source.back_up(&["--incremental"], archive);
 
-    assert_eq!(files(archive).len(), 6);
+    assert_eq!(files(archive).len(), 4);
     for file in files(archive) {
         let whole = fs::read(&file).unwrap();
         let mut flipped = whole.clone();
@@ -480,8 +480,8 @@ fn an_interrupted_restore_serves_nothing_until_it_is_run_again() {
     source.back_up(&["--incremental"], archive.path());
 
     let target = Cluster::empty(1, Options::default());
-    // The first stop is before any data, and the second within the second layer.
-    for events in [1, 5] {
+    // The first stop is before any data, and the second between the two layers' parts.
+    for events in [1, 2] {
         let Blocking { client, runtime } = target.connect();
         let archive = Repository::open(archive.path().to_str().unwrap()).unwrap();
         let fuse = Fuse { loading: false.into(), events: events.into(), blown: Notify::new() };

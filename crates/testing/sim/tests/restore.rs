@@ -4,7 +4,8 @@ use tally_client::{AccountId, Cluster, Commit, Ending, Error, KeyRange, NewAccou
 use tally_ledger::{Account, keys, user_keys};
 use tally_sim::{Layout, RecordingClient, Rng, World, ms};
 use tally_types::{
-    BLANK_FOR, Contents, CursorMark, Gap, Head, Item, NodeId, Row, Timestamp, Value, Version, When,
+    BLANK_FOR, Contents, CursorMark, Gap, Head, Item, NodeId, Position, Row, Timestamp, Value,
+    Version, When,
 };
 
 const ALICE: AccountId = AccountId(10);
@@ -227,5 +228,42 @@ fn a_transaction_that_read_before_a_restore_conflicts() {
     for scans in [false, true] {
         let late = read(&mut target, scans);
         assert_ne!(commit(&mut target, late), Ending::Conflict);
+    }
+}
+
+#[test]
+fn a_restore_splits_only_what_it_has_shut_and_both_halves_take_their_items_after_a_failover() {
+    let mut target = Target::new();
+    let presplit = async |client: RecordingClient| client.raw.presplit(keys::start_of(ALICE)).await;
+    assert!(target.ask(presplit).is_err());
+    assert_eq!(target.ask(async |client| client.raw.ranges().await).unwrap().len(), 3);
+
+    assert_eq!([target.advance(loading(0)), target.advance(loading(1))], [None; 2]);
+    let right = target.ask(presplit).unwrap().descriptor;
+    assert!(right.span.start == keys::start_of(ALICE) && !right.pinned);
+    target.world.cut_power(NodeId(1));
+    let accounts = [AccountId(1), ALICE, BOB];
+    target.load(1, accounts.map(|account| newest(account, 5)).into()).unwrap();
+    assert_eq!(target.balance(ALICE, When::Now, Via::Route), Err(Error::Unavailable));
+    assert_eq!(target.advance(RESTORED), None);
+    for account in accounts {
+        assert_eq!(target.balance(account, When::Now, Via::Route), Ok(Some(5)));
+    }
+}
+
+#[test]
+fn a_history_that_was_cut_before_it_was_loaded_is_read_at_every_moment() {
+    let mut target = Target::new();
+    assert_eq!([target.advance(loading(0)), target.advance(loading(1))], [None; 2]);
+    for at in [29, 19].map(Timestamp) {
+        let cut = Position { key: keys::account(ALICE), at };
+        target.ask(async move |client| client.raw.presplit(cut).await).unwrap();
+    }
+    target.load(1, [40, 30, 20, 10].map(|at| newest(ALICE, at)).into()).unwrap();
+    assert_eq!(target.advance(RESTORED), None);
+    assert_eq!(target.balance(ALICE, When::Now, Via::Route), Ok(Some(40)));
+    for at in [10, 19, 20, 29, 30, 39, 40] {
+        let balance = target.balance(ALICE, When::At(Timestamp(at)), Via::Route);
+        assert_eq!(balance, Ok(Some(at as i64 / 10 * 10)));
     }
 }

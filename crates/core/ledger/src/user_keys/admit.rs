@@ -58,9 +58,9 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
             // A restore cuts at the keys of any schema, and users' keys are the longest.
             DirectoryRequest::Order(Order::Presplit(position), None) => {
                 let sound = position.key.len() <= MAX_POSITION_BYTES
-                    && position.at == Timestamp::MAX
+                    && (position.at == Timestamp::MAX || !is_collected(&position.key))
                     && Span::of_schemas().contains(position);
-                require(sound, "position", "is not the start of a key")
+                require(sound, "position", "is no place for a range to start")
             }
             DirectoryRequest::Lookup { from, limit } if is_users_key(from) => {
                 require((1..=MAX_PAGE).contains(limit), "limit", "is out of bounds")

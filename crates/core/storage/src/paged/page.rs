@@ -436,11 +436,12 @@ mod tests {
     }
 
     fn decode(reader: &mut PageReader, page: Bytes) -> Result<Vec<Change>> {
-        let mut entries = Vec::new();
-        reader.read_all(page, |key, entry| {
-            entries.push(entry.to_change(key));
-            Ok(())
-        })?;
+        let (mut entries, mut scratch) = (Vec::new(), Vec::new());
+        reader.open(page);
+        while reader.advance()? {
+            reader.unpack_key();
+            entries.push(reader.entry(&mut scratch).to_change(reader.key()));
+        }
         Ok(entries)
     }
 

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, mem, ops::ControlFlow, sync::Arc};
 
-use tally_types::{Committed, Key, Position, ScanKind, Scanned, Size, Span, Timestamp};
+use tally_types::{Committed, Key, Position, ScanKind, Scanned, Size, Span, Timestamp, Value};
 
 use super::{
     cursor::{Merge, Wanted},
-    page::{Entry, VersionRef},
+    page::{Entry, PageWriter, VersionRef},
     run::Run,
     table::Access,
     view::{View, after},
@@ -56,6 +56,16 @@ impl View {
         wanted: Wanted,
         mut visit: impl FnMut(&[u8], Entry, u64) -> Flow,
     ) -> Result<Option<Position>> {
+        self.walk_pieces(span, wanted, |runs, piece| walk_runs(runs, piece, wanted, &mut visit))
+    }
+
+    /// Gives `walk` each piece of the span with its runs, the archive's too, until that says where it stopped.
+    fn walk_pieces(
+        &self,
+        span: &Span,
+        wanted: Wanted,
+        mut walk: impl FnMut(&[Arc<Run>], &Span) -> Result<Option<Position>>,
+    ) -> Result<Option<Position>> {
         let step =
             Span { start: span.start.clone(), end: self.end_of_archived_step(span, wanted)? };
         for (partition, mut rest) in self.layout.within(&step) {
@@ -63,7 +73,7 @@ impl View {
                 let mut runs = self.history_runs(partition, None);
                 let end = self.add_archived_history((partition, &rest), wanted, &mut runs)?;
                 let piece = Span { start: mem::replace(&mut rest.start, end.clone()), end };
-                if let Some(stop) = walk_runs(&runs, &piece, wanted, &mut visit)? {
+                if let Some(stop) = walk(&runs, &piece)? {
                     return Ok(Some(stop));
                 }
             }
@@ -83,11 +93,15 @@ impl View {
             ScanKind::Checksum => Wanted { through: at, ..Wanted::ALL },
             ScanKind::Versions(it) => Wanted { records: false, ..since(it) },
             ScanKind::Records(it) => Wanted { versions: false, ..since(it) },
-            ScanKind::Commits(it) | ScanKind::Digest(it) | ScanKind::ChecksumAfter(it) => since(it),
+            ScanKind::Commits(it)
+            | ScanKind::History(it)
+            | ScanKind::Digest(it)
+            | ScanKind::ChecksumAfter(it) => since(it),
         };
         match self.periods(span, wanted) {
             Some(periods) => Ok(periods),
             None if kind.is_checksum() => self.checksum(span, wanted),
+            None if matches!(kind, ScanKind::History(_)) => self.pack(span, wanted),
             None => self.list(span, wanted),
         }
     }
@@ -185,6 +199,29 @@ impl View {
         };
         let next = next.or((step.end < span.end).then_some(step.end));
         Ok(Answer::Scanned { result, next })
+    }
+
+    /// Lists what is wanted as one large page, which spares building each entry.
+    fn pack(&self, span: &Span, wanted: Wanted) -> Result<Answer> {
+        let (mut page, mut items) = (PageWriter::default(), 0);
+        let step = Span { start: span.start.clone(), end: self.end_of_step(span, wanted) };
+        let next = self.walk_pieces(&step, wanted, |runs, piece| {
+            let mut merge = Merge::open(runs, piece, wanted)?;
+            while let Some(entry) = merge.skip_forgotten()?.peek() {
+                if page.bytes() >= MAX_LIST_BYTES || items == self.options.scan_step {
+                    return Ok(Some(Position { key: Key::new(entry.key()), at: entry.at() }));
+                }
+                page.add_packed(&entry.packed());
+                items += 1;
+                merge.advance()?;
+            }
+            Ok(None)
+        })?;
+        let next = next.or((step.end < span.end).then_some(step.end));
+        Ok(Answer::Scanned {
+            result: Scanned::History(items as u32, Value::new(page.encoded())),
+            next,
+        })
     }
 
     fn list_files(&self, span: &Span, after: Timestamp) -> Result<Answer> {

@@ -205,6 +205,15 @@ impl Rig {
                 Some(Scanned::Versions(all)) => {
                     all.iter().for_each(|(key, it)| add(key, it.head.written, it));
                 }
+                Some(Scanned::History(_, page)) => {
+                    for change in Change::decode_each(page.to_vec().into()) {
+                        match change.unwrap() {
+                            Change::Version(key, it) => add(&key, it.head.written, &it),
+                            Change::Record(key, it) => add(&key, Timestamp::MAX, &it),
+                            other => panic!("{other:?}"),
+                        }
+                    }
+                }
                 Some(Scanned::Checksum(part)) => sum = sum.wrapping_add(part),
                 // Only the keys of one period come in order.
                 None => is_in_order = false,
@@ -236,6 +245,7 @@ impl Rig {
             ScanKind::Rows(2),
             ScanKind::Versions(after),
             ScanKind::Records(after),
+            ScanKind::History(after),
             ScanKind::Checksum,
         ];
         for (range, kind) in self.ranges.iter().flat_map(|range| kinds.map(|kind| (range, kind))) {

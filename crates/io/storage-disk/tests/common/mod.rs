@@ -93,6 +93,7 @@ pub fn scan(
             Scanned::Versions(piece) => versions.extend(piece),
             Scanned::Records(piece) => records.extend(piece),
             Scanned::Commits(piece) => commits.extend(piece),
+            Scanned::History(..) => unreachable!("the engine's own tests compare those"),
             Scanned::Digest(_) | Scanned::Files(_) | Scanned::Periods(_) => {
                 unreachable!("these engines have no archive")
             }
@@ -100,6 +101,7 @@ pub fn scan(
         start = next;
     }
     Ok(match kind {
+        ScanKind::History(_) => unreachable!("it has no answer but that"),
         ScanKind::Files(_) => Scanned::Files(Vec::new()),
         ScanKind::Sum => Gathered::Sums(sums).finish(),
         ScanKind::Rows(_) => Scanned::Rows(rows),

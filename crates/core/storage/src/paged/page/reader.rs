@@ -23,7 +23,6 @@ pub struct PageReader {
     /// Where the present entry lies in `page`.
     entry: Range<usize>,
     current: Current,
-    scratch: Vec<u8>,
 }
 
 #[derive(Debug, Default)]
@@ -48,23 +47,6 @@ impl PageReader {
     pub fn open(&mut self, page: Bytes) {
         (self.page, self.entry) = (page, 0..0);
         self.current.context.reset();
-    }
-
-    /// Gives `take` each entry of `page`.
-    #[inline]
-    pub fn read_all(
-        &mut self,
-        page: Bytes,
-        mut take: impl FnMut(&[u8], Entry) -> Result<()>,
-    ) -> Result<()> {
-        let mut scratch = std::mem::take(&mut self.scratch);
-        self.open(page);
-        while self.advance()? {
-            self.unpack_key();
-            take(self.key(), self.entry(&mut scratch))?;
-        }
-        self.scratch = scratch;
-        Ok(())
     }
 
     /// Moves to the next entry, if there is one.
