@@ -38,14 +38,22 @@ Only the last was built.
 | The histories in the table of tokens | Needs no transaction. But every node reads that row each second, so it could keep only a few orders, and those on other names would push them out |
 | **An optional id, and refusing an order with none while it is ambiguous** | Safe with no id, for a retry within ten minutes |
 
-## What has no id
+## Orders on ranges, and drains
 
-A split, a merge, a move, a lease and a drain only say where data lies. No answer depends on that, and placement and restarts change it unasked. So each is a request for a state,
-which does nothing if the cluster is in it, and is carried out again if the cluster has left it.
+A split, a merge, a move, a lease and a drain only say where data lies, so at first they got no id. But a late copy of a move copies a whole replica back, and a late drain leaves a node
+that has restarted with no leases until its next restart. They now take an optional id too.
+
+A range may have merged away by the time the copy comes, so it cannot keep its own history. The directory keeps one ring of 1,024 rows for all (`directory/src/done_orders.rs`), and answers an order only once its row is stored.
+One row for the whole history would have been rewritten by each of a benchmark's thousands of splits. An id is recorded when its order is done, and not when it arrives, since a retry must finish an order that a dead leader left half done.
+So if a leader dies between the two, the retry is carried out again, but its caller has then had no answer. A node keeps its drains' ids in a file.
+
+These are never refused for lacking an id, since tests and drills send a lease back and forth on purpose. Over HTTP and gRPC, the copies that a router makes of such an order are still one order.
+In Rust that takes `order`. Having `split` and the like read the directory's clock too was tried. The extra round trip shifted two scenarios of the simulator off their races, which each missed on three world seeds of nine:
+`a_lost_key_is_found_though_its_own_range_has_kept_a_later_timestamp` and `nothing_is_stamped_below_a_read_on_a_lease_that_its_voters_have_forgotten`.
 
 ## Test
 
-`tests/faults/repeated_orders.py`, `crates/tallydb/tests/ports/orders.rs`, and `a_duty_that_is_sent_again_after_its_opposite_changes_nothing_under_any_directory_leader`.
+`tests/faults/repeated_orders.py`, `crates/core/directory/tests/scenarios/late_orders.rs`, `crates/tallydb/tests/ports/orders.rs`, and `a_duty_that_is_sent_again_after_its_opposite_changes_nothing_under_any_directory_leader`.
 
 No server could have passed the first of those as it was written. Its `revoke` case needed "make, revoke, make" to make a token, and its `create` case needed the same three requests not to.
 The third request of the `revoke` case now has an id. The copy that it checks still has none.

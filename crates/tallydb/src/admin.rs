@@ -6,11 +6,12 @@ use anyhow::{Context, ensure};
 use comfy_table::Table;
 use serde_json::{Value, json};
 use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo, TransferId, Via};
+use tally_ledger::keys;
 use tally_server::{
     advice,
     proto::{DrainRequest, cluster_client::ClusterClient},
 };
-use tally_types::{Duty, NodeStatus, PeerTiming, Span, Suitability};
+use tally_types::{Duty, NodeStatus, Order, PeerTiming, Span, Suitability};
 use tokio::time::timeout;
 
 use crate::{
@@ -38,9 +39,17 @@ enum RangeCommand {
         account: Option<u64>,
     },
     /// Have a range start at an account. It never merges by itself
-    Split { account: u64 },
+    Split {
+        account: u64,
+        #[command(flatten)]
+        id: IdOfOrder,
+    },
     /// Merge a range of under 4 MiB into the one before it. It waits while any replica is down
-    Merge { range: u64 },
+    Merge {
+        range: u64,
+        #[command(flatten)]
+        id: IdOfOrder,
+    },
     /// Move a replica. Placement then leaves the range alone for a minute
     Move {
         range: u64,
@@ -50,6 +59,8 @@ enum RangeCommand {
         /// The node that gains it
         #[arg(long)]
         to: u16,
+        #[command(flatten)]
+        id: IdOfOrder,
     },
     /// Hand a lease over. Placement then leaves the range alone for a minute
     Lease {
@@ -57,6 +68,8 @@ enum RangeCommand {
         /// One of the range's voters
         #[arg(long)]
         to: u16,
+        #[command(flatten)]
+        id: IdOfOrder,
     },
     /// Have every replica hash all that it holds, and compare them
     Verify {
@@ -78,20 +91,21 @@ impl Verb for Ranges {
         let is_order = !self.is_diagnostic();
         let (only, account) = match self.command.unwrap_or(RangeCommand::List { account: None }) {
             RangeCommand::List { account } => (None, account),
-            RangeCommand::Split { account } => {
-                client.split(AccountId(account)).await?;
+            RangeCommand::Split { account, id } => {
+                id.give(client, Order::Split(keys::start_of(AccountId(account)))).await?;
                 (None, Some(account))
             }
-            RangeCommand::Merge { range } => {
-                client.merge(RangeId(range)).await?;
+            RangeCommand::Merge { range, id } => {
+                id.give(client, Order::Merge(RangeId(range))).await?;
                 (None, None)
             }
-            RangeCommand::Move { range, from, to } => {
-                client.move_replica(RangeId(range), NodeId(from), NodeId(to)).await?;
-                (Some(RangeId(range)), None)
+            RangeCommand::Move { range, from, to, id } => {
+                let (range, from, to) = (RangeId(range), NodeId(from), NodeId(to));
+                id.give(client, Order::Move { range, from, to }).await?;
+                (Some(range), None)
             }
-            RangeCommand::Lease { range, to } => {
-                client.move_lease(RangeId(range), NodeId(to)).await?;
+            RangeCommand::Lease { range, to, id } => {
+                id.give(client, Order::Lease { range: RangeId(range), to: NodeId(to) }).await?;
                 (Some(RangeId(range)), None)
             }
             RangeCommand::Verify { transactions } => {
@@ -216,23 +230,23 @@ enum NodeCommand {
     /// List the nodes, as the directory sees them. This is the default
     List,
     /// Have a node hand its leases away, and take none until it restarts. SIGTERM does this too
-    Drain { node: u16 },
+    Drain(OrderOnNode),
     /// Have a node give up all its replicas, to leave for good. `node list` shows the progress
-    Decommission(Assignment),
+    Decommission(OrderOnNode),
     /// Let a decommissioned node hold replicas again
-    Recommission(Assignment),
+    Recommission(OrderOnNode),
 }
 
 #[derive(Debug, clap::Args)]
-struct Assignment {
+struct OrderOnNode {
     node: u16,
     #[command(flatten)]
     id: IdOfOrder,
 }
 
-impl Assignment {
+impl OrderOnNode {
     async fn give(self, client: &Client, duty: Duty) -> anyhow::Result<()> {
-        self.id.send(async |id| Ok(client.assign(NodeId(self.node), duty, id).await?)).await
+        self.id.give(client, Order::Assign(NodeId(self.node), duty)).await
     }
 }
 
@@ -244,6 +258,10 @@ pub struct IdOfOrder {
 }
 
 impl IdOfOrder {
+    async fn give(self, client: &Client, order: Order) -> anyhow::Result<()> {
+        self.send(async |id| Ok(client.order(order, id).await?)).await
+    }
+
     /// Gives an order under this id. If its outcome is unknown, the error says how to retry.
     pub async fn send<T>(
         self,
@@ -263,7 +281,9 @@ impl Verb for Nodes {
         let is_order = !self.is_diagnostic();
         match self.command.unwrap_or(NodeCommand::List) {
             NodeCommand::List => {}
-            NodeCommand::Drain { node } => drain(client, NodeId(node)).await?,
+            NodeCommand::Drain(OrderOnNode { node, id }) => {
+                id.send(async |id| drain(client, NodeId(node), id).await).await?
+            }
             NodeCommand::Decommission(order) => order.give(client, Duty::Decommission).await?,
             NodeCommand::Recommission(order) => order.give(client, Duty::Serve).await?,
         }
@@ -276,11 +296,11 @@ impl Verb for Nodes {
 }
 
 /// Only the node itself can stop taking leases, so this goes to its own port.
-async fn drain(client: &Client, id: NodeId) -> anyhow::Result<()> {
+async fn drain(client: &Client, id: NodeId, order: Option<String>) -> anyhow::Result<()> {
     let node = client.nodes().await?.into_iter().find(|node| node.member.id == id);
     let node = node.ok_or_else(|| No(format!("there is no node {id}")))?;
     let mut service = ClusterClient::new(channel(client, &node.member).await?);
-    let request = DrainRequest { node: Some(id.0.into()) };
+    let request = DrainRequest { node: Some(id.0.into()), id: order };
     let answer = answer(
         timeout(DRAIN_TIMEOUT, service.drain(request)).await.or(Err(Error::OutcomeUnknown))?,
     );

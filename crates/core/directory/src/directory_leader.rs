@@ -3,19 +3,22 @@
 mod answers;
 mod changes;
 mod leavers;
+mod operators;
 mod rounds;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Duty, Failure, NodeId, Order, Overload, RangeId, Rejection, Report,
+    DirectoryRequest, Duty, Failure, NodeId, Order, OrderId, RangeId, Rejection, Report,
     ReportResponse, Request, Response, RollCall, Route, Timestamp, Uptime,
 };
 
+use self::operators::Operator;
 use crate::{
     Policy,
     absences::Absences,
     change_queue::ChangeQueue,
+    done_orders::DoneOrders,
     ids::Ids,
     node_table::{NodeTable, REPORT_TTL},
     orders::Orders,
@@ -88,7 +91,12 @@ pub struct DirectoryLeader<C> {
 
     /// Queries that cannot be answered yet, and when they were asked.
     queries: Vec<(C, DirectoryRequest, Uptime)>,
-    orders: Orders<C>,
+    orders: Orders<Operator<C>>,
+    done_orders: DoneOrders,
+    /// Orders that came before those were read.
+    early_orders: Vec<(C, Order, Option<OrderId>)>,
+    /// Answers to orders, each after the row that it waits for.
+    unsaved_answers: Vec<(Slot, C, Response)>,
     jobs: BTreeMap<RangeId, Job>,
     /// The ranges whose last change failed, and until when placement backs off from each.
     backoffs: BTreeMap<RangeId, Uptime>,
@@ -138,6 +146,9 @@ impl<C: Copy> DirectoryLeader<C> {
             backoff_until: now,
             queries: Vec::new(),
             orders: Orders::new(),
+            done_orders: DoneOrders::default(),
+            early_orders: Vec::new(),
+            unsaved_answers: Vec::new(),
             jobs: BTreeMap::new(),
             backoffs: BTreeMap::new(),
             placed_ranges: Some(RangeTable::default()),
@@ -160,12 +171,7 @@ impl<C: Copy> DirectoryLeader<C> {
     /// Takes a request. It gets exactly one reply, now or later.
     pub fn handle(&mut self, now: Uptime, caller: C, request: DirectoryRequest) {
         match request {
-            // Orders wait for the tick, so that those which arrive together are seen together.
-            DirectoryRequest::Order(order, id) => {
-                if let Err(caller) = self.orders.give(now, caller, order, id) {
-                    self.replies.push((caller, Err(Rejection::Overloaded(Overload::RangeChanges))));
-                }
-            }
+            DirectoryRequest::Order(order, id) => self.take_order(now, caller, order, id),
             query => self.ask(now, caller, query, now),
         }
     }
@@ -199,6 +205,9 @@ impl<C: Copy> DirectoryLeader<C> {
                 for fact in self.loader.finished(result, &mut self.store) {
                     self.restore_fact(now, fact);
                 }
+                for (caller, order, id) in std::mem::take(&mut self.early_orders) {
+                    self.take_order(now, caller, order, id);
+                }
             }
             Purpose::Reserve => self.ids.finished(result),
             Purpose::Save(slot) => self.store.finished(slot, result),
@@ -211,6 +220,7 @@ impl<C: Copy> DirectoryLeader<C> {
     pub fn tick(&mut self, now: Uptime) {
         self.expire(now);
         self.run_orders(now);
+        self.release_saved_answers();
         self.review_leavers(now);
         self.judge_nodes(now);
         self.start_queued(now);
@@ -249,7 +259,10 @@ impl<C: Copy> DirectoryLeader<C> {
     pub fn take_callers(self) -> Vec<C> {
         let asking = self.queries.into_iter().map(|(caller, ..)| caller);
         let answered = self.replies.into_iter().map(|(caller, _)| caller);
-        asking.chain(answered).chain(self.orders.into_callers()).collect()
+        let unsaved = self.unsaved_answers.into_iter().map(|(_, caller, _)| caller);
+        let ordering = self.orders.into_callers().map(|operator| operator.caller);
+        let early = self.early_orders.into_iter().map(|(caller, ..)| caller);
+        asking.chain(answered).chain(early).chain(unsaved).chain(ordering).collect()
     }
 
     /// Whether the stored rows are read, and every node has reported or had time to.
@@ -269,6 +282,7 @@ impl<C: Copy> DirectoryLeader<C> {
             // Uptimes mean nothing on another node, so the period starts over.
             Fact::ManualPlacement(range) => self.mark_manual(now, range),
             Fact::AnchorZone(zone) => self.anchor_zone = Some(zone),
+            Fact::DoneOrder(done) => self.done_orders.restore(done),
             Fact::Lost(node) => self.absences.restore_lost(node),
             Fact::Outage(zone, length) => self.absences.restore_outage(now, zone, length),
             Fact::Member(member) => {

@@ -77,6 +77,7 @@
 mod absences;
 mod change_queue;
 mod directory_leader;
+mod done_orders;
 mod holdings;
 mod ids;
 mod leaderless;

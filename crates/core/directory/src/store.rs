@@ -16,7 +16,7 @@ use tally_types::{
     TOKENS_KEY, Timestamp, Value, format9, versioned,
 };
 
-use crate::node_table::DutyHistory;
+use crate::{done_orders::DoneOrder, node_table::DutyHistory};
 
 /// The kind of a row that format 9 wrote, and that nothing reads.
 const FORMAT_9_JOINS: u8 = b'e';
@@ -34,6 +34,7 @@ pub enum Slot {
     AnchorZone,
     Lost(NodeId),
     Outage(u16),
+    DoneOrder(u64),
 }
 
 impl Slot {
@@ -47,6 +48,7 @@ impl Slot {
             Self::AnchorZone => (b'a', 0),
             Self::Lost(node) => (b'l', node.0.into()),
             Self::Outage(zone) => (b'o', zone.into()),
+            Self::DoneOrder(place) => (b'p', place),
         };
         Self::key_of(kind, number)
     }
@@ -72,6 +74,7 @@ pub enum Fact {
     Lost(NodeId),
     /// The zone has been out for at least this long.
     Outage(u16, Duration),
+    DoneOrder(DoneOrder),
 }
 
 impl Fact {
@@ -84,6 +87,7 @@ impl Fact {
             Self::AnchorZone(_) => Slot::AnchorZone,
             Self::Lost(node) => Slot::Lost(*node),
             Self::Outage(zone, _) => Slot::Outage(*zone),
+            Self::DoneOrder(done) => done.slot(),
         }
     }
 }

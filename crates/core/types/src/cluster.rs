@@ -270,8 +270,7 @@ pub enum DirectoryRequest {
     },
     /// Answered with `Nodes`.
     Nodes,
-    /// An operator's order. Answered with `Routes`, once done. [`Order::Assign`] has an id, and no
-    /// other order does: the others only say where data lies, as placement does all the time.
+    /// An operator's order. Answered with `Routes`, once done. A copy of one that has an id changes nothing.
     Order(Order, Option<OrderId>),
 }
 

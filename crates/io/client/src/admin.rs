@@ -152,12 +152,12 @@ impl<C: Cluster> Client<C> {
 
     /// Returns once a range starts at `account`. It will not merge by itself.
     pub async fn split(&self, account: AccountId) -> Result<(), Error> {
-        self.order(Order::Split(keys::start_of(account))).await
+        self.send_order(Order::Split(keys::start_of(account)), None).await
     }
 
     /// Returns once a small range has merged into the one before it.
     pub async fn merge(&self, range: RangeId) -> Result<(), Error> {
-        self.order(Order::Merge(range)).await
+        self.send_order(Order::Merge(range), None).await
     }
 
     /// Returns once a range's replica has moved from one node to another.
@@ -167,12 +167,12 @@ impl<C: Cluster> Client<C> {
         from: NodeId,
         to: NodeId,
     ) -> Result<(), Error> {
-        self.order(Order::Move { range, from, to }).await
+        self.send_order(Order::Move { range, from, to }, None).await
     }
 
     /// Returns once `to` holds a range's lease.
     pub async fn move_lease(&self, range: RangeId, to: NodeId) -> Result<(), Error> {
-        self.order(Order::Lease { range, to }).await
+        self.send_order(Order::Lease { range, to }, None).await
     }
 
     /// Has a node give up all its replicas: [`Self::assign`], with no id.
@@ -190,8 +190,7 @@ impl<C: Cluster> Client<C> {
     /// A repeat of an `id` succeeds, and changes nothing. An order with none is [`Error::Invalid`] if
     /// it [may be a retry](tally_types::OrderConflict::MayBeRetry).
     pub async fn assign(&self, node: NodeId, duty: Duty, id: Option<String>) -> Result<(), Error> {
-        let id = self.order_id(id).await?;
-        self.send_order(Order::Assign(node, duty), Some(id)).await
+        self.order(Order::Assign(node, duty), id).await
     }
 
     /// Checks the id that a caller gave an order, or else reads the directory's clock to stand for one.
@@ -282,11 +281,13 @@ impl<C: Cluster> Client<C> {
         Comparison { range: range.id, checksums }
     }
 
-    pub(crate) async fn order(&self, order: Order) -> Result<(), Error> {
-        self.send_order(order, None).await
+    /// Gives any order, and returns once it is done. A repeat of its `id` then succeeds, and changes nothing.
+    pub async fn order(&self, order: Order, id: Option<String>) -> Result<(), Error> {
+        let id = self.order_id(id).await?;
+        self.send_order(order, Some(id)).await
     }
 
-    async fn send_order(&self, order: Order, id: Option<OrderId>) -> Result<(), Error> {
+    pub(crate) async fn send_order(&self, order: Order, id: Option<OrderId>) -> Result<(), Error> {
         let request = Request::Directory(DirectoryRequest::Order(order, id).into());
         self.cluster.call(request, Via::RouteWithRetries).await?;
         Ok(())

@@ -123,6 +123,6 @@ impl<C: Cluster> Client<C> {
 
     /// Returns once a range starts at `key`. It will not merge by itself.
     pub async fn split_at_key(&self, key: &[u8]) -> Result<(), Error> {
-        self.order(Order::Split(Position::of(keys::row(key)?))).await
+        self.send_order(Order::Split(Position::of(keys::row(key)?)), None).await
     }
 }

@@ -8,6 +8,7 @@
 //! | `identity.proposed` | What both would say, if they are lost and the store is this node's. |
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
 //! | `decommissioned` | The cluster's name, and the nodes that it refuses. |
+//! | `drains` | The ids of the latest orders to drain the node. |
 //! | `replaced` | Another process has taken this node's id, so the node does not start. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
@@ -186,6 +187,15 @@ impl DataDir {
     pub fn write_decommissioned(&self, cluster: &str, nodes: &[NodeId]) -> io::Result<()> {
         let ids: String = nodes.iter().map(|node| format!("{node}\n")).collect();
         self.write("decommissioned", &format!("{cluster:?}\n{ids}"))
+    }
+
+    pub fn drains(&self) -> Vec<String> {
+        let text = read(&self.path.join("drains")).ok().flatten().unwrap_or_default();
+        serde_json::from_str(&text).unwrap_or_default()
+    }
+
+    pub fn write_drains(&self, ids: &[String]) -> io::Result<()> {
+        self.write("drains", &serde_json::to_string(ids)?)
     }
 
     /// Keeps the node from starting here again, until an operator has deleted the mark.

@@ -15,8 +15,8 @@ use tally_node::{Input, Status};
 use tally_types::{Interval, NodeId, Now};
 
 use crate::{
-    Config, access::Authorizer, advice, inbox::Inbox, metrics::Reading, peer::Peers,
-    proto::Problem, sessions::Sessions,
+    Config, access::Authorizer, advice, drains::Drains, inbox::Inbox, metrics::Reading,
+    peer::Peers, proto::Problem, sessions::Sessions,
 };
 
 pub struct Health {
@@ -29,6 +29,7 @@ pub struct Health {
     authorizer: Authorizer,
     epsilon_limit: Duration,
     draining: AtomicBool,
+    pub drains: Drains,
 }
 
 impl Health {
@@ -39,6 +40,7 @@ impl Health {
         sessions: Arc<Sessions>,
         peers: Arc<Peers>,
         authorizer: Authorizer,
+        drains: Drains,
     ) -> Self {
         let (epsilon_limit, draining) = (config.epsilon_limit, AtomicBool::new(false));
         Self {
@@ -51,6 +53,7 @@ impl Health {
             authorizer,
             epsilon_limit,
             draining,
+            drains,
         }
     }
 

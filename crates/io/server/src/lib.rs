@@ -63,6 +63,7 @@ mod config;
 mod connections;
 mod console;
 mod data_dir;
+mod drains;
 mod driver;
 mod faults;
 mod gateway;

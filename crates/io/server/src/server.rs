@@ -25,6 +25,7 @@ use crate::{
     connections::Connections,
     console,
     data_dir::{DataDir, Seal},
+    drains::Drains,
     driver::Driver,
     gateway, grpc,
     health::Health,
@@ -186,6 +187,7 @@ impl Server {
             sessions.clone(),
             peers.clone(),
             authorizer.clone(),
+            Drains::read(dir.clone()),
         );
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();

@@ -79,7 +79,7 @@ async fn grpc_offers_what_http_does() {
     assert_eq!((audit.accounts, audit.balanced), (3, true));
 
     let mut admin = ClusterClient::new(connect(&cluster).await);
-    settle(async || admin.split(SplitRequest { account: 200 }).await).await.unwrap();
+    settle(async || admin.split(SplitRequest { account: 200, id: None }).await).await.unwrap();
     let ranges = settle(async || admin.list_ranges(ListRangesRequest::default()).await).await;
     assert!(ranges.unwrap().ranges.iter().any(|range| range.start == Some(200)));
 }

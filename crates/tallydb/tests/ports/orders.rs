@@ -60,3 +60,34 @@ async fn the_rust_client_does_not_repeat_an_order_that_has_been_undone() {
     assert!(matches!(again, Err(Error::Invalid(invalid)) if invalid.field == "id"));
     assert_eq!(client.nodes().await.unwrap()[0].duty, tally_client::Duty::Serve);
 }
+
+#[test]
+fn an_order_on_a_range_that_is_sent_again_after_its_opposite_changes_nothing() {
+    let cluster = Cluster::start(3);
+    let range = || cluster.get("/v1/ranges?account=200").ok()["ranges"][0].take();
+    let split = json!({"account": 200, "id": "a"});
+    cluster.post("/v1/admin/split", split.clone()).ok();
+    let merge = format!("range merge {} --id b", range()["id"]);
+    cluster.run(&merge).unwrap();
+    let lease = |to, id| json!({"range": range()["id"], "to": to, "id": id});
+    cluster.post("/v1/admin/lease", lease(2, "c")).ok();
+    cluster.post("/v1/admin/lease", lease(3, "d")).ok();
+
+    cluster.run(&merge).unwrap();
+    cluster.post("/v1/admin/split", split).ok();
+    cluster.post("/v1/admin/lease", lease(2, "c")).ok();
+    assert_eq!((&range()["start"], &range()["leader"]), (&json!("0"), &json!(3)));
+    for id in ["a", ""] {
+        assert_eq!(cluster.post("/v1/admin/lease", lease(1, id)).problem(400, "invalid"), "id");
+    }
+}
+
+#[test]
+fn a_drain_that_is_sent_again_after_a_restart_changes_nothing() {
+    let cluster = Cluster::start(3);
+    cluster.run("node drain 2 --id a").unwrap();
+    cluster.lab.kill(NodeId(2)).unwrap();
+    cluster.lab.start(NodeId(2)).unwrap();
+    crate::eventually(|| cluster.run("node drain 2 --id a").ok());
+    cluster.post("/v1/admin/lease", json!({"range": 2, "to": 2})).ok();
+}

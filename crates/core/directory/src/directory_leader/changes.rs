@@ -19,11 +19,13 @@ impl<C: Copy> DirectoryLeader<C> {
             }
             self.record_duties(now);
         }
-        for done in self.orders.close(now, &self.range_table, &mut self.replies) {
+        let mut results = Vec::new();
+        for done in self.orders.close(now, &self.range_table, &mut results) {
             if let Order::Move { range, .. } | Order::Lease { range, .. } = done {
                 self.mark_manual(now, range);
             }
         }
+        results.into_iter().for_each(|(operator, result)| self.answer_order(operator, result));
     }
 
     fn record_duties(&mut self, now: Uptime) {

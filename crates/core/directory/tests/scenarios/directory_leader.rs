@@ -14,7 +14,7 @@ use crate::toy::{Toy, Writes, at, seconds};
 const DATA: RangeId = RangeId::FIRST_DATA;
 
 /// A cluster in which only orders change anything.
-fn manual(nodes: u16) -> Toy {
+pub fn manual(nodes: u16) -> Toy {
     let mut toy = Toy::new(Policy { automatic: false, ..Policy::default() }, nodes, 5);
     toy.run(seconds(3));
     toy

@@ -2,6 +2,7 @@
 
 mod cells;
 mod directory_leader;
+mod late_orders;
 mod outages;
 mod placement;
 mod queues;

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tally_client::{AccountId, Cluster, Error, Invalid, NodeId, RangeId, RangeInfo, Via};
-use tally_ledger::{MAX_PAGE, actions::Operation};
-use tally_types::{Duty, NodeStatus, Position, Request, Timestamp, wire};
+use tally_ledger::{MAX_PAGE, TransferId, actions::Operation, keys};
+use tally_types::{Duty, NodeStatus, Order, Position, Request, Timestamp, wire};
 
 use super::{Api, LONG_TIMEOUT_FACTOR, Result};
 use crate::{access::Caller, advice, proto::*};
@@ -73,33 +73,29 @@ impl Api {
     }
 
     pub async fn split(&self, caller: &Caller, request: SplitRequest) -> Result<Done> {
-        let result = caller
-            .acting_through(self.long_running_client())
-            .split(AccountId(request.account))
-            .await;
+        let order = Order::Split(keys::start_of(AccountId(request.account)));
+        let result = self.reshape(caller, order, &request.id).await;
         logged(request, result.map_err(|error| error.blaming("account")))
     }
 
     pub async fn move_replica(&self, caller: &Caller, request: MoveRequest) -> Result<Done> {
         let (from, to) = (node_id("from", request.from)?, node_id("to", request.to)?);
-        logged(
-            request,
-            caller
-                .acting_through(self.long_running_client())
-                .move_replica(RangeId(request.range), from, to)
-                .await,
-        )
+        let order = Order::Move { range: RangeId(request.range), from, to };
+        logged(&request, self.reshape(caller, order, &request.id).await)
     }
 
     pub async fn lease(&self, caller: &Caller, request: LeaseRequest) -> Result<Done> {
-        let to = node_id("to", request.to)?;
-        logged(
-            request,
-            caller
-                .acting_through(self.long_running_client())
-                .move_lease(RangeId(request.range), to)
-                .await,
-        )
+        let order = Order::Lease { range: RangeId(request.range), to: node_id("to", request.to)? };
+        logged(&request, self.reshape(caller, order, &request.id).await)
+    }
+
+    async fn reshape(
+        &self,
+        caller: &Caller,
+        order: Order,
+        id: &Option<String>,
+    ) -> std::result::Result<(), Error> {
+        caller.acting_through(self.long_running_client()).order(order, id.clone()).await
     }
 
     pub async fn decommission(&self, caller: &Caller, request: DutyRequest) -> Result<Done> {
@@ -121,9 +117,16 @@ impl Api {
         if request.node.is_some_and(|node| node != u32::from(me.0)) {
             return Err(Invalid::new("node", format!("this address is that of node {me}")).into());
         }
+        let id = request.id.as_deref().map(TransferId::new).transpose()?;
+        if id.as_ref().is_some_and(|id| self.health.drains.has(id)) {
+            return logged(request, Ok(()));
+        }
         let drain = Operation::Drain(me);
         caller.announce(drain, &self.client()).await?;
-        let drained = self.health.transfer_leases(LONG_TIMEOUT_FACTOR * self.timeout).await;
+        let mut drained = self.health.transfer_leases(LONG_TIMEOUT_FACTOR * self.timeout).await;
+        if let Some(id) = id.filter(|_| drained) {
+            drained = self.health.drains.add(id).await.is_ok();
+        }
         logged(request, drained.then_some(()).ok_or(Error::OutcomeUnknown))
     }
 
