@@ -24,7 +24,8 @@ The engine knows no schema. So it answers with commits, and the server's thread 
 
 ## What it costs
 
-The line of a stored change can now never change, not even its order of fields. A test pins the digest of a backup of 0.1.0.
+The line of a stored change can now never change, not even its order of fields. A test pins the digest of a disk of 0.1.0.
+Once, the manual's Python also hashed what 0.1.0 itself printed for 15 changes, of every kind. An audit of that disk after the upgrade gave the same digest.
 
 Each digest reads all history. One that went on from a stored state would be quick, but would vouch for what the nodes once had, and not for what they have.
 

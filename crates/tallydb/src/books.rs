@@ -109,8 +109,9 @@ impl Verb for Audit {
         rows.add_rows(audit.totals.iter().map(|(currency, total)| [currency, total]));
         let (accounts, at) = (audit.accounts, time(Timestamp(audit.timestamp)));
         let verdict = if audit.balanced { "balanced" } else { "NOT BALANCED" };
-        output
-            .print(format!("{rows}\n\n{accounts} accounts as of {at}: {verdict}."), json!(audit))?;
+        let digest = audit.digest.as_ref().map(|it| format!("\nDigest: {it}")).unwrap_or_default();
+        let text = format!("{rows}\n\n{accounts} accounts as of {at}: {verdict}.{digest}");
+        output.print(text, json!(audit))?;
         ensure!(audit.balanced, No("the books do not sum to zero".into()));
         Ok(())
     }

@@ -60,6 +60,9 @@ impl ChangeFile {
                 }
                 Err(_) => Err("is not UTF-8; save the file in that encoding".into()),
                 Ok("") => continue,
+                Ok(text) if text.contains("}\r{") => {
+                    Err("has CR between its lines, and needs LF or CRLF".into())
+                }
                 Ok(text) if !text.starts_with('{') || !text.ends_with('}') => {
                     Err("must be one whole JSON object".into())
                 }

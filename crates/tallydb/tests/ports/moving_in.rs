@@ -151,6 +151,9 @@ fn an_audits_digest_is_that_of_the_feed_and_of_no_other_history() {
     assert_ne!(cluster.run("audit --digest").unwrap()["digest"], digest);
     assert_eq!(cluster.run(&format!("audit --digest --at {at}")).unwrap()["digest"], digest);
 
+    let shown = cluster.output_of(&["audit", "--digest", "--at", at]).stdout;
+    assert!(String::from_utf8(shown).unwrap().contains(digest));
+
     let feed = String::from_utf8(cluster.output_of(&["feed", "--through", at]).stdout).unwrap();
     let check = |text: &str| cluster.run_on(&["digest", "--expect", digest], text.as_bytes()).0;
     assert_eq!(check(&feed), 0);
