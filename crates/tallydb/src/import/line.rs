@@ -83,9 +83,9 @@ impl Line {
                 client.adjust((hold().payer, &hold().id), id, Some(legs), None).await?.receipt
             }
             Write::Capture(capture, legs, options) => {
-                // Only a capture of all that is left can leave the payer out.
-                let has_payer = legs.iter().any(|leg| leg.account == hold().payer);
-                let portion = if has_payer { Portion::Legs(legs.clone()) } else { Portion::Whole };
+                // Only a capture of all that is left can move nothing.
+                let portion =
+                    if legs.is_empty() { Portion::Whole } else { Portion::Legs(legs.clone()) };
                 let (capture, options) = (capture.clone(), options.clone());
                 client.capture_with(hold().payer, &hold().id, capture, &portion, options).await?
             }
@@ -184,7 +184,7 @@ impl Write {
         let legs = if is_empty { Vec::new() } else { transfer(change, None)?.legs().to_vec() };
         let options = CaptureOptions {
             // The feed does not say whether it went over its hold.
-            over: is_final(change) && legs.iter().any(|leg| Some(leg.account.0) == change.payer),
+            over: is_final(change) && !is_empty,
             force: change.force(),
             metadata: change.metadata.clone(),
             effective_at: business_date(change).map(Timestamp),
