@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    hash::{BuildHasher, RandomState},
     io::{BufRead, BufReader},
     path::PathBuf,
 };
@@ -24,14 +25,35 @@ pub struct Args {
     output: Output,
 }
 
+/// A count-min sketch of one row. The digest's lanes have 16 bits, so 65,536 copies of a line add up to nothing.
+/// No feed has a line twice, and it takes about a trillion distinct lines to fill one of these counters.
+struct Copies {
+    hasher: RandomState,
+    counts: Vec<u16>,
+}
+
+impl Copies {
+    fn new() -> Self {
+        Self { hasher: RandomState::new(), counts: vec![0; 1 << 24] }
+    }
+
+    fn count(&mut self, line: &str) -> Result<(), No> {
+        let place = self.hasher.hash_one(line) as usize % self.counts.len();
+        let too_many = || No("a line comes many times, and no feed has any line twice".into());
+        self.counts[place] = self.counts[place].checked_add(1).ok_or_else(too_many)?;
+        Ok(())
+    }
+}
+
 pub fn run(Args { files, expect, output }: Args) -> anyhow::Result<()> {
-    let (mut digest, mut changes) = (Digest::default(), 0u64);
+    let (mut digest, mut copies, mut changes) = (Digest::default(), Copies::new(), 0u64);
     for path in files {
         let cannot_read = || format!("cannot read {}", path.display());
         for line in BufReader::new(File::open(&path).with_context(cannot_read)?).lines() {
             let line = line.with_context(cannot_read)?;
             let line = line.trim_start_matches('\u{feff}').trim();
             if !line.is_empty() {
+                copies.count(line)?;
                 digest.insert(line.as_bytes());
                 changes += 1;
             }

@@ -163,3 +163,26 @@ fn an_audits_digest_is_that_of_the_feed_and_of_no_other_history() {
         assert_eq!(check(forged), 3);
     }
 }
+
+#[test]
+fn a_line_that_is_added_until_its_hash_wraps_does_not_pass_the_digest() {
+    let cluster = Cluster::start(1);
+    let (_, digest) = cluster.run_on(&["digest"], b"{}\n");
+    let forged = format!("{{}}\n{}", "{\"forged\":1}\n".repeat(1 << 16));
+    assert_eq!(cluster.run_on(&["digest", "--expect", digest.trim()], forged.as_bytes()).0, 3);
+}
+
+#[test]
+fn a_capture_that_takes_nothing_from_its_payer_is_imported_as_it_was() {
+    let (old, new) = (varied_ledger(), Cluster::start(1));
+    old.post("/v1/holds", hold("split", &[(11, -10), (12, -10), (15, 20)], 600_000)).ok();
+    for (id, amount, is_final) in [("some", 3, false), ("more", 9, true)] {
+        let mut capture = transfer(id, 12, 15, amount);
+        (capture["final"], capture["over"]) = (is_final.into(), is_final.into());
+        let answer = old.post("/v1/accounts/11/holds/split/capture", capture).ok();
+        assert_eq!(answer["status"], "captured");
+    }
+    let (code, printed) = new.run_on(&["import"], &old.output_of(&["feed", "--once"]).stdout);
+    assert_eq!(code, 0, "{printed}");
+    assert_eq!(books(&new), books(&old));
+}
