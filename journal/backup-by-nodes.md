@@ -96,4 +96,7 @@ We wanted 25 MB/s of backup and 15 of restore for each core, four times as much 
 - 25 nodes were 3.4 to 4.1 times as fast at a backup, and 2.4 to 2.6 at a restore. The machine had no CPU to spare, and the same work took a seventh to a half more of it. The scatter was a quarter of that restore.
 - An empty layer took 1.0 times as long in the run that made the data, and 1.55 and 1.65 times in the two that had just restarted the nodes. Why was not looked into.
 
-Not measured: what a backup does to the latency of commits, separate machines, and a real S3.
+On a shared machine, five nodes on ten cores took 20,000 transfers a second with reads, three times for 6 s, in turn with and without full backups running back to back. The median was 15 to 17 ms with them, and 12 to 16 without.
+The p99 was 41 to 44 ms, and 34 to 87, so noise hid any cost there. No transfer failed.
+
+Not measured: separate machines, and a real S3.
