@@ -28,6 +28,8 @@ All of these were in branches, and were fixed before or soon after those were me
 
 The model was wrong twice. An account that was forced below its limit cannot pass money through, even if its two legs sum to zero. And a `void` has its hold's legs and tags.
 
+*issuer-export* then failed on c4e2c9e8, because the mended import voids such a hold, which the documents did not say. They now do, and the check allows a void of just those holds.
+
 ## A zone's absence took four tries
 
 | The measure | Result |

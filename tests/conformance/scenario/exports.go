@@ -134,11 +134,33 @@ func importElsewhere(r *run) {
 	}
 }
 
+// leftFrozen finds the holds that had a frozen account at their last line, which did not end them. An import voids those.
+func leftFrozen(lines []line) map[string]bool {
+	holds, frozen := map[string]bool{}, map[string]bool{}
+	for _, l := range lines {
+		switch {
+		case l.Kind == "account_frozen" || l.Kind == "account_unfrozen":
+			frozen[l.Account] = l.Kind == "account_frozen"
+		case l.Kind == "void":
+			delete(holds, l.ID)
+		case l.Hold != "":
+			delete(holds, l.Hold)
+			for _, leg := range l.Legs {
+				holds[l.Hold] = holds[l.Hold] || l.Kind == "hold_adjusted" && frozen[fmt.Sprint(leg.Account)]
+			}
+		}
+	}
+	return holds
+}
+
 // judgeImport wants each change once. An import may add adjustments, which set expiries, and leave out sweeps of nothing.
 func judgeImport(old, imported []line) (found check.Violations) {
-	excess := map[string]int{}
+	excess, voidable := map[string]int{}, leftFrozen(old)
 	for sign, lines := range map[int][]line{-1: old, 1: imported} {
 		for _, l := range lines {
+			if l.Kind == "void" && voidable[l.ID] {
+				continue
+			}
 			if l.Kind == "transfer" && l.EffectiveAt == 0 {
 				l.EffectiveAt = l.Timestamp
 			}

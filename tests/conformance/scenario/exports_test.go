@@ -14,6 +14,7 @@ const smallFeed = `{"kind":"account_opened","timestamp":"1","account":"7"}
 var alteredFeeds = map[string]string{
 	"a change that is lost":    smallFeed[strings.Index(smallFeed, "\n"):],
 	"changes that come twice":  smallFeed + smallFeed,
+	"a void that never was":    smallFeed + `{"kind":"void","timestamp":"2","id":"h"}`,
 	"a change that is altered": strings.Replace(smallFeed, "-5", "-6", 1),
 }
 
