@@ -6,6 +6,7 @@
 
 mod file;
 mod line;
+mod open_holds;
 mod rounds;
 
 use std::{path::PathBuf, time::Duration};
@@ -20,7 +21,7 @@ use tally_types::Map;
 
 use self::{
     file::ChangeFile,
-    line::{Line, is_distant},
+    open_holds::OpenHolds,
     rounds::{Round, Rounds},
 };
 use crate::{exit::Unfinished, output::Output, remote::Verb};
@@ -82,19 +83,14 @@ impl Verb for Import {
 }
 
 fn survey(file: &mut ChangeFile) -> anyhow::Result<Survey> {
-    let (mut changes, mut problems, mut holds) = (0, Vec::new(), Map::default());
+    let (mut changes, mut problems, mut holds) = (0, Vec::new(), OpenHolds::default());
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
     {
         changes += 1;
         match line {
             Err(problem) => problems.push(problem.to_string()),
-            Ok(Line { hold: Some(hold), ends_hold: true, .. }) => drop(holds.remove(&hold)),
-            Ok(Line { hold: Some(hold), number, expires_at, .. }) => {
-                let (first, _, expiry) = holds.get(&hold).copied().unwrap_or((number, 0, None));
-                holds.insert(hold, (first, number, expires_at.or(expiry)));
-            }
-            Ok(_) => {}
+            Ok(line) => holds.add(line),
         }
     }
     if !problems.is_empty() {
@@ -102,10 +98,7 @@ fn survey(file: &mut ChangeFile) -> anyhow::Result<Survey> {
         let problem = format!("nothing was imported\n  {}{more}", problems.join("\n  "));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
-    let expiries = holds.into_values().filter_map(|(first, last, expiry)| {
-        Some((if is_distant(expiry?) { first } else { last }, expiry?))
-    });
-    Ok(Survey { changes, expiries: expiries.collect() })
+    Ok(Survey { changes, expiries: holds.expiries() })
 }
 
 /// Sends a round, and reports the earliest of its lines that failed.

@@ -60,7 +60,7 @@ impl Line {
 
     /// Whether it is the last line of a hold that has expired.
     pub fn has_expired(&self) -> bool {
-        self.final_expiry.map(time_until) == Some(SHORTEST_LIFE)
+        self.final_expiry.is_some_and(has_passed)
     }
 
     /// Makes the change, unless it has been made. A decline is an error.
@@ -229,6 +229,10 @@ fn transfer(change: &proto::Change, effective_at: Option<u64>) -> Result<Transfe
 /// Whether a hold with this expiry is sure to outlast the import, and so needs no provisional life.
 pub fn is_distant(expiry: Timestamp) -> bool {
     time_until(expiry) > Duration::from_secs(24 * 3600)
+}
+
+pub fn has_passed(expiry: Timestamp) -> bool {
+    time_until(expiry) == SHORTEST_LIFE
 }
 
 fn time_until(expiry: Timestamp) -> Duration {

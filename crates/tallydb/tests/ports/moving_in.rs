@@ -186,3 +186,18 @@ fn a_capture_that_takes_nothing_from_its_payer_is_imported_as_it_was() {
     assert_eq!(code, 0, "{printed}");
     assert_eq!(books(&new), books(&old));
 }
+
+#[test]
+fn a_short_hold_that_was_lowered_during_a_freeze_keeps_its_expiry() {
+    let (old, new) = (varied_ledger(), Cluster::start(1));
+    old.post("/v1/holds", hold("short", &[(11, -9), (15, 9)], 3_600_000)).ok();
+    old.post("/v1/accounts/15/freeze", json!({"id": "freeze"})).ok();
+    old.post("/v1/accounts/11/holds/short/adjust", transfer("less", 11, 15, 4)).ok();
+    let (code, printed) = new.run_on(&["import"], &old.output_of(&["feed", "--once"]).stdout);
+    assert_eq!(code, 0, "{printed}");
+    let [was, is] = [&old, &new].map(|it| {
+        let hold = it.get("/v1/accounts/11/holds/short").ok();
+        hold["expires_at"].as_str().unwrap().parse::<u64>().unwrap()
+    });
+    assert!(was.abs_diff(is) < 150_000_000_000, "it expires at {is}, and not {was}");
+}
