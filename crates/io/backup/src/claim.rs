@@ -2,7 +2,7 @@
 //!
 //! Nothing here rests on a deletion or a conditional write, since not every store has those.
 
-use std::{collections::BTreeSet, fs, io};
+use std::{collections::BTreeSet, fs, io, path::PathBuf};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
@@ -87,6 +87,9 @@ impl Repository {
         files.retain(|name, _| !kept.contains(&**name) && !name.contains(CLAIM));
         let files = stream::iter(files.into_keys()).map(|name| Ok(Path::from(name)));
         self.brief.store.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await?;
+        for (_, path) in self.half_written(claim.backup).filter(|it| !it.0.starts_with(CLAIM)) {
+            let _ = fs::remove_file(path);
+        }
         match self.brief.store.delete(&Path::from(claim.name())).await {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             deleted => Ok(deleted?),
@@ -97,8 +100,20 @@ impl Repository {
     /// failed, or it is a layer of `--follow`, which nearly always has one under way.
     pub(crate) async fn is_known_unfinished(&self, backup: Timestamp) -> Result<bool> {
         let files = files_in(&self.bucket, backup).await?;
-        Ok(!files.contains_key(&Manifest::name(backup))
-            && files.keys().any(|name| name.ends_with(FOLLOWER) || name.ends_with(ABANDONED)))
+        let has_manifest = files.contains_key(&Manifest::name(backup));
+        let mut names = files.into_keys().chain(self.half_written(backup).map(|(name, _)| name));
+        Ok(!has_manifest && names.any(|name| name.ends_with(FOLLOWER) || name.ends_with(ABANDONED)))
+    }
+
+    /// The files that a killed process left in a directory as `NAME#1`, which the store does not list:
+    /// the name that each was to get, and its path.
+    fn half_written(&self, backup: Timestamp) -> impl Iterator<Item = (String, PathBuf)> {
+        let folder = self.bucket.directory.as_ref().map(|it| it.join(backup.to_string()));
+        let entries = folder.and_then(|folder| fs::read_dir(folder).ok());
+        entries.into_iter().flatten().filter_map(|entry| {
+            let path = entry.ok()?.path();
+            Some((path.file_name()?.to_str()?.rsplit_once('#')?.0.to_owned(), path))
+        })
     }
 }
 
@@ -129,4 +144,19 @@ async fn a_backup_that_gives_up_leaves_the_claim_of_another() {
     repository.discard(own).await;
     let left = fs::read_dir(place.path().join("7")).unwrap().map(|it| it.unwrap().file_name());
     assert_eq!(Vec::from_iter(left), ["claim-other"]);
+}
+
+#[tokio::test]
+async fn a_file_that_a_killed_process_was_writing_hides_no_backup() {
+    let place = tempfile::tempdir().unwrap();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let claim = repository.claim(Timestamp(7), true).await.unwrap().unwrap();
+    fs::write(place.path().join("7/00000000.part#1"), "half").unwrap();
+    repository.discard(claim).await;
+    let is_left = place.path().join("7").exists();
+
+    fs::create_dir(place.path().join("8")).unwrap();
+    fs::write(place.path().join("8/claim-00-follower#1"), "").unwrap();
+    let is_passed_over = repository.is_known_unfinished(Timestamp(8)).await.unwrap();
+    assert_eq!((is_left, is_passed_over), (false, true));
 }

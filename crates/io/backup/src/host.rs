@@ -4,6 +4,9 @@
 //! neither. So it goes only where its operator has allowed, and writes only numbered parts, beside a
 //! claim that the caller has put there itself.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 
 use object_store::{ObjectStoreExt, path::Path};
@@ -11,7 +14,7 @@ use parking_lot::Mutex;
 use tally_client::{Client, Cluster};
 
 use crate::{
-    Error, Repository, Result,
+    BucketError, Error, Repository, Result,
     manifest::Manifest,
     repository::resolve,
     task::{Answer, Direction, Job, Task},
@@ -45,7 +48,7 @@ impl Host {
             Err(object_store::Error::NotFound { .. }) => {
                 Err(Error::Refused(format!("it does not see the same files at {}", job.place)))
             }
-            found => Ok(found.map(drop)?),
+            found => found.map(drop).map_err(|error| without_credentials(error.into())),
         }
     }
 
@@ -64,8 +67,31 @@ impl Host {
             let others = self.places.iter().filter(|_| is_restore);
             repository.archive = Some(permit(archive, self.archive.iter().chain(others))?);
         }
+        self.refuse_links(&repository, job, &task)?;
+        // A task that writes looks for the claim itself, at the last moment.
+        if let (Direction::Backup { .. }, Task::Survey(..) | Task::Describe(..)) =
+            (job.direction, &task)
+        {
+            self.enlist(job).await?;
+        }
         let worker = Worker { client, repository, direction: job.direction, is_node: true };
-        worker.run(task, number).await
+        worker.run(task, number).await.map_err(without_credentials)
+    }
+
+    /// Fails if a symbolic link within a directory would lead the task out of all allowed places.
+    fn refuse_links(&self, repository: &Repository, job: &Job, task: &Task) -> Result<()> {
+        if repository.bucket.directory.is_none() {
+            return Ok(());
+        }
+        let check =
+            |name: &str| permit(&format!("{}/{}", repository.url, Path::from(name)), &self.places);
+        if let Direction::Backup { claim, .. } = job.direction {
+            check(&claim.backup.to_string())?;
+        }
+        if let Task::Adopt(part) | Task::Survey(part, _) | Task::Load(part, ..) = task {
+            check(&part.name)?;
+        }
+        Ok(())
     }
 
     fn repository(&self, job: &Job) -> Result<Repository> {
@@ -81,6 +107,15 @@ impl Host {
         open.truncate(MAX_OPEN);
         Ok(repository)
     }
+}
+
+/// Keeps only the code of S3's XML, which may quote the node's key id and its session token.
+fn without_credentials(error: Error) -> Error {
+    let (Error::Store(_) | Error::Bucket(BucketError::Store(_))) = error else { return error };
+    let text = error.to_string();
+    let Some((request, xml)) = text.split_once('<') else { return error };
+    let code = xml.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
+    Error::Refused(format!("{request}{}", code.unwrap_or_default()))
 }
 
 /// The resolved form of `url`, if that is one of `roots` or lies below one.

@@ -133,7 +133,8 @@ impl Restore<'_> {
         if reached <= self.loading(0) {
             self.advance(self.loading(0)).await?;
         }
-        let shut = with_retries(|| client.clock()).await?.latest;
+        // After this no replica still says that a range is blank, and no clock is behind the backup.
+        let settled = at.max(with_retries(|| client.clock()).await?.latest + BLANK_FOR);
         // If a range is open already, an earlier try has compared them, and clients may have written since.
         let mut loaded = loads.len();
         if !matches!(reached, Contents::Restored { .. }) {
@@ -145,7 +146,7 @@ impl Restore<'_> {
             let mut scheduler = self.scheduler(nodes);
             scheduler.counts = *tasks;
             self.load(&mut scheduler, nodes, &loads, loaded).await?;
-            cluster::outlast(client, at).await?;
+            cluster::outlast(client, settled).await?;
             let pieces =
                 [cluster::lasting(client).await, cluster::collected(client).await].concat();
             if cluster::checksum(&mut scheduler, &pieces, at, ScanKind::Checksum).await? != checksum
@@ -154,8 +155,7 @@ impl Restore<'_> {
             }
             *tasks = scheduler.counts;
         }
-        // After this no replica still says that a range is blank, and no clock is behind the backup.
-        cluster::outlast(client, at.max(shut + BLANK_FOR)).await?;
+        cluster::outlast(client, settled).await?;
         let resumed = with_retries(|| client.clock()).await?.earliest.max(at.next());
         let parent = CursorMark::of(top.cluster.as_deref().unwrap_or_default());
         let gaps = Gap { intact_through: at, resumed, parent }.after(&top.gaps);
