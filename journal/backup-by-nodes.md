@@ -100,3 +100,13 @@ On a shared machine, five nodes on ten cores took 20,000 transfers a second with
 The p99 was 41 to 44 ms, and 34 to 87, so noise hid any cost there. No transfer failed.
 
 Not measured: separate machines, and a real S3.
+
+## Attempts to break it
+
+A reader who had not written it found bugs [236](bug-236-backup-tasks-beyond-their-place.md) and [237](bug-237-half-written-file-hides-a-backup.md). These found nothing, in one run each, on about 5,000 items in directories:
+
+- Release 0.1.0 began two chains on three nodes with an archive, one of them self-contained. After the upgrade came layers and a follower, under a load of names, tags, references and ids of 128 bytes, dates and adjustments.
+  Meanwhile there were three splits, a merge, a closed period, a killed node, a new full backup, and two layers at once. Both places were restored, and one also to a moment in the middle.
+  Each had its source's feed and digest, and every transfer that was acknowledged by then. One name, tag, hold and balance by date, and the closed period, were the same too.
+- A missing, swapped, flipped or short part, a missing layer, a swapped manifest and a missing one were each refused with exit code 3.
+- Of two restores at once into a secure cluster, one was refused and the other finished. That cluster could add layers to the chain, and one that was restored to an earlier moment could not.
