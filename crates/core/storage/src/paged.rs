@@ -222,16 +222,18 @@ impl PagedEngine {
 
     fn compact_sound_partitions(&self) -> Result<Option<Compaction>> {
         let damage = &self.tables.damage;
-        let durable = Arc::clone(&self.durable.lock().0);
+        let (durable, layout) = {
+            let durable = self.durable.lock();
+            (Arc::clone(&durable.0), Arc::clone(&self.view().layout))
+        };
         let verified = mem::take(&mut *self.verified.lock());
         if let Some(eviction) =
             Compaction::evict(&damage.leave_out(&durable), &verified, &self.tables)?
         {
             return Ok(Some(eviction));
         }
-        let layout = Arc::clone(&self.view().layout);
         match Compaction::run(&damage.leave_out(&layout), &self.tables)? {
-            None => Compaction::level(&durable, &self.tables),
+            None => Compaction::level(&durable, &layout, &self.tables),
             done => Ok(done),
         }
     }

@@ -60,21 +60,30 @@ impl Ledger {
     /// Writes more ids, and looks each up first if it `leads`.
     fn write(&mut self, count: u64, leads: bool) {
         for _ in 0..count / 500 {
-            let record = |number| {
-                assert!(!leads || !self.has(number));
-                let (timestamp, outcome) = (Timestamp(number + 1), Outcome::Committed);
-                let attempt = Attempt { began: timestamp, incarnation: 1 };
-                Change::Record(
-                    id(number),
-                    Record { timestamp, attempt, outcome, memo: Value::default() },
-                )
-            };
-            let changes = Changes::encode((self.written..self.written + 500).map(record));
-            self.engine.write(&[Write::Changes(changes)]).unwrap();
-            self.written += 500;
-            self.engine.flush().unwrap();
+            self.write_run(leads);
             self.compact();
         }
+    }
+
+    fn write_run(&mut self, leads: bool) {
+        let record = |number| {
+            assert!(!leads || !self.has(number));
+            let (timestamp, outcome) = (Timestamp(number + 1), Outcome::Committed);
+            let attempt = Attempt { began: timestamp, incarnation: 1 };
+            Change::Record(
+                id(number),
+                Record { timestamp, attempt, outcome, memo: Value::default() },
+            )
+        };
+        let changes = Changes::encode((self.written..self.written + 500).map(record));
+        self.engine.write(&[Write::Changes(changes)]).unwrap();
+        self.written += 500;
+        self.engine.flush().unwrap();
+    }
+
+    fn clear(&self, first_payer: u64, end_payer: u64) {
+        let [start, end] = [first_payer, end_payer].map(|payer| Position::of(key(payer, 0, "")));
+        self.engine.write(&[Write::Clear(Span { start, end })]).unwrap();
     }
 
     /// Returns how many compactions were due.
@@ -164,9 +173,46 @@ fn a_level_has_the_ids_of_a_span_whose_clearing_a_crash_undoes() {
     let mut ledger = Ledger::new(32);
     ledger.write(STORED / 4, false);
     ledger.blocks_for_a_new_id(0..PAYERS);
-    let [start, end] = [50, 70].map(|payer| Position::of(key(payer, 0, "")));
-    ledger.engine.write(&[Write::Clear(Span { start, end })]).unwrap();
+    ledger.clear(50, 70);
     assert!(ledger.compact() > 0 && !ledger.has(60));
+    ledger.restart();
+    ledger.assert_has_every_id();
+}
+
+#[test]
+fn a_level_does_not_hide_that_one_of_its_runs_is_lost() {
+    let mut ledger = Ledger::new(32);
+    ledger.write(STORED / 4, true);
+    let (oldest, blocks) = ledger.store.tables.lock().clone().pop_first().unwrap();
+    let mut failures = 0;
+    for block in 0..blocks.len() as u32 {
+        *ledger.store.damaged.lock() = Some((oldest, block));
+        ledger.restart();
+        for id in (0..10).map(id) {
+            let answer = ledger.engine.query(&Query::Record(id.clone())).ok();
+            assert_ne!(answer, Some(Answer::Record(None)), "without block {block}");
+            assert!(!ledger.engine.record_filter().is_absent(&id), "without block {block}");
+            failures += usize::from(answer.is_none());
+        }
+    }
+    assert!(failures > 0, "the oldest table had none of the ids");
+}
+
+/// Until the next flush, the manifest has the sealed run only in the partition that the clearing did not cut.
+#[test]
+fn a_level_has_the_ids_of_an_epoch_that_was_sealed_beside_an_unflushed_clearing() {
+    let mut ledger = Ledger::new(32);
+    ledger.clear(0, PAYERS / 2);
+    ledger.write(STORED / 4, false);
+    for round in 0..2 {
+        (0..8).for_each(|_| ledger.write_run(false));
+        ledger.clear(2 * PAYERS - round, 3 * PAYERS);
+        ledger.compact();
+        ledger.blocks_for_a_new_id(0..PAYERS);
+        ledger.compact();
+        ledger.assert_has_every_id();
+    }
+    ledger.engine.flush().unwrap();
     ledger.restart();
     ledger.assert_has_every_id();
 }

@@ -79,8 +79,12 @@ impl Compaction {
     }
 
     /// Merges ids into a level, or drops one, if that is due.
-    pub(super) fn level(durable: &Layout, tables: &Arc<Tables>) -> Result<Option<Self>> {
-        let levels = levels::next_levels(durable, tables)?;
+    pub(super) fn level(
+        durable: &Layout,
+        current: &Layout,
+        tables: &Arc<Tables>,
+    ) -> Result<Option<Self>> {
+        let levels = levels::next_levels(durable, current, tables)?;
         Ok(levels.is_some().then(|| Self { levels, ..Self::default() }))
     }
 

@@ -54,6 +54,10 @@ impl Partition {
         self.runs.rsplit(|run| run.is_checkpoint()).next().unwrap_or_default()
     }
 
+    pub fn uses(&self, run: &Run) -> bool {
+        self.runs.iter().any(|it| it.id() == run.id())
+    }
+
     pub fn has_lost_run(&self) -> bool {
         self.runs.iter().any(|run| run.is_lost())
     }

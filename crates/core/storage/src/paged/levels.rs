@@ -99,8 +99,9 @@ impl Level {
             .transpose()
     }
 
+    /// A lost run has no timestamp by which its ids could lead to it, so no level stands for it.
     fn runs_among<'a>(&self, runs: &Runs<'a>) -> impl Iterator<Item = &'a Arc<Run>> {
-        self.runs.iter().filter_map(|id| runs.get(id).copied())
+        self.runs.iter().filter_map(|id| runs.get(id).copied()).filter(|run| !run.is_lost())
     }
 }
 
@@ -125,8 +126,13 @@ impl Layout {
 
 /// The levels that should replace those of `durable`, if a change is due.
 ///
-/// A run only ever loses partitions. So a level that is made from the durable layout is whole in every later one.
-pub fn next_levels(durable: &Layout, tables: &Arc<Tables>) -> Result<Option<Vec<Level>>> {
+/// A run only ever loses partitions. So a level is whole in every later layout if it is made from the durable
+/// one, and from runs that `current` uses nowhere else.
+pub fn next_levels(
+    durable: &Layout,
+    current: &Layout,
+    tables: &Arc<Tables>,
+) -> Result<Option<Vec<Level>>> {
     let (all, mut levels) = (durable.runs(), durable.levels.clone());
     levels.retain(|it| {
         !it.is_damaged.load(Relaxed) && 2 * it.runs_among(&all).count() >= it.runs.len()
@@ -136,6 +142,7 @@ pub fn next_levels(durable: &Layout, tables: &Arc<Tables>) -> Result<Option<Vec<
         return Ok(Some(levels));
     }
     let mut runs = loose_runs(durable, tables);
+    runs.retain(|run| is_durable_throughout(run, durable, current));
     let filter_bytes: usize = runs.iter().map(|run| run.resident_filter_bytes()).sum();
     let options = &tables.options;
     if runs.len() < options.loose_epochs
@@ -185,11 +192,15 @@ fn loose_runs<'a>(layout: &'a Layout, tables: &Tables) -> Vec<&'a Arc<Run>> {
     runs.into_values().filter(is_loose).collect()
 }
 
+/// An epoch may have been sealed in partitions that a snapshot or a clearing has made since the last flush.
+fn is_durable_throughout(run: &Run, durable: &Layout, current: &Layout) -> bool {
+    let mut users = current.partitions().iter().filter(|it| it.uses(run));
+    users.all(|user| durable.within(&user.span).all(|(partition, _)| partition.uses(run)))
+}
+
 fn index_of(run: &Arc<Run>, layout: &Layout, tables: &Arc<Tables>) -> Result<Arc<IdIndex>> {
     let (mut ids, wanted) = (IdSorter::new(tables), Wanted { versions: false, ..Wanted::ALL });
-    let users =
-        layout.partitions().iter().filter(|it| it.runs.iter().any(|it| it.id() == run.id()));
-    for partition in users {
+    for partition in layout.partitions().iter().filter(|it| it.uses(run)) {
         let mut records = Merge::open(std::slice::from_ref(run), &partition.span, wanted)?;
         while let Some(record) = records.peek() {
             ids.add((fingerprint(record.key()), run.summary.newest))?;

@@ -19,6 +19,8 @@ pub struct CountingStore {
     manifest: Mutex<Option<Bytes>>,
     pub tables: Mutex<BTreeMap<u64, Vec<Bytes>>>,
     pub reads: AtomicUsize,
+    /// A table and a block that cannot be read.
+    pub damaged: Mutex<Option<(u64, u32)>>,
 }
 
 impl BlockStore for CountingStore {
@@ -30,6 +32,7 @@ impl BlockStore for CountingStore {
     fn read(&self, table: u64, block: u32, _: Access) -> Result<Bytes> {
         self.reads.fetch_add(1, Relaxed);
         let found = self.tables.lock()[&table].get(block as usize).cloned();
+        let found = found.filter(|_| *self.damaged.lock() != Some((table, block)));
         found.ok_or_else(|| Error::Corrupt("the block is missing".into()))
     }
 
