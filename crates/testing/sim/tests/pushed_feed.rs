@@ -16,7 +16,7 @@ use tally_client::{
     feed::{ALL_ACCOUNTS, Detach, MAX_CHANGES},
 };
 use tally_sim::{Disk, Layout, Scene, SimClient, ms};
-use tally_types::{Failure, History, NodeId, Request, Response, Timestamp, testhooks};
+use tally_types::{Failure, Follow, History, NodeId, Request, Response, Timestamp, testhooks};
 
 const ALICE: u64 = 10;
 const CAROL: u64 = 11;
@@ -144,6 +144,34 @@ fn a_stream_follows_its_leases_through_a_failover() {
     scene.run_for(ms(1000));
     assert_eq!(consumer.changes.get(), 2);
     assert!(consumer.lag.get() < ms(1000), "{:?}", consumer.lag);
+}
+
+#[test]
+fn a_client_with_thousands_of_waiting_calls_shuts_no_other_consumer_out() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
+    let consumer = Consumer::start(&mut scene);
+    let span = scene.serving(ALICE).unwrap().1.descriptor().span.clone();
+    let (greedy, mut calls) = (scene.client(None).runtime().clone(), Vec::new());
+    let follow = Follow {
+        position: span.start.clone(),
+        span,
+        after: scene.time() + ms(1400),
+        until: Timestamp::MAX,
+        max_bytes: 0,
+        is_salvage: false,
+    };
+    for _ in 0..300 {
+        let call = || greedy.begin(Request::Follow(follow.clone().into()), Via::RouteWithRetries);
+        calls.extend((0..10).map(|_| greedy.spawn(call())));
+        scene.run_for(ms(1));
+    }
+    for _ in 0..3 {
+        scene.pay(ALICE, BOB, 1).result.unwrap();
+        scene.run_for(ms(250));
+    }
+    assert_eq!(consumer.changes.get(), 3);
+    assert!(consumer.lag.get() < ms(200), "{:?}", consumer.lag);
+    assert!(testhooks::was_reached("waiting feed call shed"));
 }
 
 #[test]

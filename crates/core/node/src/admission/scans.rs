@@ -22,12 +22,12 @@ use crate::{ClientId, Requester};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FlowId {
-    owner: Owner,
+    pub owner: Owner,
     connection: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Owner {
+pub(crate) enum Owner {
     /// As in a [`Requester`].
     Named(u64),
     /// A relay, or a session of a driver that does not say whose its sessions are.

@@ -5,7 +5,7 @@
 //! others' commits are in the engine's write buffer, so the node keeps no queue for a consumer, and a commit
 //! does no work for one.
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_range::timing::{CEILING_AHEAD, LEADER_SUSPICION_TIMEOUT};
 use tally_txn::{Caller, HistoricalRead, HistoricalScan, Reveals};
@@ -16,6 +16,7 @@ use tally_types::{
 
 use super::Node;
 use crate::{
+    admission::scans::Owner,
     pushes::{Part, PartId, PartScan, Pushes},
     replicas::table::{Hosted, Shape},
     store::historical_reads::PlannedRead,
@@ -24,6 +25,7 @@ use crate::{
 /// How long a call waits for the resolved timestamp. With the push's own timeout, that is less than a router
 /// waits before it sends a call again.
 const RESOLVE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Beyond this many waiting calls, the owner that has the most loses its newest.
 const MAX_WAITING: usize = 2048;
 /// The node keeps its voters' ceilings ahead for this long after a consumer's last call. The next
 /// call would otherwise wait for them, for about a heartbeat.
@@ -31,9 +33,20 @@ const FOLLOWED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct Feeds {
-    waiting: Vec<Waiting>,
+    /// By their owners. A call has none once its session has ended.
+    waiting: BTreeMap<Option<Owner>, Vec<Waiting>>,
     pushes: Pushes,
     followed_until: Uptime,
+}
+
+impl Feeds {
+    /// Takes the call for which there is no room, if there is one.
+    fn take_excess(&mut self) -> Option<Waiting> {
+        if self.waiting.values().map(Vec::len).sum::<usize>() <= MAX_WAITING {
+            return None;
+        }
+        self.waiting.values_mut().max_by_key(|calls| calls.len())?.pop()
+    }
 }
 
 #[derive(Debug)]
@@ -66,6 +79,10 @@ impl Node {
         }
         let leases = self.leases();
         self.review_follow(Waiting { caller, follow, arrived: now }, &leases);
+        if let Some(call) = self.feeds.take_excess() {
+            reached("waiting feed call shed");
+            self.reject(call.caller, Rejection::Overloaded(Overload::EarlyReads));
+        }
     }
 
     /// Answers the calls that can now be answered. Call it whenever safe times may have advanced.
@@ -76,7 +93,7 @@ impl Node {
         }
         if !self.feeds.waiting.is_empty() {
             let leases = self.leases();
-            for call in mem::take(&mut self.feeds.waiting) {
+            for call in mem::take(&mut self.feeds.waiting).into_values().flatten() {
                 self.review_follow(call, &leases);
             }
         }
@@ -148,10 +165,9 @@ impl Node {
             self.begin_push(&call, sources, through);
         } else if self.host.uptime - arrived > RESOLVE_TIMEOUT {
             self.reject(caller, Rejection::Unavailable);
-        } else if self.feeds.waiting.len() >= MAX_WAITING {
-            self.reject(caller, Rejection::Overloaded(Overload::EarlyReads));
         } else {
-            self.feeds.waiting.push(call);
+            let owner = self.admission.sessions.flow_of(caller.origin).map(|flow| flow.owner);
+            self.feeds.waiting.entry(owner).or_default().push(call);
         }
     }
 
