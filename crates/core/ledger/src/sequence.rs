@@ -129,7 +129,8 @@ struct Member<'a> {
 
 impl<'a> Member<'a> {
     fn of(transfer: &'a Transfer) -> Option<Self> {
-        transfer.fitness().ok()?;
+        // A server checks what a reversal quotes only if that comes alone or in an atomic batch.
+        transfer.fitness().ok().filter(|()| transfer.reverses().is_none())?;
         let Transaction { id, memo, mut ops, .. } = transfer.transaction();
         ops.push(Op { key: id.clone(), expect: Expect::Anything, action: Action::ClaimId(memo) });
         let ops = ops.into_iter().map(|Op { key, expect, action }| match action {
