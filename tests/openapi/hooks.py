@@ -51,6 +51,8 @@ def bend(body, dice):
         body["id"] = f"id-{dice % 50}"
     for name in body.keys() & {"range", "node", "from", "to"}:
         body[name] = 1 + (dice + len(name)) % 3
+    if "through" in body:
+        body.update(id=f"period-{dice}", through="1980-12-31")
     if "role" in body:
         body["role"] = "app"
     if "name" in body:
