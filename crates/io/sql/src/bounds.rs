@@ -10,6 +10,8 @@ use datafusion::{
     logical_expr::{BinaryExpr, Expr, Operator},
 };
 
+use crate::dialect::unwrapped;
+
 /// In order, and with gaps between them.
 pub type Bounds = Vec<RangeInclusive<u64>>;
 
@@ -46,7 +48,7 @@ pub fn prefix<'a>(column: &str, filters: &'a [Expr]) -> Option<&'a str> {
 }
 
 fn listed<'a>(column: &str, filter: &'a Expr) -> Option<Vec<&'a str>> {
-    match filter {
+    match unwrapped(filter) {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
             Operator::Eq if is(column, left) => Some(vec![text(right)?]),
             Operator::Eq if is(column, right) => Some(vec![text(left)?]),
@@ -54,10 +56,15 @@ fn listed<'a>(column: &str, filter: &'a Expr) -> Option<Vec<&'a str>> {
             _ => None,
         },
         Expr::InList(list) if !list.negated && is(column, &list.expr) => {
-            list.list.iter().map(text).collect()
+            without_nulls(&list.list).map(text).collect()
         }
         _ => None,
     }
+}
+
+/// No row passes `IN` for the sake of a NULL.
+fn without_nulls(list: &[Expr]) -> impl Iterator<Item = &Expr> {
+    list.iter().filter(|item| !item.as_literal().is_some_and(ScalarValue::is_null))
 }
 
 fn is(column: &str, side: &Expr) -> bool {
@@ -84,7 +91,7 @@ pub fn column(side: &Expr) -> Option<&Column> {
 
 fn allowed(column: &str, filter: &Expr) -> Bounds {
     let is_column = |side: &Expr| self::column(side).is_some_and(|it| it.name == column);
-    let narrowed = match filter {
+    let narrowed = match unwrapped(filter) {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
             Operator::And => Some(intersect(&allowed(column, left), &allowed(column, right))),
             Operator::Or => Some(unite([allowed(column, left), allowed(column, right)].concat())),
@@ -98,7 +105,7 @@ fn allowed(column: &str, filter: &Expr) -> Bounds {
             Some(intersect(&low, &high))
         }
         Expr::InList(list) if !list.negated && is_column(&list.expr) => {
-            let points = list.list.iter().map(|item| compare(Operator::Eq, item));
+            let points = without_nulls(&list.list).map(|item| compare(Operator::Eq, item));
             points.collect::<Option<Vec<_>>>().map(|points| unite(points.concat()))
         }
         _ => None,

@@ -38,7 +38,7 @@ use datafusion::common::DataFusionError;
 
 pub use self::{
     bind::bind,
-    function::{localize, register},
+    function::{localize, register, unwrapped},
     json::JSONB_VERSION,
     misread::check_tokens,
     names::restore_names,

@@ -138,3 +138,21 @@ fn sql_finds_the_same_by_an_index_as_by_a_scan() {
         }
     }
 }
+
+#[cfg(feature = "sql")]
+#[test]
+fn a_list_in_sql_reads_only_the_rows_that_it_names() {
+    let cluster = Cluster::start(1).with_tags();
+    for rows in [
+        "accounts WHERE name IN ('shop/a', 'shopper', 'nobody')",
+        "accounts WHERE name = ANY(ARRAY['shop/a', NULL, 'shopper', 'shop/a'])",
+        "accounts WHERE name = 'shop/a' OR name = 'shopper' OR name = 'nobody'",
+        "accounts WHERE id IN (10, NULL, 12)",
+        "transfers WHERE reference IN ('r', 'hold') AND status = 'committed'",
+        "tagged_transfers WHERE tag IN ('xx', NULL)",
+    ] {
+        // The filter passes two rows, and is given no others.
+        let plan = cluster.sql(&format!("EXPLAIN ANALYZE SELECT * FROM {rows}"));
+        assert!(plan.contains("(2/2)"), "{rows}: {plan}");
+    }
+}

@@ -232,6 +232,17 @@ pub fn convert(expression: Expr, target: DataType) -> Expr {
     Function::new("convert", State::Conversion(target)).call(vec![expression])
 }
 
+/// A condition without the conversion that hides it from DataFusion, if it has one.
+pub fn unwrapped(condition: &Expr) -> &Expr {
+    if let Expr::ScalarFunction(call) = condition
+        && let Some(function) = call.func.inner().downcast_ref::<Function>()
+        && function.state == State::Conversion(DataType::Boolean)
+    {
+        return unwrapped(&call.args[0]);
+    }
+    condition
+}
+
 /// Has every call in a bound plan computed in this zone.
 pub fn localize(plan: LogicalPlan, zone: &Zone) -> Result<LogicalPlan> {
     let localize = |mut expression: Expr| {
