@@ -28,6 +28,8 @@ def map_case(context, case):
         if "/holds/" in case.path and dice % 3 == 1:
             path.update(payer=ACCOUNTS[0], id=HOLDS[dice % 7 % 3])
             case.query = {}
+        if case.path.endswith("/transfers/{id}"):
+            path.update(payer=ACCOUNTS[0], id=f"id-{dice % 2}")
         # test.sh gives a transfer and a hold the last word of their paths as their references.
         if "reference" in (case.query or {}):
             case.query["reference"] = case.path.rsplit("/", 1)[-1]
