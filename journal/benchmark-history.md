@@ -6,7 +6,7 @@
 
 **Prior art.** Open-loop load, with latency counted from when a request was due, avoids what Gil Tene calls coordinated omission.
 
-The newest comparison with the targets is [of 21e73ea](#targets-at-21e73ea), and the newest runs are [of 60496bf](#60496bf-against-1053b3a). The record begins earlier, with 5293004.
+The newest comparison with the targets is [of 21e73ea](#targets-at-21e73ea), and the newest runs are [of 47733e2](#47733e2-against-1053b3a). The record begins earlier, with 5293004.
 
 **Five nodes on one machine commit 100,000 transfers a second for ten minutes at a p99 of 23 ms,** beside 467,000 reads a second and an audit every ten.
 That is one run, of 5293004. The main target is 75,000. The aim of 150,000 is not shown: it holds for 15 s in a new lab, but missed in two runs of three
@@ -378,7 +378,48 @@ The reads of e0b5326 had a p99 of 22, 32, 58 and 110 ms at the four rates. Its b
 
 ## 60496bf against 1053b3a
 
-[The benchmarks page](../docs/measurements/benchmarks.md#against-010) has the method and the table. No run of 60496bf collapsed at 300,000, but the collapse above began in a seventh second,
+Commits 1053b3a (0.1.0) and 60496bf were built without SQL and timed alternately, three times each, on 32 AMD EPYC cores. Each used its own generator, and random seeds.
+Each case had 3 s of warm-up and 8 s of load, which is [the standard mix](../docs/measurements/benchmarks.md#how-it-was-measured) unless its row says otherwise. No check found a wrong answer.
+Each line below is one lab. Commit 1053b3a ran only the cases for which it has a row.
+
+    export DURATION=8 PATIENCE=70
+    benchmarks/run.sh standard:{5000,100000,200000,300000,350000,400000} transfers:350000
+    export ACCOUNTS=1000000
+    benchmarks/run.sh hostile:37500 epsilon:250 standard:200000
+    IDS=uuid7 benchmarks/run.sh debit:150000
+    VIA=stream benchmarks/run.sh standard:210000
+
+| Offered/s | Commit | Committed, thousands/s | p50, ms | p99, ms | Reads' p99, ms | CPU for a transfer, µs | Failed, transfers+reads |
+|---|---|---|---|---|---|---|---|
+| 5,000 | 1053b3a | 5, 5, 5 | 11.4, 11.5, 11.6 | 15.4, 15.6, 16.7 | 25, 26, 26 | 1347, 1211, 1416 | none |
+| | 60496bf | 5, 5, 5 | 11.6, 12.1, 12 | 16, 16.6, 16.4 | 25, 26, 26 | 702, 759, 762 | none |
+| 100,000 | 1053b3a | 100, 100, 100 | 17.5, 15.8, 21.4 | 42.5, 51.5, 49.6 | 65, 54, 74 | 140, 140, 143 | none |
+| | 60496bf | 100, 100, 100 | 13.1, 17.9, 43.4 | 24.6, 40.3, 147.3 | 37, 60, 196 | 130, 133, 106 | none |
+| 200,000 | 1053b3a | 199, 199, 199 | 27.4, 22.4, 40.4 | 46.8, 77.6, 76.7 | 141, 96, 158 | 74, 75, 72 | none |
+| | 60496bf | 200, 200, 199 | 15.5, 21.4, 19 | 48.7, 45, 42 | 54, 66, 59 | 83, 78, 79 | none |
+| 300,000 | 1053b3a | 291, 299, 219 | 52.8, 37.3, 194.6 | 493.3, 87, 1111 | 950, 398, 1156 | 57, 59, 60 | 0+1,336,223; 0+3,397; 589,313+3,925,141 |
+| | 60496bf | 299, 299, 299 | 20.4, 33.5, 40.3 | 57.1, 64.4, 86.7 | 161, 100, 121 | 58, 55, 54 | none |
+| 350,000 | 1053b3a | 308, 338, 186 | 87.8, 65.2, 292.9 | 1078.3, 608.3, 740.9 | 1004, 864, 1226 | 56, 56, 72 | 225,334+5,311,231; 0+3,243,958; 1,193,454+5,092,504 |
+| | 60496bf | 349, 348, 343 | 28.4, 50.9, 69.1 | 80.1, 146.7, 200.2 | 110, 208, 294 | 57, 53, 51 | none; none; 0+174,695 |
+| 400,000 | 60496bf | 398, 396, 397 | 29, 46.8, 127.3 | 64, 196.5, 519.4 | 93, 224, 478 | 47, 45, 44 | none; 0+167,921; 0+1,773,859 |
+| 350,000, with no reads | 60496bf | 344, 346, 349 | 17.3, 18.6, 16.8 | 161.5, 207, 71.1 | | 46, 47, 47 | none |
+| The hostile mix, 37,500 | 1053b3a | 31, 31, 31 | 22.4, 17.1, 32 | 149.6, 120.5, 197.9 | 140, 107, 129 | 423, 475, 406 | none |
+| | 60496bf | 31, 32, 31 | 14.9, 16.3, 16.3 | 116.2, 119.5, 142 | 108, 96, 104 | 437, 445, 417 | none |
+| 200,000 at ε = 250 ms | 60496bf | 188, 188, 188 | 504.8, 508.2, 505.3 | 725.5, 567.8, 561.7 | 662, 550, 541 | 83, 76, 81 | none |
+| One payer, 150,000 | 1053b3a | 80, 84, 85 | 66.4, 63.8, 65.5 | 1028.1, 86.4, 83.1 | | 87, 81, 85 | 551,930+0; 526,635+0; 515,089+0 |
+| | 60496bf | 150, 150, 150 | 17.8, 18, 21.3 | 42.1, 43.1, 51.3 | | 48, 48, 48 | none |
+| The streaming call, 210,000 | 60496bf | 210, 209, 209 | 21.2, 29.1, 24.6 | 39.8, 113.9, 47.4 | 64, 150, 73 | 96, 88, 93 | none |
+
+The host was busy at times. The cores waited for it for 77, 3 and 284 s in the runs of 1053b3a, and for 15, 159 and 213 s in those of 60496bf, which were 1.4 times as long.
+So small differences in p99 mean little.
+
+- **Better:** at 300,000 a second nothing fails, where 1053b3a failed reads in every run. One payer gets all 150,000 a second, against 80,000 to 85,000.
+  At 5,000 a second the nodes take 3.5 to 3.8 cores, against 6.0 to 7.1.
+- **Worse:** at 200,000 a second a transfer takes 6% more CPU, by the medians. At 5,000 the median read takes 5.6 to 6.1 ms, against 4.5 to 4.7.
+  At 200,000 the largest node holds 2,009 to 2,329 MiB, against 1,860 to 1,935.
+- At ε = 250 ms nothing failed: the lower rate comes from the half second of waiting for the last transfer.
+
+No run of 60496bf collapsed at 300,000, but the collapse above began in a seventh second,
 and these runs had only eight: they do not show that it has gone. The hot payer, which at 21e73ea had a p99 of 1,067 ms with 2.1% refused, had 42 to 51 ms with none, though with fewer accounts and other ids.
 
 These are the lines of all six runs, in order, with some fields left out. `vcpu_wait_s` is how long the cores waited for their host, and `epsilon:250` applies to the next line only.
@@ -448,3 +489,13 @@ standard:200000 tps=188041 failed=0+0 commit=500.7/505.3/561.7 read=358.4/540.7 
 debit:150000 tps=149663 failed=0+0 commit=9.3/21.3/51.3 read=0/0 us=47.9 cores=7.2+0.5 mib=1771 ok
 standard:210000 tps=209279 failed=0+0 commit=9.7/24.6/47.4 read=16.8/73.3 us=93.4 cores=19.5+3.5 mib=1606 ok
 ```
+
+## 47733e2 against 1053b3a
+
+[The benchmarks page](../docs/measurements/benchmarks.md#against-010) has the method and the table, and [47733e2.txt](../benchmarks/results/47733e2.txt) the runs.
+Each high rate had 30 s in a new lab, where those of 60496bf had 8 s each in one lab, so the two tables do not compare.
+
+- **The target was missed.** At 200,000 a second the p99 was 47, 70 and 63 ms, and 1053b3a's was 49, 61 and 53. Less CPU and a lower median did not shorten the tail, and a replica writes 16% more.
+- **300,000 was worse than 350,000** in every run: 478, 178 and 642 ms, against 100, 98 and 115. The host's wait can explain only the third. 350,000 was the first heavy case of a run and 300,000 the third,
+  which fits [a disk that slows after some 20 GB](long-runs.md#it-is-the-disk). That is a guess: these runs did not watch the disk. If it is right, the figures at 350,000 are those of a rested disk. The order should have been rotated.
+- **Some figures of `benchmarks/moving_in.py` were lost.** Only its last seven lines were kept, and at the larger size the import's progress pushed out those of the batches and the digest.
