@@ -37,6 +37,6 @@ The model was wrong twice. An account that was forced below its limit cannot pas
 | Every replica that moved, between two moments of rest | Before the change to placement, 535 of 101 for zone 1, and 262 of 127 for zone 3. After it, no verdict: under load, placement did not rest for 10 s in 90 |
 | Those of 40 idle ranges, at fixed times | 119. None moved during the absence. The scenario's own lease transfers had held placement off for a minute, so it began to spread the load as the zone returned |
 | The same, with no lease transfers | 5, where 4 were allowed. That is as many as one range has |
-| Idle ranges that are in no cell that there was | Kept |
+| Idle ranges that are in no cell that there was | None. Kept, though it was not run on a build from before the change |
 
 The last is weaker than the target, which counts every move. From outside, under load, a move for balance cannot be told from a move for the absence.

@@ -3,7 +3,7 @@
 **Decision.** A test may be replaced only by one as strict, or go with a promise that is openly withdrawn. Someone who did not write the change checks which.
 
 **Status.** A review by a language model, which wrote none of those changes. It read the diff from 1053b3a0 to d335f202, and compared the lists of Rust test functions at both ends.
-Verdicts come from reading, except under [what was run](#what-was-run). That was for the new recovery. [A second review](#the-redesign-of-the-hot-path) is at the end.
+Verdicts come from reading, except under [what was run](#what-was-run). That was for the new recovery. [A second review](#the-redesign-of-the-hot-path) and [a third](#cards-names-the-pushed-feed-and-backups-by-nodes) are at the end.
 
 ## What replaced what
 
@@ -102,3 +102,32 @@ The reviewer wrote those three changes, so someone else read them. The first two
 - The simulator's test that calm traffic moves no lease counted the moves that balanced its own set-up. It now lets those end first, and still wants none.
 
 `abandoned_polls.py`, the expected failure of bug 71, held on c3dd6f2b on a busy machine. It rests on the machine's speed, and was left as it is.
+
+## Cards, names, the pushed feed and backups by nodes
+
+Another language model read the changes from 124bf988 to 919015d7, with their authors' notes. A script picked out each hunk of a test, the simulator or the history checker that removed or altered something.
+Verdicts come from reading. Long hunks of the checker and of the libraries' drivers were read only in part. Most hunks only followed a new field or signature.
+
+| Before | After | Verdict |
+|---|---|---|
+| A leg of zero, an account in two legs and a hold with `reverses` were `invalid` | Cases that are still invalid; and `exceeds_original` for the hold | Those three became valid on purpose. Models judge them now |
+| `a_restart_before_it_is_ready_does_not_raise_the_old_directory` caught a node between two states | It empties the node up to ten times, until it has | As strict. It failed in its staging once moves were faster, and still asserts that it was staged. The node may now have forgotten more often |
+| `lose_a_node_and_then_a_zone` | It first waits for `zone_repair_after` | The same assertions. The longer wait is the new behaviour, and another test has both its sides |
+| `refused_calls.py` starved the threads for calls | It starves those for sessions, and gives the node 24 cores so that there are four | As strict. Unchanged, it would have starved idle threads |
+| `abandoned_polls.py`, expected to fail | It must pass, with polls of 60 ms too | Stricter, except that one poll that succeeds at once no longer leaves it undecided |
+| The feed's mock of a busy archive | It also turns each push into spans to scan | As strict. Unchanged, no scan would have met the mock |
+| `feed_that_is_behind` | Waits 200 ms before its first page | Staging only |
+| A restore was stopped within its second layer | Between its two layers | Slightly weaker: each layer has one part now, so none is left half loaded |
+| A backup had six files to spoil | Four | As strict. Every file is still spoiled |
+| A heavy load's batch was sent after 500 µs | Half the load, after 1 ms; and a floor of 750 µs | The floor is the new behaviour. Both assertions are exact |
+| The memory store wanted a table's blocks in order | Only that none is written twice | Weaker by what snapshots in parts need |
+| The checker's room for reversals, for each account | For each account and direction, less disputes | As strict. Its forged histories are unchanged |
+| The simulator's server admitted what a client sent | Or that, without tenants' namespaces | As strict, since a gateway adds those after the check |
+| A simulated tenant retried for ever | Until the traffic ends, and then at the healed cluster, which must answer | Stricter. It was changed after a seed ran out of memory, while every node was paused for hours |
+| Simulated ordered batches went one by one | As sequences, unless they have a reversal | The old path, which short batches still take, gets fewer seeds. The black-box suite sends both |
+| A new scenario of a suspended leader and lists of reads | Deleted | It passed with its bug planted. Its author found that three older ones fail |
+
+**Emptied without being touched.** A whole zone is now waited for. So no black-box scenario has a zone's replicas rebuilt in other zones, which *lost-zone* could on a slow machine. The simulator draws short waits too.
+
+**The reviewer's own changes,** which another model read. The black-box suite's ways of calling moved to a shared file. *interface* refuses a leg with no amount in place of one of zero.
+[Two new scenarios were changed after they had failed](checking-an-issuer.md). The changes to *zone-away* had no second reader.

@@ -179,6 +179,19 @@ and [eight turned out to test nothing](replaced-tests.md#tests-that-were-emptied
 The suite found none of the redesign's bugs. Bug 220 came from comparing a diff with the documents, and was then shown on real nodes. The same reading missed bugs 221 and 222, which a second reader found,
 and *many-holds* passed on a build that had 221. No scenario yet has many holds and stranded credits on one account.
 
+### With cards, names and the pushed feed
+
+All 160 scenarios passed at their one try, with seed 20270412, 488 faults and 35.8 million requests. That took 33 minutes, eight at a time, while fixes were still being merged.
+
+| Optimised build | Scenarios |
+|---|---|
+| c4e2c9e8 | issuer-disk, issuer-restore, composed-reboot, quiet-feed, issuer-archive, issuer-export, zone-away, issuer-storm, issuer-reshape, backup-follows, issuer-crash, issuer-midnight, issuer-recover, tenants, interface, issuer-lying-clock, composed-disk, composed-crash, restore-at, composed-lying-clock, backup, resumed-restore, composed-reshape, spoiled-backups, archive-restore |
+| dbf458df | reboot, restart, rebooted, recover, join, decommission, moved-back, short-deadlines, hot-payer, storm, unfit, clock-step-all, mixed, regions, crowd, clock-step-partition, clock-step-kill, flood, clock-step-pause, clock-step-zone, two-rewound-disks, two-old-disks, clock-step, old-and-empty-disk, three-nodes, two-empty-disks, rewind, rollback |
+| 2cd6dda9 | The other 107 |
+
+[Earlier runs of the new scenarios](checking-an-issuer.md) found bugs 225 and 226. *interface* failed once before this run, on a leg of zero, which had become valid.
+No scenario writes enough to make a level of ids.
+
 ## The long runs
 
 | | Commit | Result |
