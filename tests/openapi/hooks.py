@@ -31,8 +31,10 @@ def map_case(context, case):
         if case.path.endswith("/transfers/{id}"):
             path.update(payer=ACCOUNTS[0], id=f"id-{dice % 2}")
         # test.sh gives a transfer and a hold the last word of their paths as their references.
-        if "reference" in (case.query or {}):
-            case.query["reference"] = case.path.rsplit("/", 1)[-1]
+        if case.method.upper() == "GET" and case.path in ("/v1/transfers", "/v1/holds"):
+            case.query = {"reference": case.path.rsplit("/", 1)[-1]}
+        if case.method.upper() == "GET" and case.path == "/v1/accounts":
+            case.query = {"prefix": "name-"}
         # Changes to an account share its ids, and the generator draws the same few for all of them.
         if case.path.startswith("/v1/accounts/{account}/") and isinstance(case.body, dict) and "id" in case.body:
             case.body["id"] = f"change-{dice}"
