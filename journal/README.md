@@ -86,6 +86,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [client-libraries.md](client-libraries.md): four thin libraries over that call, and one list of scenarios
 - [memory-budget.md](memory-budget.md): one tree of permits for connections, bodies and answers
 - [memory-layout.md](memory-layout.md): slabs, rings and prefetching, since that thread waits for memory
+- [five-prototypes.md](five-prototypes.md): hashed keys, lists between ranges, commits in lists, one queue and a bare generator, measured and left out
 - [compact-locks.md](compact-locks.md): logging locks in a third of the bytes
 
 **Many nodes**
@@ -130,6 +131,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 
 - [test-runs.md](test-runs.md): the black-box suite, sweeps of seeds and long chaos runs
 - [benchmark-history.md](benchmark-history.md): five nodes, from the first commit that did the whole job
+- [forty-machines.md](forty-machines.md): what ten separate machines showed, and the questions left for forty
 - [scale-history.md](scale-history.md): up to 400 nodes, with the exact builds
 - [drill-history.md](drill-history.md) and [power-loss-history.md](power-loss-history.md): faults on real processes
 
