@@ -1,4 +1,4 @@
-//! Refuses text that is not UTF-8.
+//! Refuses what pgwire would misread: function calls, and text that is not UTF-8.
 //!
 //! pgwire puts U+FFFD in the place of such bytes, after which `'café' = 'cafè'` in Latin-1 would be true.
 //! So a message's strings are checked before pgwire reads them.
@@ -8,7 +8,10 @@ use std::io;
 use bytes::BytesMut;
 use pgwire::{
     error::PgWireError,
-    messages::{PgWireBackendMessage as Answer, PgWireFrontendMessage as Message},
+    messages::{
+        DecodeContext, Message as _, PgWireBackendMessage as Answer,
+        PgWireFrontendMessage as Message, copy::CopyData, simplequery::Query,
+    },
     tokio::server::{MaybeTls, PgWireMessageServerCodec},
 };
 use tokio_util::codec::{Decoder, Encoder, Framed};
@@ -21,8 +24,10 @@ pub type Socket = Framed<MaybeTls, Strict>;
 
 /// A message's kind and its length come before its body.
 const HEAD_BYTES: usize = 5;
+/// The one kind of message that pgwire does not know.
+const FUNCTION_CALL: u8 = b'F';
 
-/// Gives each message together with what is wrong with its text.
+/// Gives each message together with the reason to refuse it, if there is one.
 pub struct Strict(pub PgWireMessageServerCodec<()>);
 
 impl Decoder for Strict {
@@ -30,6 +35,12 @@ impl Decoder for Strict {
     type Error = PgWireError;
 
     fn decode(&mut self, bytes: &mut BytesMut) -> Result<Option<Self::Item>, PgWireError> {
+        if bytes.first() == Some(&FUNCTION_CALL) {
+            // Its body is skipped as plain bytes, and it is answered like a query that failed.
+            let refused = Err(Error::Unsupported("the function call protocol".into()));
+            let body = CopyData::decode(bytes, &DecodeContext::default())?;
+            return Ok(body.map(|_| (Message::Query(Query::new(String::new())), refused)));
+        }
         let checked = strings(bytes).try_for_each(check_text);
         Ok(self.0.decode(bytes)?.map(|message| (message, checked)))
     }

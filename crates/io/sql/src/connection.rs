@@ -69,7 +69,12 @@ impl Connection {
         self.ready().await?;
         // After an error in the extended protocol, all is ignored up to the next `Sync`.
         let mut skipping = false;
-        while let Some(Ok((message, checked))) = self.socket.next().await {
+        while let Some(received) = self.socket.next().await {
+            let (message, checked) = match received {
+                Ok(received) => received,
+                // There is no telling where the next message begins.
+                Err(error) => return self.socket.send(Error::from(error).message("FATAL")).await,
+            };
             let simple = matches!(message, Message::Query(_));
             match message {
                 Message::Terminate(_) => break,
@@ -133,11 +138,16 @@ impl Connection {
             Message::Execute(execute) => self.execute(execute).await,
             Message::Close(close) => self.close(close).await,
             Message::Flush(_) => Ok(self.socket.flush().await?),
+            // A client may still be sending these after its `COPY` has failed.
+            Message::CopyData(_) | Message::CopyDone(_) | Message::CopyFail(_) => Ok(()),
             _ => Err(Error::Protocol("unexpected message")),
         }
     }
 
     async fn simple(&mut self, text: String) -> Result<()> {
+        // The protocol has a simple query take the places of the unnamed statement and portal.
+        self.statements.remove("");
+        self.portals.remove("");
         let statements = self.plan(move |engine| statement::parse(engine, &text)).await?;
         if statements.is_empty() {
             self.send(Answer::EmptyQueryResponse(EmptyQueryResponse::new())).await?;

@@ -33,6 +33,8 @@ pub enum Error {
     Canceled(&'static str),
     #[error("prepared statement \"{0}\" does not exist")]
     NoStatement(String),
+    #[error("prepared statement \"{0}\" already exists")]
+    DuplicateStatement(String),
     #[error("portal \"{0}\" does not exist")]
     NoPortal(String),
     #[error("cursor \"{0}\" already exists")]
@@ -80,6 +82,7 @@ impl Error {
             Self::Aborted => "25P02",
             Self::Canceled(_) => "57014",
             Self::NoStatement(_) => "26000",
+            Self::DuplicateStatement(_) => "42P05",
             Self::NoPortal(_) => "34000",
             Self::DuplicateCursor(_) => "42P03",
             Self::NoSavepoint(_) => "3B001",

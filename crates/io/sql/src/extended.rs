@@ -27,7 +27,9 @@ const MAX_STATEMENTS: usize = 1000;
 impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
         let name = parse.name.unwrap_or_default();
-        self.statements.remove(&name);
+        if name.is_empty() {
+            self.statements.remove(&name);
+        }
         if self.statements.len() >= MAX_STATEMENTS {
             return Err(Error::Limit("too many prepared statements"));
         }
@@ -38,6 +40,9 @@ impl Connection {
             (Some(statement), true) => self.prepare(statement, parse.type_oids).await?,
             _ => return Err(Error::Protocol("a prepared statement holds only one command")),
         };
+        if self.statements.contains_key(&name) {
+            return Err(Error::DuplicateStatement(name));
+        }
         self.statements.insert(name, Arc::new(prepared));
         self.send(Answer::ParseComplete(ParseComplete::new())).await
     }
@@ -45,7 +50,11 @@ impl Connection {
     pub async fn bind(&mut self, bind: Bind) -> Result<()> {
         let prepared = self.statement(bind.statement_name.clone())?;
         let name = bind.portal_name.clone().unwrap_or_default();
-        self.portals.remove(&name);
+        if name.is_empty() {
+            self.portals.remove(&name);
+        } else if self.portals.contains_key(&name) {
+            return Err(Error::DuplicateCursor(name));
+        }
         let format = match &bind.result_column_format_codes[..] {
             [] => Format::UnifiedText,
             [code] => Format::from(*code),

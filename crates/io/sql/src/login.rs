@@ -5,12 +5,13 @@ use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use pgwire::{
-    api::{ClientInfo, PgWireConnectionState, auth::protocol_negotiation},
+    api::{ClientInfo, PgWireConnectionState},
+    error::PgWireError,
     messages::{
-        PgWireBackendMessage as Answer, PgWireFrontendMessage as Message,
+        PgWireBackendMessage as Answer, PgWireFrontendMessage as Message, ProtocolVersion,
         startup::{
             Authentication, BackendKeyData, MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY,
-            ParameterStatus, SecretKey,
+            NegotiateProtocolVersion, ParameterStatus, SecretKey, Startup,
         },
     },
 };
@@ -52,7 +53,7 @@ pub async fn login(
     server: Arc<Server>,
     socket: &mut Opening,
 ) -> Result<Option<(Session, SessionSlot)>> {
-    let startup = match socket.next().await.transpose()? {
+    let mut startup = match socket.next().await.transpose()? {
         Some(Message::Startup(startup)) => startup,
         Some(Message::CancelRequest(request)) => {
             let key = (request.pid, request.secret_key.to_bytes());
@@ -61,7 +62,7 @@ pub async fn login(
         }
         _ => return Ok(None),
     };
-    protocol_negotiation(socket, &startup).await?;
+    negotiate_protocol(socket, &mut startup).await?;
     socket.set_state(PgWireConnectionState::AuthenticationInProgress);
 
     let client = match &server.args.certs {
@@ -87,6 +88,25 @@ pub async fn login(
     }
     socket.feed(Answer::BackendKeyData(BackendKeyData::new(number, secret))).await?;
     Ok(Some((session, slot)))
+}
+
+/// Tells a client that asks for a later minor version, or for extensions of the protocol, what it gets instead.
+/// pgwire's own negotiation is silent about extensions, which a client takes for consent.
+async fn negotiate_protocol(socket: &mut Opening, startup: &mut Startup) -> Result<()> {
+    let (major, minor) = (startup.protocol_number_major, startup.protocol_number_minor);
+    let asked = ProtocolVersion::from_version_number(major, minor);
+    let version = asked.unwrap_or_default();
+    if version.version_number().0 != major {
+        return Err(PgWireError::UnsupportedProtocolVersion(major, minor).into());
+    }
+    socket.set_protocol_version(version);
+    let extensions = startup.parameters.extract_if(.., |name, _| name.starts_with("_pq_."));
+    let extensions: Vec<String> = extensions.map(|(name, _)| name).collect();
+    if asked.is_none() || !extensions.is_empty() {
+        let offer = NegotiateProtocolVersion::new(version.into(), extensions);
+        socket.feed(Answer::NegotiateProtocolVersion(offer)).await?;
+    }
+    Ok(())
 }
 
 /// Asks for a password, and lets the cluster judge it as a token, now and with every later call.

@@ -27,6 +27,13 @@ fn encodings_and_the_settings_of_a_login_agree_with_postgres_or_are_errors() {
 }
 
 #[test]
+fn unusual_messages_are_answered_as_postgres_answers_them() {
+    let cluster = Cluster::empty(1, Options::default());
+    let arguments = [format!("{HERE}/protocol.py"), dsn(&cluster.node(1))];
+    run(Command::new("/usr/bin/python3").args(arguments)).unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
 fn parameters_and_settings_agree_with_postgres_or_are_errors() {
     let cluster = Cluster::empty(1, Options::default());
     let arguments = [format!("{HERE}/sessions.py"), dsn(&cluster.node(1))];
