@@ -7,8 +7,8 @@
 //! a cluster is upgraded one node at a time, with nothing to agree on. A release must go on reading
 //! whatever an earlier release may have stored, since history is never rewritten.
 //!
-//! The step from stored format 9 to 10 is the exception: it takes one release, and all nodes stop
-//! for it.
+//! The step to stored format 11, from 9 or 10, is the exception: it takes one release, and all nodes
+//! stop for it.
 
 use std::fmt;
 
@@ -24,10 +24,10 @@ pub struct Formats {
 }
 
 /// This release's formats for messages.
-pub const FORMATS: Formats = Formats { writes: 11, oldest: 11, newest: 11 };
+pub const FORMATS: Formats = Formats { writes: 12, oldest: 12, newest: 12 };
 
 /// This release's formats for disks and backups. Formats 1 to 8 were never released.
-pub const STORED_FORMATS: Formats = Formats { writes: 10, oldest: 9, newest: 10 };
+pub const STORED_FORMATS: Formats = Formats { writes: 11, oldest: 9, newest: 11 };
 
 const _: () = assert!(FORMATS.reads(FORMATS.writes) && STORED_FORMATS.reads(STORED_FORMATS.writes));
 

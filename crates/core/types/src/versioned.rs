@@ -5,18 +5,17 @@
 //! type, and converted. An upgrade thus rewrites nothing, and no crash can leave it half done: a
 //! value gets the new format when it is next saved, and old log entries stay as they are.
 //!
-//! The tag is the format's number as a varint with a needless second byte, so format 10 is `8a 00`.
-//! Every value of format 9 begins with a varint, and [`wire`] never writes one in that way.
+//! The tag names format 10, since when these types have only gained variants. It is that number as a
+//! varint with a needless second byte, `8a 00`. Every value of format 9 begins with a varint, and
+//! [`wire`] never writes one in that way.
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{
-    STORED_FORMATS,
-    wire::{self, Malformed},
-};
+use crate::wire::{self, Malformed};
 
 const CONTINUES: u8 = 0x80;
-const TAG: [u8; 2] = [CONTINUES | STORED_FORMATS.writes, 0];
+const TAGGED_FORMAT: u8 = 10;
+const TAG: [u8; 2] = [CONTINUES | TAGGED_FORMAT, 0];
 
 /// Encodes `value`, after its tag.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
@@ -78,7 +77,7 @@ mod tests {
     fn a_value_of_a_later_format_is_refused_though_it_would_decode() {
         let mut bytes = encode(&7u64);
         bytes[0] += 1;
-        let later = STORED_FORMATS.writes + 1;
+        let later = TAGGED_FORMAT + 1;
         assert!(matches!(decode::<u64, u32>(&bytes), Err(Malformed::Format(it)) if it == later));
     }
 }

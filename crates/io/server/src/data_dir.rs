@@ -351,10 +351,10 @@ impl FormatMark {
     /// impossible.
     fn admit(&self, formats: Formats) -> anyhow::Result<()> {
         formats.check(self.holds)?;
-        // No release lies between these two, and all nodes stop for the step.
-        let is_step_to_10 = (self.holds, formats.writes) == (9, 10);
+        // All nodes stop for this step, so there is no peer to refuse it.
+        let is_step_to_11 = formats.writes == 11;
         ensure!(
-            formats.writes <= self.ready_for || is_step_to_10,
+            formats.writes <= self.ready_for || is_step_to_11,
             "the last release here cannot read format {}, which this one writes; run the one \
              between, or restore a backup into a new cluster",
             formats.writes
@@ -544,10 +544,10 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_of_format_9_is_admitted_and_none_before() {
-        for format in 6..=9 {
+    fn disks_of_formats_9_and_10_are_admitted_and_none_before() {
+        for format in 6..=10 {
             let mark = FormatMark { holds: format, ready_for: format };
-            assert_eq!(mark.admit(STORED_FORMATS).is_ok(), format == 9);
+            assert_eq!(mark.admit(STORED_FORMATS).is_ok(), format >= 9);
         }
     }
 

@@ -23,8 +23,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tally_types::{FORMATS, STORED_FORMATS, wire};
 
 /// The formats of the last release, whose specimens are never refreshed.
-const RELEASED_STORED: u8 = 9;
-const RELEASED_SENT: u8 = 10;
+const RELEASED_STORED: u8 = 10;
+const RELEASED_SENT: u8 = 11;
 
 /// Pins a type that travels between nodes, or to routing clients.
 pub fn sent<T: Serialize + DeserializeOwned>(name: &str) {
@@ -32,15 +32,19 @@ pub fn sent<T: Serialize + DeserializeOwned>(name: &str) {
     compare(file, &specimens::<T>(), FORMATS.writes > RELEASED_SENT);
 }
 
-/// Pins a stored type that is newer than format 9.
+/// Pins a stored type that is newer than format 9. What format 10 stored of it must still mean the
+/// same, so from then on the type may only gain variants, at the end of its enums.
 pub fn newly_stored<T: Serialize + DeserializeOwned>(name: &str) {
+    if fs::exists(path("stored-10", name)).unwrap() {
+        read_released::<T>(10, name);
+    }
     compare_stored("stored", name, &specimens::<T>());
 }
 
 /// Pins a stored type that has no conversion. What format 9 stored must still mean the same, so the type
 /// may only gain variants, at the end of its enums. A name that changes needs `#[serde(rename)]`.
 pub fn stored<T: Serialize + DeserializeOwned>(name: &str) {
-    read_format_9::<T>(name);
+    read_released::<T>(9, name);
     newly_stored::<T>(name);
 }
 
@@ -59,7 +63,7 @@ where
     Old: Serialize + DeserializeOwned + Into<T>,
     T: Serialize + DeserializeOwned,
 {
-    let old = read_format_9::<Old>(name).into_iter().filter(is_read);
+    let old = read_released::<Old>(9, name).into_iter().filter(is_read);
     let converted = old.map(|old| json(&old.into()) + "\n");
     compare_stored("converted", name, &converted.collect::<String>());
     newly_stored::<T>(name);
@@ -82,15 +86,15 @@ fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("its maps have plain keys")
 }
 
-/// Decodes the specimens that the release of format 9 made, and checks that each means what it did.
-fn read_format_9<T: Serialize + DeserializeOwned>(name: &str) -> Vec<T> {
-    let file = path("stored-9", name);
+/// Decodes the specimens that the release of a format made, and checks that each means what it did.
+fn read_released<T: Serialize + DeserializeOwned>(format: u8, name: &str) -> Vec<T> {
+    let file = path(&format!("stored-{format}"), name);
     let text = fs::read_to_string(&file).unwrap_or_else(|error| panic!("{file:?}: {error}"));
     let decode = |old: &str| {
         let bytes = old.lines().nth(1).and_then(|line| hex::decode(line).ok());
         let value = wire::decode::<T>(&bytes.expect("the second line is hex"))
-            .unwrap_or_else(|error| panic!("format 9 cannot be read ({error}):\n{old}"));
-        assert_eq!(specimen(&value), old, "format 9 is read as something else, in {file:?}");
+            .unwrap_or_else(|error| panic!("format {format} cannot be read ({error}):\n{old}"));
+        assert_eq!(specimen(&value), old, "format {format} is read as something else, in {file:?}");
         value
     };
     text.split_inclusive("\n\n").map(decode).collect()
