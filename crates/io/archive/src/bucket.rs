@@ -1,20 +1,20 @@
 //! A place for files, which is named by a URL. Backups are kept in one too.
 
+mod directory;
+mod s3;
+
 use std::{
-    env, fs,
-    io::{self, Write},
+    fs, io,
     path::{Component, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::{
-    BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
-    local::LocalFileSystem,
-    path::Path,
-    prefix::PrefixStore,
+    BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
+    local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 
 use crate::{Error, Result};
@@ -26,7 +26,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// A directory, or a prefix in an S3 bucket.
 #[derive(Clone)]
 pub struct Bucket {
-    /// For reading. Write through the bucket's own methods, which also sync.
+    /// For reading. List and write through the bucket's own methods, which leave nothing out, and sync.
     pub store: Arc<dyn ObjectStore>,
     /// Set if it is a directory, whose files the library does not sync.
     pub directory: Option<PathBuf>,
@@ -52,7 +52,7 @@ impl Bucket {
         let Some(directory) = Self::directory_of(url)? else {
             let place = &url["s3://".len()..];
             let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-            let s3 = s3_from_env().with_bucket_name(bucket).with_retry(retries);
+            let s3 = s3::from_env().with_bucket_name(bucket).with_retry(retries);
             let store = Arc::new(PrefixStore::new(s3.build()?, prefix));
             return Ok(Self { store, directory: None });
         };
@@ -69,7 +69,7 @@ impl Bucket {
             Some(("s3", _)) => return Ok(None),
             Some(_) => return Err(Error::Url(url.into())),
         };
-        let directory = resolve(std::path::absolute(path)?);
+        let directory = directory::resolve(std::path::absolute(path)?);
         if directory.components().any(|it| it == Component::ParentDir) {
             return Err(Error::Url(url.into()));
         }
@@ -78,10 +78,47 @@ impl Bucket {
 
     /// All of a file, if it exists.
     pub async fn get(&self, name: &Path) -> Result<Option<Bytes>> {
-        match self.store.get(name).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(found?.bytes().await?)),
+        match self.unless_absent(name, self.store.get(name).await).await? {
+            Some(found) => Ok(Some(found.bytes().await?)),
+            None => Ok(None),
         }
+    }
+
+    /// What a read of a file has `found`, or `None` if it is certain that there was no such file.
+    pub(crate) async fn unless_absent<T>(
+        &self,
+        name: &Path,
+        found: object_store::Result<T>,
+    ) -> Result<Option<T>> {
+        let Err(object_store::Error::NotFound { .. }) = found else { return Ok(Some(found?)) };
+        if let Some(root) = &self.directory {
+            let file = root.join(name.as_ref());
+            blocking(move || directory::confirm_absent(&file)).await?;
+        }
+        Ok(None)
+    }
+
+    /// The names of all the folders at the top, those that cannot be read too.
+    pub async fn folders(&self) -> Result<Vec<String>> {
+        if let Some(root) = self.directory.clone() {
+            return blocking(move || directory::folders(&root)).await;
+        }
+        let folders = self.store.list_with_delimiter(None).await?.common_prefixes;
+        Ok(folders.iter().filter_map(Path::filename).map(String::from).collect())
+    }
+
+    /// All the files under a folder, at any depth. With `first`, it leaves out the folders in that one whose
+    /// names are lower.
+    pub async fn files(&self, folder: &Path, first: Option<&str>) -> Result<Vec<ObjectMeta>> {
+        if let Some(root) = self.directory.clone() {
+            let (folder, first) = (folder.clone(), first.unwrap_or_default().to_owned());
+            return blocking(move || directory::files(&root, &folder, &first)).await;
+        }
+        let files = match first {
+            Some(first) => self.store.list_with_offset(Some(folder), &folder.clone().join(first)),
+            None => self.store.list(Some(folder)),
+        };
+        Ok(files.try_collect().await?)
     }
 
     /// Returns once the file would survive a loss of power.
@@ -90,8 +127,7 @@ impl Bucket {
             None => drop(self.store.put(name, contents).await?),
             Some(directory) => {
                 let file = directory.join(name.as_ref());
-                let write = tokio::task::spawn_blocking(move || write_whole(&file, &contents));
-                write.await.map_err(io::Error::from)??;
+                blocking(move || directory::write_whole(&file, &contents)).await?;
             }
         }
         self.sync(name).await
@@ -134,65 +170,12 @@ impl Bucket {
                 }),
             })
         };
-        Ok(tokio::task::spawn_blocking(sync).await.map_err(io::Error::from)??)
+        blocking(sync).await
     }
 }
 
-/// S3's settings: those of the `AWS_` variables, and our own defaults for the rest.
-fn s3_from_env() -> AmazonS3Builder {
-    use AmazonS3ConfigKey::{Client, Endpoint, S3Endpoint};
-    let mut s3 = AmazonS3Builder::from_env();
-    let endpoint = s3.get_config_value(&S3Endpoint).or(s3.get_config_value(&Endpoint));
-    if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
-        s3 = s3.with_allow_http(true);
-    }
-    // Object Lock refuses an upload that has no checksum. The way out is that of Amazon's own tools.
-    let checksums = env::var("AWS_REQUEST_CHECKSUM_CALCULATION").unwrap_or_default();
-    if !checksums.eq_ignore_ascii_case("when_required") {
-        s3 = s3.with_checksum_algorithm(Checksum::SHA256);
-    }
-    if env::var_os("AWS_TIMEOUT").is_none() {
-        let seconds = REQUEST_TIMEOUT.as_secs();
-        s3 = s3.with_config(Client(ClientConfigKey::Timeout), format!("{seconds}s"));
-    }
-    s3
-}
-
-/// Gives a file its name only once its bytes are on disk, so that a loss of power leaves all of it or
-/// none. The library renames first.
-fn write_whole(file: &std::path::Path, contents: &PutPayload) -> io::Result<()> {
-    fs::create_dir_all(file.parent().unwrap_or(file))?;
-    let mut number = 0;
-    let (partial, mut handle) = loop {
-        // The library lists no name that ends like this.
-        number += 1;
-        let mut partial = file.as_os_str().to_owned();
-        partial.push(format!("#{number}"));
-        match fs::File::create_new(&partial) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            created => break (partial, created?),
-        }
-    };
-    let written = contents
-        .iter()
-        .try_for_each(|piece| handle.write_all(piece))
-        .and_then(|()| handle.sync_all());
-    written.and_then(|()| fs::rename(&partial, file)).inspect_err(|_| {
-        let _ = fs::remove_file(&partial);
-    })
-}
-
-/// Gets rid of `..` in the part of a path that exists, since the library refuses it.
-fn resolve(path: PathBuf) -> PathBuf {
-    let mut real = path.ancestors().filter_map(|start| {
-        Some(
-            start
-                .canonicalize()
-                .ok()?
-                .components()
-                .chain(path.strip_prefix(start).ok()?.components())
-                .collect(),
-        )
-    });
-    real.next().unwrap_or_else(|| path.clone())
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    Ok(tokio::task::spawn_blocking(work).await.map_err(io::Error::from)??)
 }

@@ -11,7 +11,7 @@ use tally_storage::Inheritance;
 use tally_types::{Span, Timestamp};
 
 use crate::{
-    Bucket, Error, Result,
+    Bucket, Error, Result, SENSELESS,
     file::{clip, read_slice},
     names::{self, HISTORY, STRAYS, folder, moved_to, parse_name},
 };
@@ -29,8 +29,21 @@ fn list_name(folder: &Path, list: &str) -> Path {
 }
 
 async fn read_list(bucket: &Bucket, folder: &Path, list: &str) -> Result<Option<Vec<Path>>> {
-    let text = bucket.get(&list_name(folder, list)).await?;
-    Ok(text.map(|text| String::from_utf8_lossy(&text).lines().map(Path::from).collect()))
+    let name = list_name(folder, list);
+    let Some(bytes) = bucket.get(&name).await? else { return Ok(None) };
+    let damaged = || Error::Inherited(name, Box::new(SENSELESS));
+    parse_list(&bytes, list).map(Some).ok_or_else(damaged)
+}
+
+/// The paths in a list, unless [`write_list`] cannot have written it.
+fn parse_list(bytes: &[u8], list: &str) -> Option<Vec<Path>> {
+    let text = str::from_utf8(bytes).ok().filter(|it| it.is_empty() || it.ends_with('\n'))?;
+    let paths: Vec<_> = text.lines().map(|line| Path::parse(line).ok()).collect::<Option<_>>()?;
+    let is_sound = match list {
+        ANCESTORS => !paths.is_empty() && paths.iter().all(|path| path.parts().count() == 1),
+        _ => paths.iter().all(|path| parse_name(path).is_some()),
+    };
+    is_sound.then_some(paths)
 }
 
 async fn write_list(bucket: &Bucket, folder: &Path, list: &str, paths: &[Path]) -> Result<()> {
@@ -43,8 +56,8 @@ pub(crate) async fn ancestors(bucket: &Bucket, folder: &Path) -> Result<Option<V
     read_list(bucket, folder, ANCESTORS).await
 }
 
-/// Writes a recovered cluster's two lists, unless they are there. Any number of nodes may do that at
-/// once, since an ancestor adds no file below its frontier, and so all write the same.
+/// Writes a recovered cluster's two lists, unless they are there and make sense. Any number of nodes may
+/// do that at once, since an ancestor adds no file below its frontier, and so all write the same.
 pub async fn record_inheritance(
     bucket: &Bucket,
     cluster: &str,
@@ -52,15 +65,20 @@ pub async fn record_inheritance(
 ) -> Result<()> {
     let own = folder(cluster);
     let folders = Vec::from_iter(inheritance.ancestors().iter().map(|it| folder(&it.cluster)));
-    if ancestors(bucket, &own).await?.is_none() {
-        // Writing would make the folder in a directory that is not mounted, or at a wrong URL.
-        if !has_any_file(bucket, &folders).await? {
-            return Err(Error::NoAncestor);
-        }
+    let is_sound = async |list| {
+        let bytes = bucket.get(&list_name(&own, list)).await?;
+        Result::Ok(bytes.is_some_and(|bytes| parse_list(&bytes, list).is_some()))
+    };
+    let (has_ancestors, has_files) = (is_sound(ANCESTORS).await?, is_sound(INHERITED).await?);
+    // Writing would make the folder in a directory that is not mounted, or at a wrong URL.
+    if !(has_ancestors && has_files || has_any_file(bucket, &folders).await?) {
+        return Err(Error::NoAncestor);
+    }
+    if !has_ancestors {
         let newest_first = Vec::from_iter(folders.iter().rev().cloned());
         write_list(bucket, &own, ANCESTORS, &newest_first).await?;
     }
-    if names::find(bucket, &list_name(&own, INHERITED)).await?.is_some() {
+    if has_files {
         return Ok(());
     }
     let mut inherited = Vec::new();
@@ -76,7 +94,7 @@ pub async fn record_inheritance(
 
 async fn has_any_file(bucket: &Bucket, folders: &[Path]) -> Result<bool> {
     for folder in folders {
-        if bucket.store.list(Some(folder)).try_next().await?.is_some() {
+        if !bucket.files(folder, None).await?.is_empty() {
             return Ok(true);
         }
     }

@@ -1,7 +1,6 @@
 //! Where a cluster's files are in the bucket.
 
 use chrono::{DateTime, NaiveDate};
-use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use tally_types::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,9 +47,7 @@ pub async fn list(
     after: Timestamp,
 ) -> Result<Vec<ObjectMeta>> {
     let prefix = Path::from(format!("{folder}/{place}"));
-    let first_day = Path::from(format!("{prefix}/date={}", date(after)));
-    let files = bucket.store.list_with_offset(Some(&prefix), &first_day);
-    let mut files: Vec<_> = files.try_collect().await?;
+    let mut files = bucket.files(&prefix, Some(&format!("date={}", date(after)))).await?;
     files.retain(|file| {
         parse_name(&file.location)
             .is_some_and(|it| it.0 > after && name(folder, place, it) == file.location)
@@ -67,9 +64,8 @@ pub fn moved_to(place: &str, name: &Path) -> Path {
 /// Where the file of this name is, if it is under that name or among the strays.
 pub async fn find(bucket: &Bucket, name: &Path) -> Result<Option<Path>> {
     for place in [name.clone(), moved_to(STRAYS, name)] {
-        match bucket.store.head(&place).await {
-            Err(object_store::Error::NotFound { .. }) => {}
-            found => return Ok(found.map(|_| Some(place))?),
+        if bucket.unless_absent(&place, bucket.store.head(&place).await).await?.is_some() {
+            return Ok(Some(place));
         }
     }
     Ok(None)

@@ -140,9 +140,9 @@ impl ParquetArchive {
     /// Reads all of a file, a piece at a time, and checks it. Returns whether it exists.
     fn check(&self, name: &Path, digest: &Digest) -> Result<bool> {
         self.wait(WRITE_TIMEOUT, async {
-            let found = match self.bucket.store.get(name).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(false),
-                found => found?,
+            let found = self.bucket.store.get(name).await;
+            let Some(found) = self.bucket.unless_absent(name, found).await? else {
+                return Ok(false);
             };
             let (mut pieces, mut checksum) = (found.into_stream(), Xxh3::new());
             while let Some(piece) = pieces.try_next().await? {

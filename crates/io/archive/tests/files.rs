@@ -437,3 +437,39 @@ fn no_list_is_written_or_guessed_while_a_file_that_may_belong_in_it_is_unreadabl
     fixture.inherit("b", &[("a", [20, 10])]).unwrap();
     assert_eq!(fixture.records_of("b"), [(20, 1)]);
 }
+
+#[test]
+fn what_lies_behind_a_broken_link_is_not_taken_to_be_absent() {
+    let file = "a/history/date=1970-01-01/20-0000000000000001.parquet";
+    for linked in Path::new(file).ancestors().take(4) {
+        let fixture = Fixture::new();
+        let published = publish_as(&fixture, "a", 1, 20);
+        let [linked, volume, unmounted] =
+            [linked, "volume".as_ref(), "unmounted".as_ref()].map(|it| fixture.dir.path().join(it));
+        fs::rename(&linked, &unmounted).unwrap();
+        std::os::unix::fs::symlink(&volume, &linked).unwrap();
+
+        let archive = fixture.archive_of("a");
+        assert_eq!(archive.list(Timestamp::ZERO), Err(ArchiveFault::Unreachable));
+        assert_eq!(archive.publish(&published), Err(ArchiveFault::Unreachable));
+        assert!(fixture.inherit("b", &[("a", [20, 20])]).is_err());
+        fs::rename(&unmounted, &volume).unwrap();
+        fixture.inherit("b", &[("a", [20, 20])]).unwrap();
+        assert_eq!(fixture.records_of("b"), [(20, 1), (20, 2)]);
+    }
+}
+
+#[test]
+fn a_damaged_list_is_an_error_until_it_is_written_again() {
+    for (list, junk) in [("ancestors.txt", ""), ("inherited.txt", "a/history/da")] {
+        let fixture = Fixture::new();
+        publish_as(&fixture, "a", 1, 20);
+        fixture.inherit("b", &[("a", [20, 20])]).unwrap();
+        fs::write(fixture.dir.path().join("b").join(list), junk).unwrap();
+        let bucket = fixture.bucket();
+        let listed = fixture.runtime.block_on(list_history(&bucket, "b", Timestamp::ZERO));
+        assert!(matches!(listed, Err(Error::Inherited(..))), "{list}");
+        fixture.inherit("b", &[("a", [20, 20])]).unwrap();
+        assert_eq!(fixture.records_of("b"), [(20, 1), (20, 2)]);
+    }
+}

@@ -197,7 +197,10 @@ impl<'a> Series<'a> {
         };
 
         let (at, name) = (manifest.timestamp, Manifest::name(manifest.timestamp));
-        repository.write(&name, manifest.encode()).await?;
+        if let Err(error) = repository.write(&name, manifest.encode()).await {
+            repository.abandon(claim).await;
+            return Err(error);
+        }
         let needs = manifest.parts().map(|part| &*part.name).chain([&*name]);
         repository.release(claim, &BTreeSet::from_iter(needs)).await;
         repository.manifest(at).await?.ok_or(Error::Unfinished(at))?;

@@ -70,12 +70,16 @@ impl<'a> Catalog<'a> {
     }
 
     /// A restore takes the newest backup, so one of other books would hide those that are there. Backups
-    /// that are empty or cannot be restored have nothing to hide.
+    /// that are empty have nothing to hide. One whose manifest makes no sense is of other books if it is older than
+    /// these. Otherwise it must not stop the backup that is to replace it.
     pub async fn refuse_other_books(&mut self, began: Timestamp) -> Result<()> {
         for timestamp in self.backups.clone() {
             match self.manifest(timestamp).await {
                 Ok(Some(it)) if it.began == began && !it.is_empty() => break,
                 Ok(Some(it)) if !it.is_empty() => return Err(Error::OtherBooks(timestamp)),
+                Err(Error::Damaged { .. } | Error::Format(_)) if timestamp < began => {
+                    return Err(Error::OtherBooks(timestamp));
+                }
                 Ok(_) | Err(Error::Damaged { .. } | Error::Format(_)) => {}
                 Err(error) => return Err(error),
             }

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{Error::NotFound, ObjectStore, ObjectStoreExt, client::HttpError, path::Path};
+use object_store::{Error::NotFound, ObjectStoreExt, client::HttpError, path::Path};
 use parking_lot::Mutex;
 use tally_archive::{Bucket, locate};
 use tally_types::Timestamp;
@@ -89,8 +89,8 @@ impl Repository {
 
     /// The timestamps of all backups, finished or not, newest first.
     pub(crate) async fn list(&self) -> Result<Vec<Timestamp>> {
-        let folders = self.bucket.store.list_with_delimiter(None).await?.common_prefixes;
-        let numbers = folders.iter().filter_map(|folder| folder.filename()?.parse().ok());
+        let folders = self.bucket.folders().await?;
+        let numbers = folders.iter().filter_map(|folder| folder.parse().ok());
         let mut timestamps: Vec<_> = numbers.map(Timestamp).collect();
         timestamps.sort_by(|a, b| b.cmp(a));
         Ok(timestamps)
@@ -158,8 +158,8 @@ impl Repository {
 
 /// The names of the files in a backup's folder, with their sizes.
 pub async fn files_in(bucket: &Bucket, folder: impl ToString) -> Result<BTreeMap<String, u64>> {
-    let files = bucket.store.list(Some(&Path::from(folder.to_string())));
-    Ok(files.map_ok(|file| (file.location.into(), file.size)).try_collect().await?)
+    let files = bucket.files(&Path::from(folder.to_string()), None).await?;
+    Ok(files.into_iter().map(|file| (file.location.into(), file.size)).collect())
 }
 
 pub fn or_missing<T>(name: &str, found: object_store::Result<T>) -> Result<T> {

@@ -4,6 +4,7 @@ mod gaps;
 mod histories;
 mod layers;
 mod nodes;
+mod stores;
 
 use std::{
     cell::Cell,
