@@ -77,6 +77,15 @@ impl Tenant {
         Key::concat(&[key, &[keys::NOT_TEXT], &self.first.0.to_be_bytes()])
     }
 
+    /// If `key` is that of a name or a reference, its key in the tenant's namespace, and in that of unconfined callers.
+    pub fn own_and_common(self, key: &Key) -> Option<[Key; 2]> {
+        if key.first() == Some(&keys::REFERENCE_PREFIX) {
+            return Some([self.namespaced(key), key.clone()]);
+        }
+        let (name, _) = keys::parse_name(key)?;
+        Some([Some(self.namespace()), None].map(|it| keys::name(name.as_str(), it)))
+    }
+
     /// The part of `span` that it may scan, if there is any. Only keys of one kind are considered.
     pub fn clip(self, span: &Span) -> Option<Span> {
         let own = match *span.start.key.first()? {
@@ -164,9 +173,10 @@ impl Tenant {
             Some(&keys::TAG_PREFIX) => Access::Direct,
             // A period is closed for everybody.
             Some(&keys::PERIOD_PREFIX) => Access::direct_if(!action.is_exclusive()),
-            Some(&keys::NAME_PREFIX) => Access::direct_if(
-                keys::parse_name(key).is_some_and(|(_, namespace)| namespace == Some(self.first)),
-            ),
+            Some(&keys::NAME_PREFIX) => match keys::parse_name(key) {
+                Some((_, Some(namespace))) if namespace == self.first => Access::Mediated,
+                _ => Access::Forbidden,
+            },
             _ => Access::direct_if(self.owns(key)),
         }
     }

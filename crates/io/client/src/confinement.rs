@@ -4,15 +4,17 @@
 //! are passed on as they are, or refused. The rest use an index that tenants share. Their answers are those that
 //! the index would give if no other tenant had ever used it.
 
-use std::sync::Arc;
+mod unique;
 
-use futures::future::try_join_all;
+use std::{future::ready, sync::Arc};
+
 use tally_ledger::{Access, MAX_ENTRIES, Posting, Tenant, keys, user_keys};
 use tally_types::{
     DataRequest, Denial, Failure, Head, Key, Position, Request, Response, Row, ScanKind, Scanned,
     Span, Timestamp, Transaction, Value, Version, When,
 };
 
+use self::unique::Rival;
 use crate::{Cluster, Via};
 
 /// A page of a tag's list ends early after this many reads.
@@ -54,39 +56,28 @@ impl<C: Cluster> Agent<'_, C> {
         self.cluster.call(request.into(), self.via).await
     }
 
-    /// Moves a commit's references, and its id if that is no account's, into the tenant's namespace. A
-    /// reference stays where it is if an unconfined caller has used it in the tenant's span, and is then found taken.
-    async fn commit(&self, mut transaction: Arc<Transaction>) -> Result<Response, Failure> {
-        let Transaction { id, ops, .. } = Arc::make_mut(&mut transaction);
-        if id.first() == Some(&user_keys::keys::RECORD_PREFIX) {
-            *id = self.tenant.namespaced(id);
+    /// Moves a commit's references, and its id if that is no account's, into the tenant's namespace. A name
+    /// or a reference is taken if an unconfined caller has used it in the tenant's span.
+    async fn commit(&self, transaction: Arc<Transaction>) -> Result<Response, Failure> {
+        let (mut transaction, mut rivals) = (Arc::unwrap_or_clone(transaction), Vec::new());
+        if transaction.id.first() == Some(&user_keys::keys::RECORD_PREFIX) {
+            transaction.id = self.tenant.namespaced(&transaction.id);
         }
-        let mut moves = Vec::new();
-        for op in ops {
-            if op.key.first() == Some(&keys::REFERENCE_PREFIX) {
-                moves.push(self.move_reference(&mut op.key));
+        for (place, op) in transaction.ops.iter_mut().enumerate() {
+            if let Some([own, common]) = self.tenant.own_and_common(&op.key) {
+                op.key = own;
+                rivals.push(Rival { place, key: common });
             }
         }
-        try_join_all(moves).await?;
-        self.call(DataRequest::Commit(transaction)).await
-    }
-
-    async fn move_reference(&self, key: &mut Key) -> Result<(), Failure> {
-        if self.visible(key.clone(), When::Now).await?.1.row.is_none() {
-            *key = self.tenant.namespaced(key);
-        }
-        Ok(())
+        let clashes = |key: Key, head| ready(Ok(self.tenant.sees(&key, &head)));
+        unique::commit((self.cluster, self.via), transaction, rivals, clashes).await
     }
 
     /// Looks a name or a reference up in the tenant's namespace, and then in that of unconfined callers,
     /// at one timestamp.
     async fn look_up(&self, key: Key, when: When) -> Result<Response, Failure> {
-        let [own, common] = match keys::parse_name(&key) {
-            Some((name, _)) => {
-                [Some(self.tenant.namespace()), None].map(|it| keys::name(name.as_str(), it))
-            }
-            None => [self.tenant.namespaced(&key), key],
-        };
+        let [own, common] =
+            self.tenant.own_and_common(&key).ok_or(Failure::Denied(Denial::Forbidden))?;
         let (at, mut head) = self.visible(own, when).await?;
         if head.row.is_none() {
             // A node has just served this timestamp, so only a clock can be at fault.

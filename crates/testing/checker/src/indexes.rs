@@ -117,7 +117,7 @@ impl Model {
                 match answer {
                     Ok((account, Opened::Created(at))) => {
                         meanings().any(|it| fits(it) && (it.account, it.at) == (account, at))
-                            && !meanings().any(was_known)
+                            && !meanings().any(|it| was_known(it) || it.at < at)
                     }
                     Ok((account, Opened::Existed(at))) => {
                         meanings().any(|it| fits(it) && it.account == account && it.at <= at)
@@ -220,6 +220,21 @@ mod tests {
         assert!(lists(&[30, 20, 10], true) && lists(&[20, 10], true) && lists(&[30], false));
         assert!(!lists(&[10], true) && !lists(&[30, 10], true) && !lists(&[30, 20], true));
         assert!(!lists(&[10, 20], true) && !lists(&[20, 20, 10], true) && !lists(&[], true));
+    }
+
+    #[test]
+    fn a_tenant_does_not_get_a_name_that_an_earlier_account_of_its_span_has() {
+        let opens = |first| {
+            let (name, terms, mut report) =
+                (String::from("a"), Terms::default(), Report::default());
+            let namespace = Some(first);
+            let own = IndexOp::FedName { name: name.clone(), namespace, account: 7, terms, at: 20 };
+            let answer = Ok((7, Opened::Created(20)));
+            let open = IndexOp::Open { scope: Some((first, 9)), name, id: None, terms, answer };
+            check(&[(0, 30, fed("a", 1, 10)), (0, 30, own), (5, 25, open)], &mut report);
+            report.passed()
+        };
+        assert!(opens(2) && !opens(1));
     }
 
     #[test]

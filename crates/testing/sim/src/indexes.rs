@@ -12,7 +12,7 @@ use tally_client::{
 };
 use tally_ledger::{Invalid, Opening, keys, user_keys};
 use tally_types::{
-    DataRequest, Failure, Key, Request, Response, Timestamp, When, testhooks::reached,
+    Action, DataRequest, Failure, Key, Request, Response, Timestamp, When, testhooks::reached,
 };
 use tally_workload::recorder::{self, AccountOp, AccountOpResult, PaymentOp};
 
@@ -63,12 +63,19 @@ pub(crate) fn fed(event: &Event) -> Option<Op> {
     })))
 }
 
-/// Validates a request as a server would have, before its gateway moved a tenant's references.
+/// Validates a request as a server would have, before its gateway moved and guarded its names and references.
 pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
     user_keys::admit(request).or_else(|invalid| {
         let Request::Data(DataRequest::Commit(moved)) = request else { return Err(invalid) };
         let mut sent = (**moved).clone();
+        let is_unique = |key: &Key| [keys::NAME_PREFIX, keys::REFERENCE_PREFIX].contains(&key[0]);
+        sent.ops.retain(|op| !(is_unique(&op.key) && op.action == Action::Check));
         sent.ops.iter_mut().for_each(|op| op.key = Key::new(keys::as_in_memo(&op.key)));
+        if let Some(Opening { name: Some(name), namespace, .. }) = Opening::of(&sent.id, &sent.memo)
+            && let Some(op) = sent.ops.iter_mut().find(|op| is_unique(&op.key))
+        {
+            op.key = keys::name(name.as_str(), namespace);
+        }
         user_keys::admit(&DataRequest::Commit(sent.into()).into())
     })
 }
@@ -123,7 +130,9 @@ impl Cluster for OpeningSpy {
         };
         let start = self.0.runtime().time();
         let result = self.0.runtime().call(request, via).await;
-        if let Some(Opening { id, currency, allow_negative, .. }) = opening {
+        if let Some(Opening { id, currency, allow_negative, .. }) = opening
+            && result != Ok(Response::Conflict)
+        {
             let answer = match result.clone().map_err(Error::from).and_then(Opening::created_at) {
                 Ok(Some(at)) => Ok(check::Opened::Created(at.0)),
                 Ok(None) => Err(check::Failure::Conflict),

@@ -50,6 +50,7 @@ mod statements;
 mod stores;
 mod stragglers;
 mod stuck_locks;
+mod tenants;
 mod tied_holds;
 mod transactions;
 mod unique_timestamps;

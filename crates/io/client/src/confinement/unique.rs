@@ -1,0 +1,72 @@
+//! Keeps a name or a reference unique across the namespaces that one tenant sees.
+//!
+//! A commit makes a row in its sender's namespace, and the same text in another namespace is a *rival* of that row.
+//! A condition that the rival be absent would not do, since most rivals belong to strangers, and must neither stop
+//! the commit nor show in its refusal. So the commit bets that the rival has never been written (optimistic
+//! concurrency control). A lost bet is a conflict, which leaves no record. The rival is then read, and judged once,
+//! since such a row never changes.
+
+use std::sync::Arc;
+
+use tally_types::{
+    Action, DataRequest, Expect, Failure, Head, Key, Op, Response, Timestamp, Transaction, When,
+    testhooks::reached,
+};
+
+use crate::{Cluster, Via};
+
+/// A row that may stand in the way of the operation at `place`.
+pub(super) struct Rival {
+    pub place: usize,
+    pub key: Key,
+}
+
+/// Commits a transaction, or has it refused by a rival that `clashes` with it.
+pub(super) async fn commit<F: Future<Output = Result<bool, Failure>>>(
+    (cluster, via): (&impl Cluster, Via),
+    mut transaction: Transaction,
+    mut rivals: Vec<Rival>,
+    clashes: impl Fn(Key, Head) -> F,
+) -> Result<Response, Failure> {
+    loop {
+        let bet = DataRequest::Commit(Arc::new(guarded(&transaction, &rivals)));
+        let response = cluster.call(bet.into(), via).await?;
+        if !matches!(response, Response::Conflict) {
+            return Ok(response);
+        }
+        let count = rivals.len();
+        let read = |i: usize| DataRequest::Read { key: rivals[i].key.clone(), when: When::Now };
+        let reads = cluster.call_all((0..count).map(|i| read(i).into())).await;
+        for (rival, read) in std::mem::take(&mut rivals).into_iter().zip(reads) {
+            let Response::Row { head, .. } = read? else { return Err(Failure::Unavailable) };
+            if head.row.is_none() {
+                rivals.push(rival);
+            } else if clashes(rival.key.clone(), head).await? {
+                reached("a name or a reference was taken in another namespace");
+                transaction.ops[rival.place].key = rival.key;
+            }
+        }
+        if rivals.len() == count {
+            // The conflict is about the transaction's own reads, or else a clock has hidden a rival.
+            return transaction.snapshot().map(|_| response).ok_or(Failure::ClockUncertain);
+        }
+    }
+}
+
+/// The same transaction, which ends in a conflict if any of the `rivals` exists.
+fn guarded(transaction: &Transaction, rivals: &[Rival]) -> Transaction {
+    let guards = rivals.iter().map(|rival| Op {
+        key: rival.key.clone(),
+        expect: Expect::Unchanged(Timestamp::ZERO),
+        action: Action::Check,
+    });
+    // A stored decline names an operation by its number, and claims come last. A sequence stores no
+    // decline, and must not end with a check.
+    let place = match transaction.first_lead() {
+        None => transaction.ops.partition_point(|op| !op.action.is_claim()),
+        Some(_) => 0,
+    };
+    let mut guarded = transaction.clone();
+    guarded.ops.splice(place..place, guards);
+    guarded
+}
