@@ -198,6 +198,12 @@ impl Correction {
         span(CORRECTION_PREFIX, account, Day(day.0 + 1))
     }
 
+    /// The account of the correction with this key. `None` for the row that only marks an account as having some.
+    pub fn account_of(key: &[u8]) -> Option<AccountId> {
+        let (account, rest) = key.strip_prefix(&[CORRECTION_PREFIX])?.split_first_chunk()?;
+        (!rest.is_empty()).then(|| AccountId(u64::from_be_bytes(*account)))
+    }
+
     /// Reads the value of its row.
     pub fn from_value(value: &[u8]) -> Result<Self, Error> {
         wire::decode(value).or(Err(Error::Unintelligible))

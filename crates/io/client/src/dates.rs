@@ -8,7 +8,7 @@ use futures::{
     stream,
 };
 use tally_ledger::{
-    Account, AccountId, AsOf, Audit, Day, Error, Invalid, MAX_PAGE, PeriodClosing, Receipt,
+    Account, AccountId, AsOf, Audit, Day, Error, Invalid, MAX_PAGE, PeriodClosing, Receipt, Tenant,
     dates::{self, Correction},
     keys,
 };
@@ -105,7 +105,6 @@ impl<C: Cluster> Client<C> {
         for (currency, total) in &mut audit.totals {
             *total = then.totals.get(currency).copied().unwrap_or(0);
         }
-        // The corrections of a transfer of format 9 are made from its legs, and so sum to zero.
         for (sums, sign, last) in [(tallied_then, -1, Day::LAST), (tallied, 1, day)] {
             for sum in &sums {
                 let (currency, dated) = dates::of_sum(sum)?;
@@ -113,7 +112,38 @@ impl<C: Cluster> Client<C> {
                     if dated <= last { sign * sum.total } else { 0 };
             }
         }
+        // The corrections of a transfer are made from its legs, and so sum to zero, but only over all accounts.
+        if let Some(tenant) = self.cluster.tenant() {
+            self.correct(&mut audit, tenant, day).await.map_err(Error::at_picked_timestamp)?;
+        }
         Ok(audit)
+    }
+
+    /// Adds the corrections of a tenant's accounts to its audit through `day`.
+    async fn correct(&self, audit: &mut Audit, tenant: Tenant, day: Day) -> Result<(), Error> {
+        let barrier = Correction::barrier(*tenant.accounts().start());
+        let Response::Row { at: complete, .. } = self.call(barrier).await? else {
+            return Err(Error::Unintelligible);
+        };
+        let mut changes = BTreeMap::<AccountId, i128>::new();
+        let count = |key: Key, head: Head| {
+            let Some(account) = Correction::account_of(&key) else { return Ok(()) };
+            let correction = Correction::from_value(&head.row.ok_or(Error::Unintelligible)?.value)?;
+            *changes.entry(account).or_default() += correction.change(day, audit.timestamp);
+            Ok(())
+        };
+        self.visit_rows(Span::of_prefix(keys::CORRECTION_PREFIX), complete, count).await?;
+        changes.retain(|_, change| *change != 0);
+        let when = When::At(audit.timestamp);
+        let reads = stream::iter(changes).map(|(id, change)| async move {
+            let account = self.read_account(id, when).await?.value.ok_or(Error::Unintelligible)?;
+            Ok::<_, Error>((account.currency, change))
+        });
+        let mut reads = reads.buffer_unordered(PARALLEL);
+        while let Some((currency, change)) = reads.try_next().await? {
+            *audit.totals.entry(currency).or_default() += change;
+        }
+        Ok(())
     }
 
     async fn sums(&self, span: Span, at: Timestamp) -> Result<Vec<Sum>, Error> {
