@@ -12,7 +12,7 @@ use tally_types::{
 };
 
 use crate::{
-    Account, AccountId, AsOf, Currency, Difference, Error, Invalid, Reason, Receipt, State, Status,
+    Account, AccountId, AsOf, Currency, Difference, Error, Invalid, Receipt, State, Status,
     Transfer, TransferId,
     actions::Operation,
     check_metadata, hold,
@@ -198,8 +198,7 @@ impl Amendment {
             return Err(Error::IdConflict(Difference::Change));
         }
         let receipt = sweep.receipt(response)?;
-        let was_closed = Status::Declined { account: self.account, reason: Reason::AccountClosed };
-        if receipt.status == was_closed {
+        if sweep.is_needless_closing(&receipt) {
             return Ok(Receipt { status: Status::Committed, swept: Some(0), ..receipt });
         }
         Ok(receipt)

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tally_types::{Action, Expect, Op, Timestamp};
 
 use crate::{
-    AccountId, Change, Currency, Invalid, Leg, State, Transfer, TransferId,
+    AccountId, Change, Currency, Invalid, Leg, Reason, Receipt, State, Status, Transfer,
+    TransferId,
     keys::{self, Step},
     memo::Special,
     row_value,
@@ -77,6 +78,12 @@ impl Transfer {
     /// The change that it makes to its payer, if it closes that.
     pub(crate) fn closing_change(&self) -> Option<Change> {
         self.sweep()?.closes.then(|| Change::CloseInto(self.legs()[1].account))
+    }
+
+    /// Whether it was to close an account that was closed already. That succeeds, and is no transfer.
+    pub(crate) fn is_needless_closing(&self, receipt: &Receipt) -> bool {
+        let was_closed = Status::Declined { account: self.payer(), reason: Reason::AccountClosed };
+        self.closing_change().is_some() && receipt.status == was_closed
     }
 
     /// The claim of that change's id.

@@ -185,8 +185,19 @@ impl Transfer {
         self.payers_leg().account
     }
 
-    /// The payer's debit, or the largest of several. If a capture's is zero, it is not among the legs.
-    pub fn payers_leg(&self) -> &Leg {
+    /// The currency of the payer's account.
+    pub fn payers_currency(&self) -> &Currency {
+        &self.payers_leg().currency
+    }
+
+    /// All that it takes from its payer, in however many legs.
+    pub fn payers_debit(&self) -> u64 {
+        let own = self.debits().iter().filter(|leg| leg.account == self.payers_leg().account);
+        own.map(|leg| leg.amount.unsigned_abs()).sum()
+    }
+
+    /// One of the payer's debits. If a capture's is zero, it is not among the legs.
+    pub(crate) fn payers_leg(&self) -> &Leg {
         match self.extras.as_ref().and_then(|extras| extras.hold.as_ref()) {
             Some((_, leg)) => leg,
             None => &self.legs[0],
@@ -420,8 +431,11 @@ impl Transfer {
         }
         let transfer = Self::from_memo(id, &record.memo).or(Err(Error::Unintelligible))?;
         let receipt = transfer.receipt_from(record)?;
-        // A sweep may be measured before another row declines it.
         match transfer.sweep().filter(|_| receipt.swept.is_none()) {
+            Some(_) if transfer.is_needless_closing(&receipt) => Ok(None),
+            // A closing names no amount.
+            Some(declined) if declined.closes => Ok(Some((transfer.moving(0), receipt))),
+            // A sweep may be measured before another row declines it.
             Some(declined) => Ok(Some((transfer.moving(declined.most), receipt))),
             None => Ok(Some((transfer, receipt))),
         }

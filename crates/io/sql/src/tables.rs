@@ -93,7 +93,27 @@ fn entries(page: Scanned, _: Timestamp) -> Result<Vec<EntryRow>, Error> {
     Ok(entries)
 }
 
-const TRANSFERS: Table<(Transfer, Receipt)> = Table {
+#[derive(Clone)]
+struct TransferRow {
+    transfer: Transfer,
+    receipt: Receipt,
+    /// The tag that the row is for, in `tagged_transfers`.
+    tag: Option<Tag>,
+}
+
+impl From<(Transfer, Receipt)> for TransferRow {
+    fn from((transfer, receipt): (Transfer, Receipt)) -> Self {
+        Self { transfer, receipt, tag: None }
+    }
+}
+
+impl TransferRow {
+    fn for_each_tag(&self) -> impl Iterator<Item = Self> {
+        self.transfer.tags().iter().map(|tag| Self { tag: Some(tag.clone()), ..self.clone() })
+    }
+}
+
+const TRANSFERS: Table<TransferRow> = Table {
     columns: TAGGED_TRANSFERS.columns.split_last().expect("the last is the tag").1,
     source: Source::Indexed {
         look_up: lookups::by_reference,
@@ -101,34 +121,34 @@ const TRANSFERS: Table<(Transfer, Receipt)> = Table {
     },
 };
 
-fn transfers(page: Scanned, _: Timestamp) -> Result<Vec<(Transfer, Receipt)>, Error> {
-    records(page, |key, record| Transfer::from_record(&key, &record))
+fn transfers(page: Scanned, _: Timestamp) -> Result<Vec<TransferRow>, Error> {
+    records(page, |key, record| Ok(Transfer::from_record(&key, &record)?.map(TransferRow::from)))
 }
 
-/// A transfer that committed has a row for each of its tags, in which that tag is its first.
-const TAGGED_TRANSFERS: Table<(Transfer, Receipt)> = Table {
+/// A transfer that committed has a row for each of its tags.
+const TAGGED_TRANSFERS: Table<TransferRow> = Table {
     columns: &[
-        ("payer", Id(|(it, _)| it.payer().0)),
-        ("id", Text(|(it, _)| it.id().as_str())),
-        ("status", Text(|(_, it)| reason(it).map_or("committed", |_| "declined"))),
-        ("reason", MaybeText(|(_, it)| reason(it))),
-        ("currency", Text(|(it, _)| it.payers_leg().currency.as_str())),
-        ("amount", Id(|(it, _)| it.payers_leg().amount.unsigned_abs())),
-        ("legs", Number(|(it, _)| it.legs().len() as u64)),
-        ("metadata", Metadata(|(it, _)| it.metadata())),
-        ("timestamp", Number(|(_, it)| it.timestamp.0)),
-        ("time", Time(|(_, it)| it.timestamp)),
-        ("declined_account", MaybeId(|(_, it)| declined_account(it))),
-        ("reference", MaybeText(|(it, _)| Some(it.reference()?.as_str()))),
-        ("reverses_payer", MaybeId(|(it, _)| Some(it.reverses()?.payer.0))),
-        ("reverses_id", MaybeText(|(it, _)| Some(it.reverses()?.id.as_str()))),
-        ("effective_at", MaybeTime(|(it, _)| it.effective_at())),
-        ("hold", MaybeText(|(it, _)| Some(it.hold()?.as_str()))),
-        ("position", Number(|(it, _)| it.place_in_batch().unwrap_or(0).into())),
-        ("force", Flag(|(it, _)| it.is_forced())),
-        ("up_to", Flag(|(it, _)| it.is_sweep())),
-        ("tags", Tags(|(it, _)| it.tags())),
-        ("tag", Text(|(it, _)| it.tags()[0].as_str())),
+        ("payer", Id(|it| it.transfer.payer().0)),
+        ("id", Text(|it| it.transfer.id().as_str())),
+        ("status", Text(|it| reason(&it.receipt).map_or("committed", |_| "declined"))),
+        ("reason", MaybeText(|it| reason(&it.receipt))),
+        ("currency", Text(|it| it.transfer.payers_currency().as_str())),
+        ("amount", Id(|it| it.transfer.payers_debit())),
+        ("legs", Number(|it| it.transfer.legs().len() as u64)),
+        ("metadata", Metadata(|it| it.transfer.metadata())),
+        ("timestamp", Number(|it| it.receipt.timestamp.0)),
+        ("time", Time(|it| it.receipt.timestamp)),
+        ("declined_account", MaybeId(|it| declined_account(&it.receipt))),
+        ("reference", MaybeText(|it| Some(it.transfer.reference()?.as_str()))),
+        ("reverses_payer", MaybeId(|it| Some(it.transfer.reverses()?.payer.0))),
+        ("reverses_id", MaybeText(|it| Some(it.transfer.reverses()?.id.as_str()))),
+        ("effective_at", MaybeTime(|it| it.transfer.effective_at())),
+        ("hold", MaybeText(|it| Some(it.transfer.hold()?.as_str()))),
+        ("position", Number(|it| it.transfer.place_in_batch().unwrap_or(0).into())),
+        ("force", Flag(|it| it.transfer.is_forced())),
+        ("up_to", Flag(|it| it.transfer.is_sweep())),
+        ("tags", Tags(|it| it.transfer.tags())),
+        ("tag", Text(|it| it.tag.as_ref().expect("a tagged row has its tag").as_str())),
     ],
     source: Source::Indexed {
         look_up: lookups::transfers_by_tag,
@@ -137,8 +157,8 @@ const TAGGED_TRANSFERS: Table<(Transfer, Receipt)> = Table {
             kind: ScanKind::Records,
             read: |page, at| {
                 let all = transfers(page, at)?;
-                let committed = all.iter().filter(|(_, it)| it.status == Status::Committed);
-                Ok(committed.flat_map(lookups::for_each_tag).collect())
+                let committed = all.iter().filter(|it| it.receipt.status == Status::Committed);
+                Ok(committed.flat_map(TransferRow::for_each_tag).collect())
             },
         },
     },

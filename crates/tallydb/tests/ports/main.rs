@@ -1,6 +1,8 @@
 //! A node's three ports and its process, tested from outside on a lab.
 
 mod actions;
+#[cfg(feature = "sql")]
+mod agreement;
 mod archive;
 mod backup;
 mod cards;

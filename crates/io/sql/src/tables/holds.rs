@@ -68,7 +68,7 @@ const PLACED: Table<FoundHold> = Table {
         ("metadata", Metadata(|it| it.placed.hold.transfer().metadata())),
         ("timestamp", Number(|it| it.placed.receipt.timestamp.0)),
         ("time", Time(|it| it.placed.receipt.timestamp)),
-        ("expires", Time(|it| it.placed.expires())),
+        ("expires", MaybeTime(|it| expiry(&it.placed))),
         ("reference", MaybeText(|it| Some(it.placed.hold.transfer().reference()?.as_str()))),
         ("reverses_payer", MaybeId(|it| Some(it.placed.hold.transfer().reverses()?.payer.0))),
         ("reverses_id", MaybeText(|it| Some(it.placed.hold.transfer().reverses()?.id.as_str()))),
@@ -82,6 +82,11 @@ const PLACED: Table<FoundHold> = Table {
         },
     },
 };
+
+/// A declined hold has none.
+fn expiry(placed: &Placed) -> Option<Timestamp> {
+    (placed.receipt.status == Status::Committed).then(|| placed.expires())
+}
 
 pub fn placed(key: Key, record: Record) -> Result<Option<Placed>, Error> {
     let Some((_, id)) = keys::parse_transfer(&key) else { return Ok(None) };

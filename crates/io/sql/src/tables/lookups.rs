@@ -3,9 +3,10 @@
 use datafusion::logical_expr::Expr;
 use futures::{StreamExt, stream};
 use tally_client::TagPage;
-use tally_ledger::{Error, MAX_ENTRIES, Posting, Receipt, Reference, Tag, Tagged, Transfer};
+use tally_ledger::{Error, MAX_ENTRIES, Posting, Reference, Tag, Tagged};
 use tally_types::Timestamp;
 
+use super::TransferRow;
 use crate::{
     bounds,
     table::{LOOKUP_WINDOW, Pages, Reading},
@@ -13,43 +14,36 @@ use crate::{
 
 /// A declined transfer has its reference in the table, but not in the index. So the index serves only the
 /// queries that leave those out.
-pub fn by_reference(reading: &Reading, filters: &[Expr]) -> Option<Pages<(Transfer, Receipt)>> {
+pub(super) fn by_reference(reading: &Reading, filters: &[Expr]) -> Option<Pages<TransferRow>> {
     bounds::texts("status", filters).filter(|statuses| !statuses.contains("declined"))?;
     // Text that is no valid reference matches nothing.
     let references = bounds::texts("reference", filters)?.into_iter().flat_map(Reference::new);
     let Reading { client, at, .. } = reading.clone();
     let lookups = stream::iter(Vec::from_iter(references)).map(move |reference| {
         let client = client.clone();
-        async move { client.transfers_with(&reference, at).await }
+        async move {
+            let found = client.transfers_with(&reference, at).await?;
+            Ok(found.into_iter().map(TransferRow::from).collect())
+        }
     });
     Some(lookups.buffered(LOOKUP_WINDOW).boxed())
 }
 
-/// Makes a row for each of a transfer's tags, in which that tag comes first.
-pub fn for_each_tag(
-    (transfer, receipt): &(Transfer, Receipt),
-) -> impl Iterator<Item = (Transfer, Receipt)> {
-    (0..transfer.tags().len()).map(move |place| {
-        let mut tags = transfer.tags().to_vec();
-        tags[..=place].rotate_right(1);
-        (transfer.clone().with_tags(tags).expect("they are its own"), *receipt)
-    })
-}
-
-pub fn transfers_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<(Transfer, Receipt)>> {
+pub(super) fn transfers_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<TransferRow>> {
     let client = reading.client.clone();
     by_tag(reading.at, filters, move |tag, cursor| {
         let client = client.clone();
         async move {
             let TagPage { items, next } =
                 client.tagged_transfers(&tag, MAX_ENTRIES, Some(cursor)).await?;
-            let rows = items.iter().flat_map(for_each_tag).filter(|(it, _)| it.tags()[0] == tag);
+            let rows =
+                items.into_iter().map(|it| TransferRow { tag: Some(tag.clone()), ..it.into() });
             Ok(TagPage { items: rows.collect(), next })
         }
     })
 }
 
-pub fn holds_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<(Tag, Posting)>> {
+pub(super) fn holds_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<(Tag, Posting)>> {
     let client = reading.client.clone();
     by_tag(reading.at, filters, move |tag, cursor| {
         let client = client.clone();
