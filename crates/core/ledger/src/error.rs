@@ -4,7 +4,7 @@ use tally_types::{ArchiveFault, Denial, Failure};
 
 use crate::AccountId;
 
-/// Input that can never be accepted.
+/// Input that cannot be accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{field}: {problem}")]
 pub struct Invalid {
@@ -14,12 +14,15 @@ pub struct Invalid {
     pub problem: String,
     /// Whether the field is a timestamp that a node found [too far ahead](Failure::TooFarAhead).
     pub is_too_far_ahead: bool,
+    /// Whether the field names something that may yet come to be, so that a later copy of the request is accepted.
+    pub is_premature: bool,
 }
 
 impl Invalid {
     /// Blames `field`.
     pub fn new(field: impl Into<String>, problem: impl Into<String>) -> Self {
-        Self { field: field.into(), problem: problem.into(), is_too_far_ahead: false }
+        let (field, problem) = (field.into(), problem.into());
+        Self { field, problem, is_too_far_ahead: false, is_premature: false }
     }
 }
 
@@ -74,7 +77,7 @@ pub enum Difference {
 /// will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The input can never be accepted.
+    /// The input cannot be accepted.
     #[error(transparent)]
     Invalid(#[from] Invalid),
     /// The id belongs to a different account or transfer.

@@ -192,7 +192,11 @@ pub async fn in_order<T>(
     results
 }
 
-/// Whether a write with this result may need a retry, so that no later write may be sent before then.
+/// Whether another copy of a write with this result may commit, so that no later write may be sent before then.
 pub fn stops_an_ordered_batch<T>(result: &Result<T, Error>) -> bool {
-    result.as_ref().is_err_and(|error| error.is_passing() || error.is_in_doubt())
+    match result {
+        Ok(_) => false,
+        Err(Error::Invalid(invalid)) => invalid.is_premature,
+        Err(error) => error.is_passing() || error.is_in_doubt(),
+    }
 }

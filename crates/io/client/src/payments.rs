@@ -40,9 +40,10 @@ impl<C: Cluster> Client<C> {
             Some((original, receipt)) if receipt.status == Status::Committed => {
                 Ok(transfer.reversing(&original)?)
             }
-            _ => {
+            found => {
                 let problem = "must name a transfer that has committed, or a capture by its own id";
-                Err(Invalid::new("reverses", problem).into())
+                let is_premature = found.is_none();
+                Err(Invalid { is_premature, ..Invalid::new("reverses", problem) }.into())
             }
         }
     }

@@ -249,6 +249,41 @@ fn an_ordered_batch_spends_what_it_has_just_been_paid() {
 }
 
 #[test]
+fn an_ordered_batch_stops_at_a_name_or_an_original_that_may_yet_come() {
+    let cluster = Cluster::split();
+    let settled = |transfers: &[Value]| {
+        crate::eventually(|| {
+            let results = cluster.batch("ordered", transfers);
+            let is_settled = |it: &Value| it["code"].is_null() || it["field"].is_string();
+            results.as_array().unwrap().iter().all(is_settled).then_some(results)
+        })
+    };
+    let by_name = json!([{"account": 2, "amount": -5}, {"name": "late", "amount": 5}]);
+    for (early, path, awaited) in [
+        (json!({"id": "wage", "legs": by_name}), "/v1/accounts", json!({"name": "late"})),
+        (refund("back", 5, "sale"), "/v1/transfers", transfer("sale", 2, 300, 5)),
+    ] {
+        let mut transfers =
+            Vec::from_iter((0..12).map(|n| transfer(&format!("{path}{n}"), 1, 2, 1)));
+        transfers[1] = early;
+        let results = settled(&transfers);
+        assert_eq!(column(&results, "code")[..2], [Value::Null, json!("invalid")]);
+        assert_eq!(column(&results, "code")[2..], ["unavailable"; 10]);
+        assert_eq!(column(&results, "field")[2..], ["transfers[1]"; 10]);
+
+        cluster.post(path, awaited).ok();
+        let results = settled(&transfers);
+        assert_eq!(column(&results, "status"), ["committed"; 12]);
+        assert!(column(&results, "timestamp").is_sorted_by_key(|it| it.as_str().unwrap()));
+    }
+
+    // An original that was declined can never commit.
+    cluster.post("/v1/transfers", transfer("dear", 2, 300, 1_000_000)).expect(422);
+    let results = settled(&[refund("never", 5, "dear"), transfer("next", 1, 2, 1)]);
+    assert_eq!(column(&results, "status"), [json!(400), json!("committed")]);
+}
+
+#[test]
 fn an_atomic_batch_commits_whole_and_each_transfer_keeps_its_identity() {
     let cluster = Cluster::split();
     let out = with(transfer("out", 400, 300, 70), json!({"reference": "out"}));

@@ -148,7 +148,10 @@ async fn look_up(client: &Client, legs: &mut [Leg]) -> std::result::Result<(), E
     }
     let found = client.accounts_named(&names).await?;
     for ((place, name), account) in places.into_iter().zip(names).zip(found) {
-        let missing = || invalid(place, &format!("no account is named {:?}", name.as_str()));
+        let missing = || Invalid {
+            is_premature: true,
+            ..invalid(place, &format!("no account is named {:?}", name.as_str()))
+        };
         legs[place].account = account.ok_or_else(missing)?.0;
     }
     Ok(())

@@ -36,7 +36,14 @@ impl Api {
             }
             results.resize(end, Err(Error::Unavailable));
         }
-        results.into_iter().map(|result| Ok(Receipt::new("committed", result??))).collect()
+        let premature = results
+            .iter()
+            .position(|it| matches!(it, Err(Error::Invalid(invalid)) if invalid.is_premature));
+        let results = results.into_iter().enumerate().map(|(place, result)| match premature {
+            Some(premature) if premature < place => Err(held_up_by(premature)),
+            _ => Ok(Receipt::new("committed", result??)),
+        });
+        results.collect()
     }
 
     /// The results may end early, with one that stops the batch. After one such, all are such.
@@ -73,6 +80,13 @@ impl Api {
         }
         results
     }
+}
+
+/// The problem of a transfer that follows an unknown name or original. Its `field` tells a client that a retry alone will not help.
+fn held_up_by(place: usize) -> Problem {
+    let field = format!("transfers[{place}]");
+    let detail = format!("it was not sent, since it must follow {field}, which is invalid for now");
+    Problem { field: Some(field), ..Problem::because(Error::Unavailable, &detail) }
 }
 
 /// The gateway, for a batch in which each request has a timeout of its own.

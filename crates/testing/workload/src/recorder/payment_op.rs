@@ -218,14 +218,14 @@ async fn send_in_order<C: Cluster>(drafts: &[Draft], client: &Client<C>) -> Acco
     };
     let (mut ops, mut timestamps) = (Vec::new(), Vec::new());
     for (draft, result) in drafts.iter().zip(&results) {
-        // A reversal that was invalid may be valid when the batch is sent again, and so come last.
-        let receipt = result.iter().filter(|_| draft.reverses.is_none());
-        timestamps.extend(receipt.map(|it| (key(&draft.transfer.key()), it.timestamp.0)));
+        timestamps.extend(result.iter().map(|it| (key(&draft.transfer.key()), it.timestamp.0)));
         ops.push(sent(draft.request(), result));
     }
     ops.push(Op::Sequence { timestamps });
-    let unanswered =
-        results.into_iter().filter_map(Result::err).find(|it| !matches!(it, Error::Invalid(_)));
+    // What follows an unknown original is not worth sending again, since that may never come.
+    let unanswered = (results.into_iter().filter_map(Result::err))
+        .take_while(|it| !matches!(it, Error::Invalid(invalid) if invalid.is_premature))
+        .find(|it| !matches!(it, Error::Invalid(_)));
     AccountOpResult { ops, result: unanswered.map_or(Ok(None), Err) }
 }
 
