@@ -95,9 +95,10 @@ impl Settings {
         let refused = |advice: &str| Error::Unsupported(format!("{name} = '{value}'{advice}"));
         let mut text = value.to_owned();
         match name {
-            AS_OF | HISTORY | TIMEOUT if value.is_empty() => {
-                return self.reset(name, &Self::default());
+            AS_OF | HISTORY if value.is_empty() => {
+                return Err(invalid("it is empty; give it a value, or use RESET"));
             }
+            TIMEOUT if value.is_empty() => return self.reset(name, &Self::default()),
             HISTORY => self.history = Some(value.into()),
             AS_OF => {
                 let problem = "expected nanoseconds since 1970, or an RFC 3339 time";

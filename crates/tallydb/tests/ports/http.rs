@@ -43,7 +43,7 @@ fn the_books_are_kept_across_ranges() {
 
     let before = number(&paid["timestamp"]) - 1;
     assert_eq!(cluster.get(&format!("/v1/accounts/2?at={before}")).ok()["balance"], "1000");
-    assert_eq!(cluster.get("/v1/accounts/2?at=").ok()["available"], "700");
+    assert_eq!(cluster.get("/v1/accounts/2").ok()["available"], "700");
     cluster.get("/v1/accounts/404").problem(404, "not_found");
     assert_eq!(
         cluster.post("/v1/balances", json!({"accounts": [300, "404"]})).ok()["balances"],

@@ -145,6 +145,36 @@ fn the_books_begin_with_the_founding_and_keep_their_age_through_restarts_and_a_r
 }
 
 #[test]
+fn an_empty_or_unreadable_query_parameter_is_never_taken_for_another() {
+    let cluster = Cluster::start(1);
+    let document = cluster.get("/openapi.json").ok();
+    let mut may_be_empty = Vec::new();
+    for (route, methods) in document["paths"].as_object().unwrap() {
+        let path = route.replace("{id}", "2").replace("{payer}", "2").replace("{account}", "2");
+        let parameters = methods["get"]["parameters"].as_array().into_iter().flatten();
+        for parameter in parameters.filter(|it| it["in"] == "query") {
+            let name = parameter["name"].as_str().unwrap();
+            let latin = cluster.get(&format!("{path}?{name}=caf%E9"));
+            assert_eq!(latin.problem(400, "invalid"), name, "{route}");
+            if !["cursor", "limit"].contains(&name) {
+                match cluster.get(&format!("{path}?{name}=")) {
+                    Answer { status: 200, .. } => may_be_empty.push(format!("{route}?{name}")),
+                    refusal => assert_eq!(refusal.problem(400, "invalid"), name, "{route}"),
+                }
+            }
+        }
+    }
+    may_be_empty.sort();
+    assert_eq!(
+        may_be_empty,
+        ["/v1/accounts?prefix", "/v1/changes?after", "/v1/changes?wait_ms", "/v1/ranges?account"]
+    );
+    assert_eq!(cluster.get("/v1/accounts/2?at").problem(400, "invalid"), "at");
+    cluster.post("/v1/accounts", json!({"name": "caf\u{fffd}"})).ok();
+    cluster.get("/v1/accounts?name=caf%EF%BF%BD&").ok();
+}
+
+#[test]
 fn an_unknown_or_repeated_query_parameter_is_invalid_on_every_route() {
     let cluster = Cluster::start(1);
     let document = cluster.get("/openapi.json").ok();

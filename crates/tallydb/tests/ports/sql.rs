@@ -215,6 +215,8 @@ fn as_of_shows_the_books_at_that_nanosecond() {
     }
 
     cluster.refuses("SET tallydb.as_of = 'yesterday'", "22023");
+    cluster.refuses("SET tallydb.as_of = ''", "22023");
+    cluster.refuses("SET tallydb.history = ''", "22023");
     cluster.refuses("SET tallydb.asof = '1'", "42704");
     cluster.refuses("SET tallydb.as_of = '2200-01-01T00:00:00Z'; SELECT * FROM accounts", "future");
 }

@@ -110,7 +110,7 @@ pub fn has(query: &Option<String>, name: &str) -> bool {
     pairs.any(|(key, _)| key == name)
 }
 
-/// An empty parameter counts as absent. [`query`](super::query) has refused a repeated one.
+/// An empty parameter counts as absent. [`query`](super::query) has refused one that may not be empty, or is repeated.
 fn find<'a>(query: &'a Option<String>, name: &str) -> Option<Cow<'a, str>> {
     let mut pairs = form_urlencoded::parse(query.as_deref()?.as_bytes());
     pairs.find(|(key, value)| key == name && !value.is_empty()).map(|(_, value)| value)

@@ -1,4 +1,4 @@
-//! Refuses query parameters that a route does not take.
+//! Refuses query parameters that a route does not take, and those that are empty or unreadable.
 //!
 //! A misspelt parameter must not pass for one that took effect. The OpenAPI document is the list of
 //! what each route takes, so the two cannot differ, and a route that is not in it takes none.
@@ -12,6 +12,7 @@ use axum::{
     middleware::{Next, from_fn_with_state},
     response::Response,
 };
+use percent_encoding::percent_decode_str;
 use tally_types::Map;
 use utoipa::openapi::{OpenApi, RefOr, path::ParameterIn};
 
@@ -51,14 +52,15 @@ async fn check_parameters(
 ) -> Result<Response, Problem> {
     if let Some(query) = request.uri().query() {
         let known = declared.get(&(request.method().clone(), path.as_str().into()));
-        check(query, known.map_or(&[], Vec::as_slice))?;
+        check(path.as_str(), query, known.map_or(&[], Vec::as_slice))?;
     }
     Ok(next.run(request).await)
 }
 
-fn check(query: &str, known: &[String]) -> Result<(), Problem> {
+fn check(path: &str, query: &str, known: &[String]) -> Result<(), Problem> {
     let mut seen = Vec::new();
-    for (name, _) in form_urlencoded::parse(query.as_bytes()) {
+    for pair in query.split('&') {
+        let Some((name, value)) = form_urlencoded::parse(pair.as_bytes()).next() else { continue };
         if !known.iter().any(|known| *known == name) {
             let takes = if known.is_empty() { "none".into() } else { known.join(", ") };
             let problem = format!("is not a query parameter of this route, which takes {takes}");
@@ -70,7 +72,25 @@ fn check(query: &str, known: &[String]) -> Result<(), Problem> {
         if seen.contains(&name) {
             return Err(Problem::invalid(&name, "is given twice"));
         }
+        // The parser puts U+FFFD in place of such bytes, which makes other text of them.
+        if percent_decode_str(pair).decode_utf8().is_err() {
+            return Err(Problem::invalid(&name, "is not UTF-8"));
+        }
+        if value.is_empty() && !may_be_empty(path, &name) {
+            return Err(Problem::invalid(&name, "is empty; give it a value, or leave it out"));
+        }
         seen.push(name);
     }
     Ok(())
+}
+
+/// An empty value is usually a variable that was never set, and the default would answer another question.
+/// But a loop over pages starts with nothing, and how a list is cut into pages changes nothing that it says.
+fn may_be_empty(path: &str, name: &str) -> bool {
+    matches!(
+        (path, name),
+        (_, "cursor" | "limit" | "wait_ms" | "prefix")
+            | ("/v1/changes", "after")
+            | ("/v1/ranges", "account")
+    )
 }
