@@ -23,7 +23,7 @@ type NewAccount struct {
 	Currency string
 	// Money enters the books from accounts that may go below zero.
 	AllowNegative bool
-	// How far below zero it may go.
+	// How far below zero it may go. To open it again, give the same.
 	CreditLimit int64
 	Metadata    string
 }
@@ -59,7 +59,7 @@ func toNewAccount(account NewAccount) *pb.NewAccount {
 		Id:            &account.ID,
 		Currency:      optional(account.Currency),
 		AllowNegative: &account.AllowNegative,
-		CreditLimit:   optional(account.CreditLimit),
+		CreditLimit:   &account.CreditLimit,
 		Metadata:      optional(account.Metadata),
 	}
 }
@@ -118,14 +118,21 @@ type Snapshot struct {
 
 // Balances reads up to 65,536 balances at one moment.
 func (c *Client) Balances(ctx context.Context, ids []uint64, at time.Time) (Snapshot, error) {
-	return c.BalancesThrough(ctx, ids, "", at)
+	return c.balances(ctx, ids, nil, at)
 }
 
 // BalancesThrough is Balances, of only the transfers that are dated up to this day.
 func (c *Client) BalancesThrough(ctx context.Context, ids []uint64, day Day, at time.Time) (Snapshot, error) {
+	if day == "" {
+		return Snapshot{}, &Error{Code: ErrInvalid.Code, Detail: "the day is empty", Field: "effective_through"}
+	}
+	return c.balances(ctx, ids, optional(string(day)), at)
+}
+
+func (c *Client) balances(ctx context.Context, ids []uint64, day *string, at time.Time) (Snapshot, error) {
 	// The stream may still be encoding the request when a caller that gave up changes its slice.
 	request := &pb.GetBalancesRequest{Accounts: append([]uint64(nil), ids...), At: toTimestamp(at)}
-	request.EffectiveThrough = optional(string(day))
+	request.EffectiveThrough = day
 	answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_GetBalances{GetBalances: request}})
 	if err != nil {
 		return Snapshot{}, err

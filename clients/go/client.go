@@ -21,7 +21,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand"
 	"sync/atomic"
 	"time"
 
@@ -40,9 +39,6 @@ import (
 const (
 	// A request must fit in a stream's message, even behind a batch that is nearly full.
 	maxRequestBytes = 1<<20 - 2*batchBytes
-	// Retries pause for a random time up to a bound, which doubles from the first to the last.
-	firstPause = 10 * time.Millisecond
-	lastPause  = time.Second
 	// So that no sum of timeouts overflows.
 	maxSilenceTimeout = 24 * 24 * time.Hour
 	// How often a node is probed within the silence that it is allowed.
@@ -177,19 +173,9 @@ func (c *Client) ask(ctx context.Context, effect effect, request *pb.StreamReque
 	if len(encoded) > maxRequestBytes {
 		return nil, &Error{Code: ErrTooLarge.Code, Detail: fmt.Sprintf("a request has at most %d bytes", maxRequestBytes)}
 	}
-	var answer *pb.StreamAnswer
-	inDoubt := false
-	err = c.retry(ctx, effect, func(ctx context.Context) (problem *Error) {
-		answer, problem = c.try(ctx, &attempt{request: request, size: len(encoded), done: make(chan result, 1)})
-		// The ledger does not remember this decline, so an earlier try may yet find the hold.
-		reason := answer.GetReceipt().GetReason() + answer.GetHoldReceipt().GetReason()
-		if problem == nil && inDoubt && reason == "unknown_hold" {
-			answer, problem = nil, &Error{Code: ErrOutcomeUnknown.Code, Detail: "there is no such hold yet, but an earlier try is in doubt"}
-		}
-		inDoubt = inDoubt || problem != nil && problem.Is(ErrOutcomeUnknown)
-		return problem
+	return c.retry(ctx, effect, func(ctx context.Context) (*pb.StreamAnswer, *Error) {
+		return c.try(ctx, &attempt{request: request, size: len(encoded), done: make(chan result, 1)})
 	})
-	return answer, err
 }
 
 // unbounded is the work of a call that may take all the time that its caller has. Its node is probed.
@@ -197,10 +183,13 @@ const unbounded = time.Duration(math.MaxInt64 / 2)
 
 // call makes a unary call that changes nothing. A healthy node usually takes no longer than work.
 func (c *Client) call(ctx context.Context, method string, request, answer proto.Message, work time.Duration) error {
+	if _, err := proto.Marshal(request); err != nil {
+		return &Error{Code: ErrInvalid.Code, Detail: err.Error()}
+	}
 	began := time.Now()
-	return c.retry(ctx, reads, func(ctx context.Context) *Error {
+	_, err := c.retry(ctx, reads, func(ctx context.Context) (*pb.StreamAnswer, *Error) {
 		if c.life.Err() != nil {
-			return ErrClosed
+			return nil, ErrClosed
 		}
 		// Each try gets longer than the last, so that a slow answer gets through in the end.
 		silence := c.config.SilenceTimeout + time.Since(began)
@@ -213,14 +202,15 @@ func (c *Client) call(ctx context.Context, method string, request, answer proto.
 		var trailers metadata.MD
 		err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Trailer(&trailers))
 		if err == nil {
-			return nil
+			return nil, nil
 		}
 		problem := fromStatus(err, trailers)
 		if problem.isTransient() {
 			c.unaryNode.CompareAndSwap(node, c.next(node))
 		}
-		return problem
+		return nil, problem
 	})
+	return err
 }
 
 // probe asks a node for small reads until ctx ends, and hangs up after a silence with no useful answer.
@@ -245,49 +235,3 @@ func probe(ctx context.Context, node *grpc.ClientConn, silence time.Duration, ha
 }
 
 func (c *Client) next(node int32) int32 { return (node + 1) % int32(len(c.nodes)) }
-
-// retry is the one place that decides what a failure says about a write. Once any try may have
-// taken effect, no later refusal can say that nothing happened.
-func (c *Client) retry(ctx context.Context, effect effect, try func(context.Context) *Error) error {
-	if _, ok := ctx.Deadline(); !ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.config.Timeout)
-		defer cancel()
-	}
-	inDoubt := false
-	for bound := firstPause; ; bound *= 2 {
-		problem := try(ctx)
-		if problem == nil {
-			return nil
-		}
-		inDoubt = inDoubt || problem.Is(ErrOutcomeUnknown)
-		if bound > lastPause {
-			bound = lastPause
-		}
-		if problem.isTransient() && c.pause(ctx, bound) {
-			continue
-		}
-		final := *problem.withoutDoubt()
-		switch {
-		// A conflict shows that other legs have the id, so no try took effect.
-		case inDoubt && effect == writes && !problem.Is(ErrIDConflict):
-			final.Code = ErrOutcomeUnknown.Code
-		case problem.isTransient() && c.life.Err() != nil:
-			final = *ErrClosed
-		}
-		final.cause = ctx.Err()
-		return &final
-	}
-}
-
-// pause waits for a random time up to bound ("full jitter"), and says whether to go on.
-func (c *Client) pause(ctx context.Context, bound time.Duration) bool {
-	timer := time.NewTimer(time.Duration(rand.Int63n(int64(bound))))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	case <-c.life.Done():
-	}
-	return ctx.Err() == nil && c.life.Err() == nil
-}

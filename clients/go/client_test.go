@@ -30,6 +30,20 @@ func TestAStringThatIsNotUTF8IsInvalid(t *testing.T) {
 	}
 }
 
+func TestAPrefixThatIsNotUTF8IsInvalid(t *testing.T) {
+	_, err := connectToNobody(t).QueryAudit(context.Background(), tallydb.AuditQuery{Prefix: "\xff"})
+	if !errors.Is(err, tallydb.ErrInvalid) {
+		t.Fatal(err)
+	}
+}
+
+func TestAnEmptyDayIsNotToday(t *testing.T) {
+	_, err := connectToNobody(t).BalancesThrough(context.Background(), []uint64{1}, "", tallydb.Now)
+	if !errors.Is(err, tallydb.ErrInvalid) {
+		t.Fatal(err)
+	}
+}
+
 func TestAnErrorAlsoMatchesThatOfItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
 	defer cancel()

@@ -134,14 +134,10 @@ func (c *Client) TransferInOrder(ctx context.Context, transfers ...Transfer) ([]
 	messages, err := c.sendBatch(ctx, "ordered", transfers)
 	results := make([]Result, len(messages))
 	for i, message := range messages {
-		switch problem := message.GetProblem(); problem.GetCode() {
-		case "":
+		if problem := fromProblem(message.GetProblem()); problem != nil {
+			results[i].Err = problem
+		} else {
 			results[i].Receipt, results[i].Err = fromReceipt(message.GetReceipt(), nil)
-		case ErrInvalid.Code, ErrIDConflict.Code, ErrForbidden.Code:
-			results[i].Err = fromProblem(problem)
-		default:
-			// An earlier try of the batch may have sent the item.
-			results[i].Err = &Error{Code: ErrOutcomeUnknown.Code, Detail: problem.Detail}
 		}
 	}
 	return results, err

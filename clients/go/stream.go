@@ -195,7 +195,7 @@ func (s *stream) receive() error {
 		isUseful := false
 		for _, answer := range message.Answers {
 			problem := fromProblem(answer.GetProblem())
-			isUseful = isUseful || problem == nil || !problem.isTransient()
+			isUseful = isUseful || !(problem != nil && problem.isTransient() || isCutShort(answer))
 			if a := s.unanswered[answer.Tag]; a != nil {
 				delete(s.unanswered, answer.Tag)
 				a.done <- result{answer, problem}

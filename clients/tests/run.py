@@ -15,6 +15,7 @@ from pathlib import Path
 
 import histories
 import long_audit
+import ordered_tries
 import yaml
 from driver import DRIVERS, CallFailed, Driver, Lab, field_name, nanoseconds
 
@@ -191,9 +192,11 @@ async def main(names):
             print(f"clients: {scenario['name']}: ok in {time.monotonic() - began:.1f} s", flush=True)
         await asyncio.gather(*map(long_audit.check, drivers))
         print("clients: an audit leaves a faulty node, and stays with a slow one: ok", flush=True)
+        await asyncio.gather(*map(ordered_tries.check, drivers))
+        print("clients: an ordered batch's results are true of all its tries: ok", flush=True)
         await histories.check(drivers)
         print("clients: a client keeps to one history across a restore: ok", flush=True)
-    print(f"clients: {(len(scenarios) + 2) * len(drivers)} passed, 0 failed")
+    print(f"clients: {(len(scenarios) + 3) * len(drivers)} passed, 0 failed")
 
 
 asyncio.run(main(sys.argv[1:] or DRIVERS))

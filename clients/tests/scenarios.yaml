@@ -25,6 +25,8 @@
       gives: {balance: 9223372036854775806}
     - statement: {account: $alice, after: $paid.timestamp-1, through: $paid.time}
       gives: [{payer: $bank, id: top-up-€, amount: 9223372036854775806, timestamp: $paid.timestamp}]
+    - statement: {account: $alice, through: "9999-12-31T00:00:00Z"}
+      gives: [{id: top-up-€}]
     - statement: {account: $alice, after: $paid.time}
       gives: []
     - statement: {account: $alice, through: $paid.timestamp-1}
@@ -126,13 +128,17 @@
       gives: [{payer: $ann, id: rest, amount: 90}, {id: share}]
 
 - name: accounts have names, and are limited, frozen and closed
-  accounts: {bank: {allowNegative: true}}
+  accounts: {bank: {allowNegative: true}, trusted: {creditLimit: 30}}
   steps:
     - openNamedAccount: &ann {name: $name.ann, creditLimit: 30, metadata: "7"}
       save: ann
     - openNamedAccount: *ann
       gives: $ann
     - openNamedAccount: {name: $name.ann, currency: EUR}
+      fails: {code: id_conflict}
+    - openNamedAccount: {name: $name.ann, creditLimit: 0}
+      fails: {code: id_conflict}
+    - openAccount: {account: $trusted, creditLimit: 0}
       fails: {code: id_conflict}
     - openNamedAccount: {name: $name.ben}
       save: ben
@@ -246,6 +252,11 @@
           - {id: lopsided, legs: {$alice: -5}}
           - {id: spend, legs: {$alice: -5, $bank: 5}}
       gives: [{decline: {reason: insufficient_funds}}, {payer: $bank}, {code: invalid}, {payer: $alice, decline: null}]
+    - transferInOrder:
+        transfers:
+          - {id: wage, legs: [{account: $bank, amount: -5}, {name: $name.nobody, amount: 5}]}
+          - {id: bonus, legs: {$bank: -5, $alice: 5}}
+      gives: [{code: invalid}, {code: unavailable, field: "transfers[0]"}]
     - audit: {digest: true}
       save: audited
     - transfer: {transfer: {id: later, legs: {$bank: -5, $alice: 5}}}

@@ -6,7 +6,7 @@ import time
 import unittest
 from array import array
 from collections import UserString, deque
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 from tallydb import (
@@ -47,6 +47,9 @@ class Test(unittest.TestCase):
             Leg(-1, 1),
             Leg(None, 1),
             Leg(1, "1"),
+            Leg(1, None),
+            Leg(1, True),
+            Leg(1, 2.0),
         ):
             with self.subTest(leg), self.assertRaises(Invalid):
                 self.client.transfer(Transfer("id", [leg]))
@@ -69,11 +72,40 @@ class Test(unittest.TestCase):
             with self.subTest(number), self.assertRaises(Invalid):
                 call()
 
+    def test_none_is_no_amount_and_no_text(self) -> None:
+        client, legs, empty = self.client, [Leg(1, -5), Leg(2, 5)], [Leg(1, None), Leg(2, None)]
+        calls = [
+            lambda: client.place_hold(Transfer("id", empty), timedelta(1)),
+            lambda: client.adjust_hold(1, "hold", "id", legs=empty),
+            lambda: client.capture_hold(1, "hold", legs=empty),
+            lambda: client.transfer_in_order([Transfer("id", empty)]),
+            lambda: client.transfer(Transfer("id", [Leg(1, -5, None), Leg(2, 5, None)])),
+            lambda: client.transfer(Transfer(None, legs)),
+            lambda: client.transfer(Transfer("id", legs, reverses=TransferKey(1, None))),
+            lambda: client.adjust_hold(1, "hold", None, legs=legs),
+            lambda: client.void_hold(1, None),
+            lambda: client.open_account(1, currency=None),
+            lambda: client.open_named_account(None, id=51),
+            lambda: client.set_credit_limit(1, "id", None),
+            lambda: client.close_period(None, date(2026, 1, 1)),
+            lambda: client.close_period("id", None),
+            lambda: client.find_account(None),
+            lambda: client.find_transfer_by_reference(None),
+            lambda: next(client.accounts(None)),
+            lambda: next(client.tagged_transfers(None)),
+        ]
+        for number, call in enumerate(calls):
+            with self.subTest(number), self.assertRaises(Invalid):
+                call()
+
     def test_what_python_would_convert_is_still_of_the_wrong_type(self):
         client, legs = self.client, [Leg(1, -5), Leg(2, 5)]
         calls = [
             lambda: client.transfer(Transfer("id", [Leg(2, -5), Leg(True, 5)])),
             lambda: client.open_account(False),
+            lambda: client.set_credit_limit(1, "id", True),
+            lambda: client.transfer(Transfer("id", legs, tags={"shop": "7"})),
+            lambda: client.transfer(Transfer("id", legs, tags=iter(["shop"]))),
             lambda: client.balances(b"12"),
             lambda: client.capture_hold(1, "id", legs={}),
             lambda: client.capture_hold(1, "id", legs=""),

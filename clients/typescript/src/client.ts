@@ -17,6 +17,7 @@ import {
   fromRecordedTransfer,
   fromResult,
   timestamped,
+  toExactTimestamp,
   toHold,
   toLegs,
   toLifetime,
@@ -350,12 +351,13 @@ export class Client {
       payer,
       id: text(hold, "id"),
       captureId: optional(text, options?.id, "options.id"),
-      legs: toLegs(options?.legs ?? []),
+      // With no legs all of the hold is captured, so null must not pass for none.
+      legs: options?.legs === undefined ? [] : toLegs(options.legs),
       final: optional(flag, options?.final, "final"),
       over: optional(flag, options?.over, "over"),
       force: optional(flag, options?.force, "force"),
       metadata: optional(text, options?.metadata, "metadata"),
-      effectiveAt: toTimestamp(options?.effectiveAt),
+      effectiveAt: toExactTimestamp(options?.effectiveAt),
     };
     const names = ["id", "legs", "final", "over", "force", "metadata", "effectiveAt"] as const;
     return fromReceipt((await this.#ask("write", { captureHold }, options, names)).receipt);
@@ -418,9 +420,7 @@ export class Client {
     const tag = ++this.#lastTag;
     const encoded = encode(StreamRequests, { requests: [{ tag, ...call }] }, MAX_REQUEST_BYTES);
     const tryOnce = (msLeft: number) => this.#connection.send(tag, encoded, msLeft);
-    const isUnrecorded = (answer: StreamAnswer) =>
-      (answer.receipt ?? answer.holdReceipt)?.reason === "unknown_hold";
-    return withRetries(effect, this.#timeoutOf(options, names), tryOnce, isUnrecorded);
+    return withRetries(effect, this.#timeoutOf(options, names), tryOnce);
   }
 
   /** Makes a unary call that changes nothing. `workMs` is how long a healthy node usually takes over it. */

@@ -4,8 +4,9 @@
 import * as grpc from "@grpc/grpc-js";
 import { optional, text, timeout } from "./checks.js";
 import { type ErrorCode, TallyError } from "./errors.js";
-import { GetBalancesRequest, type Problem } from "./generated/tallydb/v1/ledger.js";
+import { GetBalancesRequest } from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, StreamAnswers } from "./generated/tallydb/v1/stream.js";
+import { fromProblem, isCutShort } from "./messages.js";
 import type { Config } from "./types.js";
 
 /** A batch ends with the request that takes it over this size. */
@@ -254,7 +255,7 @@ export class Connection {
     let isUseful = false;
     for (const answer of message.answers) {
       const error = answer.problem && fromProblem(answer.problem);
-      isUseful ||= !error?.isTransient;
+      isUseful ||= !error?.isTransient && !isCutShort(answer);
       stream.unanswered.get(answer.tag)?.settle(error ?? answer);
       stream.unanswered.delete(answer.tag);
     }
@@ -275,10 +276,6 @@ function asIs(encoded: Buffer): Buffer {
 
 function closed(): TallyError {
   return new TallyError("closed", "the client has been closed");
-}
-
-function fromProblem(problem: Problem): TallyError {
-  return new TallyError(problem.code as ErrorCode, problem.detail, problem.field);
 }
 
 /** A status without `tallydb-code`, such as that of a broken connection, promises nothing. */

@@ -4,6 +4,7 @@ import { flag, list, object, only, optional, text } from "./checks.js";
 import { type ErrorCode, TallyError } from "./errors.js";
 import type * as feed from "./generated/tallydb/v1/changes.js";
 import type * as pb from "./generated/tallydb/v1/ledger.js";
+import type { StreamAnswer } from "./generated/tallydb/v1/stream.js";
 import type {
   Account,
   Change,
@@ -22,6 +23,7 @@ import type {
 } from "./types.js";
 
 const NANOS_PER_MS = 1_000_000n;
+const LAST_TIMESTAMP = 2n ** 63n - 1n;
 const LEG_FIELDS = ["account", "name", "amount", "currency"] as const;
 const TRANSFER_FIELDS = [
   "id",
@@ -48,7 +50,15 @@ export function encode<T>(type: pb.MessageFns<T>, message: T, maxBytes = Infinit
   return encoded;
 }
 
+/** For a read. A date that no timestamp can hold becomes the first timestamp or the last. */
 export function toTimestamp(moment: Moment | undefined): bigint | undefined {
+  const timestamp = toExactTimestamp(moment);
+  if (timestamp === undefined || typeof moment === "bigint") return timestamp;
+  if (timestamp < 0n) return 0n;
+  return timestamp > LAST_TIMESTAMP ? LAST_TIMESTAMP : timestamp;
+}
+
+export function toExactTimestamp(moment: Moment | undefined): bigint | undefined {
   if (moment === undefined || moment === null || typeof moment === "bigint") return moment ?? undefined;
   if (!(moment instanceof Date))
     throw new TallyError("invalid", `a moment is a Date or a bigint of nanoseconds, not a ${typeof moment}`);
@@ -113,7 +123,7 @@ export function toTransfer(transfer: NewTransfer): pb.Transfer {
     metadata: optional(text, metadata, "metadata"),
     reference: optional(text, reference, "reference"),
     reverses: optional(toKey, reverses, "reverses"),
-    effectiveAt: toTimestamp(effectiveAt),
+    effectiveAt: toExactTimestamp(effectiveAt),
     tags: Array.from(list(tags ?? [], "tags"), (tag) => text(tag, "tags")),
     force: optional(flag, force, "force"),
     upTo: optional(flag, upTo, "upTo"),
@@ -187,13 +197,17 @@ export function fromReceipt(message: Omit<pb.Receipt, "status"> | undefined): Re
   return { timestamp, time: toDate(timestamp), payer, decline, amount };
 }
 
-/** Unless an item's problem is for good, an earlier try of its batch may have sent the item. */
 export function fromResult({ receipt, problem }: pb.TransferResult): Receipt | TallyError {
-  if (!problem) return fromReceipt(receipt);
-  const isLasting = ["invalid", "id_conflict", "forbidden"].includes(problem.code);
-  return new TallyError(
-    isLasting ? (problem.code as ErrorCode) : "outcome_unknown",
-    problem.detail,
-    problem.field,
-  );
+  return problem ? fromProblem(problem) : fromReceipt(receipt);
+}
+
+export function fromProblem(problem: pb.Problem): TallyError {
+  return new TallyError(problem.code as ErrorCode, problem.detail, problem.field);
+}
+
+/** Whether it is the answer of a batch which a retry may take further. */
+export function isCutShort(answer: StreamAnswer): boolean {
+  // A problem with a field is that of an item which waits for an invalid one.
+  const items = answer.results?.results ?? [];
+  return items.some(({ problem }) => problem && !problem.field && fromProblem(problem).isTransient);
 }

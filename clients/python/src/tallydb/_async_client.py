@@ -52,7 +52,7 @@ class AsyncClient(BaseClient):
         credit_limit: int | None = None,
         metadata: str | None = None,
     ) -> None:
-        await self._run(calls.open_account(id, None, currency, allow_negative, credit_limit, metadata))
+        await self._run(calls.open_account(id, currency, allow_negative, credit_limit, metadata))
 
     async def open_named_account(
         self,
@@ -64,7 +64,9 @@ class AsyncClient(BaseClient):
         credit_limit: int | None = None,
         metadata: str | None = None,
     ) -> int:
-        return await self._run(calls.open_account(id, name, currency, allow_negative, credit_limit, metadata))
+        return await self._run(
+            calls.open_named_account(name, id, currency, allow_negative, credit_limit, metadata)
+        )
 
     async def account(
         self,
@@ -203,9 +205,9 @@ class AsyncClient(BaseClient):
 
     async def _run(self, call: calls.Call[T]) -> T:
         retries = Retries(call.is_write, self._timeout)
-        while isinstance(result := retries.judge(await self._try(call, retries.seconds_left())), Error):
-            await asyncio.sleep(retries.pause_after(result))
-        return call.decode(result)
+        while (pause := retries.pause_after(await self._try(call, retries.seconds_left()))) is not None:
+            await asyncio.sleep(pause)
+        return call.decode(retries.conclude())
 
     async def _try(self, call: calls.Call[T], timeout: float) -> Any:
         loop, inbox = asyncio.get_running_loop(), self._inbox

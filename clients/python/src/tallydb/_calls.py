@@ -11,7 +11,10 @@ from typing import Any, Generic, ParamSpec, TypeVar
 from ._errors import ClockUncertain, Error, Invalid, TooLarge
 from ._messages import (
     to_timestamp,
-    to_account,
+    to_exact_timestamp,
+    to_integer,
+    to_optional_integer,
+    to_text,
     check_texts,
     to_flag,
     to_legs,
@@ -120,7 +123,16 @@ def _paged(call: str, request: dict[str, Any], reply: str, convert: Callable[[An
 
 
 @_checked
-def open_account(
+def open_account(id: int, *terms: Any) -> Call[int]:
+    return _open(to_integer(id), None, *terms)
+
+
+@_checked
+def open_named_account(name: str, id: int | None, *terms: Any) -> Call[int]:
+    return _open(to_optional_integer(id), to_text(name), *terms)
+
+
+def _open(
     id: int | None,
     name: str | None,
     currency: str,
@@ -128,14 +140,12 @@ def open_account(
     credit_limit: int | None,
     metadata: str | None,
 ) -> Call[int]:
-    if id is None and name is None:
-        raise TypeError("an account needs a number or a name")
     request = dict(
-        id=None if id is None else to_account(id),
+        id=id,
         name=name,
-        currency=currency,
+        currency=to_text(currency),
         allow_negative=to_flag(allow_negative),
-        credit_limit=credit_limit,
+        credit_limit=to_optional_integer(credit_limit),
         metadata=metadata,
     )
     return _write(lambda answer: answer.opened.id, open_account=request)
@@ -144,7 +154,7 @@ def open_account(
 @_checked
 def account(id: int, at: Moment | None, effective_through: date | None, details: bool) -> Call[Account]:
     request = dict(
-        id=to_account(id),
+        id=to_integer(id),
         at=to_timestamp(at),
         effective_through=to_day(effective_through),
         details=to_flag(details) or None,
@@ -155,40 +165,36 @@ def account(id: int, at: Moment | None, effective_through: date | None, details:
 @_checked
 def find_account(name: str, at: Moment | None) -> Call[Account]:
     return _read(
-        lambda answer: from_account(answer.account), find_account=dict(name=name, at=to_timestamp(at))
+        lambda answer: from_account(answer.account),
+        find_account=dict(name=to_text(name), at=to_timestamp(at)),
     )
 
 
 @_checked
 def accounts(prefix: str) -> Call[Page[Account]]:
-    return _paged("list_accounts", dict(prefix=prefix), "accounts", from_account)
+    return _paged("list_accounts", dict(prefix=to_text(prefix)), "accounts", from_account)
 
 
 @_checked
 def change_account(call: str, account: int, id: str, **terms: int | str | None) -> Call[Receipt]:
-    # With no id, the node would make one up for each try.
-    if not isinstance(id, str):
-        raise TypeError(f"{id!r} is no id")
-    return _write(decode_receipt, **{call: dict(terms, account=to_account(account), id=id)})
+    return _write(decode_receipt, **{call: dict(terms, account=to_integer(account), id=to_text(id))})
 
 
 @_checked
 def close_account(account: int, id: str, sweep_to: int | None) -> Call[Receipt]:
-    return change_account(
-        "close_account", account, id, sweep_to=None if sweep_to is None else to_account(sweep_to)
-    )
+    return change_account("close_account", account, id, sweep_to=to_optional_integer(sweep_to))
 
 
 @_checked
 def set_credit_limit(account: int, id: str, credit_limit: int) -> Call[Receipt]:
-    if credit_limit is None:
-        raise TypeError("None is no credit limit")
-    return change_account("set_credit_limit", account, id, credit_limit=credit_limit)
+    return change_account("set_credit_limit", account, id, credit_limit=to_integer(credit_limit))
 
 
 @_checked
 def close_period(id: str, through: date) -> Call[Receipt]:
-    return _write(decode_receipt, close_period=dict(id=id, through=to_day(through)))
+    if through is None:
+        raise TypeError("None is no date")
+    return _write(decode_receipt, close_period=dict(id=to_text(id), through=to_day(through)))
 
 
 @_checked
@@ -199,7 +205,11 @@ def balances(ids: Iterable[int], at: Moment | None, effective_through: date | No
 
     if isinstance(ids, bytes | bytearray | memoryview):
         raise TypeError("bytes are no list of accounts")
-    request = dict(accounts=list(ids), at=to_timestamp(at), effective_through=to_day(effective_through))
+    request = dict(
+        accounts=[to_integer(it) for it in ids],
+        at=to_timestamp(at),
+        effective_through=to_day(effective_through),
+    )
     return _read(decode, get_balances=request)
 
 
@@ -215,7 +225,7 @@ def statement(
     end = to_timestamp(through)
     order = "oldest" if to_flag(oldest_first) else "newest"
     request = dict(
-        account=to_account(account),
+        account=to_integer(account),
         after=to_timestamp(after),
         through=end,
         order=order,
@@ -247,8 +257,8 @@ def changes(
     request = changes_pb2.ListChangesRequest(
         after=to_timestamp(after),
         wait_ms=POLL_SECONDS * 1000,
-        first_account=first_account,
-        last_account=last_account,
+        first_account=to_optional_integer(first_account),
+        last_account=to_optional_integer(last_account),
     )
     method = "/tallydb.v1.Changes/ListChanges"
     return Call(next(_tags), request.SerializeToString(), False, decode, method, POLL_SECONDS)
@@ -298,17 +308,17 @@ def transfer_in_order(transfers: Iterable[Transfer]) -> Call[list[Receipt | Erro
 
 @_checked
 def tagged_transfers(tag: str) -> Call[Page[RecordedTransfer]]:
-    return _paged("list_tagged_transfers", dict(tag=tag), "transfers", from_transfer)
+    return _paged("list_tagged_transfers", dict(tag=to_text(tag)), "transfers", from_transfer)
 
 
 @_checked
 def find_transfer(payer: int, id: str) -> Call[RecordedTransfer]:
-    return _read(decode_transfer, get_transfer=dict(payer=to_account(payer), id=id))
+    return _read(decode_transfer, get_transfer=dict(payer=to_integer(payer), id=to_text(id)))
 
 
 @_checked
 def find_transfer_by_reference(reference: str) -> Call[RecordedTransfer]:
-    return _read(decode_transfer, find_transfer=dict(reference=reference))
+    return _read(decode_transfer, find_transfer=dict(reference=to_text(reference)))
 
 
 @_checked
@@ -325,7 +335,11 @@ def adjust_hold(
 ) -> Call[Receipt]:
     expires_in_ms = None if lifetime is None else lifetime // timedelta(milliseconds=1)
     request = dict(
-        payer=to_account(payer), id=hold, adjustment_id=id, legs=to_legs(legs), expires_in_ms=expires_in_ms
+        payer=to_integer(payer),
+        id=to_text(hold),
+        adjustment_id=to_text(id),
+        legs=to_legs(legs),
+        expires_in_ms=expires_in_ms,
     )
     return _write(lambda answer: from_hold_receipt(answer.hold_receipt), adjust_hold=request)
 
@@ -342,13 +356,13 @@ def capture_hold(
     **flags: bool,
 ) -> Call[Receipt]:
     request = dict(
-        payer=to_account(payer),
-        id=hold,
+        payer=to_integer(payer),
+        id=to_text(hold),
         capture_id=id,
         final=to_flag(final),
         legs=to_legs(legs),
         metadata=metadata,
-        effective_at=to_timestamp(effective_at),
+        effective_at=to_exact_timestamp(effective_at),
         **{name: to_flag(value) for name, value in flags.items()},
     )
     return _write(decode_receipt, capture_hold=request)
@@ -356,24 +370,24 @@ def capture_hold(
 
 @_checked
 def void_hold(payer: int, hold: str) -> Call[Receipt]:
-    return _write(decode_receipt, void_hold=dict(payer=to_account(payer), id=hold))
+    return _write(decode_receipt, void_hold=dict(payer=to_integer(payer), id=to_text(hold)))
 
 
 @_checked
 def find_hold(payer: int, hold: str) -> Call[RecordedHold]:
-    return _read(decode_hold, get_hold=dict(payer=to_account(payer), id=hold))
+    return _read(decode_hold, get_hold=dict(payer=to_integer(payer), id=to_text(hold)))
 
 
 @_checked
 def find_hold_by_reference(reference: str) -> Call[RecordedHold]:
-    return _read(decode_hold, find_hold=dict(reference=reference))
+    return _read(decode_hold, find_hold=dict(reference=to_text(reference)))
 
 
 @_checked
 def holds(account: int) -> Call[Page[RecordedHold]]:
-    return _paged("list_holds", dict(account=to_account(account)), "holds", from_hold)
+    return _paged("list_holds", dict(account=to_integer(account)), "holds", from_hold)
 
 
 @_checked
 def tagged_holds(tag: str) -> Call[Page[RecordedHold]]:
-    return _paged("list_tagged_holds", dict(tag=tag), "holds", from_hold)
+    return _paged("list_tagged_holds", dict(tag=to_text(tag)), "holds", from_hold)

@@ -50,7 +50,7 @@ class Client(BaseClient):
         metadata: str | None = None,
     ) -> None:
         """Opens an account. To find it open already, on the same terms, is no error."""
-        self._run(calls.open_account(id, None, currency, allow_negative, credit_limit, metadata))
+        self._run(calls.open_account(id, currency, allow_negative, credit_limit, metadata))
 
     def open_named_account(
         self,
@@ -63,7 +63,7 @@ class Client(BaseClient):
         metadata: str | None = None,
     ) -> int:
         """The same for an account with a name. Returns its number, which by default the cluster picks."""
-        return self._run(calls.open_account(id, name, currency, allow_negative, credit_limit, metadata))
+        return self._run(calls.open_named_account(name, id, currency, allow_negative, credit_limit, metadata))
 
     def account(
         self,
@@ -179,13 +179,12 @@ class Client(BaseClient):
             tries = [(*each, self._start(each[1], each[2])) for each in pending]
             pending, pause = [], 0.0
             for index, call, retries, results in tries:
-                result = self._finish(call, retries, results)
+                if (own_pause := retries.pause_after(self._finish(call, retries, results))) is not None:
+                    pause = max(pause, own_pause)
+                    pending.append((index, call, retries))
+                    continue
                 try:
-                    if isinstance(result, Error):
-                        pause = max(pause, retries.pause_after(result))
-                        pending.append((index, call, retries))
-                    else:
-                        outcomes[index] = call.decode(result)
+                    outcomes[index] = call.decode(retries.conclude())
                 except Error as error:
                     outcomes[index] = error
             time.sleep(pause)
@@ -280,9 +279,11 @@ class Client(BaseClient):
 
     def _run(self, call: calls.Call[T]) -> T:
         retries = Retries(call.is_write, self._timeout)
-        while isinstance(result := self._finish(call, retries, self._start(call, retries)), Error):
-            time.sleep(retries.pause_after(result))
-        return call.decode(result)
+        while True:
+            pause = retries.pause_after(self._finish(call, retries, self._start(call, retries)))
+            if pause is None:
+                return call.decode(retries.conclude())
+            time.sleep(pause)
 
     def _start(self, call: calls.Call[T], retries: Retries) -> queue.SimpleQueue[Any]:
         """Starts one try, whose result will arrive in the queue."""
@@ -292,6 +293,6 @@ class Client(BaseClient):
 
     def _finish(self, call: calls.Call[T], retries: Retries, results: queue.SimpleQueue[Any]) -> Any:
         try:
-            return retries.judge(results.get(timeout=retries.seconds_left()))
+            return results.get(timeout=retries.seconds_left())
         except queue.Empty:
             return self._connection.withdraw(call)

@@ -17,7 +17,7 @@ from typing import Any
 import grpc
 
 from ._calls import Call
-from ._errors import Closed, Error, OutcomeUnknown, Unavailable, from_code
+from ._errors import Closed, Error, OutcomeUnknown, Unavailable, from_code, from_problem, is_cut_short
 from .v1.ledger_pb2 import GetBalancesRequest
 from .v1.stream_pb2 import StreamAnswers
 
@@ -245,8 +245,8 @@ def _hand_out(stream: _Stream, message: StreamAnswers) -> None:
     for answer in message.answers:
         result: Any = answer
         if answer.HasField("problem"):
-            result = from_code(answer.problem.code, answer.problem.detail, answer.problem.field)
-        is_useful = is_useful or result is answer or not result.is_transient
+            result = from_problem(answer.problem)
+        is_useful = is_useful or not (is_cut_short(answer) if result is answer else result.is_transient)
         if on_result := stream.unanswered.pop(answer.tag, None):
             on_result(result)
     if is_useful:

@@ -1,6 +1,6 @@
 """Why a call failed. A decline is no error: see `Receipt`."""
 
-from typing import ClassVar
+from typing import Any, ClassVar
 
 
 class Error(Exception):
@@ -85,3 +85,14 @@ def from_code(code: str, detail: str, field: str | None = None) -> Error:
     error = _BY_CODE.get(code, Error)(detail, field or None)
     error.code = code
     return error
+
+
+def from_problem(problem: Any) -> Error:
+    return from_code(problem.code, problem.detail, problem.field)
+
+
+def is_cut_short(answer: Any) -> bool:
+    """Whether it is that of a batch which a retry may take further."""
+    # A problem with a field is that of an item which waits for an invalid one.
+    problems = (it.problem for it in answer.results.results if it.HasField("problem"))
+    return any(from_problem(it).is_transient and not it.field for it in problems)

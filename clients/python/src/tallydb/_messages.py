@@ -1,12 +1,12 @@
 """Between the library's types and protobuf's."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
 from datetime import date, datetime, timedelta
 from operator import index
 from typing import Any, SupportsIndex
 
-from ._errors import Error, Forbidden, IdConflict, Invalid, OutcomeUnknown
+from ._errors import Error, Invalid, OutcomeUnknown, from_problem
 from ._types import (
     EPOCH,
     Account,
@@ -25,14 +25,24 @@ from ._types import (
     to_datetime,
 )
 
+LAST_TIMESTAMP = 2**63 - 1
+
 
 def to_timestamp(moment: Moment | None) -> int | None:
+    """For a read. A datetime that no timestamp can hold becomes the first timestamp or the last."""
+    timestamp = to_exact_timestamp(moment)
+    if timestamp is None or not isinstance(moment, datetime):
+        return timestamp
+    return max(0, min(timestamp, LAST_TIMESTAMP))
+
+
+def to_exact_timestamp(moment: Moment | None) -> int | None:
     if moment is None:
         return None
     if not isinstance(moment, datetime | SupportsIndex):
         raise TypeError(f"{moment!r} is neither a datetime with a time zone nor a count of nanoseconds")
     if not isinstance(moment, datetime):
-        return moment
+        return to_integer(moment)
     if moment.utcoffset() is None:
         raise Invalid(f"{moment} has no time zone")
     # A pandas.Timestamp is a datetime that also has nanoseconds.
@@ -54,11 +64,22 @@ def _business_date(timestamp: int) -> datetime:
     return EPOCH + timedelta(microseconds=timestamp // 1000)
 
 
-def to_account(value: int) -> int:
-    """Protobuf would take None for account 0, and Python would take True for account 1."""
+def to_integer(value: int) -> int:
+    """Protobuf would take None for 0, and Python would take True for 1."""
     if isinstance(value, bool):
-        raise TypeError(f"{value!r} is no account")
+        raise TypeError(f"{value!r} is no integer")
     return index(value)
+
+
+def to_optional_integer(value: int | None) -> int | None:
+    return None if value is None else to_integer(value)
+
+
+def to_text(value: str) -> str:
+    """Protobuf would take None for empty text, or for a field that was left out."""
+    if not isinstance(value, str):
+        raise TypeError(f"{value!r} is no text")
+    return value
 
 
 def check_texts(request: object) -> None:
@@ -83,7 +104,12 @@ def to_legs(legs: Sequence[Leg]) -> list[dict[str, Any]]:
     if not (isinstance(legs, list | tuple) or (isinstance(legs, Sequence) and len(legs) > 0)):
         raise TypeError(f"{legs!r} is no list of legs")
     return [
-        {"account": to_account(leg.account), "amount": leg.amount, "currency": leg.currency, "name": leg.name}
+        {
+            "account": to_integer(leg.account),
+            "amount": to_integer(leg.amount),
+            "currency": to_text(leg.currency),
+            "name": leg.name,
+        }
         for leg in legs
     ]
 
@@ -98,15 +124,17 @@ def optional(message: Any, name: str, convert: Callable[[Any], Any] = lambda val
 
 def to_transfer(transfer: Transfer) -> dict[str, Any]:
     original = transfer.reverses
-    if isinstance(transfer.tags, str):
+    if isinstance(transfer.tags, str) or not isinstance(transfer.tags, Sequence | Set):
         raise TypeError(f"{transfer.tags!r} is no list of tags")
     return {
-        "id": transfer.id,
+        "id": to_text(transfer.id),
         "legs": to_legs(transfer.legs),
         "metadata": transfer.metadata,
         "reference": transfer.reference,
-        "reverses": None if original is None else {"payer": to_account(original.payer), "id": original.id},
-        "effective_at": to_timestamp(transfer.effective_at),
+        "reverses": None
+        if original is None
+        else {"payer": to_integer(original.payer), "id": to_text(original.id)},
+        "effective_at": to_exact_timestamp(transfer.effective_at),
         "tags": list(transfer.tags),
         "force": to_flag(transfer.force) or None,
         "up_to": to_flag(transfer.up_to) or None,
@@ -211,13 +239,7 @@ def _from_transfer_receipt(message: Any) -> Receipt:
 
 
 def from_result(result: Any) -> Receipt | Error:
-    """Unless an item's problem is for good, an earlier try of its batch may have sent the item."""
-    if not result.HasField("problem"):
-        return decode_receipt(result)
-    lasting: dict[str, type[Error]] = {kind.code: kind for kind in (Invalid, IdConflict, Forbidden)}
-    return lasting.get(result.problem.code, OutcomeUnknown)(
-        result.problem.detail, optional(result.problem, "field")
-    )
+    return from_problem(result.problem) if result.HasField("problem") else decode_receipt(result)
 
 
 def _from_receipt(message: Any) -> Receipt:

@@ -72,11 +72,11 @@ impl AccountSpec {
         }
     }
 
-    /// The same as a lone write, if that can say it all.
+    /// The lone write that opens such an account, if one can.
     pub fn as_plain(&self) -> Option<NewAccount> {
         let Self { id, currency, allow_negative, .. } = *self;
         let is_plain =
-            self.name.is_none() && self.credit_limit.is_none() && self.metadata.is_empty();
+            self.name.is_none() && self.credit_limit.unwrap_or(0) == 0 && self.metadata.is_empty();
         is_plain.then_some(NewAccount { id: id?, currency, allow_negative })
     }
 

@@ -17,8 +17,16 @@ const RUNS_OF_IDS: [u128; 9] = [1, 1, 4, 16, 64, 256, 1024, 4096, 65_536];
 impl<C: Cluster> Client<C> {
     /// Opens an account, unless it is open already with the same settings, and no name.
     pub async fn open_account(&self, account: NewAccount) -> Result<Opened, Error> {
+        self.open_plain(account, None).await
+    }
+
+    async fn open_plain(
+        &self,
+        account: NewAccount,
+        credit_limit: Option<i64>,
+    ) -> Result<Opened, Error> {
         let opened = account.opened(self.call(account.request()).await?)?;
-        self.refuse_if_named(account.id, opened).await
+        self.refuse_other_terms(account.id, credit_limit, opened).await
     }
 
     /// Opens many accounts, each independently. The results are in the same order.
@@ -28,10 +36,11 @@ impl<C: Cluster> Client<C> {
     }
 
     /// An id may have been picked for somebody's name. Whoever asks for that id alone must not take the
-    /// account for their own.
-    pub(crate) async fn refuse_if_named(
+    /// account for their own. Nor does the account's row say which `credit_limit` it was opened with.
+    pub(crate) async fn refuse_other_terms(
         &self,
         id: AccountId,
+        credit_limit: Option<i64>,
         opened: Opened,
     ) -> Result<Opened, Error> {
         if opened.created {
@@ -39,6 +48,9 @@ impl<C: Cluster> Client<C> {
         }
         match self.opening_terms(id, When::At(opened.timestamp)).await {
             Ok(terms) if terms.name.is_some() => Err(Error::IdConflict(Difference::Name)),
+            Ok(terms) if credit_limit.is_some_and(|it| it != terms.credit_limit) => {
+                Err(Error::IdConflict(Difference::CreditLimit))
+            }
             Ok(_) => Ok(opened),
             // The request's own first copy may have opened the account.
             Err(_) => Err(Error::OutcomeUnknown),
@@ -51,7 +63,7 @@ impl<C: Runtime> Client<C> {
     /// Idempotent: if the name or the id is that of just such an account, nothing changes.
     pub async fn open(&self, spec: &AccountSpec) -> Result<(AccountId, Opened), Error> {
         if let Some(plain) = spec.as_plain() {
-            return Ok((plain.id, self.open_account(plain).await?));
+            return Ok((plain.id, self.open_plain(plain, spec.credit_limit).await?));
         }
         spec.check()?;
         for _ in 0..MAX_TRIES {

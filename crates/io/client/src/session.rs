@@ -344,9 +344,9 @@ impl Client {
             match result.map_err(Error::from).and_then(|response| account.opened(response)) {
                 Ok(opened) if !opened.created => {
                     let runtime = client.cluster.lane.runtime().clone();
-                    runtime.spawn(
-                        async move { done(client.refuse_if_named(account.id, opened).await) },
-                    );
+                    runtime.spawn(async move {
+                        done(client.refuse_other_terms(account.id, None, opened).await)
+                    });
                 }
                 result => done(result),
             }

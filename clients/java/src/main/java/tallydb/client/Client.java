@@ -505,10 +505,7 @@ public final class Client implements AutoCloseable {
     long tag = request.getTag();
     var message = StreamRequests.newBuilder().addRequests(request).build();
     byte[] encoded = message.toByteArray();
-    if (Messages.hasLostText(message, encoded)) {
-      String detail = "a string has half of a surrogate pair";
-      return CompletableFuture.failedFuture(new TallyException(Code.INVALID, detail));
-    }
+    if (Messages.hasLostText(message, encoded)) return lostText();
     if (encoded.length > MAX_REQUEST_BYTES) {
       String detail = "a request has at most " + MAX_REQUEST_BYTES + " bytes";
       return CompletableFuture.failedFuture(new TallyException(Code.TOO_LARGE, detail));
@@ -522,12 +519,19 @@ public final class Client implements AutoCloseable {
    */
   private <T> CompletableFuture<T> call(
       String method, Message.Builder request, Parser<T> parser, Duration work) {
-    byte[] encoded = request.build().toByteArray();
+    var message = request.build();
+    byte[] encoded = message.toByteArray();
+    if (Messages.hasLostText(message, encoded)) return lostText();
     long nanos = timeout.toNanos();
     return new Retries<>(
             READ, timeout, left -> connection.call(method, encoded, left, work, nanos - left))
         .run()
         .thenApply(answer -> Messages.parse(parser, answer));
+  }
+
+  private static <T> CompletableFuture<T> lostText() {
+    String detail = "a string has half of a surrogate pair";
+    return CompletableFuture.failedFuture(new TallyException(Code.INVALID, detail));
   }
 
   private static <T> T await(CompletableFuture<T> future) {

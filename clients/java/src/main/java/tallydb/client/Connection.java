@@ -214,7 +214,7 @@ final class Connection {
       boolean isUseful = false;
       for (var answer : Messages.parse(StreamAnswers.parser(), encoded).getAnswersList()) {
         var error = answer.hasProblem() ? Messages.fromProblem(answer.getProblem()) : null;
-        isUseful |= error == null || !error.isTransient();
+        isUseful |= !isTransient(error) && !Messages.isCutShort(answer);
         var attempt = unanswered.remove(answer.getTag());
         if (attempt == null) continue;
         if (error == null) attempt.result.complete(answer);

@@ -107,8 +107,7 @@ final class Messages {
     var message = tallydb.v1.NewAccount.newBuilder().setId(account.id());
     set(message::setCurrency, account.currency());
     set(message::setMetadata, account.metadata());
-    if (account.creditLimit() != 0) message.setCreditLimit(account.creditLimit());
-    return message.setAllowNegative(account.allowNegative());
+    return message.setCreditLimit(account.creditLimit()).setAllowNegative(account.allowNegative());
   }
 
   static Receipt fromReceipt(tallydb.v1.Receipt it) {
@@ -116,14 +115,17 @@ final class Messages {
     return it.hasAmount() ? sweeping(receipt, it.getAmount()) : receipt;
   }
 
-  /** Unless an item's problem is for good, an earlier try of its batch may have sent the item. */
   static Result fromResult(tallydb.v1.TransferResult it) {
-    if (!it.hasProblem()) return new Result(fromReceipt(it.getReceipt()), null);
-    var error = fromProblem(it.getProblem());
-    return switch (error.code()) {
-      case INVALID, ID_CONFLICT, FORBIDDEN -> new Result(null, error);
-      default -> new Result(null, new TallyException(Code.OUTCOME_UNKNOWN, error.detail()));
-    };
+    if (it.hasProblem()) return new Result(null, fromProblem(it.getProblem()));
+    return new Result(fromReceipt(it.getReceipt()), null);
+  }
+
+  /** Whether it is the answer of a batch which a retry may take further. */
+  static boolean isCutShort(tallydb.v1.StreamAnswer answer) {
+    // A problem with a field is that of an item which waits for an invalid one.
+    return answer.getResults().getResultsList().stream()
+        .filter(it -> it.hasProblem() && !it.getProblem().hasField())
+        .anyMatch(it -> fromProblem(it.getProblem()).isTransient());
   }
 
   static Receipt fromHoldReceipt(tallydb.v1.HoldReceipt it) {

@@ -4,7 +4,7 @@ package tallydb.client;
  * An account to open, with a balance of zero.
  *
  * @param allowNegative money enters the books from accounts that may go below zero
- * @param creditLimit how far below zero it may go
+ * @param creditLimit how far below zero it may go. To open it again, give the same.
  */
 public record NewAccount(
     long id,

@@ -10,10 +10,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import tallydb.client.TallyException.Code;
 import tallydb.v1.StreamAnswer;
+import tallydb.v1.TransferResultOrBuilder;
 
 /**
  * Tries until there is an answer that another try would not change, or the time is up. This is the
- * one place that decides what a failure says about a write.
+ * one place that knows whether a call is in doubt.
  */
 final class Retries<T> {
   enum Effect {
@@ -34,6 +35,9 @@ final class Retries<T> {
   private final CompletableFuture<T> outcome = new CompletableFuture<>();
   private long bound = FIRST_PAUSE_NANOS;
   private boolean inDoubt;
+
+  /** The last answer that had a batch's results, with what the earlier ones add. */
+  private StreamAnswer batch;
 
   /**
    * {@code tryOnce} is given the nanoseconds that are left, and fails only with a TallyException.
@@ -57,27 +61,62 @@ final class Retries<T> {
       String detail = "there is no such hold yet, but an earlier try is in doubt";
       failure = new TallyException(Code.OUTCOME_UNKNOWN, detail);
     }
-    if (failure == null) {
-      outcome.complete(answer);
-      return;
-    }
     var error = (TallyException) failure;
-    inDoubt |= error.code() == Code.OUTCOME_UNKNOWN;
+    boolean mayPass = false;
+    if (error != null) {
+      inDoubt |= effect == Effect.WRITE && error.code() == Code.OUTCOME_UNKNOWN;
+      mayPass = error.isTransient();
+    } else if (answer instanceof StreamAnswer it && it.hasResults()) {
+      noteBatch(it);
+      mayPass = Messages.isCutShort(batch);
+    }
     long pause = ThreadLocalRandom.current().nextLong(bound);
     bound = Math.min(2 * bound, LAST_PAUSE_NANOS);
-    if (error.isTransient() && pause < deadline - System.nanoTime()) {
+    if (mayPass && pause < deadline - System.nanoTime()) {
       CompletableFuture.delayedExecutor(pause, NANOSECONDS, CALLERS).execute(this::run);
     } else {
-      outcome.completeExceptionally(conclude(error));
+      conclude(answer, error);
     }
   }
 
-  private TallyException conclude(TallyException last) {
-    // Once any try may have taken effect, no later refusal can say that nothing happened. The
-    // exception is a conflict, which shows that another write has the id.
-    if (effect == Effect.WRITE && inDoubt && last.code() != Code.ID_CONFLICT) {
-      return new TallyException(Code.OUTCOME_UNKNOWN, last.detail());
+  /** A refusal undoes neither an item's earlier receipt nor the doubt about it. */
+  private void noteBatch(StreamAnswer answer) {
+    var items = answer.getResults().toBuilder();
+    int known = batch == null ? 0 : batch.getResults().getResultsCount();
+    for (int place = 0; place < Math.min(known, items.getResultsCount()); place++) {
+      var earlier = batch.getResults().getResults(place);
+      boolean mayHaveHappened =
+          earlier.hasReceipt() || earlier.getProblem().getCode().equals("outcome_unknown");
+      if (mayHaveHappened && isRefused(items.getResults(place))) items.setResults(place, earlier);
     }
-    return Connection.withoutDoubt(last);
+    batch = answer.toBuilder().setResults(items).build();
+  }
+
+  /**
+   * Once any try may have taken effect, no later refusal can say that nothing happened. The
+   * exception is a conflict, which shows that another write has the id.
+   */
+  @SuppressWarnings("unchecked") // There is a batch only if T is StreamAnswer.
+  private void conclude(T answer, TallyException error) {
+    if (batch != null) {
+      var last = batch.toBuilder();
+      for (var item : last.getResultsBuilder().getResultsBuilderList()) {
+        if (inDoubt && isRefused(item)) {
+          item.getProblemBuilder().setCode("outcome_unknown").clearField();
+        }
+      }
+      outcome.complete((T) last.build());
+    } else if (error == null) {
+      outcome.complete(answer);
+    } else if (inDoubt && error.code() != Code.ID_CONFLICT) {
+      outcome.completeExceptionally(new TallyException(Code.OUTCOME_UNKNOWN, error.detail()));
+    } else {
+      outcome.completeExceptionally(Connection.withoutDoubt(error));
+    }
+  }
+
+  /** Whether an item has a problem that speaks only for its own try. */
+  private static boolean isRefused(TransferResultOrBuilder item) {
+    return item.hasProblem() && !item.getProblem().getCode().equals("id_conflict");
   }
 }

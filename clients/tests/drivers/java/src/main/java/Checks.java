@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import tallydb.client.AuditQuery;
 import tallydb.client.Client;
 import tallydb.client.Config;
 import tallydb.client.Leg;
@@ -41,6 +42,7 @@ public final class Checks {
       var transfer = Transfer.of(id, new Leg(1, -5), new Leg(2, 5));
       expect(Code.INVALID, () -> client.transfer(transfer).join());
       expect(Code.INVALID, () -> client.findTransfer(1, id).join());
+      expect(Code.INVALID, () -> client.queryAudit(new AuditQuery(null, id, null, false)).join());
     }
   }
 
