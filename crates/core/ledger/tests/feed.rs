@@ -59,8 +59,11 @@ proptest! {
             scan(&mut cursor, &stored, end, usize::MAX);
             let page = cursor.page(limit, &history).unwrap();
             prop_assert_eq!(history.doubt_of_cursor(page.through), None);
+            let fork = Gap { intact_through: Timestamp::ZERO, resumed: Timestamp(1), parent: history.mark() };
+            let child = History { cluster: "child".into(), gaps: fork.after(&history.gaps), ..history.clone() };
+            prop_assert_eq!(child.doubt_of_cursor(page.through), Some(Timestamp::ZERO));
             let last_wanted = page.events[page.events.len().min(limit as usize) - 1].timestamp;
-            prop_assert!(page.events.last().unwrap().timestamp <= history.mark().round_up(last_wanted));
+            prop_assert!(page.events.last().unwrap().timestamp.0 < last_wanted.0 + MILLISECOND);
             seen.extend(page.events.iter().map(|event| event.timestamp.0));
             after = page.through;
         }
@@ -94,7 +97,7 @@ proptest! {
             let due = wanted.iter().filter(|it| after < it.timestamp && it.timestamp <= page.through);
             prop_assert!(page.through > after && due.eq(&page.events));
             let beyond_limit = page.events.get(limit as usize - 1..).unwrap_or_default();
-            prop_assert!(beyond_limit.iter().all(|it| it.timestamp == beyond_limit[0].timestamp));
+            prop_assert!(beyond_limit.iter().all(|it| it.timestamp <= CursorMark::of("new").round_up(beyond_limit[0].timestamp)));
             seen.extend(page.events);
             if restarts {
                 cursor = Cursor::new(page.through);
@@ -112,6 +115,22 @@ fn a_page_of_large_transfers_ends_early() {
     scan(&mut cursor, &stored, Timestamp(1000), usize::MAX);
     let page = cursor.page(MAX_CHANGES, &history(Vec::new())).unwrap();
     assert_eq!((page.events.len(), page.through), (127, Timestamp(127)));
+}
+
+#[test]
+fn a_page_that_grows_too_large_goes_back_to_a_marked_cursor() {
+    let (metadata, history) = ("x".repeat(16 << 10), history(Vec::new()));
+    let moments = Vec::from_iter((1..=300).map(|number| number * MILLISECOND / 50));
+    let stored: Vec<_> = moments.iter().map(|at| commit(*at as usize, *at, &metadata)).collect();
+    let (mut cursor, mut seen) = (Cursor::new(Timestamp::ZERO), Vec::new());
+    scan(&mut cursor, &stored, Timestamp(10 * MILLISECOND), usize::MAX);
+    while cursor.has_changes() {
+        let page = cursor.page(MAX_CHANGES, &history).unwrap();
+        assert!(page.events.len() <= 127 && history.mark().is_on(page.through));
+        seen.extend(page.events.iter().map(|event| event.timestamp.0));
+        assert_eq!(seen.len(), moments.partition_point(|at| *at <= page.through.0));
+    }
+    assert_eq!((seen, cursor.bytes()), (moments, 0));
 }
 
 #[test]

@@ -89,7 +89,8 @@ pub struct History {
     /// When the books began: when the cluster first served, or if it was restored from a backup,
     /// when the books in that backup began. Nothing is stamped below it.
     pub began: Timestamp,
-    /// One for each restore or recovery that it has come through, oldest first.
+    /// One for each restore or recovery that it has come through, oldest first. A restore's may follow an
+    /// empty one, which says that the parent's next cursor is shared too.
     pub gaps: Vec<Gap>,
     /// Whether the cluster may be empty still. A restore would then give it another history.
     pub is_blank: bool,
@@ -146,11 +147,12 @@ impl History {
         self.gap_at(cursor).map(|gap| gap.intact_through)
     }
 
-    /// A cursor from `first` to `last` that it will take back. That is `first` unless it needs a mark,
-    /// so that a full page ends with its last change in every history that has that change.
-    pub fn cursor_within(&self, first: Timestamp, last: Timestamp) -> Option<Timestamp> {
-        let cursor = self.doubt_of_cursor(first).map_or(first, |_| self.mark().round_up(first));
-        (cursor <= last).then_some(cursor)
+    /// The first marked cursor from `first` on. It has the mark of the oldest ancestor that shares
+    /// it, so a page ends alike in every history that has the page.
+    pub fn cursor_from(&self, first: Timestamp) -> Timestamp {
+        let shared =
+            |gap: &Gap| Some(gap.parent.round_up(first)).filter(|it| *it <= gap.intact_through);
+        self.gaps.iter().find_map(shared).unwrap_or_else(|| self.mark().round_up(first))
     }
 }
 

@@ -138,9 +138,9 @@ impl<C: Detach> Feed<C> {
         let is_enough = |cursor: &Cursor| {
             cursor.has_page(limit, max_bytes) || (!wait.is_zero() && cursor.has_changes())
         };
-        if !self.reader().has_read(&history, is_enough) {
+        if !self.reader().has_read(limit, &history, is_enough) {
             self.is_unfinished = true;
-            self.read(&history, wait, is_enough).await?;
+            self.read(limit, &history, wait, is_enough).await?;
             history = self.check_history().await?;
         }
         self.is_unfinished = false;
@@ -150,13 +150,14 @@ impl<C: Detach> Feed<C> {
     /// Reads until the cursor has enough, or until it has reached the present after `wait`.
     async fn read(
         &mut self,
+        limit: u32,
         history: &History,
         wait: Duration,
         is_enough: impl Fn(&Cursor) -> bool,
     ) -> Result<(), Error> {
         let (client, reader) = (&self.client, self.reader.as_mut().expect("the feed has started"));
         let shared_scans = self.shared_scans.as_deref();
-        let resources = Resources { client, history, budget: self.budget, shared_scans };
+        let resources = Resources { client, limit, history, budget: self.budget, shared_scans };
         let present = OnceLock::new();
         let timer = async {
             if wait > USUAL_LAG {

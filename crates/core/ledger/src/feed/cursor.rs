@@ -153,35 +153,64 @@ impl Cursor {
         true
     }
 
-    /// Gives out up to `limit` changes, or more if that keeps those with one timestamp together,
-    /// since `through` cannot point between them. In a gap of the `history`, the same goes for those
-    /// with no marked cursor between them, and the history must not doubt [`Self::resolved`].
+    /// Whether enough is resolved for a page of `limit` changes to end at a marked cursor, or to be full by size.
+    pub fn can_end_page(&self, limit: u32, history: &History) -> bool {
+        let (marked, wanted) =
+            (history.mark().round_down(self.resolved), self.ahead.len().min(limit as usize));
+        let before_mark = self.ahead.iter().filter(|OldestFirst(it)| it.timestamp <= marked);
+        self.ahead_bytes >= MAX_PAGE_BYTES
+            || (marked > self.after && before_mark.take(wanted).count() == wanted)
+    }
+
+    /// Gives out `limit` changes, and any more up to the next cursor with the mark of the `history`, which
+    /// must not doubt [`Self::resolved`].
+    ///
+    /// A page that grows too large goes back to its last marked cursor. If it has none, it ends with no mark, but never
+    /// in a gap, or between changes with one timestamp.
     pub fn page(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
         let mut events = Vec::with_capacity(self.ahead.len().min(limit as usize));
         let (mut through, mut bytes) = (self.after, 0);
+        // The last marked cursor that the page has passed, and the commits that it has taken since.
+        let (mut marked, mut since_mark) = (None, Vec::new());
+        let mut next_mark = None;
         while let Some(oldest) = self.oldest() {
-            let is_full = events.len() >= limit as usize || bytes >= MAX_PAGE_BYTES;
-            if is_full
-                && oldest > through
-                && let Some(cursor) = history.cursor_within(through, oldest.previous())
-            {
-                through = cursor;
+            if let Some(passed) = next_mark.take_if(|mark| *mark < oldest) {
+                marked = Some(passed);
+                since_mark.clear();
+                if events.len() >= limit as usize {
+                    break;
+                }
+            }
+            let can_part = || oldest > through && history.doubt_of_cursor(through).is_none();
+            if bytes >= MAX_PAGE_BYTES && (marked.is_some() || can_part()) {
                 break;
             }
             let commit = self.pop().expect("it was just seen");
             // Start afresh, so that asking again cannot pass over what was taken for this page.
             let event = Event::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
             (through, bytes) = (oldest, bytes + event.bytes());
+            next_mark.get_or_insert_with(|| history.cursor_from(oldest));
             events.push(event);
+            since_mark.push(commit);
+        }
+        if self.ahead.is_empty() {
+            let of_full_page =
+                next_mark.filter(|it| events.len() >= limit as usize && *it <= self.resolved);
+            let last = of_full_page.unwrap_or_else(|| history.mark().round_down(self.resolved));
+            if (through..=self.resolved).contains(&last) && last > self.after {
+                marked = Some(last);
+                since_mark.clear();
+            }
+            (through, self.ahead) = (self.resolved, BinaryHeap::new());
+        }
+        if let Some(marked) = marked {
+            through = marked;
+            events.truncate(events.len() - since_mark.len());
+            self.ahead_bytes += since_mark.iter().map(Committed::bytes).sum::<usize>();
+            self.ahead.extend(since_mark.into_iter().map(OldestFirst));
         }
         // The transfers of an atomic batch share a timestamp, and go in the batch's order.
         events.sort_by_key(|event| (event.timestamp, event.place_in_batch()));
-        if self.ahead.is_empty() {
-            let marked = history.mark().round_down(self.resolved);
-            let will_do = (through..=self.resolved).contains(&marked) && marked > self.after;
-            through = if will_do { marked } else { self.resolved };
-            self.ahead = BinaryHeap::new();
-        }
         self.after = through;
         Ok(Page { events, through })
     }

@@ -293,7 +293,9 @@ fn bytes_of(commits: &[Committed]) -> usize {
 /// A window that ends at a marked timestamp, if it can. If no page can end where it begins, that is the first.
 fn next_window(cursor: &mut Cursor, history: &History, max_bytes: usize) -> Window {
     let (after, mark) = (cursor.resolved(), history.mark());
-    let until = history.doubt_of_cursor(after).map_or(Timestamp::MAX, |_| mark.round_up(after));
+    let lacks_mark = cursor.has_changes() && !mark.is_on(after);
+    let is_no_end = lacks_mark || history.doubt_of_cursor(after).is_some();
+    let until = if is_no_end { mark.round_up(after) } else { Timestamp::MAX };
     let mut window = cursor.window(until, max_bytes);
     if mark.round_down(window.through) > after {
         window.end_by(mark.round_down(window.through));

@@ -36,6 +36,8 @@ type OwnScan<Call> = (CatchUp, usize, Pin<Box<Call>>);
 /// What one read works with.
 pub(super) struct Resources<'a, C> {
     pub client: &'a Client<C>,
+    /// That of the page to come.
+    pub limit: u32,
     pub history: &'a History,
     pub budget: Budget,
     pub shared_scans: Option<&'a Semaphore>,
@@ -94,11 +96,17 @@ impl<C: Detach> Reader<C> {
     }
 
     /// Whether the cursor passes `is_done`, and ends where a consumer can come back to.
-    pub fn has_read(&self, history: &History, is_done: impl Fn(&Cursor) -> bool) -> bool {
+    pub fn has_read(
+        &self,
+        limit: u32,
+        history: &History,
+        is_done: impl Fn(&Cursor) -> bool,
+    ) -> bool {
         let resolved = self.cursor.resolved();
         self.named != Some(resolved)
             && history.doubt_of_cursor(resolved).is_none()
             && is_done(&self.cursor)
+            && self.cursor.can_end_page(limit, history)
     }
 
     /// Reads until [`Self::has_read`], which it tests whenever it is polled, and until no scan would be wasted.
@@ -117,7 +125,7 @@ impl<C: Detach> Reader<C> {
         let reading = poll_fn(|context| {
             loop {
                 self.streams.resolve(&mut self.cursor, resources.history);
-                if !self.has_read(resources.history, &is_done) {
+                if !self.has_read(resources.limit, resources.history, &is_done) {
                     self.send_calls(&resources);
                     self.begin_own_scan(&resources);
                     let at_once = self.scans_at_once(resources.budget);

@@ -62,8 +62,11 @@ impl Cluster {
         loop {
             let page = self.get(&format!("/v1/changes?limit=1&after={cursor}")).ok();
             cursor = page["through"].as_str().unwrap().into();
-            let [change] = &page["changes"].as_array().unwrap()[..] else { return (ids, cursor) };
-            ids.extend(change["id"].as_str().map(String::from));
+            let changes = page["changes"].as_array().unwrap();
+            if changes.is_empty() {
+                return (ids, cursor);
+            }
+            ids.extend(changes.iter().filter_map(|it| it["id"].as_str().map(String::from)));
         }
     }
 
@@ -112,6 +115,30 @@ fn a_cursor_from_beyond_the_restored_moment_is_refused_through_every_interface()
         new.get_with(&path, Some(("tallydb-history", &history))).2["changes"][0]["id"],
         "new"
     );
+}
+
+#[test]
+fn a_full_pages_cursor_is_taken_only_if_the_restored_books_have_all_of_the_page() {
+    let (old, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let page_after = |cluster: &Cluster, page: &Value| {
+        cluster.get(&format!("/v1/changes?limit=1&after={}", page["through"].as_str().unwrap()))
+    };
+    let first = old.get("/v1/changes?limit=1").ok();
+    let kept = old.get("/v1/changes?limit=3").ok();
+    old.back_up(&[], place.path());
+    let last_change = timestamp(kept["changes"].as_array().unwrap().last().unwrap());
+    let new = restore(place.path(), &format!("--at {last_change} "));
+    assert_eq!(new.get("/v1/changes?limit=1").ok(), first);
+    assert_eq!(page_after(&new, &kept).ok()["changes"], json!([]));
+
+    // These are later than the new cluster's opening, and too close together for a mark between each two.
+    let transfers = Vec::from_iter((0..200).map(|it| transfer(&format!("lost-{it}"), 1, 2, 1)));
+    old.post("/v1/transfers/batch", json!({"mode": "ordered", "transfers": transfers})).ok();
+    let mut page = kept;
+    while page["changes"] != json!([]) {
+        page = page_after(&old, &page).ok();
+        assert_eq!(page_after(&new, &page).problem(410, "history_changed"), "after");
+    }
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn feed_that_is_behind(scene: &mut Scene) -> (Addresses, Feed<Addresses>) {
     scene.run_for(ms(200));
     let feed = Client::over(addresses.clone()).feed(ALL_ACCOUNTS, Some(paid[0].previous()));
     let (feed, page) = next(scene, feed.unwrap());
-    assert_eq!(page.unwrap().through, paid[0]);
+    assert!((paid[0]..paid[1]).contains(&page.unwrap().through));
     assert!(feed.bytes() > 0);
     (addresses, feed)
 }

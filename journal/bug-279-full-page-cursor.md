@@ -1,0 +1,30 @@
+# Bug 279: after a restore, the feed took a full page's cursor from beyond the restored moment
+
+Found by: a tester of the admitted limits (a model).
+
+## How it showed
+
+The old cluster ran on after the restore. Its consumer was a page behind, had seven transfers that the new cluster lacked, and was served there.
+
+## Cause
+
+Outside a gap, a full page's cursor was its last change's timestamp, with no mark. [An earlier try](histories.md#getting-a-consumer-through-the-gap) at marking it had met two failures.
+
+## Fix
+
+Every full page runs on to a marked cursor, as pages in a gap did. Marking only where there is room would leave a busy cluster's cursors bare. A page that is full by size goes back to its last mark instead. The two failures:
+
+- **A restored cluster gave another page than its original.** A cursor now has the mark of the oldest ancestor that shares it.
+- **A restore to a page's last change refused that page's cursor,** which lies up to 1 ms later. The restore now compares the backup's checksums at the two moments. If they agree, it records an empty gap that says that this cursor is shared. Moving the real gap's start would have let reads in at moments that were not restored, and a new field would have changed a stored type.
+
+## Test
+
+`a_full_pages_cursor_is_taken_only_if_the_restored_books_have_all_of_the_page`, in `crates/tallydb/tests/ports/backup/gaps.rs`, and the properties in `crates/core/ledger/tests/feed.rs`.
+
+## Cost
+
+A page may exceed `limit` by the changes of under a millisecond. No cursor can both lie between two adjacent nanoseconds and have a mark, so the strict limit had to give. A restore with `--at` reads the backup's history once more.
+
+## What is left
+
+A page that one millisecond's changes fill to 2 MiB ends with no mark. Running on could take it past the 4 MiB that gRPC's clients accept, and stop a consumer for good.
