@@ -130,8 +130,10 @@ impl Verb for Accounts {
             }
             Show { account, name, at } => {
                 let id = match name {
-                    Some(name) => (client.account_named(&name).await?)
-                        .ok_or_else(|| No(format!("no account is named {name}")))?,
+                    Some(name) => {
+                        (client.account_named_at(&name, at.map_or(When::Now, When::At)).await?)
+                            .ok_or_else(|| No(format!("no account is named {name}")))?
+                    }
                     None => AccountId(account.expect("clap requires one of the two")),
                 };
                 show(client, id, at, output).await

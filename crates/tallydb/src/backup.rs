@@ -109,6 +109,8 @@ impl Verb for Restore {
         let repository = open(&self.from, self.old_archive)?;
         let target = Target { at: self.at, allow_no_keys: self.allow_no_keys };
         let lines = Lines::new(false);
+        // `--history-id` has been checked, and a restore ends that history.
+        let client = &client.clone().expecting(None);
         let done = lines.during(tally_backup::restore(client, &repository, target, &lines)).await;
         report("Restored", done.map_err(classify)?, output)
     }

@@ -1,8 +1,9 @@
 //! Keeps a client to one [history](tally_types::History) of the books.
 //!
-//! Three checks do that, and none of them touches a transfer or a strong read:
+//! Four checks do that:
 //!
 //! - A pool's connections lead only to the cluster that it first reached ([`grpc`](crate::grpc)).
+//! - A session that [expects](Client::expecting) a history sends no read or write to another.
 //! - A moment in a gap is refused, unless the client has [named](Expected::Named) this history.
 //! - A reader that began on a blank cluster asks again after it has read, since a restore gives that
 //!   cluster another history under the same name.
@@ -10,7 +11,7 @@
 use std::sync::Arc;
 
 use tally_ledger::{Error, Invalid, keys};
-use tally_types::{History, Position, RangeRequest, Response, Timestamp};
+use tally_types::{Failure, History, Position, RangeRequest, Response, Timestamp};
 
 use crate::{Client, Cluster, Via, moments::spell};
 
@@ -45,6 +46,26 @@ impl Expected {
     }
 }
 
+/// The history that the range at `position` has, whichever one is expected.
+pub(crate) async fn history_of(
+    cluster: &impl Cluster,
+    position: Position,
+    via: Via,
+) -> Result<Arc<History>, Failure> {
+    let cache = cluster.final_history();
+    if let Some(history) = cache.and_then(|cache| cache.get()) {
+        return Ok(history.clone());
+    }
+    let history = match cluster.call(RangeRequest::Beginning(position).into(), via).await? {
+        Response::Beginning(history) => Arc::<History>::from(history),
+        _ => return Err(Failure::Unavailable),
+    };
+    if let Some(cache) = cache.filter(|_| history.is_final()) {
+        cache.get_or_init(|| history.clone());
+    }
+    Ok(history)
+}
+
 impl<C: Cluster> Client<C> {
     /// The history of the books, if it is the one that this client expects. Once that is final, the
     /// cluster is not asked again.
@@ -54,17 +75,7 @@ impl<C: Cluster> Client<C> {
 
     /// The same, from a replica of the range at `position`. So a read needs no range but its own.
     pub async fn history_from(&self, position: Position, via: Via) -> Result<Arc<History>, Error> {
-        let cache = self.cluster.final_history();
-        let history = match cache.and_then(|cache| cache.get()) {
-            Some(history) => history.clone(),
-            None => match self.cluster.call(RangeRequest::Beginning(position).into(), via).await? {
-                Response::Beginning(history) => history.into(),
-                _ => return Err(Error::Unintelligible),
-            },
-        };
-        if let Some(cache) = cache.filter(|_| history.is_final()) {
-            cache.get_or_init(|| history.clone());
-        }
+        let history = history_of(&self.cluster, position, via).await?;
         if let Some(expected) = self.cluster.expected_history() {
             expected.check(&history.id())?;
         }

@@ -64,7 +64,23 @@ impl<C: Cluster> Client<C> {
         Ok(found)
     }
 
-    /// The same for many names, in order.
+    /// The same, for a read at `when`. A restore may have lost the name, so that no account has it is an
+    /// answer only at a moment of this history.
+    pub async fn account_named_at(
+        &self,
+        name: &AccountName,
+        when: When,
+    ) -> Result<Option<AccountId>, Error> {
+        let found = self.account_named(name).await?;
+        let (None, When::At(at)) = (found, when) else { return Ok(found) };
+        // This waits for a moment that is ahead, by which the name may yet be taken.
+        let key = keys::name(name.as_str(), self.namespace());
+        let head = self.head(key.clone(), when).await.map_err(|error| error.blaming("at"))?;
+        self.check_moment_near(Position::of(key), "at", at).await?;
+        NameEntry::account_in(&head)
+    }
+
+    /// As [`Self::account_named`], for many names, in order.
     pub async fn accounts_named(
         &self,
         names: &[AccountName],

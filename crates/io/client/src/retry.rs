@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 /// Long enough for an election or a restart.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
-const PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const PAUSE: Duration = Duration::from_millis(100);
 
 /// Retries an idempotent operation for up to two minutes, while its error [is
 /// transient](Error::is_passing). The error returned is that of the last try, so it does not say

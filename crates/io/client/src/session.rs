@@ -1,5 +1,7 @@
 //! The client of real programs: a handle on a router that a tokio task drives.
 
+mod expectation;
+
 use std::{
     pin::Pin,
     sync::{Arc, OnceLock},
@@ -16,6 +18,7 @@ use tally_routing::Counters;
 use tally_types::{Failure, History, NodeId, Request, Response, When};
 use tokio::{sync::Semaphore, time::Instant};
 
+use self::expectation::Expectation;
 use crate::{
     Backfill, Client, Cluster, Credentials, Expected, Inbox, NameCache, Transport, Via, call_for,
     driver::{self, Completion, Lane, Submission},
@@ -73,7 +76,7 @@ pub struct Session {
     lane: Arc<Lane>,
     timeout: Option<Duration>,
     deadline: Option<Instant>,
-    expected: Option<Expected>,
+    expected: Option<Arc<Expectation>>,
     tenant: Option<Tenant>,
     /// Whether it enforces that confinement itself, as a gateway must. Otherwise the nodes do.
     is_enforcing: bool,
@@ -92,6 +95,9 @@ impl Session {
     }
 
     fn submit(&self, request: Request, via: Via, completion: Completion) {
+        if self.must_check_history(&request) {
+            return self.submit_in_history(request, via, completion);
+        }
         if let Some(tenant) = self.tenant.filter(|_| self.is_enforcing)
             && tenant.access(&request) != Access::Direct
         {
@@ -185,7 +191,7 @@ impl Cluster for Session {
     }
 
     fn expected_history(&self) -> Option<&Expected> {
-        self.expected.as_ref()
+        self.expected.as_ref().map(|it| &it.history)
     }
 
     fn names(&self) -> Option<&NameCache> {
@@ -279,10 +285,9 @@ impl Client {
         Self::over(Session { deadline: Some(deadline.into()), ..self.cluster.clone() })
     }
 
-    /// The same client, whose reads of the past and whose feeds expect this history, if any. Call
-    /// [`Self::history`] to check that before a write.
+    /// The same client, which reads and writes only this history, if one is given.
     pub fn expecting(mut self, expected: Option<Expected>) -> Self {
-        self.cluster.expected = expected;
+        self.cluster.expected = expected.map(Expectation::new);
         self
     }
 

@@ -110,12 +110,13 @@ impl Api {
     /// The gateway, for one request. The deadline is the router's to keep, since only it knows
     /// whether a request that ran out of time can still take effect.
     fn client(&self) -> Client {
-        self.client_until(Instant::now() + self.timeout).expecting(history::expected())
+        self.client_until(Instant::now() + self.timeout)
     }
 
     /// The gateway, which gives up at `deadline` or when the request's client does.
     fn client_until(&self, deadline: Instant) -> Client {
-        self.gateway.with_deadline(within_clients(deadline)).confined_to(self.authorizer.tenant())
+        let gateway = self.gateway.with_deadline(within_clients(deadline));
+        gateway.confined_to(self.authorizer.tenant()).expecting(history::expected())
     }
 
     /// The same, for a request that reads many rows and changes nothing.
@@ -138,8 +139,7 @@ impl Api {
     /// The gateway, for an audit or an operator's order.
     fn long_running_client(&self) -> Client {
         let timeout = LONG_TIMEOUT_FACTOR * self.timeout;
-        let client = self.client_until(Instant::now() + timeout).with_timeout(timeout);
-        client.expecting(history::expected())
+        self.client_until(Instant::now() + timeout).with_timeout(timeout)
     }
 }
 

@@ -16,6 +16,7 @@ use tally_client::grpc::proto::{backups_server::BackupsServer, routing_server::R
 use tonic::{Request, Response, Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
+pub use self::stream::PATH as STREAM_PATH;
 pub use self::{routing::Routing, write_validator::WriteValidator};
 use crate::{
     Config,

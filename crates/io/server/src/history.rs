@@ -7,7 +7,7 @@
 //! | `tallydb-history` | The same, and the sender's timestamps are of it, so they may lie in a gap |
 //!
 //! A node that does not know its history yet names only its cluster, by the start of the id. A request
-//! that sends this back is held to that cluster.
+//! that sends this back is held to that cluster. A stream that expects nothing is held to the history that its reply names.
 
 use std::{
     net::SocketAddr,
@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tally_client::{Client, Error, Expected, Via};
 use tally_types::{BLANK_FOR, History, NodeId, Span};
 
-use crate::{Config, port::Site, proto::Problem};
+use crate::{Config, grpc::STREAM_PATH, port::Site, proto::Problem};
 
 const HISTORY: HeaderName = HeaderName::from_static("tallydb-history");
 const SEEN: HeaderName = HeaderName::from_static("tallydb-history-seen");
@@ -109,7 +109,7 @@ impl KnownHistory {
         }
     }
 
-    /// Checks each history that a request expects. Returns the one that its reads must heed.
+    /// Checks each history that a request expects. Returns the one that its gateway must keep to.
     async fn check(&self, headers: &HeaderMap) -> Result<Option<Expected>, Error> {
         let text = |id: &HeaderValue| String::from_utf8_lossy(id.as_bytes()).into();
         let seen = headers.get_all(SEEN).into_iter().map(|id| Expected::Seen(text(id)));
@@ -120,7 +120,7 @@ impl KnownHistory {
         for expected in &all {
             match &present {
                 Some(present) => expected.check(present)?,
-                // A write must not wait for a range that it does not need. A read checks the rest.
+                // The gateway checks the rest, by asking a range that the request needs anyway.
                 None if expected.id().starts_with(&*start) => {}
                 None => expected.check(&start)?,
             }
@@ -128,7 +128,18 @@ impl KnownHistory {
         Ok(all.into_iter().next_back())
     }
 
-    /// Whether a request expects nothing that could be refused, or that its reads must heed.
+    /// A library learns its history from the reply that opens its first stream, and cannot send it back on that stream.
+    async fn hold_to_present(&self, headers: &mut HeaderMap) {
+        let id = match self.id_or_ask().await {
+            None => self.ask(&self.gateway, Via::RouteBriefly).await,
+            id => id,
+        };
+        if let Some(id) = id {
+            headers.append(SEEN, id);
+        }
+    }
+
+    /// Whether a request expects nothing that could be refused, or that its gateway must keep to.
     fn is_plain(&self, headers: &HeaderMap) -> bool {
         let is_present = |seen| self.for_good.get() == Some(seen);
         headers.get_all(SEEN).iter().all(is_present) && !headers.contains_key(HISTORY)
@@ -148,10 +159,13 @@ pub struct WithHistory<S> {
 }
 
 impl<S: Site> Site for WithHistory<S> {
-    async fn answer(self, request: Request, from: SocketAddr) -> Response {
+    async fn answer(self, mut request: Request, from: SocketAddr) -> Response {
         let Self { site, known, is_grpc } = self;
         // Checks of health must not wait for the node's thread.
         let is_api = ["/v1/", "/tallydb."].iter().any(|it| request.uri().path().starts_with(it));
+        if request.uri().path() == STREAM_PATH && known.for_good.get().is_none() {
+            Box::pin(known.hold_to_present(request.headers_mut())).await;
+        }
         let mut response = if known.is_plain(request.headers()) {
             site.answer(request, from).await
         } else {

@@ -44,8 +44,9 @@ impl Api {
         let find = async {
             let (client, name) = (self.client(), AccountName::try_from(request.name)?);
             let missing = || Problem::not_found(format!("no account is named {:?}", name.as_str()));
-            let id = client.account_named(&name).await?.ok_or_else(missing)?;
-            let read = client.balance(id, when(request.at, None)?).await?;
+            let when = when(request.at, None)?;
+            let id = client.account_named_at(&name, when).await?.ok_or_else(missing)?;
+            let read = client.balance(id, when).await?;
             let account = Account::found(id.0, read);
             with_details(&client, account.map_err(|_| Problem::no_account_yet(id.0, request.at))?)
                 .await

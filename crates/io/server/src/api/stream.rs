@@ -120,7 +120,7 @@ impl Window {
         Self {
             weight: api.streams.open(),
             slow: Arc::new((api.slow.clone(), RequestContext::current())),
-            gateway: api.gateway.clone().confined_to(caller.tenant),
+            gateway: api.gateway.clone().confined_to(caller.tenant).expecting(history::expected()),
             api,
             caller,
             expected: history::expected(),

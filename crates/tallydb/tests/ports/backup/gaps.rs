@@ -7,13 +7,18 @@ use serde_json::{Value, json};
 use tally_client::{AccountId, Error, Expected, Timestamp, When, feed::ALL_ACCOUNTS, grpc};
 use tally_lab::Options;
 use tally_server::proto::{
-    CommitRequest, FollowRequest, GetKeysRequest, KeyValue, changes_client::ChangesClient,
-    keys_client::KeysClient,
+    CommitRequest, FollowRequest, GetBalancesRequest, GetKeysRequest, KeyValue,
+    changes_client::ChangesClient, keys_client::KeysClient, stream_request::Call,
 };
 use tempfile::TempDir;
 
 use super::{Blocking, NO, timestamp};
-use crate::{Cluster, transfer};
+use crate::{
+    Cluster,
+    grpc::pay,
+    stream::{Exchange, gist, read},
+    transfer,
+};
 
 /// `new` was restored from a backup of `old`, which then committed one more transfer, and runs on.
 struct Restored {
@@ -162,6 +167,19 @@ fn a_read_in_the_gap_must_name_its_history() {
         assert_eq!([backup, &opened].map(|moment| new.get(&at(moment)).status), [200; 2], "{path}");
     }
     new.get(&format!("/v1/accounts/2/holds/a?at={lost}")).problem(410, "history_changed");
+    for missing in [
+        "accounts?name=lost&at=",
+        "accounts?prefix=lost&at=",
+        "accounts/9?at=",
+        "accounts/9/metadata?at=",
+        "accounts/9/entries?cursor=",
+        "accounts/9/holds?cursor=",
+        "transfers?tag=lost&cursor=",
+    ] {
+        new.get(&format!("/v1/{missing}{lost}")).problem(410, "history_changed");
+    }
+    let (_, complaint) = new.run(&format!("account show --name lost --at {lost}")).unwrap_err();
+    assert!(complaint.contains(&history), "{complaint}");
     new.post("/v1/audits", json!({"at": lost.0})).problem(410, "history_changed");
     let balances = json!({"accounts": [2, 300], "at": lost.0});
     new.post("/v1/balances", balances).problem(410, "history_changed");
@@ -173,11 +191,11 @@ fn a_read_in_the_gap_must_name_its_history() {
     // The restore's own entries lie in the gap, and pages end with them.
     let (mut after, mut actions) = (String::new(), 0);
     loop {
-        let page = new.get(&format!("/v1/actions?limit=1&after={after}")).ok();
+        let page = new.get(&format!("/v1/actions?limit=1{after}")).ok();
         if page["actions"] == json!([]) {
             break;
         }
-        (after, actions) = (page["through"].as_str().unwrap().into(), actions + 1);
+        (after, actions) = (format!("&after={}", page["through"].as_str().unwrap()), actions + 1);
     }
     assert_eq!(actions, new.get("/v1/actions").ok()["actions"].as_array().unwrap().len());
 
@@ -246,6 +264,8 @@ fn whoever_read_a_blank_cluster_is_refused_once_it_is_restored() {
     let Blocking { client, runtime } = new.connect();
     let mut feed = client.feed(ALL_ACCOUNTS, None).unwrap();
     runtime.block_on(feed.next(1, Default::default())).unwrap();
+    let mut stream = runtime.block_on(Exchange::open(&new.node(1), None));
+    assert_eq!(gist(&runtime.block_on(stream.ask(read(2))).unwrap()), "not_found");
 
     let (binary, place) = (env!("CARGO_BIN_EXE_tallydb"), place.path().display());
     let (from, to) = (old.dir.path().display(), new.dir.path().display());
@@ -263,6 +283,16 @@ fn whoever_read_a_blank_cluster_is_refused_once_it_is_restored() {
 
     assert_eq!(new.balance(2), "1000");
     new.refuses_cursor(cursor);
+    let balances = GetBalancesRequest { accounts: vec![1, 2], ..Default::default() };
+    for call in [read(2), Call::CreateTransfer(pay("late", 5, 5)), Call::GetBalances(balances)] {
+        assert_eq!(gist(&runtime.block_on(stream.ask(call)).unwrap()), "history_changed");
+    }
+    // Like the gateway of a node that has just started, this client knows no history yet.
+    let fresh = new.connect();
+    let naming = fresh.client.expecting(Some(Expected::Named(blank.as_str().into())));
+    let paid = fresh.runtime.block_on(naming.transfer(&pay("late", 5, 5).try_into().unwrap()));
+    assert!(matches!(paid, Err(Error::HistoryChanged(_))), "{paid:?}");
+    assert_eq!(new.balance(2), "1000");
     assert_eq!(new.get_with("/v1/accounts/2", Some(("tallydb-history-seen", &blank))).0, 410);
     let page = runtime.block_on(feed.next(1, Default::default()));
     assert!(matches!(page, Err(Error::HistoryChanged(_))), "{page:?}");
