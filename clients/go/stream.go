@@ -2,6 +2,7 @@ package tallydb
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,6 +93,8 @@ func (c *Client) leaveNode() {
 func (c *Client) converse() *Error {
 	ctx, hangUp := context.WithCancel(c.withHeaders(c.life))
 	defer hangUp()
+	heartbeat := strconv.FormatInt(c.config.SilenceTimeout.Milliseconds()/probes, 10)
+	ctx = metadata.AppendToOutgoingContext(ctx, "tallydb-heartbeat-ms", heartbeat)
 	s := &stream{unanswered: map[uint64]*attempt{}, timeout: c.config.SilenceTimeout}
 	s.watchdog = time.AfterFunc(s.timeout, hangUp)
 	defer s.watchdog.Stop()
@@ -185,14 +188,15 @@ func (s *stream) send(ctx context.Context, queue <-chan *attempt) {
 
 // receive hands out answers until the stream ends.
 func (s *stream) receive() error {
-	for {
+	for isUseful := true; ; {
 		message, err := s.rpc.Recv()
 		if err != nil {
 			return err
 		}
 		s.mutex.Lock()
 		// A node that only says "not now", as one that is cut off does, is no better than a silent one.
-		isUseful := false
+		// A message with no answers is a heartbeat, which does not make up for that.
+		isUseful = isUseful && len(message.Answers) == 0
 		for _, answer := range message.Answers {
 			problem := fromProblem(answer.GetProblem())
 			isUseful = isUseful || !(problem != nil && problem.isTransient() || isCutShort(answer))

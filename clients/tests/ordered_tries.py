@@ -3,6 +3,7 @@
 The node here is a stand-in, which answers each try from a script.
 """
 
+import asyncio
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -12,6 +13,8 @@ from driver import Driver
 # A try's answer is a code for each item, or one code for the whole try. With LOST, the stream breaks.
 Try = list[str] | str
 LOST, RECEIPT = "lost", "receipt"
+# Before a try's answer, the node sends heartbeats for longer than the silence that the library allows.
+SLOW, SILENCE_MS = "slow", 10_000
 # The answers to the tries, and what the library must make of them.
 CASES: list[tuple[list[Try], list[str]]] = [
     ([["invalid", "forbidden", RECEIPT]], ["invalid", "forbidden", RECEIPT]),
@@ -19,6 +22,7 @@ CASES: list[tuple[list[Try], list[str]]] = [
         [LOST, ["invalid", "forbidden", "id_conflict", RECEIPT]],
         ["outcome_unknown", "outcome_unknown", "id_conflict", RECEIPT],
     ),
+    ([SLOW, ["invalid", RECEIPT]], ["invalid", RECEIPT]),
     ([["invalid", "outcome_unknown"], ["invalid", RECEIPT]], ["invalid", RECEIPT]),
     (
         [[RECEIPT, "outcome_unknown", "unavailable"], ["unavailable"] * 3, "unauthenticated"],
@@ -54,6 +58,12 @@ async def play(driver: Driver, tries: list[Try], count: int) -> list[str]:
     async def exchange(requests: AsyncIterator[bytes], context: Any) -> None:
         await context.send_initial_metadata([("node", "1")])
         async for request in requests:
+            if tries[0] == SLOW:
+                del tries[0]
+                assert dict(context.invocation_metadata())["tallydb-heartbeat-ms"] == str(SILENCE_MS // 4)
+                for _ in range(SILENCE_MS // 100 + 10):
+                    await asyncio.sleep(0.1)
+                    await context.write(b"")
             if (answer := tries.pop(0)) == LOST:
                 await context.abort(grpc.StatusCode.UNAVAILABLE)
             await context.write(encode(request, answer))
@@ -66,7 +76,7 @@ async def play(driver: Driver, tries: list[Try], count: int) -> list[str]:
     await server.start()
     try:
         await driver.call(
-            "connect", addresses=addresses, tls=False, ca=None, token=None, silenceTimeoutMs=300_000
+            "connect", addresses=addresses, tls=False, ca=None, token=None, silenceTimeoutMs=SILENCE_MS
         )
         legs = [{"account": 1, "amount": -5}, {"account": 2, "amount": 5}]
         transfers = [{"id": str(place), "legs": legs} for place in range(count)]

@@ -38,6 +38,8 @@ interface Stream {
   rpc: grpc.ClientDuplexStream<Buffer, StreamAnswers>;
   isOpen: boolean;
   unanswered: Map<bigint, Attempt>;
+  /** Whether the node's last message of answers had a useful one. */
+  isUseful: boolean;
   /** Runs while the node owes its headers or a useful answer. */
   watchdog?: NodeJS.Timeout;
 }
@@ -69,6 +71,7 @@ export class Connection {
     if (config.token) this.headers.set("authorization", `Bearer ${config.token}`);
     this.history = optional(text, config.history, "history") || undefined;
     if (this.history) this.headers.set("tallydb-history", this.history);
+    this.headers.set("tallydb-heartbeat-ms", String(Math.floor(this.silenceTimeoutMs / PROBES)));
     // The start is random, so that many processes spread over the nodes.
     this.streamNode = this.unaryNode = Math.floor(Math.random() * this.nodes.length);
     this.openStream();
@@ -178,7 +181,7 @@ export class Connection {
       (encoded) => StreamAnswers.decode(encoded),
       this.headers,
     );
-    const stream: Stream = { rpc, isOpen: false, unanswered: new Map() };
+    const stream: Stream = { rpc, isOpen: false, unanswered: new Map(), isUseful: true };
     this.stream = stream;
     this.startWatchdog(stream);
     // Headers show that the node has taken the token, so a refusal leaves no request in doubt.
@@ -252,14 +255,15 @@ export class Connection {
 
   private receive(stream: Stream, message: StreamAnswers): void {
     // A node that only says "not now", as one that is cut off does, is no better than a silent one.
-    let isUseful = false;
+    // A message with no answers is a heartbeat, which does not make up for that.
+    stream.isUseful &&= message.answers.length === 0;
     for (const answer of message.answers) {
       const error = answer.problem && fromProblem(answer.problem);
-      isUseful ||= !error?.isTransient && !isCutShort(answer);
+      stream.isUseful ||= !error?.isTransient && !isCutShort(answer);
       stream.unanswered.get(answer.tag)?.settle(error ?? answer);
       stream.unanswered.delete(answer.tag);
     }
-    if (!isUseful) return;
+    if (!stream.isUseful) return;
     stopWatchdog(stream);
     if (stream.unanswered.size > 0) this.startWatchdog(stream);
   }

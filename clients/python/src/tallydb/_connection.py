@@ -49,6 +49,8 @@ class _Stream:
     unanswered: dict[int, OnResult] = field(default_factory=dict)
     # Since when the node has owed us its headers or a useful answer.
     silent_since: float | None = field(default_factory=time.monotonic)
+    # Whether the node's last message of answers had a useful one.
+    is_useful: bool = True
 
 
 class Connection:
@@ -72,6 +74,7 @@ class Connection:
         self.history = history or None
         if history:
             self._headers += (("tallydb-history", history),)
+        self._headers += (("tallydb-heartbeat-ms", str(max(0, int(silence_timeout * 1000 / PROBES)))),)
         self._silence_timeout = silence_timeout
 
         # One lock guards all that follows, and each _Stream.
@@ -241,7 +244,8 @@ class Connection:
 
 def _hand_out(stream: _Stream, message: StreamAnswers) -> None:
     # A node that only says "not now", as one that is cut off does, is no better than a silent one.
-    is_useful = False
+    # A message with no answers is a heartbeat, which does not make up for that.
+    is_useful = stream.is_useful and not message.answers
     for answer in message.answers:
         result: Any = answer
         if answer.HasField("problem"):
@@ -249,6 +253,7 @@ def _hand_out(stream: _Stream, message: StreamAnswers) -> None:
         is_useful = is_useful or not (is_cut_short(answer) if result is answer else result.is_transient)
         if on_result := stream.unanswered.pop(answer.tag, None):
             on_result(result)
+    stream.is_useful = is_useful
     if is_useful:
         stream.silent_since = time.monotonic() if stream.unanswered else None
 

@@ -16,6 +16,14 @@ impl<C: Cluster> Client<C> {
         transfer.receipt(self.call(transfer.request()).await?)
     }
 
+    /// What [`Self::transfer`] would answer, if the transfer's id has been used already. It changes nothing.
+    pub async fn outcome_of(&self, transfer: &Transfer) -> Result<Option<Receipt>, Error> {
+        match self.call(Transfer::find_request(transfer.payer(), transfer.id())).await? {
+            Response::Record(None) => Ok(None),
+            found => transfer.receipt(found).map(Some),
+        }
+    }
+
     /// Sends many transfers, each independently and in no set order. The results are in order.
     pub async fn transfers(&self, transfers: &[Transfer]) -> Vec<Result<Receipt, Error>> {
         let commits = stream::iter(0..transfers.len()).map(|i| self.transfer(&transfers[i]));

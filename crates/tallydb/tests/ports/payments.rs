@@ -249,6 +249,20 @@ fn an_ordered_batch_spends_what_it_has_just_been_paid() {
 }
 
 #[test]
+fn the_retry_of_many_ordered_refunds_goes_on_from_their_first_outcomes() {
+    let cluster = Cluster::split();
+    cluster.post("/v1/transfers", transfer("sale", 2, 300, 15)).ok();
+    let mut refunds = Vec::from_iter((0..20).map(|it| refund(&format!("back-{it}"), 1, "sale")));
+    (refunds[2], refunds[3]) = (json!({"id": 7}), transfer("funding", 1, 2, 1));
+    refunds[4] = refund("too-much", 15, "sale");
+    let (first, all) =
+        (cluster.batch("ordered", &refunds[..12]), cluster.batch("ordered", &refunds));
+    assert_eq!(all.as_array().unwrap()[..12], first.as_array().unwrap()[..]);
+    assert_eq!(cluster.batch("ordered", &refunds), all);
+    assert_eq!(cluster.balance(300), "0");
+}
+
+#[test]
 fn an_ordered_batch_stops_at_a_name_or_an_original_that_may_yet_come() {
     let cluster = Cluster::split();
     let settled = |transfers: &[Value]| {

@@ -302,3 +302,24 @@ async fn streams_that_are_not_read_take_little_memory_and_stop_no_other() {
     let growth = resident_mib().saturating_sub(before);
     assert!(growth < STREAMS * 20, "the node grew by {growth} MiB");
 }
+
+#[tokio::test]
+async fn a_stream_that_asks_for_heartbeats_gets_them_while_an_answer_is_slow() {
+    let cluster = Cluster::start(1);
+    let (sender, requests) = mpsc::unbounded();
+    let mut request = tonic::Request::new(requests);
+    request.metadata_mut().insert("tallydb-heartbeat-ms", 20.into());
+    let channel = grpc::channel(&cluster.node(1).grpc.to_string(), None).await.unwrap();
+    let answers = LedgerStreamClient::new(channel).exchange(request).await.unwrap().into_inner();
+    let mut exchange = Exchange { sender, answers };
+    // A read of the near future waits for it, unless a busy machine has used that time up.
+    for _ in 0..20 {
+        let now = cluster.get("/v1/accounts/2").ok()["timestamp"].take();
+        let at = Some(now.as_str().unwrap().parse::<u64>().unwrap() + 1_000_000_000);
+        exchange.send(1, [Call::GetAccount(GetAccountRequest { id: 2, at, ..Default::default() })]);
+        if exchange.answers.message().await.unwrap().unwrap().answers.is_empty() {
+            return;
+        }
+    }
+    panic!("no heartbeat came");
+}

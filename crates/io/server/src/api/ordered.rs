@@ -2,12 +2,17 @@
 
 use std::time::Instant;
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use tally_client::{self as client, Client, Cluster, Error, Via, stops_an_ordered_batch};
 use tally_types::{Failure, Request, Response};
 
 use super::{Api, Result};
 use crate::{access::Caller, proto::*, request_context::RequestContext};
+
+/// A retry of so few transfers that go one by one is quick as it is.
+const FEW_ALONE: usize = 8;
+/// How many of a batch's transfers are looked up at once.
+const LOOK_UP_WINDOW: usize = 64;
 
 /// An item's result. The inner error is that of an item which could not be read.
 type Item<T> = std::result::Result<Result<T>, Error>;
@@ -19,8 +24,10 @@ impl Api {
         caller: &Caller,
         transfers: impl Iterator<Item = Result<Transfer>>,
     ) -> Vec<Result<Receipt>> {
+        let transfers = Vec::from_iter(transfers);
+        let mut results = self.earlier_results(&transfers).await;
         let mut stretches = Vec::<Vec<_>>::new();
-        for transfer in transfers {
+        for transfer in transfers.into_iter().skip(results.len()) {
             match stretches.last_mut() {
                 Some(last) if !transfer.as_ref().is_ok_and(|it| it.reverses.is_some()) => {
                     last.push(transfer);
@@ -28,7 +35,6 @@ impl Api {
                 _ => stretches.push(vec![transfer]),
             }
         }
-        let mut results = Vec::new();
         for stretch in stretches {
             let end = results.len() + stretch.len();
             if !results.last().is_some_and(stops_an_ordered_batch) {
@@ -44,6 +50,31 @@ impl Api {
             _ => Ok(Receipt::new("committed", result??)),
         });
         results.collect()
+    }
+
+    /// The outcomes that the first of these transfers have already. Reversals, sweeps and forced transfers go one
+    /// by one, so without this a retry of many would take most of its time to get back to where the last try was.
+    async fn earlier_results(&self, transfers: &[Result<Transfer>]) -> Vec<Item<client::Receipt>> {
+        let goes_alone = |it: &&Transfer| it.reverses.is_some() || it.up_to() || it.force();
+        let mut results = Vec::new();
+        if transfers.iter().flatten().filter(goes_alone).count() <= FEW_ALONE {
+            return results;
+        }
+        let look_up = |place: usize| async move {
+            let transfer = match &transfers[place] {
+                Ok(transfer) => transfer.clone(),
+                Err(malformed) => return Some(Ok(Err(malformed.clone()))),
+            };
+            let client = self.client();
+            let find = async { client.outcome_of(&transfer.resolve(&client).await?).await };
+            let found = find.await.transpose()?.map(Ok);
+            Some(found).filter(|it| !stops_an_ordered_batch(it))
+        };
+        let mut look_ups = stream::iter(0..transfers.len()).map(look_up).buffered(LOOK_UP_WINDOW);
+        while let Some(Some(result)) = look_ups.next().await {
+            results.push(result);
+        }
+        results
     }
 
     /// The results may end early, with one that stops the batch. After one such, all are such.

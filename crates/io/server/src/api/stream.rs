@@ -7,7 +7,10 @@
 //! sending. So the window bounds both the work under way and the answers that a client leaves
 //! unread. The answers of tasks can be large, so they wait encoded, and are charged to the connection.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tally_client::{AccountId, AsOf, Error, Expected, When};
 use tally_security::Permission;
@@ -141,6 +144,19 @@ impl Window {
     /// Whether the caller's token is still good.
     pub fn confirm(&self) -> Result<()> {
         self.caller.confirm().map_err(explain)
+    }
+
+    /// Asks a leaseholder for the time at this interval, until one answers. None answers a node that is cut off.
+    pub fn reach_cluster(&self, interval: Duration) -> impl Future<Output = ()> + use<> {
+        let gateway = self.api.gateway.clone();
+        async move {
+            loop {
+                tokio::time::sleep(interval).await;
+                if gateway.clock().await.is_ok() {
+                    return;
+                }
+            }
+        }
     }
 
     /// Starts a request. Whatever is wrong with it, it gets an answer.

@@ -9,12 +9,17 @@
 use std::{
     future,
     sync::{Arc, LazyLock},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use axum::{body::Body, http};
 use bytes::{Buf, BufMut, Bytes};
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream, stream::BoxStream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream,
+    stream::BoxStream,
+};
 use prost::{
     DecodeError, Message,
     encoding::{DecodeContext, decode_key},
@@ -25,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::{
     Request, Response, Status, Streaming,
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
+    metadata::AsciiMetadataValue,
     server::{Grpc, StreamingService},
 };
 
@@ -40,6 +46,9 @@ use crate::{
 pub const PATH: &str = "/tallydb.v1.LedgerStream/Exchange";
 /// The largest message of requests.
 const MAX_REQUESTS_BYTES: usize = 1 << 20;
+/// With this header, a client asks for heartbeats, and says how often.
+const HEARTBEAT_HEADER: &str = "tallydb-heartbeat-ms";
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 const REQUESTS_FIELD: u32 = 1;
 /// Other tasks get a turn after this many of a message's requests have been started.
 const REQUESTS_PER_TURN: usize = 1024;
@@ -78,7 +87,8 @@ impl LedgerStream {
         &self,
         request: Request<Streaming<Unstarted>>,
     ) -> Result<Response<Answers>, Status> {
-        let (_, mut extensions, messages) = request.into_parts();
+        let (headers, mut extensions, messages) = request.into_parts();
+        let heartbeat_interval = headers.get(HEARTBEAT_HEADER).map(parse_interval).transpose()?;
         let reader = extensions.remove().expect("the port adds it");
         let window = Window::new(self.api.clone(), Caller::of(&extensions), reader);
         let (grant, stop) = (extensions.remove::<Grant>(), self.stop.clone());
@@ -96,6 +106,8 @@ impl LedgerStream {
             unstarted: Unstarted::default(),
             window,
             cut_off: cut_off.boxed(),
+            heartbeat_interval,
+            heartbeat: None,
             ending: None,
             _slot: slot,
         };
@@ -104,6 +116,13 @@ impl LedgerStream {
         });
         Ok(Response::new(answers.fuse().boxed()))
     }
+}
+
+fn parse_interval(header: &AsciiMetadataValue) -> Result<Duration, Problem> {
+    let millis = header.to_str().ok().and_then(|text| text.parse::<u32>().ok());
+    let millis = millis
+        .ok_or_else(|| Problem::invalid(HEARTBEAT_HEADER, "must be a number of milliseconds"))?;
+    Ok(Duration::from_millis(millis.into()).max(MIN_HEARTBEAT_INTERVAL))
 }
 
 /// A problem's code would promise that nothing happened, which only a request's own answer can.
@@ -118,6 +137,9 @@ struct Exchange {
     window: Window,
     /// Says why, once the node stops or the caller's token lapses.
     cut_off: BoxFuture<'static, Status>,
+    heartbeat_interval: Option<Duration>,
+    /// Ends when a heartbeat is due. There is one only while answers are owed.
+    heartbeat: Option<BoxFuture<'static, ()>>,
     /// How the stream ends once its window is empty. No request is started after this is known.
     ending: Option<Result<(), Status>>,
     _slot: Slot,
@@ -128,10 +150,20 @@ impl Exchange {
     async fn next(&mut self) -> Option<Result<Encoded, Status>> {
         while self.ending.is_none() {
             let (has_room, has_unstarted) = (self.window.has_room(), !self.unstarted.0.is_empty());
+            if self.window.is_empty() {
+                self.heartbeat = None;
+            } else if let Some(interval) = self.heartbeat_interval {
+                self.heartbeat.get_or_insert_with(|| self.window.reach_cluster(interval).boxed());
+            }
+            let heartbeat = OptionFuture::from(self.heartbeat.as_mut());
             tokio::select! {
                 biased;
                 status = &mut self.cut_off => self.ending = Some(Err(status)),
                 answers = self.window.answers() => return Some(Ok(answers)),
+                Some(()) = heartbeat => {
+                    self.heartbeat = None;
+                    return Some(Ok(Encoded::new()));
+                }
                 () = tokio::task::yield_now(), if has_room && has_unstarted => self.start_some(),
                 message = self.messages.message(), if has_room && !has_unstarted => match message {
                     Ok(Some(requests)) => {

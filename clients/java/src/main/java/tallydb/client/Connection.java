@@ -38,7 +38,7 @@ final class Connection {
   private static final long RECONNECT_PAUSE_MILLIS = 50;
 
   /** How often a node is probed within the silence that it is allowed. */
-  private static final int PROBES = 4;
+  static final int PROBES = 4;
 
   private static final byte[] PROBE =
       GetBalancesRequest.newBuilder().addAccounts(0).build().toByteArray();
@@ -181,6 +181,9 @@ final class Connection {
     ClientCall<byte[], byte[]> rpc;
     boolean isOpen;
 
+    /** Whether the node's last message of answers had a useful one. */
+    boolean isUseful = true;
+
     /** Runs while the node owes its headers or a useful answer. */
     Future<?> watchdog;
 
@@ -210,9 +213,10 @@ final class Connection {
     @Override
     public void onMessage(byte[] encoded) {
       // A node that only says "not now", as one that is cut off does, is no better than a silent
-      // one.
-      boolean isUseful = false;
-      for (var answer : Messages.parse(StreamAnswers.parser(), encoded).getAnswersList()) {
+      // one. A message with no answers is a heartbeat, which does not make up for that.
+      var answers = Messages.parse(StreamAnswers.parser(), encoded).getAnswersList();
+      isUseful &= answers.isEmpty();
+      for (var answer : answers) {
         var error = answer.hasProblem() ? Messages.fromProblem(answer.getProblem()) : null;
         isUseful |= !isTransient(error) && !Messages.isCutShort(answer);
         var attempt = unanswered.remove(answer.getTag());

@@ -97,6 +97,8 @@ final class Nodes {
             .setType(type)
             .setFullMethodName("tallydb.v1." + name);
     var headers = new Metadata();
+    long heartbeat = config.silenceTimeout().toMillis() / Connection.PROBES;
+    headers.put(key("tallydb-heartbeat-ms"), Long.toString(heartbeat));
     if (config.token() != null) headers.put(key("authorization"), "Bearer " + config.token());
     if (config.history() != null) headers.put(key("tallydb-history"), config.history());
     else if (seenHistory != null) headers.put(key("tallydb-history-seen"), seenHistory);
