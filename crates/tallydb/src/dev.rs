@@ -59,8 +59,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.clone().map_or_else(temporary_dir, Ok)?;
     let data_dir = dir.join(DATA);
-    let is_new = !data_dir.exists();
-    let is_lab = is_new && dir.join(ClusterDescription::FILE).exists();
+    let is_new = !data_dir.try_exists()?;
+    let is_lab = is_new && dir.join(ClusterDescription::FILE).try_exists()?;
     ensure!(!is_lab, "{} holds a lab", dir.display());
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
 
@@ -82,11 +82,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn found(dir: &Path, config: &Config) -> anyhow::Result<()> {
     let lock = fs::File::open(dir)?;
     lock.lock()?;
-    if config.data_dir.exists() {
+    if config.data_dir.try_exists()? {
         return Ok(());
     }
     let draft = config.data_dir.with_extension("new");
-    if draft.exists() {
+    if draft.try_exists()? {
         fs::remove_dir_all(&draft)?;
     }
     let name = tally_server::init("dev", Config { data_dir: draft.clone(), ..config.clone() })?;

@@ -82,6 +82,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             files::write(&out, &inspected)?;
             let store = &inspected.inspection;
             eprintln!("Node {} has {} replicas.", store.node, store.replicas.len());
+            if !store.is_current {
+                eprintln!("No boot token shows that this disk is its latest.");
+            }
             eprintln!("Do not start it, or reboot its machine, until you have applied the plan.");
             Ok(())
         }
@@ -122,6 +125,7 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
     let json = json!({
         "cluster": plan.cluster, "ranges": plan.ranges.len(),
         "apply_on": Vec::from_iter(plan.stores.keys()), "start_empty": plan.empty_voters(),
+        "without_boot_token": plan.unproven,
         "lost_after": plan.lost_after().map(|it| it.to_string()),
     });
     args.output.print(describe(plan), json)
@@ -145,6 +149,13 @@ fn describe(plan: &Plan) -> String {
     let list =
         |nodes: BTreeSet<NodeId>| Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",");
     let mut lines = vec![losses(plan)];
+    if !plan.unproven.is_empty() {
+        lines.push(format!(
+            "No boot token shows that the disks of nodes {} are their latest. Expect that of a copy, \
+             or after a reboot. Otherwise inspect them again, with the --runtime-dir that has their tokens.",
+            list(plan.unproven.clone())
+        ));
+    }
     lines.push(format!("Apply the plan on nodes {}.", list(plan.stores.keys().copied().collect())));
     if !plan.empty_voters().is_empty() {
         lines.push(format!("Nodes {} must start on empty disks.", list(plan.empty_voters())));

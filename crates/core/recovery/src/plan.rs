@@ -37,6 +37,8 @@ pub struct Plan {
     pub cluster: String,
     /// The [digest](Inspection::digest) of each store that was inspected.
     pub stores: BTreeMap<NodeId, u128>,
+    /// Those of them that no boot token has proved to be current.
+    pub unproven: BTreeSet<NodeId>,
     /// The voters of the directory, which begins with nothing but its part of the action log.
     pub directory: Vec<NodeId>,
     /// Those that it begins on. They have the old directory's best log, if any store has one.
@@ -115,6 +117,7 @@ impl Plan {
             parent,
             cluster,
             stores,
+            unproven: inspections.iter().filter(|it| !it.is_current).map(|it| it.node).collect(),
             directory,
             directory_holders,
             ranges,

@@ -5,6 +5,7 @@
 //! as a reboot.
 //!
 //! The file has a slot of fixed size, which is overwritten in place, and then the path of the data dir.
+//! The data dir has the path of the file, since only processes of the unit are told its runtime directory.
 
 use std::{
     ffi::OsStr,
@@ -24,9 +25,14 @@ use tally_node::BootToken;
 use tally_storage::chunk;
 use tally_types::wire;
 
-use crate::{Config, data_dir::await_lock};
+use crate::{
+    Config,
+    data_dir::{DataDir, await_lock},
+};
 
 const EXTENSION: &str = "token";
+/// The `RuntimeDirectory` of `deploy/tallydb.service`.
+const UNITS_RUNTIME_DIR: &str = "/run/tallydb";
 /// The boot's id and the token are padded to this length, and then get a checksum.
 const CONTENT_BYTES: usize = 128;
 /// What `statfs` calls tmpfs and ramfs.
@@ -48,7 +54,7 @@ impl Config {
         // Nodes that share a name would only cost each other their tokens.
         let data_dir = path::absolute(&self.data_dir)?;
         let owner = crc32fast::hash(&[self.cluster.as_bytes(), bytes_of(&data_dir)].join(&0));
-        Ok(self.runtime_dir().join(format!("node{}-{owner:08x}.{EXTENSION}", self.id)))
+        path::absolute(self.runtime_dir().join(format!("node{}-{owner:08x}.{EXTENSION}", self.id)))
     }
 
     /// The setting, or its default.
@@ -60,32 +66,76 @@ impl Config {
 }
 
 impl TokenFile {
-    /// Opens or creates the node's file. A node whose settings name no `runtime_dir` goes without one,
-    /// if the default cannot be used.
-    pub fn open(config: &Config) -> anyhow::Result<Option<Self>> {
-        let dir = config.runtime_dir();
-        let opened = Self::open_in(&dir, config)
-            .with_context(|| format!("cannot use the runtime directory {}", dir.display()));
-        match opened {
+    /// Opens or creates the node's file, and notes its path in `dir`. A node whose settings name no
+    /// `runtime_dir` takes over the file of its last process. It goes without one if the default cannot be used.
+    pub fn open(config: &Config, dir: &DataDir) -> anyhow::Result<Option<Self>> {
+        let (mut path, noted) = (config.boot_token_path()?, dir.token_path().unwrap_or_default());
+        if let Some(noted) = &noted
+            && config.runtime_dir.is_none()
+            && noted.file_name() == path.file_name()
+            && Self::peek(noted).is_ok_and(|token| token.is_some())
+        {
+            path.clone_from(noted);
+        }
+        let opened = Self::create(&path, &config.data_dir).with_context(|| {
+            format!("cannot use the runtime directory {}", folder_of(&path).display())
+        });
+        let file = match opened {
             Err(error) if config.runtime_dir.is_none() => {
                 tracing::warn!(
                     "{error:#}. Every start counts as a reboot until `runtime_dir` is set"
                 );
-                Ok(None)
+                return Ok(None);
             }
-            opened => opened.map(Some),
+            opened => opened?,
+        };
+        if noted.as_ref() != Some(&path) {
+            dir.write_token_path(&path).context("cannot write to the data directory")?;
         }
+        Ok(Some(file))
     }
 
-    fn open_in(dir: &Path, config: &Config) -> anyhow::Result<Self> {
-        prepare_runtime_dir(dir)?;
+    /// The token of a stopped node, whatever this process's environment. It writes nothing.
+    pub fn find(config: &Config, dir: &DataDir) -> anyhow::Result<Option<BootToken>> {
+        let by_settings = config.boot_token_path()?;
+        // Format 10 noted no path.
+        let of_unit = by_settings.file_name().map(|name| Path::new(UNITS_RUNTIME_DIR).join(name));
+        let last_used = dir.token_path()?.or(of_unit.filter(|_| config.runtime_dir.is_none()));
+        for path in last_used.into_iter().chain([by_settings]) {
+            let token = Self::peek(&path)
+                .with_context(|| format!("cannot read the boot token {}", path.display()))?;
+            if token.is_some() {
+                return Ok(token);
+            }
+        }
+        Ok(None)
+    }
+
+    fn peek(path: &Path) -> anyhow::Result<Option<BootToken>> {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        check_runtime_dir(folder_of(path))?;
+        // A start that found the file system full has left it empty.
+        if file.metadata()?.len() == 0 {
+            return Ok(None);
+        }
+        Ok(Self::of_this_boot(file)?.read()?)
+    }
+
+    fn create(path: &Path, data_dir: &Path) -> anyhow::Result<Self> {
+        prepare_runtime_dir(folder_of(path))?;
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = await_lock(options.open(config.boot_token_path()?)?)
-            .context("cannot lock this node's boot token")?;
+        let file = await_lock(options.open(path)?).context("cannot lock this node's boot token")?;
         // This also takes the file's one page, so that no later write lacks room.
-        file.write_all_at(bytes_of(&path::absolute(&config.data_dir)?), slot_bytes() as u64)?;
-        delete_orphans(dir)?;
+        file.write_all_at(bytes_of(&path::absolute(data_dir)?), slot_bytes() as u64)?;
+        delete_orphans(folder_of(path))?;
+        Ok(Self::of_this_boot(file)?)
+    }
+
+    fn of_this_boot(file: File) -> io::Result<Self> {
         Ok(Self { file, boot_id: fs::read_to_string("/proc/sys/kernel/random/boot_id")? })
     }
 
@@ -114,10 +164,18 @@ fn bytes_of(path: &Path) -> &[u8] {
     path.as_os_str().as_bytes()
 }
 
-/// Creates the directory if need be, and checks that it is in memory and that no other user can
-/// change it.
+fn folder_of(token: &Path) -> &Path {
+    token.parent().unwrap_or(token)
+}
+
+/// Creates the directory if need be, and checks it.
 pub(crate) fn prepare_runtime_dir(dir: &Path) -> anyhow::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    check_runtime_dir(dir)
+}
+
+/// Checks that the directory is in memory, and that no other user can change it.
+fn check_runtime_dir(dir: &Path) -> anyhow::Result<()> {
     let found = fs::symlink_metadata(dir)?;
     ensure!(
         found.is_dir() && found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0,
@@ -174,11 +232,33 @@ mod tests {
     }
 
     fn open(config: &Config) -> TokenFile {
-        TokenFile::open(config).unwrap().unwrap()
+        TokenFile::create(&config.boot_token_path().unwrap(), &config.data_dir).unwrap()
     }
 
     fn refusal(config: &Config) -> String {
-        format!("{:#}", TokenFile::open(config).unwrap_err())
+        let home = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(home.path(), "test", 1).unwrap();
+        format!("{:#}", TokenFile::open(config, &dir).unwrap_err())
+    }
+
+    #[test]
+    fn a_process_that_is_not_told_the_runtime_dir_finds_the_last_ones_token() {
+        let (runtime, home) = (in_memory(), tempfile::tempdir().unwrap());
+        let dir = DataDir::open(home.path(), "test", 1).unwrap();
+        let under_unit = config(runtime.path(), home.path());
+        TokenFile::open(&under_unit, &dir).unwrap().unwrap().write(token()).unwrap();
+        let by_hand = Config { runtime_dir: None, ..under_unit.clone() };
+        assert_eq!(
+            TokenFile::open(&by_hand, &dir).unwrap().unwrap().read().unwrap(),
+            Some(token())
+        );
+        let by_another_path = Config { data_dir: "/a/link".into(), ..by_hand };
+        assert_eq!(TokenFile::find(&by_another_path, &dir).unwrap(), Some(token()));
+
+        fs::write(home.path().join("token-path"), "damaged").unwrap();
+        assert!(TokenFile::find(&by_another_path, &dir).is_err());
+        TokenFile::open(&under_unit, &dir).unwrap();
+        assert_eq!(TokenFile::find(&by_another_path, &dir).unwrap(), Some(token()));
     }
 
     #[test]

@@ -9,6 +9,7 @@
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
 //! | `decommissioned` | The cluster's name, and the nodes that it refuses. |
 //! | `drains` | The ids of the latest orders to drain the node. |
+//! | `token-path` | Where the last process kept its [boot token](crate::boot_token). |
 //! | `replaced` | Another process has taken this node's id, so the node does not start. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
@@ -31,6 +32,7 @@
 //! The rollback of a whole volume keeps inodes and the address. That is for the
 //! [boot token](crate::boot_token) to show.
 
+mod notes;
 mod recovery;
 
 use std::{
@@ -45,9 +47,9 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
-use tally_types::{Formats, NodeId, STORED_FORMATS};
+use tally_types::{Formats, STORED_FORMATS};
 
-use crate::{IdInUse, Seed, store::check_formats};
+use crate::store::check_formats;
 
 /// The copy guard lies inside the store, so that a store that is restored alone is detected too.
 const COPY_GUARD: &str = "store/seal";
@@ -130,8 +132,13 @@ impl DataDir {
     }
 
     /// Whether `path` holds nothing of any node's.
-    pub fn is_unused(path: &Path) -> bool {
-        ["identity", "identity.copy", "store", "damaged-1"].iter().all(|it| !path.join(it).exists())
+    pub fn is_unused(path: &Path) -> io::Result<bool> {
+        for name in ["identity", "identity.copy", "store", "damaged-1"] {
+            if exists(&path.join(name))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Records that the store, as it is now, has forgotten nothing since it got its id.
@@ -157,7 +164,7 @@ impl DataDir {
     pub fn copy_guard_matches(&self) -> io::Result<bool> {
         let path = self.path.join(COPY_GUARD);
         let Some(named) = read(&path)? else { return Ok(false) };
-        Ok(named.starts_with(&fingerprint(&File::open(&path)?)?))
+        Ok(named.starts_with(&fingerprint(&File::open(&path)?)?) && Seal::parse(&named).is_some())
     }
 
     /// What the copy guard says of the store, whether or not it matches.
@@ -166,82 +173,31 @@ impl DataDir {
         Ok(Seal::parse(&text).unwrap_or_default())
     }
 
-    /// The nodes' last known addresses, as far as they can be read. A wrong one does no harm, since a
-    /// node checks who answers.
-    pub fn addresses(&self) -> Vec<Seed> {
-        let text = read(&self.path.join("addresses")).ok().flatten().unwrap_or_default();
-        text.lines().filter_map(|line| line.parse().ok()).collect()
-    }
-
-    pub fn write_addresses(&self, nodes: &[Seed]) -> io::Result<()> {
-        self.write("addresses", &nodes.iter().map(|node| format!("{node}\n")).collect::<String>())
-    }
-
-    /// The nodes that `cluster` last refused. A cluster that was recovered from it refuses none.
-    pub fn decommissioned(&self, cluster: &str) -> Vec<NodeId> {
-        let text = read(&self.path.join("decommissioned")).ok().flatten().unwrap_or_default();
-        let ids = text.strip_prefix(&format!("{cluster:?}\n")).unwrap_or_default();
-        ids.lines().filter_map(|id| id.parse().ok().map(NodeId)).collect()
-    }
-
-    pub fn write_decommissioned(&self, cluster: &str, nodes: &[NodeId]) -> io::Result<()> {
-        let ids: String = nodes.iter().map(|node| format!("{node}\n")).collect();
-        self.write("decommissioned", &format!("{cluster:?}\n{ids}"))
-    }
-
-    pub fn drains(&self) -> Vec<String> {
-        let text = read(&self.path.join("drains")).ok().flatten().unwrap_or_default();
-        serde_json::from_str(&text).unwrap_or_default()
-    }
-
-    pub fn write_drains(&self, ids: &[String]) -> io::Result<()> {
-        self.write("drains", &serde_json::to_string(ids)?)
-    }
-
-    /// Keeps the node from starting here again, until an operator has deleted the mark.
-    pub fn mark_replaced(&self) -> io::Result<()> {
-        self.write("replaced", &format!("{IdInUse}\n"))
-    }
-
-    pub fn is_replaced(&self) -> bool {
-        self.path.join("replaced").exists()
-    }
-
-    /// Notes that this process stops for damage which it cannot repair.
-    pub fn mark_suspect(&self, reason: &str) -> io::Result<()> {
-        self.write("suspect", reason)
-    }
-
-    /// The reason that the last process gave, if it did.
-    pub fn suspicion(&self) -> Option<String> {
-        read(&self.path.join("suspect")).ok().flatten()
-    }
-
-    pub fn clear_suspicion(&self) -> io::Result<()> {
-        self.suspicion().map_or(Ok(()), |_| fs::remove_file(self.path.join("suspect")))
-    }
-
     /// Moves a part of the store to a new folder, whose name starts with `kind`.
     pub fn set_part_aside(&self, part: &str, kind: &str) -> io::Result<PathBuf> {
-        let aside = self.next_folder(kind);
+        let aside = self.next_folder(kind)?;
         fs::create_dir(&aside)?;
         fs::rename(self.store().join(part), aside.join(part))?;
         [&aside, &self.path, &self.store()].iter().try_for_each(|it| File::open(it)?.sync_all())?;
         Ok(aside)
     }
 
-    fn next_folder(&self, kind: &str) -> PathBuf {
-        let mut names = (1..).map(|number| self.path.join(format!("{kind}-{number}")));
-        names.find(|name| !name.exists()).expect("there is always another number")
+    fn next_folder(&self, kind: &str) -> io::Result<PathBuf> {
+        let folder = |number: u64| self.path.join(format!("{kind}-{number}"));
+        let mut number = 1;
+        while exists(&folder(number))? {
+            number += 1;
+        }
+        Ok(folder(number))
     }
 
     /// Moves the store away, so that the node starts empty. It must not be open, and its ranges must be
     /// able to spare it.
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
-        if !self.store().exists() {
+        if !exists(&self.store())? {
             return Ok(());
         }
-        let aside = self.next_folder("damaged");
+        let aside = self.next_folder("damaged")?;
         fs::rename(self.store(), &aside)?;
         // It must not pass for current if it is moved back.
         drop(fs::remove_file(aside.join("seal")));
@@ -398,8 +354,16 @@ fn read(path: &Path) -> io::Result<Option<String>> {
     match fs::read(path) {
         Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error),
+        Err(error) => Err(unreadable(path, &error)),
     }
+}
+
+fn exists(path: &Path) -> io::Result<bool> {
+    path.try_exists().map_err(|error| unreadable(path, &error))
+}
+
+fn unreadable(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
 }
 
 /// Closes a folder, and so whatever is in it already, to everyone but its owner.

@@ -17,8 +17,8 @@ pub struct Drains {
 }
 
 impl Drains {
-    pub fn read(dir: Arc<DataDir>) -> Self {
-        Self { ids: Arc::new(Mutex::new(dir.drains())), dir }
+    pub fn read(dir: Arc<DataDir>) -> io::Result<Self> {
+        Ok(Self { ids: Arc::new(Mutex::new(dir.drains()?)), dir })
     }
 
     pub fn has(&self, id: &TransferId) -> bool {

@@ -71,7 +71,7 @@ pub struct Driver {
 pub fn node_config(
     config: &Config,
     dir: &DataDir,
-    boot_token: Option<&TokenFile>,
+    boot_token: Option<tally_node::BootToken>,
 ) -> io::Result<tally_node::Config> {
     let (mut node, seal, is_guarded) = (config.node(), dir.seal()?, dir.copy_guard_matches()?);
     // A cluster that never has a second node is wherever its user has copied it.
@@ -79,9 +79,7 @@ pub fn node_config(
     node.has_moved = seal.address.is_some_and(|it| it != node.member.peer) && !config.is_alone;
     node.sealed = seal.synced;
     // The token is not of such a copy. No other copy is saved by it.
-    if let Some(file) = boot_token.filter(|_| is_guarded || node.is_copy) {
-        node.boot_token = file.read()?;
-    }
+    node.boot_token = boot_token.filter(|_| is_guarded || node.is_copy);
     Ok(node)
 }
 
@@ -102,8 +100,9 @@ impl Driver {
             Err(error) => {
                 tracing::error!(%error, "cannot start");
                 if is_bad_sector(&error) {
-                    if self.dir.suspicion().is_some() && self.give_up_if_spared(&error.to_string())
-                    {
+                    // A mark that cannot be read may be the bad sector.
+                    let is_first_failure = matches!(self.dir.suspicion(), Ok(None));
+                    if !is_first_failure && self.give_up_if_spared(&error.to_string()) {
                         return self.start();
                     }
                     drop(self.dir.mark_suspect(UNREADABLE));
@@ -136,11 +135,12 @@ impl Driver {
         if let Some(objection) = self.dir.objection().map_err(io_error)? {
             return Err(Error::Corrupt(objection));
         }
-        if let Some(reason) = self.dir.suspicion().filter(|reason| reason != UNREADABLE) {
+        let suspicion = self.dir.suspicion().map_err(io_error)?;
+        if let Some(reason) = suspicion.filter(|reason| reason != UNREADABLE) {
             self.give_up_if_spared(&reason);
         }
-        let config =
-            node_config(&self.config, &self.dir, self.boot_token.as_ref()).map_err(io_error)?;
+        let token = self.boot_token.as_ref().map_or(Ok(None), TokenFile::read).map_err(io_error)?;
+        let config = node_config(&self.config, &self.dir, token).map_err(io_error)?;
         let is_copy = config.is_copy;
         if !is_copy && config.boot_token.is_none() && config.sealed > 0 {
             tracing::info!("there is no boot token, so each range must admit the store again");

@@ -168,10 +168,10 @@ impl Peers {
     /// cluster that restarts needs no seed. They are only hints, and a failure to write them is ignored.
     ///
     /// Likewise for the nodes that are decommissioned, which must be refused before the directory answers.
-    pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) {
-        let mut written = dir.addresses();
+    pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) -> io::Result<()> {
+        let mut written = dir.addresses().unwrap_or_default();
         self.book.write().recall(&self.me, written.clone());
-        let mut refused = dir.decommissioned(&self.cluster);
+        let mut refused = dir.decommissioned(&self.cluster)?;
         self.book.write().refuse(refused.clone());
         let (peers, dir) = (Arc::downgrade(self), Arc::downgrade(dir));
         process::spawn("addresses", move || {
@@ -189,6 +189,7 @@ impl Peers {
                 }
             }
         });
+        Ok(())
     }
 
     /// Takes the directory's list of members.

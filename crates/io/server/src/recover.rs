@@ -78,7 +78,7 @@ pub fn inspect(config: &Config) -> anyhow::Result<Inspected> {
             "it is for {}",
             dir.owner()?
         );
-        inspection.peers = dir.addresses().iter().map(|peer| peer.id).collect();
+        inspection.peers = dir.addresses()?.iter().map(|peer| peer.id).collect();
         Ok(Inspected { inspection, nonce: NonceFile::of(config, &dir)?.read_or_draw()? })
     })
 }
@@ -160,7 +160,7 @@ impl StoppedStore {
     fn open(dir: &Arc<DataDir>, config: &Config) -> anyhow::Result<Self> {
         // This fails first if the store is of a format that must not be touched.
         dir.owner()?;
-        let node = node_config(config, dir, TokenFile::open(config)?.as_ref())?;
+        let node = node_config(config, dir, TokenFile::find(config, dir)?)?;
         let store = Store::open(dir.clone(), config, DiskHealth::new(DiskFaults::default()))?;
         Ok(Self { store, config: node })
     }

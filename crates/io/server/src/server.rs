@@ -75,7 +75,7 @@ pub fn init(label: &str, config: Config) -> anyhow::Result<String> {
     let (me, voters) = (NodeId(config.id), config.seed_ids());
     ensure!(voters.contains(&me), "node {me} is not a seed, so it should simply be started");
     ensure!(
-        DataDir::is_unused(&config.data_dir),
+        DataDir::is_unused(&config.data_dir)?,
         "{} belongs to a cluster already. If that has never served, empty the directory and run \
          `init` again. Otherwise just start the node",
         config.data_dir.display()
@@ -95,8 +95,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     config.validate()?;
     process::prepare();
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
-    let boot_token = TokenFile::open(&config)?;
-    ensure!(!dir.is_replaced(), IdInUse);
+    let boot_token = TokenFile::open(&config, &dir)?;
+    ensure!(!dir.is_replaced()?, IdInUse);
     let cores = usize::from(config.member().cores);
     // One thread is enough, and several spend much of their time waking each other.
     let frames = process::runtime("frames", 1)?;
@@ -165,7 +165,7 @@ impl Server {
             frames,
             calls,
         );
-        peers.keep_addresses(&dir);
+        peers.keep_addresses(&dir)?;
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
         let start = |limits| gateway::start(&config, limits, peers.clone(), sessions.clone());
@@ -187,7 +187,7 @@ impl Server {
             sessions.clone(),
             peers.clone(),
             authorizer.clone(),
-            Drains::read(dir.clone()),
+            Drains::read(dir.clone())?,
         );
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();

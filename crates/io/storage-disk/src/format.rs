@@ -64,8 +64,12 @@ fn is_format(marker: &[u8]) -> bool {
 
 /// Nothing is brought back into a directory that has been emptied.
 fn clear(dir: &Path) -> io::Result<()> {
-    let leftovers = LEFTOVERS.iter().map(|name| dir.join(name));
-    leftovers.filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)
+    for folder in LEFTOVERS.map(|name| dir.join(name)) {
+        if folder.try_exists()? {
+            fs::remove_dir_all(folder)?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether `dir` has a file with such a name.

@@ -211,3 +211,21 @@ fn the_action_log_is_taken_from_the_survivor_that_has_most_of_it() {
     assert_eq!(actions().matches(r#""split""#).count(), 3);
     lab.ask("range verify");
 }
+
+/// Under the shipped unit, only the node's own environment names its runtime directory.
+#[test]
+fn an_inspection_finds_the_boot_token_in_any_environment_and_the_plan_names_stores_with_none() {
+    let lab = Lab::funded("--nodes 3");
+    lab.kill_all();
+    lab.run("lab power-off 3");
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    for node in 1..=3 {
+        let inspect = format!("recover inspect --config config/node{node}.toml --out {node}.json");
+        let said =
+            lab.by_hand(0, &format!("{inspect} --runtime-dir {}/run", memory.path().display()));
+        assert_eq!(said.contains("No boot token"), node == 3, "{said}");
+    }
+    let plan = lab.by_hand(0, "recover plan --out plan.json 1.json 2.json 3.json");
+    assert!(plan.contains("Every range has all its commits"), "{plan}");
+    assert!(plan.contains("the disks of nodes 3 are"), "{plan}");
+}

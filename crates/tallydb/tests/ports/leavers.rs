@@ -36,7 +36,7 @@ fn nothing_can_be_done_through_a_decommissioned_node_until_it_is_recommissioned(
     };
     let has_heard = |node: u16| {
         let file = secure.0.node(node).data_dir.join("decommissioned");
-        fs::read_to_string(file).is_ok_and(|text| text.ends_with(&format!("\n{LEAVER}\n")))
+        fs::read_to_string(file).is_ok_and(|text| text.contains(&format!("\n{LEAVER}\n")))
     };
 
     insist(1, "POST /v1/admin/decommission", json!({"node": LEAVER}));

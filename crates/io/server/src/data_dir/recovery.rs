@@ -6,7 +6,7 @@
 
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use rustix::process::geteuid;
 use tally_storage::Inheritance;
 use tally_types::{Member, STORED_FORMATS, wire};
@@ -17,6 +17,8 @@ const FILE: &str = "recovery";
 const INHERITANCE: &str = "inheritance";
 const UNFINISHED: &str = "applying a plan of ";
 const FINISHED: &str = "applied a plan of ";
+const DAMAGED: &str =
+    "the file `recovery` is damaged. If `recover apply` succeeded here, delete it";
 
 /// The last plan that was applied to a data dir.
 #[derive(Debug)]
@@ -66,21 +68,21 @@ impl DataDir {
         fingerprint(&fs::File::open(self.store())?)
     }
 
-    pub fn last_plan(&self) -> anyhow::Result<Option<LastPlan>> {
+    pub fn last_plan(&self) -> io::Result<Option<LastPlan>> {
         let Some(text) = read(&self.path.join(FILE))? else { return Ok(None) };
         let (parent, is_finished) =
             match (text.strip_prefix(FINISHED), text.strip_prefix(UNFINISHED)) {
                 (Some(parent), _) => (parent, true),
                 (_, Some(parent)) => (parent, false),
-                _ => bail!("the file `{FILE}` is damaged"),
+                _ => return Err(io::Error::new(io::ErrorKind::InvalidData, DAMAGED)),
             };
         Ok(Some(LastPlan { parent: parent.into(), is_finished }))
     }
 
     /// Fails if a plan is half applied.
     pub(super) fn refuse_unfinished_plan(&self) -> anyhow::Result<()> {
-        let text = read(&self.path.join(FILE))?.unwrap_or_default();
-        ensure!(!text.starts_with(UNFINISHED), "`recover apply` was cut short here; run it again");
+        let is_whole = self.last_plan()?.is_none_or(|plan| plan.is_finished);
+        ensure!(is_whole, "`recover apply` was cut short here; run it again");
         Ok(())
     }
 

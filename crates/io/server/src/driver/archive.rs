@@ -143,10 +143,13 @@ fn work(
 
 /// Tells the archive which files a recovered cluster inherits, for as long as that takes.
 async fn record_inheritance(bucket: Bucket, cluster: String, dir: Arc<DataDir>) {
-    let inheritance = match dir.inheritance(&cluster) {
-        Ok(Some(inheritance)) => inheritance,
-        Ok(None) => return,
-        Err(error) => return tracing::warn!(%error, "cannot read the file `inheritance`"),
+    let inheritance = loop {
+        match dir.inheritance(&cluster) {
+            Ok(Some(inheritance)) => break inheritance,
+            Ok(None) => return,
+            Err(error) => tracing::error!(%error, "cannot read the file `inheritance`"),
+        }
+        tokio::time::sleep(LISTING_PAUSE).await;
     };
     while let Err(error) = tally_archive::record_inheritance(&bucket, &cluster, &inheritance).await
     {

@@ -1,0 +1,183 @@
+//! The small files in which a process leaves word for the next.
+//!
+//! Only a file that is absent says "none". One that is damaged, or cannot be read, is an error. A node
+//! ignores that error for `addresses` and `token-path`, which it can write again from what it knows.
+
+use std::{
+    ffi::OsString,
+    io::{self, ErrorKind},
+    os::unix::ffi::{OsStrExt, OsStringExt},
+    path::{Path, PathBuf},
+};
+
+use tally_types::NodeId;
+
+use super::{DataDir, exists, read};
+use crate::{IdInUse, Seed};
+
+/// How the last line of a note begins. Formats 9 and 10 had no such line.
+const CHECKSUM: &str = "\ncrc32 ";
+
+impl DataDir {
+    /// The nodes' last known addresses. A wrong one does no harm, since a node checks who answers.
+    pub fn addresses(&self) -> io::Result<Vec<Seed>> {
+        self.read_note("addresses", |text| text.lines().map(|line| line.parse().ok()).collect())
+    }
+
+    pub fn write_addresses(&self, nodes: &[Seed]) -> io::Result<()> {
+        let lines: String = nodes.iter().map(|node| format!("{node}\n")).collect();
+        self.write_note("addresses", &lines)
+    }
+
+    /// Where the last process kept its boot token. Formats 9 and 10 did not say.
+    pub fn token_path(&self) -> io::Result<Option<PathBuf>> {
+        self.read_note("token-path", |text| {
+            Some(Some(OsString::from_vec(hex::decode(text).ok()?).into()))
+        })
+    }
+
+    pub fn write_token_path(&self, path: &Path) -> io::Result<()> {
+        self.write_note("token-path", &hex::encode(path.as_os_str().as_bytes()))
+    }
+
+    /// The nodes that `cluster` last refused. A cluster that was recovered from it refuses none.
+    pub fn decommissioned(&self, cluster: &str) -> io::Result<Vec<NodeId>> {
+        let is_recovered = self.last_plan()?.is_some();
+        self.read_note("decommissioned", |text| {
+            let Some(ids) = text.strip_prefix(&format!("{cluster:?}\n")) else {
+                return (is_recovered && text.starts_with('"')).then(Vec::new);
+            };
+            ids.lines().map(|id| id.parse().ok().map(NodeId)).collect()
+        })
+    }
+
+    pub fn write_decommissioned(&self, cluster: &str, nodes: &[NodeId]) -> io::Result<()> {
+        let ids: String = nodes.iter().map(|node| format!("{node}\n")).collect();
+        self.write_note("decommissioned", &format!("{cluster:?}\n{ids}"))
+    }
+
+    pub fn drains(&self) -> io::Result<Vec<String>> {
+        self.read_note("drains", |text| serde_json::from_str(text).ok())
+    }
+
+    pub fn write_drains(&self, ids: &[String]) -> io::Result<()> {
+        self.write_note("drains", &serde_json::to_string(ids)?)
+    }
+
+    /// Keeps the node from starting here again, until an operator has deleted the mark.
+    pub fn mark_replaced(&self) -> io::Result<()> {
+        self.write("replaced", &format!("{IdInUse}\n"))
+    }
+
+    pub fn is_replaced(&self) -> io::Result<bool> {
+        exists(&self.path.join("replaced"))
+    }
+
+    /// Notes that this process stops for damage which it cannot repair.
+    pub fn mark_suspect(&self, reason: &str) -> io::Result<()> {
+        self.write("suspect", reason)
+    }
+
+    /// The reason that the last process gave, if it did.
+    pub fn suspicion(&self) -> io::Result<Option<String>> {
+        read(&self.path.join("suspect"))
+    }
+
+    pub fn clear_suspicion(&self) -> io::Result<()> {
+        self.remove("suspect")
+    }
+
+    /// What `parse` makes of a note, or the default if there is no such file.
+    fn read_note<T: Default>(
+        &self,
+        name: &str,
+        parse: impl FnOnce(&str) -> Option<T>,
+    ) -> io::Result<T> {
+        let path = self.path.join(name);
+        let Some(stored) = read(&path)? else { return Ok(T::default()) };
+        let text = match stored.rsplit_once(CHECKSUM) {
+            Some((text, _)) => (as_stored(text) == stored).then_some(text),
+            None => (!stored.is_empty()).then_some(&*stored),
+        };
+        text.and_then(parse).ok_or_else(|| {
+            let advice = "Delete it to go on without what it said";
+            io::Error::new(
+                ErrorKind::InvalidData,
+                format!("{} is damaged. {advice}", path.display()),
+            )
+        })
+    }
+
+    fn write_note(&self, name: &str, text: &str) -> io::Result<()> {
+        self.write(name, &as_stored(text))
+    }
+}
+
+fn as_stored(text: &str) -> String {
+    format!("{text}{CHECKSUM}{:08x}\n", crc32fast::hash(text.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::symlink};
+
+    use super::*;
+
+    fn read_all(dir: &DataDir) -> io::Result<()> {
+        let _ = (dir.addresses()?, dir.token_path()?, dir.decommissioned("east")?, dir.drains()?);
+        dir.is_replaced().and(dir.suspicion()).map(drop)
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_read_is_an_error() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(home.path(), "east", 1).unwrap();
+        for name in ["addresses", "token-path", "decommissioned", "drains", "replaced", "suspect"] {
+            read_all(&dir).unwrap();
+            // Even root cannot follow a link to itself.
+            symlink(name, home.path().join(name)).unwrap();
+            assert!(read_all(&dir).unwrap_err().to_string().contains(name));
+            fs::remove_file(home.path().join(name)).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_store_that_cannot_be_looked_at_is_not_absent() {
+        let home = tempfile::tempdir().unwrap();
+        symlink("store", home.path().join("store")).unwrap();
+        assert!(DataDir::is_unused(home.path()).is_err());
+    }
+
+    #[test]
+    fn every_flipped_bit_in_a_note_is_noticed() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(home.path(), "east", 1).unwrap();
+        dir.write_token_path(Path::new("/run/a")).unwrap();
+        dir.write_decommissioned("east", &[NodeId(4)]).unwrap();
+        dir.write_drains(&["a".into()]).unwrap();
+        for path in ["token-path", "decommissioned", "drains"].map(|it| home.path().join(it)) {
+            let sound = fs::read(&path).unwrap();
+            for bit in 0..8 * sound.len() {
+                let mut damaged = sound.clone();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                fs::write(&path, damaged).unwrap();
+                assert!(read_all(&dir).is_err(), "bit {bit} of {path:?}");
+            }
+            fs::write(&path, sound).unwrap();
+            read_all(&dir).unwrap();
+        }
+    }
+
+    #[test]
+    fn the_notes_of_format_10_are_read() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(home.path(), "east", 1).unwrap();
+        fs::write(home.path().join("decommissioned"), "\"east\"\n4\n").unwrap();
+        fs::write(home.path().join("drains"), r#"["a"]"#).unwrap();
+        assert_eq!(dir.decommissioned("east").unwrap(), [NodeId(4)]);
+        assert_eq!(dir.drains().unwrap(), ["a"]);
+        assert!(dir.decommissioned("west").is_err());
+        dir.finish_plan("east").unwrap();
+        assert_eq!(dir.decommissioned("west").unwrap(), []);
+    }
+}
