@@ -11,7 +11,7 @@ sudo() { if [[ $1 == -u ]]; then shift 2; fi; "$@"; }
 systemctl() {
     pushd "$work" >/dev/null || return
     case $1 in
-    start) start "${machine#db}" ;;
+    start) if ended "${machine#db}"; then start "${machine#db}"; fi ;;
     stop) ended "${machine#db}" || end TERM "node${machine#db}" ;;
     esac
     popd >/dev/null || return
@@ -19,7 +19,7 @@ systemctl() {
 # A node's settings have paths from the test's own directory.
 tallydb() { if [[ $* == *--config* ]]; then (cd "$work" && "$tallydb" "$@"); else "$tallydb" "$@"; fi; }
 
-# Runs the commands of these steps, under the heading $1.
+# Runs the commands of these steps, under the heading $1. Any step can be run again, so each is run twice.
 follow() {
     local heading=$1 step commands
     for step in "${@:2}"; do
@@ -29,8 +29,16 @@ follow() {
             is_under && is_in && sub(/^       /, "")' "$runbook")
         [[ -n $commands ]]
         # As in an operator's shell.
-        set +o pipefail; eval "$commands"; set -o pipefail
+        set +o pipefail; eval "$commands"; settle "$commands"; eval "$commands"; set -o pipefail
     done
+}
+
+# A repeat could do the most harm once the nodes that the commands $1 have started are using their disks.
+settle() {
+    local n
+    if [[ $1 == *"systemctl start"* ]]; then
+        for n in $kept $lost; do await test -e "$work/db$n/disk/node/store/seal"; done
+    fi
 }
 
 books() { "$tallydb" account list --json | jq -c 'del(.timestamp)'; }
@@ -44,7 +52,9 @@ go_on_without() {
     follow "## A lost majority" 1
     # shellcheck disable=SC2034 # The page's commands use them.
     kept=$2 lost=$3
-    follow "## A lost majority" 2 3 4 5 6
+    follow "## A lost majority" 2 3 4
+    "$tallydb" recover plan --json --lost "${lost// /,}" --out plan.json node*.json | jq -e '.without_boot_token == []' >/dev/null
+    follow "## A lost majority" 5 6
     use_root_token
     follow "## A lost majority" 7
 }

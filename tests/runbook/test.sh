@@ -10,9 +10,9 @@ cd "$(dirname "$0")/../.."
 PATH=$PATH:/usr/sbin:$tools # Where scripts/setup.sh leaves chronyd.
 deploy=$PWD/deploy runbook=$PWD/docs/operators/runbook.md
 . tests/runbook/lost-majority.sh
-work=$(mktemp -d)
+work=$(mktemp -d) memory=$(mktemp -d -p /dev/shm)
 cd "$work"
-trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; umount "$work/db5/disk"; rm -rf "$work"' EXIT
+trap 'exec 2>/dev/null; kill -9 $(jobs -p) || true; wait; umount "$work/db5/disk"; rm -rf "$work" "$memory"' EXIT
 trap '((BASH_SUBSHELL)) || tail -n 2 "$work"/db*/node.log >&2' ERR
 declare -A pids
 
@@ -32,7 +32,8 @@ ended() { refused kill -0 "${pids[node$1]}"; }
 
 run() { local name=$1 log=$2; shift 2; "$@" >>"$log" 2>&1 & pids[$name]=$!; }
 end() { kill -s "$1" "${pids[$2]}"; wait "${pids[$2]}" 2>/dev/null || true; }
-start() { run "node$1" "db$1/node.log" "$tallydb" start --config "db$1/tallydb.toml" "${@:2}"; }
+# As under the unit, only the node is told its runtime directory.
+start() { run "node$1" "db$1/node.log" env "RUNTIME_DIRECTORY=$memory/db$1" "$tallydb" start --config "db$1/tallydb.toml" "${@:2}"; }
 start_time() {
     run "time$1" "db$1/time.log" "$tallydb" time-server --listen "$(host "$1"):7403" \
         --certs "db$1/time" --source chrony --chrony "$work/db$1/chrony.sock"

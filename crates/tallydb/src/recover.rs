@@ -201,8 +201,11 @@ pub fn report(verification: Verification, output: Output) -> anyhow::Result<()> 
         Verification::Open(gap, findings) => {
             let report = findings.as_ref().map(torn::report);
             let text = format!(
-                "{}The cluster is open. Have applications send again all that they sent from {} on.",
+                "{}The cluster is open. It may lack what took effect after {} ({}). Have applications \
+                 send again every write that was answered with a later timestamp, in that order and \
+                 however early it was sent, and every one that got no outcome. See \"What to send again\" in the runbook.",
                 report.as_ref().map_or(String::new(), |it| format!("{}\n", it.text)),
+                gap.intact_through,
                 time(gap.intact_through),
             );
             let json = json!({

@@ -144,7 +144,11 @@ fn each_step_says_what_is_wrong_and_can_be_run_again() {
     fs::remove_dir_all(lab.node(1).data_dir).unwrap();
     lab.start_as_planned("second.json");
     lab.expect(4, "balance 2 --timeout 2s");
-    lab.ask("recover verify");
+    let moment = lab.ask("recover verify")["intact_through"].as_str().unwrap().to_owned();
+    let advice = lab.by_hand(0, "recover verify --dir .");
+    for words in [&moment, "answered with a later timestamp", "no outcome"] {
+        assert!(advice.contains(words), "{advice}");
+    }
     assert_eq!(lab.balance(2), "1000");
 }
 
