@@ -13,6 +13,7 @@ The step moved a lost node's data dir whenever there was one, whichever cluster 
 ## Fix
 
 It leaves a data dir whose `identity` has the new name. It also never moves one into the folder that an earlier run made.
+The test then showed that the backup under "If it stays shut" could not be repeated either, after a success or an interruption. Each try now has its own folder.
 
 ## Test
 
