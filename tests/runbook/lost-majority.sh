@@ -29,7 +29,10 @@ follow() {
             is_under && is_in && sub(/^       /, "")' "$runbook")
         [[ -n $commands ]]
         # As in an operator's shell.
-        set +o pipefail; eval "$commands"; settle "$commands"; eval "$commands"; set -o pipefail
+        set +o pipefail; eval "$commands"; settle "$commands"
+        # A restore that has finished refuses a second.
+        if [[ $commands == "tallydb restore"* ]]; then refused eval "$commands"; else eval "$commands"; fi
+        set -o pipefail
     done
 }
 
