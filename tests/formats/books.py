@@ -3,6 +3,7 @@
 import http.client
 import json
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,8 @@ from urllib.parse import quote
 
 import grpc
 
+import features
+from bodies import DAY_MS, EURO_ACCOUNTS, Json, transfer
 from lab import Lab
 
 sys.path.append(str(Path(__file__).parents[2] / "proto"))
@@ -19,19 +22,7 @@ SPLITS = [15, 100, 200]
 # One in each range.
 LOAD_ACCOUNTS = [7, 70, 170, 270]
 ISSUERS = [1, 2, 3, 4, *LOAD_ACCOUNTS]
-EURO_ACCOUNTS = [2, 110]
 ACCOUNTS = [*ISSUERS, 10, 11, 20, 30, 40, 50, 60, 110, 120, 210, 300, 2**64 - 1]
-DAY_MS = 86_400_000
-
-Json = dict[str, Any]
-
-
-def transfer(transfer_id: str, amounts: dict[int, int], **more: object) -> Json:
-    legs = [
-        {"account": str(account), "amount": str(amount), **({"currency": "EUR"} if account in EURO_ACCOUNTS else {})}
-        for account, amount in amounts.items()
-    ]
-    return {"id": transfer_id, "legs": legs, **more}
 
 
 def without_times_after(moment: int, answer: Any) -> Any:
@@ -41,25 +32,27 @@ def without_times_after(moment: int, answer: Any) -> Any:
     if not isinstance(answer, dict):
         return answer
     times = ("timestamp", "through", "as_of", "ended_at")
-    kept = {name: value for name, value in answer.items() if name not in times or int(value or 0) <= moment}
-    return {name: without_times_after(moment, value) for name, value in kept.items()}
+    later = [name for name in times if str(answer.get(name)).isdigit() and int(answer[name]) > moment]
+    return {name: without_times_after(moment, value) for name, value in answer.items() if name not in later}
 
 
 class Books:
     def __init__(self, lab: Lab) -> None:
         self.lab = lab
-        self.writes: list[tuple[str, Json]] = []
+        # Each with the token that made it, unless that was the admin's.
+        self.writes: list[tuple[str, Json, str | None]] = []
         # The transfers that got no answer.
         self.doubtful: list[Json] = []
         self.commits: list[Any] = []
         self.tokens: list[str] = []
+        self.tenants: dict[int, str] = {}
         # Some moments while the books were filled. The last is when they were full.
         self.moments: list[int] = []
 
-    def write(self, path: str, body: Json, status: int = 200) -> Any:
-        found, answer = self.lab.ask("POST", path, body)
+    def write(self, path: str, body: Json, status: int = 200, token: str | None = None) -> Any:
+        found, answer = self.lab.ask("POST", path, body, token)
         assert found == status or (status, found) == (200, 201), (path, body, found, answer)
-        self.writes.append((path, body))
+        self.writes.append((path, body, token))
         return answer
 
     def try_transfer(self, body: Json) -> None:
@@ -68,7 +61,7 @@ class Books:
         except (OSError, http.client.HTTPException):
             is_committed = False
         if is_committed:
-            self.writes.append(("/v1/transfers", body))
+            self.writes.append(("/v1/transfers", body, None))
         else:
             self.doubtful.append(body)
 
@@ -82,6 +75,14 @@ class Books:
         self.moments.append(int(self.lab.ask("GET", "/v1/accounts/1")[1]["timestamp"]))
 
     def fill(self, midway: Callable[[], object] = lambda: None) -> None:
+        self.fill_as_format_9(midway)
+        self.fill_features()
+
+    def fill_features(self) -> None:
+        features.fill(self.write)
+        self.note_moment()
+
+    def fill_as_format_9(self, midway: Callable[[], object] = lambda: None) -> None:
         for account in ACCOUNTS:
             currency = "EUR" if account in EURO_ACCOUNTS else "USD"
             self.write("/v1/accounts", {"id": str(account), "currency": currency, "allow_negative": account in ISSUERS})
@@ -112,9 +113,7 @@ class Books:
         pay(transfer("café 💸", {10: -5, 11: 5}, metadata={"memo": "lunch 🥪", "items": [1, 2]}))
         pay(transfer("two debits", {10: -30, 120: -20, 210: 50}))
         pay(transfer("conversion", {20: -110, 1: 110, 2: -100, 110: 100}))
-        # One id, under two payers, which debits account 120 twice.
         pay(transfer("pooled", {3: -1, 120: -10, 300: 11}))
-        pay(transfer("pooled", {4: -1, 120: -10, 300: 11}))
         pay(transfer("too much", {11: -1_000_000, 300: 1_000_000}), 422)
         pay(transfer("too much of two", {10: -1, 120: -1_000_000, 300: 1_000_001}), 422)
         pay(transfer("to nobody", {10: -1, 999: 1}), 422)
@@ -149,6 +148,13 @@ class Books:
         for name in ("kept", "withdrawn"):
             self.tokens.append(self.lab.ask("POST", "/v1/admin/tokens", {"name": name, "role": "auditor"})[1]["token"])
         self.lab.ask("POST", "/v1/admin/tokens/revoke", {"name": "withdrawn"})
+        for tenant in features.TENANTS:
+            order = {"name": f"tenant-{tenant}", "role": "app", "accounts": f"{tenant}-{tenant + 999}"}
+            self.tenants[tenant] = self.lab.ask("POST", "/v1/admin/tokens", order)[1]["token"]
+            # Every node reads the tokens once a second.
+            time.sleep(2)
+            features.fill_tenant(self.write, tenant, self.tenants[tenant])
+        self.note_moment()
 
     def is_evicted(self) -> bool:
         """Whether every node reads its archive for its checksums."""
@@ -174,8 +180,8 @@ class Books:
             exchanges.append({"keys": {"method": method, "request": list(encoded), "answer": list(answer)}})
 
         self.ask_about_the_past(ask)
-        for path, body in self.writes:
-            ask(path, body)
+        for path, body, token in self.writes:
+            ask(path, body, token=token)
         for body in self.doubtful:
             ask("/v1/transfers", body, settled=0)
         for request in self.commits:
@@ -187,8 +193,11 @@ class Books:
             ask("/v1/accounts/1", token=token)
         if self.tokens:
             ask("/v1/admin/tokens")
+        for tenant, token in self.tenants.items():
+            features.ask_as_tenant(ask, tenant, token)
         write_anew(ask)
-        for account in ACCOUNTS:
+        features.write_anew(ask)
+        for account in [*ACCOUNTS, *features.NAMES]:
             ask(f"/v1/accounts/{account}", settled=0)
         ask("/v1/audits", {})
         return exchanges
@@ -198,12 +207,13 @@ class Books:
         for moment in self.moments:
             ask("/v1/balances", {"accounts": [str(account) for account in ACCOUNTS], "at": str(moment)})
             ask("/v1/audits", {"at": str(moment)})
-        for account in ACCOUNTS:
+        features.ask_about_the_past(ask, full)
+        for account in [*ACCOUNTS, *features.NAMES]:
             ask(f"/v1/accounts/{account}?at={full}")
             ask(f"/v1/accounts/{account}/entries?details=true&through={full}")
-        for path, body in self.writes:
+        for path, body, _ in self.writes:
             for item in body.get("transfers", [body]):
-                if "legs" in item and not item["id"].startswith("load-"):
+                if "legs" in item and not path.endswith("/adjust") and not item["id"].startswith("load-"):
                     payer = min(int(leg["account"]) for leg in item["legs"] if leg["amount"].startswith("-"))
                     query = f"?at={full}" if path == "/v1/holds" else ""
                     ask(f"/v1/accounts/{payer}/{path.split('/')[2]}/{quote(item['id'])}{query}")

@@ -2,10 +2,13 @@
 """Makes the fixtures of one stored format, with the release that writes it. See README.md.
 
 tests/formats/make_fixtures.py TALLYDB OUT [NAME...]
+
+TALLYDB_OLD names a binary of 0.1.0.
 """
 
 import itertools
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -15,7 +18,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from books import LOAD_ACCOUNTS, Books, transfer
+from bodies import transfer
+from books import LOAD_ACCOUNTS, Books
 from lab import Lab, wait_until
 
 Stage = Callable[[Lab], Books]
@@ -34,7 +38,7 @@ def alone(lab: Lab) -> Books:
 
 
 def secure(lab: Lab) -> Books:
-    """Three nodes with tokens, one of which is withdrawn, stopped gracefully."""
+    """Three nodes with tokens, one of which is withdrawn, and two tenants, stopped gracefully."""
     books = filled(lab, "--nodes", "3", "--secure")
     books.make_tokens()
     return books
@@ -87,13 +91,33 @@ def merging(lab: Lab) -> Books:
     return books
 
 
-def revived(lab: Lab) -> Books:
-    """Five nodes that lost three disks and went on from the other two, killed soon afterwards."""
-    books = filled(lab)
-    # A late write to every range lets the survivors show that they have all of the users' keys.
+def write_everywhere(books: Books) -> None:
+    """A late write to every range lets survivors show that they have all of the users' keys."""
     time.sleep(4)
     books.write("/v1/transfers", transfer("everywhere", dict(zip(LOAD_ACCOUNTS, (-3, 1, 1, 1), strict=True))))
     time.sleep(1)
+
+
+def recovered(lab: Lab) -> Books:
+    """Five nodes that lost three disks and were recovered from the other two, killed soon afterwards."""
+    books = filled(lab)
+    write_everywhere(books)
+    lab.kill(1, 2, 3)
+    lab.run("lab", "recover", "--lost", "1,2,3")
+    books.write("/v1/transfers", transfer("after the recovery", {1: -3, 300: 3}))
+    lab.kill()
+    return books
+
+
+def revived(lab: Lab) -> Books:
+    """Five nodes of 0.1.0 that lost three disks and went on from the other two, and were then upgraded and killed."""
+    release, lab.tallydb = lab.tallydb, Path(os.environ["TALLYDB_OLD"])
+    lab.found()
+    books = Books(lab)
+    books.fill_as_format_9()
+    # One id, under two payers, which debits account 120 twice.
+    books.write("/v1/transfers", transfer("pooled", {4: -1, 120: -10, 300: 11}))
+    write_everywhere(books)
     lab.kill(1, 2, 3)
     for node in (1, 2, 3):
         shutil.rmtree(lab.dir / f"data/node{node}")
@@ -105,6 +129,12 @@ def revived(lab: Lab) -> Books:
     lab.edit(flags=[])
     wait_until(lambda: lab.succeeds("range", "verify"))
     books.write("/v1/transfers", transfer("after the revival", {1: -3, 300: 3}))
+    lab.run("lab", "down")
+    lab.tallydb = release
+    lab.run("lab", "up")
+    # This is answered once the upgrade's scan has ended.
+    lab.ask("GET", "/v1/accounts/20?effective_through=2069-12-31")
+    books.fill_features()
     lab.kill()
     return books
 
@@ -138,7 +168,7 @@ def archived_backup(lab: Lab) -> Books:
     return books
 
 
-STAGES: list[Stage] = [alone, secure, killed, merging, revived, archived, backups, archived_backup]
+STAGES: list[Stage] = [alone, secure, killed, merging, recovered, revived, archived, backups, archived_backup]
 
 
 def make(stage: Stage, tallydb: Path, out: Path) -> None:
