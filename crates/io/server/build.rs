@@ -100,7 +100,7 @@ fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
             serde.push(r#"with = "crate::http::json::date""#);
             schema = Some("Option<String>");
         }
-        _ if is_moment => {
+        _ if is_moment || is_sparse && field.name() == "expires_at" => {
             serde.push(r#"with = "crate::http::json::moment""#);
             schema = Some("Option<String>");
         }

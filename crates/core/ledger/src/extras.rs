@@ -223,7 +223,7 @@ fn check_date(date: Timestamp) -> Result<(), Invalid> {
 
 /// Every count of seconds, milliseconds or microseconds, and every date that is written as digits, is a
 /// moment in 1970 if it is read as nanoseconds. So that year is refused, however it was written.
-pub(crate) fn check_new_date(date: Timestamp) -> Result<(), Invalid> {
+pub fn check_new_date(date: Timestamp) -> Result<(), Invalid> {
     const START_OF_1971: Timestamp = Timestamp(365 * 24 * 3600 * 1_000_000_000);
     if date >= START_OF_1971 {
         return check_date(date);

@@ -141,7 +141,7 @@ pub use batch::{AtomicBatch, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSFERS};
 pub use change::*;
 pub use dates::Day;
 pub use error::*;
-pub use extras::{Reference, TransferKey, wrong_unit};
+pub use extras::{Reference, TransferKey, check_new_date, wrong_unit};
 pub use hold::*;
 pub use memo::END_OF_METADATA;
 pub use name::{AccountName, NameEntry};

@@ -6,8 +6,6 @@ use std::{
     path::Path,
 };
 
-use tally_client::Invalid;
-
 use super::line::Line;
 
 /// About three times the longest line that the feed can print.
@@ -39,12 +37,17 @@ impl ChangeFile {
         self.reader.rewind()
     }
 
+    /// The number of the line that was last read.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
     pub fn offset(&self) -> u64 {
         self.offset
     }
 
     /// The next line that is not blank, or what is wrong with it.
-    pub fn next_line(&mut self) -> io::Result<Option<Result<Line, Invalid>>> {
+    pub fn next_line(&mut self) -> io::Result<Option<Result<Line, String>>> {
         loop {
             self.text.clear();
             let mut bounded = self.reader.by_ref().take(MAX_LINE_BYTES as u64);
@@ -72,13 +75,7 @@ impl ChangeFile {
                 }),
             };
             // The parser was given only this line.
-            let blame = |problem: String| {
-                Invalid::new(
-                    format!("line {}", self.number),
-                    problem.replace(" line 1 col", " col"),
-                )
-            };
-            return Ok(Some(line.map_err(blame)));
+            return Ok(Some(line.map_err(|it: String| it.replace(" line 1 col", " col"))));
         }
     }
 }

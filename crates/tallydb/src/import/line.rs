@@ -1,28 +1,46 @@
 //! One change of the feed, as the write that makes it again.
+//!
+//! Each kind takes out of the line the fields that it keeps. Any field that is then left refuses the line.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{collections::BTreeMap, mem, rc::Rc};
 
+use serde::de::IgnoredAny;
 use tally_client::{
-    AccountId, AccountSpec, Capture, CaptureOptions, Change, Client, Error, Hold, Invalid, Leg,
-    PeriodClosing, Portion, Status, Timestamp, Transfer, TransferId, TransferKey,
+    AccountId, AccountSpec, Capture, CaptureOptions, Change, Hold, Invalid, Leg, PeriodClosing,
+    Portion, Timestamp, Transfer, TransferId, TransferKey,
 };
-use tally_ledger::MAX_HOLD_DURATION;
+use tally_ledger::check_new_date;
 use tally_server::proto;
 
-/// A hold that later lines need lasts this long, so that an import can be resumed.
-const PROVISIONAL_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
-/// The life of a hold that has expired already.
-const SHORTEST_LIFE: Duration = Duration::from_millis(1);
+use super::{expiry::Expiry, holds::HoldAccounts, metadata};
 
 pub struct Line {
     pub number: u64,
     pub write: Write,
+    /// Whether it has an `effective_at`. Otherwise its old timestamp stands in for that.
+    pub is_dated: bool,
     /// The hold that it places, adjusts, captures or voids.
-    pub hold: Option<TransferKey>,
-    pub ends_hold: bool,
+    pub hold: Option<Box<OfHold>>,
+}
+
+/// What a line has to do with its hold.
+pub struct OfHold {
+    pub key: TransferKey,
     pub expires_at: Option<Timestamp>,
-    /// The expiry that it must leave its hold with, if no later line is to set that.
-    pub final_expiry: Option<Timestamp>,
+    pub repeated: Repeated,
+    /// Empty until [`Holds`](super::holds::Holds) has found the hold.
+    pub accounts: Rc<HoldAccounts>,
+    pub expiry: Expiry,
+}
+
+/// The fields that a capture or a void only repeats from its hold. Each may be left out.
+#[derive(Default)]
+pub struct Repeated {
+    pub legs: Vec<Leg>,
+    pub metadata: Option<String>,
+    pub reference: Option<String>,
+    pub reverses: Option<TransferKey>,
+    pub tags: Vec<String>,
 }
 
 pub enum Write {
@@ -30,7 +48,7 @@ pub enum Write {
     Reversal(Transfer, TransferKey),
     Hold(Transfer, Option<TransferKey>),
     Adjustment(TransferId, Vec<Leg>),
-    Capture(Capture, Vec<Leg>, CaptureOptions),
+    Capture(Capture, Portion, CaptureOptions),
     Void,
     Opening(AccountId, AccountSpec),
     Change(AccountId, TransferId, Change),
@@ -41,202 +59,228 @@ pub enum Write {
 
 impl Line {
     pub fn parse(number: u64, text: &str) -> Result<Self, Invalid> {
-        let change: proto::Change = text.parse()?;
-        let hold = match &change.kind[..] {
-            "hold" | "void" => Some(required(&change.id, "id")?),
-            "hold_adjusted" => Some(required(&change.hold, "hold")?),
-            _ => change.hold.as_ref(),
+        let mut fields = Fields(text.parse()?);
+        fields.0.metadata = fields.0.metadata.take().map(metadata::as_sent);
+        if fields.0.timestamp != 0 {
+            moment(fields.0.timestamp, "timestamp")?;
+        }
+        let is_dated = fields.0.effective_at.is_some();
+        let hold = fields.hold()?;
+        let write = fields.write(hold.as_deref())?;
+        fields.refuse_the_rest()?;
+        Ok(Self { number, write, is_dated, hold })
+    }
+
+    /// Whether nothing is left of its hold afterwards.
+    pub fn ends_hold(&self) -> bool {
+        matches!(self.write, Write::Void | Write::Capture(Capture::Unnamed | Capture::Final(_), ..))
+    }
+}
+
+/// The fields of a line that have yet to be taken.
+struct Fields(proto::Change);
+
+impl Fields {
+    fn hold(&mut self) -> Result<Option<Box<OfHold>>, Invalid> {
+        let (id, is_ending) = match &self.0.kind[..] {
+            "hold" => (required(self.0.id.clone(), "id")?, false),
+            "hold_adjusted" => (required(self.0.hold.take(), "hold")?, false),
+            "void" => (required(self.0.id.clone(), "id")?, true),
+            "transfer" if self.0.hold.is_some() => (required(self.0.hold.take(), "hold")?, true),
+            _ => return Ok(None),
         };
-        let key = |id: &String| key(*required(&change.payer, "payer")?, id);
-        Ok(Self {
-            number,
-            hold: hold.map(key).transpose()?,
-            ends_hold: change.kind == "void" || change.kind == "transfer" && is_final(&change),
-            expires_at: change.expires_at.map(Timestamp),
-            final_expiry: None,
-            write: Write::of(&change)?,
+        let key = key(required(self.0.payer.take(), "payer")?, &id)?;
+        let (expires_at, repeated) = if is_ending {
+            (None, self.repeated(&key.id)?)
+        } else {
+            let expires_at = required(self.0.expires_at.take(), "expires_at")?;
+            (Some(moment(expires_at, "expires_at")?), Repeated::default())
+        };
+        let expiry = Expiry::Provisional;
+        Ok(Some(Box::new(OfHold { key, expires_at, repeated, accounts: Rc::default(), expiry })))
+    }
+
+    fn repeated(&mut self, id: &TransferId) -> Result<Repeated, Invalid> {
+        let is_void = self.0.kind == "void";
+        Ok(Repeated {
+            legs: if is_void && !self.0.legs.is_empty() { self.legs(id)? } else { Vec::new() },
+            metadata: self.0.metadata.take_if(|_| is_void),
+            reference: self.0.reference.take(),
+            reverses: self.original()?,
+            tags: mem::take(&mut self.0.tags),
         })
     }
 
-    /// Whether it is the last line of a hold that has expired.
-    pub fn has_expired(&self) -> bool {
-        self.final_expiry.is_some_and(has_passed)
-    }
-
-    /// Makes the change, unless it has been made. A decline is an error.
-    pub async fn send(&self, client: &Client) -> Result<(), Error> {
-        let hold = || self.hold.as_ref().expect("it is about a hold");
-        let life = self.final_expiry.map_or(PROVISIONAL_LIFE, time_until);
-        let receipt = match &self.write {
-            Write::Transfer(transfer) => client.transfer(transfer).await?,
-            Write::Reversal(transfer, original) => {
-                client.transfer(&client.reversal(transfer.clone(), original).await?).await?
+    fn write(&mut self, hold: Option<&OfHold>) -> Result<Write, Invalid> {
+        match (&self.0.kind.clone()[..], hold) {
+            ("transfer", Some(hold)) => self.capture(&hold.key.id),
+            ("transfer", None) => self.payment(),
+            ("hold", Some(hold)) => {
+                Ok(Write::Hold(self.transfer(Some(hold.key.payer.0), true)?, self.original()?))
             }
-            Write::Hold(transfer, original) => {
-                let transfer = match original {
-                    Some(original) => client.reversal(transfer.clone(), original).await?,
-                    None => transfer.clone(),
-                };
-                client.hold(&Hold::new(transfer, life)?).await?.receipt
+            ("hold_adjusted", _) => {
+                let id = self.id()?;
+                self.legs(&id).map(|legs| Write::Adjustment(id, legs))
             }
-            Write::Adjustment(id, legs) => {
-                client.adjust((hold().payer, &hold().id), id, Some(legs), None).await?.receipt
+            ("void", _) => self.id().map(|_| Write::Void),
+            ("account_opened", _) => self.opening(),
+            ("account_frozen", _) => self.amendment(Change::Freeze),
+            ("account_unfrozen", _) => self.amendment(Change::Unfreeze),
+            ("account_closed", _) => self.amendment(Change::Close),
+            ("credit_limit_set", _) => {
+                let limit = required(self.0.credit_limit.take(), "credit_limit")?;
+                self.amendment(Change::CreditLimit(limit))
             }
-            Write::Capture(capture, legs, options) => {
-                // Only a capture of all that is left can move nothing.
-                let portion =
-                    if legs.is_empty() { Portion::Whole } else { Portion::Legs(legs.clone()) };
-                let (capture, options) = (capture.clone(), options.clone());
-                client.capture_with(hold().payer, &hold().id, capture, &portion, options).await?
+            ("metadata_set", _) => {
+                let text = self.0.metadata.take().unwrap_or_default();
+                self.amendment(Change::Metadata(text))
             }
-            Write::Void => client.void(hold().payer, &hold().id).await?,
-            Write::Opening(_, spec) => return client.open(spec).await.map(drop),
-            Write::Change(account, id, change) => {
-                let receipt = client.change_account(*account, id, change.clone()).await?;
-                receipt.ok_or_else(|| Invalid::new("account", "has not been opened"))?
-            }
-            Write::Period(closing) => client.close_period(closing).await?,
-            Write::Nothing => return Ok(()),
-        };
-        receipt.status.require_commit()?;
-        if self.final_expiry.is_some() && !matches!(self.write, Write::Hold(..)) {
-            self.set_life(client, hold(), life).await?;
-        }
-        if life == SHORTEST_LIFE {
-            tokio::time::sleep(life).await;
-        }
-        Ok(())
-    }
-
-    /// An earlier run may have done this already, when more of the life was left.
-    async fn set_life(
-        &self,
-        client: &Client,
-        hold: &TransferKey,
-        life: Duration,
-    ) -> Result<(), Error> {
-        let id = TransferId::new(&format!("import-{}", self.final_expiry.unwrap_or_default()))?;
-        match client.adjust((hold.payer, &hold.id), &id, None, Some(life)).await {
-            Err(Error::IdConflict(_)) => Ok(()),
-            // A frozen account declines an adjustment, but not a void.
-            Ok(it) if it.receipt.status != Status::Committed && life == SHORTEST_LIFE => {
-                client.void(hold.payer, &hold.id).await.map(drop)
-            }
-            adjusted => Ok(adjusted?.receipt.status.require_commit()?),
-        }
-    }
-}
-
-impl Write {
-    fn of(change: &proto::Change) -> Result<Self, Invalid> {
-        let id = || TransferId::new(required(&change.id, "id")?);
-        let account = || required(&change.account, "account").map(|it| AccountId(*it));
-        let amend = |it| Ok(Self::Change(account()?, id()?, it));
-        let original = change.reverses.as_ref().map(|it| key(it.payer, &it.id)).transpose()?;
-        let metadata = || change.metadata.clone().unwrap_or_default();
-        match &change.kind[..] {
-            "transfer" if change.hold.is_some() => Self::capture(change, id()?),
-            "transfer" if change.up_to() && change.legs.iter().all(|leg| leg.amount == 0) => {
-                Ok(Self::Nothing)
-            }
-            "transfer" => {
-                let transfer = transfer(change, business_date(change))?;
-                Ok(match original {
-                    Some(original) => Self::Reversal(transfer, original),
-                    None => Self::Transfer(transfer),
-                })
-            }
-            "hold" => {
-                required(&change.expires_at, "expires_at")?;
-                Ok(Self::Hold(transfer(change, None)?, original))
-            }
-            "hold_adjusted" => Ok(Self::Adjustment(id()?, transfer(change, None)?.legs().into())),
-            "void" => Ok(Self::Void),
-            "account_opened" => {
-                let spec = AccountSpec {
-                    id: Some(account()?),
-                    name: change.name.as_deref().map(str::parse).transpose()?,
-                    currency: change.currency.as_deref().unwrap_or("USD").parse()?,
-                    allow_negative: change.allow_negative(),
-                    credit_limit: change.credit_limit,
-                    metadata: metadata(),
-                };
-                Ok(Self::Opening(account()?, spec))
-            }
-            "account_frozen" => amend(Change::Freeze),
-            "account_unfrozen" => amend(Change::Unfreeze),
-            "account_closed" => amend(Change::Close),
-            "credit_limit_set" => {
-                amend(Change::CreditLimit(*required(&change.credit_limit, "credit_limit")?))
-            }
-            "metadata_set" => amend(Change::Metadata(metadata())),
-            "period_closed" => {
-                let day = required(&change.through, "through")?.parse();
+            ("period_closed", _) => {
+                let day = required(self.0.through.take(), "through")?.parse();
                 let through = day.map_err(|problem| Invalid::new("through", problem))?;
-                Ok(Self::Period(PeriodClosing { id: id()?, through }))
+                Ok(Write::Period(PeriodClosing { id: self.id()?, through }))
             }
-            other => Err(Invalid::new("kind", format!("{other:?} is unknown"))),
+            (other, _) => Err(Invalid::new("kind", format!("{other:?} is unknown"))),
         }
     }
 
-    fn capture(change: &proto::Change, id: TransferId) -> Result<Self, Invalid> {
-        let is_empty = change.legs.is_empty();
-        let legs = if is_empty { Vec::new() } else { transfer(change, None)?.legs().to_vec() };
+    /// A sweep becomes a plain transfer of what it moved.
+    fn payment(&mut self) -> Result<Write, Invalid> {
+        let payer = self.0.payer.take();
+        let is_sweep = self.0.up_to.take() == Some(true);
+        let is_nothing = is_sweep && self.0.legs.iter().all(|leg| leg.amount == 0);
+        let mut transfer = self.transfer(payer.filter(|_| !is_nothing), false)?;
+        if self.0.force.take() == Some(true) {
+            transfer = transfer.forced()?;
+        }
+        if let Some(date) = self.business_date()? {
+            transfer = transfer.with_effective_at(date)?;
+        }
+        Ok(match self.original()? {
+            _ if is_nothing => Write::Nothing,
+            Some(original) => Write::Reversal(transfer, original),
+            None => Write::Transfer(transfer),
+        })
+    }
+
+    /// What a transfer and a hold have in common. A hold's legs are netted.
+    fn transfer(&mut self, payer: Option<u64>, is_held: bool) -> Result<Transfer, Invalid> {
+        let mut transfer = Transfer::try_from(proto::Transfer {
+            id: self.id()?.into(),
+            legs: mem::take(&mut self.0.legs),
+            metadata: self.0.metadata.take(),
+            reference: self.0.reference.take(),
+            tags: mem::take(&mut self.0.tags),
+            ..Default::default()
+        })?;
+        transfer.fitness()?;
+        if is_held {
+            let netted = Hold::new(transfer.clone(), Expiry::PROVISIONAL_LIFE)?.transfer().clone();
+            if self.0.reverses.is_some() && netted.legs() != transfer.legs() {
+                let problem = "must name each account once, in a hold that reverses";
+                return Err(Invalid::new("legs", problem));
+            }
+            transfer = netted;
+        }
+        if payer.is_some_and(|payer| payer != transfer.payer().0) {
+            let problem = format!("must be {}, the lowest debited account", transfer.payer());
+            return Err(Invalid::new("payer", problem));
+        }
+        Ok(transfer)
+    }
+
+    fn capture(&mut self, hold: &TransferId) -> Result<Write, Invalid> {
+        let (id, is_final) = (self.id()?, self.0.r#final.take().unwrap_or(true));
+        // Only a capture of all that is left can move nothing.
+        let portion =
+            if self.0.legs.is_empty() { Portion::Whole } else { Portion::Legs(self.legs(&id)?) };
         let options = CaptureOptions {
             // The feed does not say whether it went over its hold.
-            over: is_final(change) && !is_empty,
-            force: change.force(),
-            metadata: change.metadata.clone(),
-            effective_at: business_date(change).map(Timestamp),
+            over: is_final && portion != Portion::Whole,
+            force: self.0.force.take() == Some(true),
+            metadata: self.0.metadata.take(),
+            effective_at: self.business_date()?,
         };
-        let own_id = (change.id != change.hold).then_some(id);
-        Ok(Self::Capture(Capture::new(own_id, is_final(change))?, legs, options))
+        let own_id = (id != *hold).then_some(id);
+        Ok(Write::Capture(Capture::new(own_id, is_final)?, portion, options))
+    }
+
+    fn opening(&mut self) -> Result<Write, Invalid> {
+        let account = self.account()?;
+        let spec = AccountSpec {
+            id: Some(account),
+            name: self.0.name.take().as_deref().map(str::parse).transpose()?,
+            currency: self.0.currency.take().as_deref().unwrap_or("USD").parse()?,
+            allow_negative: self.0.allow_negative.take() == Some(true),
+            credit_limit: self.0.credit_limit.take(),
+            metadata: self.0.metadata.take().unwrap_or_default(),
+        };
+        spec.check().map(|()| Write::Opening(account, spec))
+    }
+
+    fn amendment(&mut self, change: Change) -> Result<Write, Invalid> {
+        let account = self.account()?;
+        // An account can be given only what it could have been opened with.
+        let mut spec = AccountSpec { id: Some(account), ..AccountSpec::default() };
+        match &change {
+            Change::CreditLimit(limit) => spec.credit_limit = Some(*limit),
+            Change::Metadata(text) => spec.metadata.clone_from(text),
+            _ => {}
+        }
+        spec.check()?;
+        Ok(Write::Change(account, self.id()?, change))
+    }
+
+    fn id(&mut self) -> Result<TransferId, Invalid> {
+        TransferId::new(&required(self.0.id.take(), "id")?)
+    }
+
+    fn account(&mut self) -> Result<AccountId, Invalid> {
+        required(self.0.account.take(), "account").map(AccountId)
+    }
+
+    fn legs(&mut self, id: &TransferId) -> Result<Vec<Leg>, Invalid> {
+        let (id, legs) = (id.to_string(), mem::take(&mut self.0.legs));
+        Ok(Transfer::try_from(proto::Transfer { id, legs, ..Default::default() })?.legs().into())
+    }
+
+    fn original(&mut self) -> Result<Option<TransferKey>, Invalid> {
+        self.0.reverses.take().map(|it| key(it.payer, &it.id)).transpose()
+    }
+
+    /// The commit gets a new timestamp, so the old one becomes its business date, unless it has one.
+    fn business_date(&mut self) -> Result<Option<Timestamp>, Invalid> {
+        let date = self.0.effective_at.take().or(Some(self.0.timestamp).filter(|it| *it != 0));
+        date.map(|date| moment(date, "effective_at")).transpose()
+    }
+
+    fn refuse_the_rest(self) -> Result<(), Invalid> {
+        let mut rest = proto::Change { timestamp: 0, ..self.0 };
+        let kind = mem::take(&mut rest.kind);
+        // A flag that is off says no more than one that is absent.
+        for flag in [&mut rest.force, &mut rest.up_to, &mut rest.allow_negative] {
+            flag.take_if(|is_on| !*is_on);
+        }
+        if rest == proto::Change::default() {
+            return Ok(());
+        }
+        let json = serde_json::to_vec(&rest).expect("a change is always JSON");
+        let names: BTreeMap<&str, IgnoredAny> = serde_json::from_slice(&json).expect("an object");
+        let name = names.into_keys().find(|name| !["kind", "timestamp"].contains(name));
+        Err(Invalid::new(name.unwrap_or("body"), format!("has no place in this `{kind}` line")))
     }
 }
 
-fn required<'a, T>(value: &'a Option<T>, field: &str) -> Result<&'a T, Invalid> {
-    value.as_ref().ok_or_else(|| Invalid::new(field, "is required"))
+fn required<T>(value: Option<T>, field: &str) -> Result<T, Invalid> {
+    value.ok_or_else(|| Invalid::new(field, "is required"))
 }
 
 fn key(payer: u64, id: &str) -> Result<TransferKey, Invalid> {
     Ok(TransferKey { payer: AccountId(payer), id: TransferId::new(id)? })
 }
 
-fn is_final(capture: &proto::Change) -> bool {
-    capture.r#final.unwrap_or(true)
-}
-
-/// The commit gets a new timestamp, so the old one becomes its business date, unless it has one.
-fn business_date(change: &proto::Change) -> Option<u64> {
-    change.effective_at.or(Some(change.timestamp).filter(|timestamp| *timestamp != 0))
-}
-
-/// A sweep becomes a plain transfer of what it moved.
-fn transfer(change: &proto::Change, effective_at: Option<u64>) -> Result<Transfer, Invalid> {
-    let transfer = Transfer::try_from(proto::Transfer {
-        id: required(&change.id, "id")?.clone(),
-        legs: change.legs.clone(),
-        metadata: change.metadata.clone(),
-        reference: change.reference.clone(),
-        tags: change.tags.clone(),
-        force: change.force,
-        effective_at,
-        ..Default::default()
-    })?;
-    transfer.fitness().map(|()| transfer)
-}
-
-/// Whether a hold with this expiry is sure to outlast the import, and so needs no provisional life.
-pub fn is_distant(expiry: Timestamp) -> bool {
-    time_until(expiry) > Duration::from_secs(24 * 3600)
-}
-
-pub fn has_passed(expiry: Timestamp) -> bool {
-    time_until(expiry) == SHORTEST_LIFE
-}
-
-fn time_until(expiry: Timestamp) -> Duration {
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-    let left = Duration::from_nanos(expiry.0).saturating_sub(now);
-    Duration::from_millis(left.as_millis() as u64).clamp(SHORTEST_LIFE, MAX_HOLD_DURATION)
+/// Refuses a time in the wrong unit.
+fn moment(nanos: u64, field: &str) -> Result<Timestamp, Invalid> {
+    check_new_date(Timestamp(nanos)).map_err(|wrong| Invalid::new(field, wrong.problem))?;
+    Ok(Timestamp(nanos))
 }

@@ -5,15 +5,18 @@
 
 use std::mem;
 
-use tally_client::{AccountId, Leg, Transfer, TransferKey};
+use tally_client::{AccountId, Leg, Portion, Timestamp};
 use tally_types::Map;
 
-use super::line::{Line, Write};
+use super::{
+    expiry::Expiry,
+    line::{Line, Write},
+    transfers::Plain,
+};
 
 #[derive(Default)]
 pub struct Round {
-    /// Each with its line's number.
-    pub transfers: Vec<(u64, Transfer)>,
+    pub transfers: Vec<Plain>,
     pub others: Vec<Line>,
 }
 
@@ -52,13 +55,11 @@ pub struct Rounds {
     open_from: usize,
     /// The round of the last plain transfer.
     transfers_from: usize,
-    /// The debited accounts of the open holds that have several. A line that ends a hold need not name them.
-    shared_holds: Map<TransferKey, Vec<AccountId>>,
 }
 
 impl Rounds {
-    pub fn add(&mut self, line: Line) {
-        let (uses, is_plain) = (self.uses(&line), matches!(line.write, Write::Transfer(_)));
+    pub fn add(&mut self, line: Line, now: Timestamp) {
+        let (uses, is_plain) = (uses(&line, now), matches!(line.write, Write::Transfer(_)));
         let mut place = self.open_from.max(if is_plain { self.transfers_from } else { 0 });
         if let Write::Period(_) = line.write {
             (place, self.open_from) = (self.rounds.len(), self.rounds.len() + 1);
@@ -77,7 +78,11 @@ impl Rounds {
         }
         if let Write::Transfer(transfer) = line.write {
             self.transfers_from = place;
-            self.rounds[place].transfers.push((line.number, transfer));
+            self.rounds[place].transfers.push(Plain {
+                number: line.number,
+                transfer,
+                is_dated: line.is_dated,
+            });
         } else {
             self.rounds[place].others.push(line);
         }
@@ -89,46 +94,26 @@ impl Rounds {
         (self.open_from, self.transfers_from) = (0, 0);
         mem::take(&mut self.rounds)
     }
+}
 
-    fn uses(&mut self, line: &Line) -> Vec<(AccountId, Use)> {
-        let by_sign = |legs: &[Leg], debit, credit| -> Vec<_> {
-            legs.iter()
-                .map(|leg| (leg.account, if leg.amount < 0 { debit } else { credit }))
-                .collect()
-        };
-        let mut uses = match &line.write {
-            Write::Transfer(it) => by_sign(it.legs(), Use::Transfers, Use::Transfers),
-            Write::Reversal(it, _) | Write::Hold(it, Some(_)) => {
-                by_sign(it.legs(), Use::Exclusive, Use::Exclusive)
-            }
-            // A later hold may need the same money.
-            Write::Hold(it, None) if line.has_expired() => {
-                by_sign(it.legs(), Use::Exclusive, Use::Checks)
-            }
-            Write::Hold(it, None) => by_sign(it.legs(), Use::Reserves, Use::Checks),
-            Write::Adjustment(_, legs) => by_sign(legs, Use::Exclusive, Use::Checks),
-            Write::Capture(_, legs, _) => by_sign(legs, Use::Exclusive, Use::Receives),
-            Write::Opening(account, _) | Write::Change(account, ..) => {
-                vec![(*account, Use::Exclusive)]
-            }
-            Write::Void | Write::Period(_) | Write::Nothing => Vec::new(),
-        };
-        let Some(hold) = &line.hold else { return uses };
-        if let Write::Hold(held, _) = &line.write {
-            uses.push((hold.payer, Use::Reserves));
-            let debited =
-                held.legs().iter().filter(|leg| leg.amount <= 0 && leg.account != hold.payer);
-            let debited: Vec<_> = debited.map(|leg| leg.account).collect();
-            if !debited.is_empty() {
-                self.shared_holds.insert(hold.clone(), debited);
-            }
-            return uses;
-        }
-        let debited = self.shared_holds.get(hold).into_iter().flatten().chain([&hold.payer]);
-        uses.extend(debited.map(|account| (*account, Use::Exclusive)));
-        if line.ends_hold {
-            self.shared_holds.remove(hold);
-        }
-        uses
-    }
+fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
+    let all = |legs: &[Leg], used| Vec::from_iter(legs.iter().map(|leg| (leg.account, used)));
+    let mut uses = match &line.write {
+        Write::Transfer(it) => all(it.legs(), Use::Transfers),
+        Write::Reversal(it, _) | Write::Hold(it, Some(_)) => all(it.legs(), Use::Exclusive),
+        Write::Capture(_, Portion::Legs(legs), _) => all(legs, Use::Receives),
+        Write::Opening(account, _) | Write::Change(account, ..) => vec![(*account, Use::Exclusive)],
+        _ => Vec::new(),
+    };
+    let Some(hold) = &line.hold else { return uses };
+    let (reserved, others) = match (&line.write, hold.expiry) {
+        // A later hold may need the money of one that has expired.
+        (Write::Hold(..), Expiry::Final(at)) if at <= now => (Use::Exclusive, Use::Checks),
+        (Write::Hold(..), _) => (Use::Reserves, Use::Checks),
+        (Write::Capture(_, Portion::Whole, _), _) => (Use::Exclusive, Use::Receives),
+        _ => (Use::Exclusive, Use::Checks),
+    };
+    uses.extend(hold.accounts.reserved().iter().map(|account| (*account, reserved)));
+    uses.extend(hold.accounts.all.iter().map(|account| (*account, others)));
+    uses
 }

@@ -1,5 +1,7 @@
 //! `tallydb import`, and the digest of history.
 
+mod lines;
+
 use std::process::Output;
 
 use super::*;

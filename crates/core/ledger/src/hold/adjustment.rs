@@ -204,6 +204,11 @@ impl Adjustment {
         Ok((first, receipt))
     }
 
+    /// The request that looks up the record under its id.
+    pub fn find_request(&self) -> Request {
+        DataRequest::Find(self.key()).into()
+    }
+
     /// Reads any record: `None` unless it is that of an adjustment.
     pub fn from_record(record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
         let Some(Special::Adjustment(memo)) = Special::decode(&record.memo) else {

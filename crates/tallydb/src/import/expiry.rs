@@ -1,0 +1,191 @@
+//! Giving each hold its expiry, if the file does not end that hold.
+//!
+//! That waits for the hold's last line, so that it cannot expire before its captures are in. But it takes an
+//! adjustment, which a frozen or closed account declines. Such a hold, like one that will outlast the import, is
+//! placed with its expiry. An earlier import may have placed it with another, so the line that gave it this
+//! one makes sure.
+
+use std::{
+    rc::Rc,
+    time::{Duration, Instant},
+};
+
+use tally_client::{
+    AccountId, Change, Client, Cluster, Error, FoundHold, HoldState, Invalid, Timestamp,
+    TransferId, TransferKey, Via, When, with_retries,
+};
+use tally_ledger::MAX_HOLD_DURATION;
+use tally_types::{Map, Response};
+
+use super::{
+    holds::HoldAccounts,
+    line::{Line, OfHold, Write},
+};
+
+/// The life of a hold that has expired already.
+const SHORTEST_LIFE: Duration = Duration::from_millis(1);
+/// A hold with this much left is sure to outlast the import.
+const DISTANT: Duration = Duration::from_secs(24 * 3600);
+/// A life is counted from its commit, so an expiry may be early by the clocks' error, and late by a request's time.
+const TOLERANCE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
+
+/// What a line does about its hold's expiry.
+#[derive(Clone, Copy)]
+pub enum Expiry {
+    /// A later line sets it, or ends the hold.
+    Provisional,
+    /// It places the hold with this expiry, and a later line makes sure of that.
+    Early(Timestamp),
+    /// It must leave the hold with this expiry.
+    Final(Timestamp),
+}
+
+impl Expiry {
+    /// A hold that later lines need lasts this long, so that an import can be resumed.
+    pub const PROVISIONAL_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
+
+    /// How long a hold that is placed now is to last.
+    pub fn life(self, clock: Clock) -> Duration {
+        match self {
+            Self::Provisional => Self::PROVISIONAL_LIFE,
+            Self::Early(at) | Self::Final(at) => {
+                Duration::from_nanos(at.0.saturating_sub(clock.now().0))
+                    .clamp(SHORTEST_LIFE, MAX_HOLD_DURATION)
+            }
+        }
+    }
+}
+
+/// The cluster's clock, which is read once. It is never ahead.
+#[derive(Clone, Copy)]
+pub struct Clock(Timestamp, Instant);
+
+impl Clock {
+    pub async fn read(client: &Client) -> Result<Self, Error> {
+        Ok(Self(with_retries(|| client.clock()).await?.earliest, Instant::now()))
+    }
+
+    pub fn now(self) -> Timestamp {
+        self.0 + self.1.elapsed()
+    }
+}
+
+/// Works out which line does what, in the first pass.
+#[derive(Default)]
+pub struct Planner {
+    holds: Map<TransferKey, OpenHold>,
+    /// The last line that freezes or closes each account.
+    shut_at: Map<AccountId, u64>,
+}
+
+#[derive(Default)]
+struct OpenHold {
+    /// The numbers of its first line and its last.
+    first: u64,
+    last: u64,
+    accounts: Rc<HoldAccounts>,
+    /// Its latest expiry, and the number of the line that gave it that.
+    expiry: Option<(Timestamp, u64)>,
+}
+
+impl Planner {
+    pub fn add(&mut self, line: &Line) {
+        match (line.hold.as_deref(), &line.write) {
+            (Some(hold), _) if line.ends_hold() => drop(self.holds.remove(&hold.key)),
+            (Some(OfHold { key, expires_at, accounts, .. }), _) => {
+                let new = OpenHold { first: line.number, ..OpenHold::default() };
+                let hold = self.holds.entry(key.clone()).or_insert(new);
+                (hold.last, hold.accounts) = (line.number, accounts.clone());
+                if let Some(at) = expires_at.filter(|at| hold.expiry.is_none_or(|it| it.0 != *at)) {
+                    hold.expiry = Some((at, line.number));
+                }
+            }
+            (None, Write::Change(account, _, Change::Freeze | Change::Close)) => {
+                self.shut_at.insert(*account, line.number);
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// The lines whose expiries no hold could be given.
+    pub fn too_distant(&self, clock: Clock) -> impl Iterator<Item = (u64, Invalid)> {
+        let latest = clock.now() + MAX_HOLD_DURATION + TOLERANCE.0;
+        let days = MAX_HOLD_DURATION.as_secs() / (24 * 3600);
+        let expiries = self.holds.values().filter_map(|hold| hold.expiry);
+        expiries.filter(move |(at, _)| *at > latest).map(move |(_, number)| {
+            (number, Invalid::new("expires_at", format!("must be at most {days} days from now")))
+        })
+    }
+
+    /// By the numbers of lines, each expiry that is not provisional.
+    pub fn finish(&self, clock: Clock) -> Map<u64, Expiry> {
+        let (mut plan, now) = (Map::default(), clock.now());
+        for OpenHold { first, last, accounts, expiry } in self.holds.values() {
+            let Some((at, given_by)) = *expiry else { continue };
+            let is_shut = accounts.all.iter().any(|it| self.shut_at.get(it) > Some(first));
+            if at > now + DISTANT || is_shut && at > now {
+                plan.extend([(*first, Expiry::Early(at)), (given_by, Expiry::Final(at))]);
+            } else {
+                plan.insert(*last, Expiry::Final(at));
+            }
+        }
+        plan
+    }
+}
+
+/// Sees that the line which committed at `written` has left its hold with the `wanted` expiry. It changes
+/// the hold at most once for each line and expiry.
+pub async fn settle(
+    client: &Client,
+    clock: Clock,
+    TransferKey { payer, id }: &TransferKey,
+    written: Timestamp,
+    wanted: Timestamp,
+) -> Result<(), Error> {
+    let find =
+        async |when| client.find_hold(*payer, id, when).await?.value.ok_or(Error::Unintelligible);
+    let own_id = TransferId::new(&format!("import-{wanted}-{written}"))?;
+    let hold = find(When::Now).await?;
+    let has_passed = wanted <= clock.now();
+    let is_right = match hold.state {
+        HoldState::Held => !has_passed && is_near(&hold, wanted),
+        HoldState::Expired => has_passed || is_near(&hold, wanted),
+        _ => true,
+    };
+    if is_right {
+        return Ok(());
+    }
+    let life = Expiry::Final(wanted).life(clock);
+    if hold.terms.adjusted_at() > Some(written) && !is_near(&hold, wanted) {
+        let own = hold.terms.adjust(own_id, None, Some(life))?.find_request();
+        let was_set =
+            matches!(client.cluster().call(own, Via::Route).await?, Response::Record(Some(_)));
+        if was_set || is_near(&find(When::At(written)).await?, wanted) {
+            return Ok(());
+        }
+        let problem = "is not the expiry of the hold, which has been adjusted since this line";
+        return Err(Invalid::new("expires_at", problem).into());
+    }
+    match client.adjust((*payer, id), &own_id, None, Some(life)).await {
+        // An earlier try was made when more of the life was left.
+        Err(Error::IdConflict(_)) => {}
+        adjusted => drop(adjusted?),
+    }
+    if has_passed {
+        tokio::time::sleep(life).await;
+    }
+    let hold = find(When::Now).await?;
+    match hold.state {
+        // A frozen account declines an adjustment, but not a void.
+        HoldState::Held if has_passed => client.void(*payer, id).await.map(drop),
+        _ if has_passed || hold.terms.adjusted_at() > Some(written) => Ok(()),
+        _ => {
+            let problem = "cannot be set: the hold has ended, or an account is frozen or closed";
+            Err(Invalid::new("expires_at", problem).into())
+        }
+    }
+}
+
+fn is_near(hold: &FoundHold, wanted: Timestamp) -> bool {
+    (wanted - TOLERANCE.0..=wanted + TOLERANCE.1).contains(&hold.terms.expires())
+}

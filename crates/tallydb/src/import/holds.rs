@@ -1,0 +1,155 @@
+//! The holds that are open at each line of the file, by which their adjustments, captures and voids are checked.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use tally_client::{
+    AccountId, Client, Currency, Error, Hold, HoldTerms, Invalid, Leg, Placed, Receipt, Status,
+    Timestamp, TransferKey, with_retries,
+};
+use tally_types::Map;
+
+use super::{
+    expiry::Expiry,
+    line::{Line, Repeated, Write},
+    metadata,
+};
+
+#[derive(Default)]
+pub struct Holds {
+    open: Map<TransferKey, Held>,
+    /// Those that the file does not place, as the cluster had them before the import.
+    earlier: Map<TransferKey, Held>,
+}
+
+#[derive(Clone)]
+struct Held {
+    accounts: Rc<HoldAccounts>,
+    terms: HoldTerms,
+    original: Option<TransferKey>,
+}
+
+/// The accounts of a hold, which its later lines need not name.
+#[derive(Default)]
+pub struct HoldAccounts {
+    /// The debited ones come first.
+    pub all: Vec<AccountId>,
+    debits: usize,
+    is_reversal: bool,
+}
+
+impl HoldAccounts {
+    pub fn debited(&self) -> &[AccountId] {
+        &self.all[..self.debits]
+    }
+
+    /// Those of which it keeps something back: their money, or what may be reversed of their legs.
+    pub fn reserved(&self) -> &[AccountId] {
+        if self.is_reversal { &self.all } else { self.debited() }
+    }
+}
+
+impl Holds {
+    /// Goes back to the start of the file.
+    pub fn rewind(&mut self) {
+        self.open.clear();
+    }
+
+    /// Takes the next line, and gives it its hold. The inner error says what is wrong with the line.
+    pub async fn add(
+        &mut self,
+        client: &Client,
+        line: &mut Line,
+    ) -> Result<Result<(), Invalid>, Error> {
+        let Some(key) = line.hold.as_ref().map(|hold| hold.key.clone()) else { return Ok(Ok(())) };
+        let held = match (&line.write, self.open.remove(&key)) {
+            (Write::Hold(transfer, original), _) => {
+                let hold = Hold::new(transfer.clone(), Expiry::PROVISIONAL_LIFE)?;
+                let receipt = Receipt::new(key.payer, Timestamp::ZERO, Status::Committed);
+                Some(Held::new(Placed { hold, receipt }.terms(), original.clone()))
+            }
+            (_, Some(held)) => Some(held),
+            (_, None) => self.look_up(client, &key).await?,
+        };
+        let Some(mut held) = held else {
+            let TransferKey { payer, id } = key;
+            let problem = format!("account {payer} is the payer of no open hold {id:?}");
+            return Ok(Err(Invalid::new("unknown_hold", problem)));
+        };
+        let result = held.apply(line);
+        if !line.ends_hold() {
+            self.open.insert(key, held);
+        }
+        Ok(result)
+    }
+
+    async fn look_up(&mut self, client: &Client, key: &TransferKey) -> Result<Option<Held>, Error> {
+        if !self.earlier.contains_key(key)
+            && let Some(found) = with_retries(|| client.find_hold_now(key.payer, &key.id)).await?
+            && found.value.placed.receipt.payer == key.payer
+        {
+            let original = found.value.placed.hold.transfer().reverses().cloned();
+            self.earlier.insert(key.clone(), Held::new(found.value.terms, original));
+        }
+        Ok(self.earlier.get(key).cloned())
+    }
+}
+
+impl Held {
+    fn new(terms: HoldTerms, original: Option<TransferKey>) -> Self {
+        let transfer = terms.hold().transfer();
+        let accounts = HoldAccounts {
+            all: transfer.legs().iter().map(|leg| leg.account).collect(),
+            debits: transfer.debits().len(),
+            is_reversal: original.is_some(),
+        };
+        Self { accounts: accounts.into(), terms, original }
+    }
+
+    fn apply(&mut self, line: &mut Line) -> Result<(), Invalid> {
+        let of_hold = line.hold.as_mut().expect("it is about this hold");
+        of_hold.accounts = self.accounts.clone();
+        self.check(&of_hold.repeated)?;
+        match &mut line.write {
+            Write::Adjustment(id, legs) => {
+                let adjustment = self.terms.adjust(id.clone(), Some(legs), None)?;
+                self.terms = adjustment.terms_at(Timestamp::ZERO);
+            }
+            Write::Capture(capture, portion, options) => {
+                // A capture has its hold's metadata anyway, and a copy would count against its size.
+                options.metadata.take_if(|own| own == self.terms.hold().transfer().metadata());
+                self.terms.clone().capture(capture.clone(), portion, options.clone())?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check(&self, repeated: &Repeated) -> Result<(), Invalid> {
+        let Repeated { legs, metadata, reference, reverses, tags } = repeated;
+        let held = self.terms.hold().transfer();
+        let field = if !legs.is_empty() && sums(legs) != sums(&self.terms.legs()) {
+            "legs"
+        } else if metadata.as_ref().is_some_and(|it| !metadata::is_same(it, held.metadata())) {
+            "metadata"
+        } else if reference.is_some() && *reference != held.reference().map(ToString::to_string) {
+            "reference"
+        } else if reverses.is_some() && *reverses != self.original {
+            "reverses"
+        } else if !tags.iter().all(|tag| held.tags().iter().any(|it| it.as_str() == tag)) {
+            "tags"
+        } else {
+            return Ok(());
+        };
+        Err(Invalid::new(field, "must be the same as the hold's, or be left out"))
+    }
+}
+
+/// What legs move on each account, if anything.
+fn sums(legs: &[Leg]) -> BTreeMap<(AccountId, Currency), i128> {
+    let mut sums = BTreeMap::new();
+    for leg in legs {
+        *sums.entry((leg.account, leg.currency)).or_default() += i128::from(leg.amount);
+    }
+    sums.retain(|_, sum| *sum != 0);
+    sums
+}

@@ -1,0 +1,131 @@
+//! Sending one line. It is done only if what the cluster has under its id is what the line says.
+
+use tally_client::{
+    AccountId, AccountSpec, Client, Cluster, Error, Hold, Invalid, Receipt, Timestamp, Transfer,
+    TransferKey, Via, When,
+};
+use tally_ledger::metadata_request;
+use tally_types::Response;
+
+use super::{
+    expiry::{self, Clock, Expiry},
+    line::{Line, Write},
+    metadata,
+};
+
+/// Makes the line's change, unless it has been made. A decline is an error.
+pub async fn send(client: &Client, clock: Clock, line: &Line) -> Result<(), Error> {
+    let Some(receipt) = write(client, clock, line).await? else { return Ok(()) };
+    receipt.status.require_commit()?;
+    if let Some(hold) = &line.hold
+        && let Expiry::Final(wanted) = hold.expiry
+    {
+        expiry::settle(client, clock, &hold.key, receipt.timestamp, wanted).await?;
+    }
+    Ok(())
+}
+
+async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Receipt>, Error> {
+    let hold = || line.hold.as_ref().expect("it is about a hold");
+    Ok(Some(match &line.write {
+        Write::Transfer(transfer) => pay(client, transfer, line.is_dated).await?,
+        Write::Reversal(transfer, original) => {
+            pay(client, &client.reversal(transfer.clone(), original).await?, line.is_dated).await?
+        }
+        Write::Hold(transfer, original) => {
+            let transfer = match original {
+                Some(original) => client.reversal(transfer.clone(), original).await?,
+                None => transfer.clone(),
+            };
+            let wanted = Hold::new(transfer, hold().expiry.life(clock))?;
+            let placed = client.hold(&wanted).await?;
+            compare(wanted.transfer(), line.is_dated, placed.hold.transfer())?;
+            placed.receipt
+        }
+        Write::Adjustment(id, legs) => {
+            let key = &hold().key;
+            client.adjust((key.payer, &key.id), id, Some(legs), None).await?.receipt
+        }
+        Write::Capture(capture, portion, options) => {
+            let TransferKey { payer, id } = &hold().key;
+            let receipt =
+                client.capture_with(*payer, id, capture.clone(), portion, options.clone()).await?;
+            receipt.status.require_commit()?;
+            let found = client.find_transfer(*payer, capture.id().unwrap_or(id)).await?;
+            let (stored, _) = found.ok_or(Error::Unintelligible)?;
+            let metadata = options.metadata.as_deref().unwrap_or(stored.metadata());
+            compare_notes(metadata, (options.effective_at, line.is_dated), &stored)?;
+            receipt
+        }
+        Write::Void => client.void(hold().key.payer, &hold().key.id).await?,
+        Write::Opening(account, spec) => return open(client, *account, spec).await.map(|()| None),
+        Write::Change(account, id, change) => {
+            let receipt = client.change_account(*account, id, change.clone()).await?;
+            receipt.ok_or_else(|| Invalid::new("account", "has not been opened"))?
+        }
+        Write::Period(closing) => client.close_period(closing).await?,
+        Write::Nothing => return Ok(None),
+    }))
+}
+
+/// Sends a transfer by itself.
+pub async fn pay(client: &Client, transfer: &Transfer, is_dated: bool) -> Result<Receipt, Error> {
+    let response = client.cluster().call(transfer.request(), Via::Route).await?;
+    receipt(transfer, is_dated, response)
+}
+
+/// Reads the record under a transfer's id, which must be of that very transfer.
+pub fn receipt(transfer: &Transfer, is_dated: bool, response: Response) -> Result<Receipt, Error> {
+    let receipt = transfer.receipt(response.clone())?;
+    let (stored, _) = Transfer::found(transfer.id(), response)?.ok_or(Error::Unintelligible)?;
+    compare(transfer, is_dated, &stored)?;
+    Ok(receipt)
+}
+
+/// Compares what a retry may differ in, and the cluster therefore does not compare.
+fn compare(wanted: &Transfer, is_dated: bool, stored: &Transfer) -> Result<(), Invalid> {
+    if wanted.tags() != stored.tags() {
+        return Err(in_use("other tags"));
+    }
+    compare_notes(wanted.metadata(), (wanted.effective_at(), is_dated), stored)
+}
+
+fn compare_notes(
+    metadata: &str,
+    (date, is_dated): (Option<Timestamp>, bool),
+    stored: &Transfer,
+) -> Result<(), Invalid> {
+    if !metadata::is_same(metadata, stored.metadata()) {
+        return Err(in_use("other metadata"));
+    }
+    // The request that the line comes of had no date, and its sender may have repeated it here.
+    let is_undated_copy = !is_dated && stored.effective_at().is_none();
+    if date != stored.effective_at() && !is_undated_copy {
+        return Err(in_use("another date"));
+    }
+    Ok(())
+}
+
+fn in_use(difference: &str) -> Invalid {
+    Invalid::new("id", format!("is in use already, with {difference}"))
+}
+
+/// An account that is open already keeps its metadata, so it must have had the line's at some time.
+async fn open(client: &Client, account: AccountId, spec: &AccountSpec) -> Result<(), Error> {
+    let (_, opened) = client.open(spec).await?;
+    if opened.created || spec.metadata.is_empty() {
+        return Ok(());
+    }
+    let mut when = When::Now;
+    loop {
+        let read = client.cluster().call(metadata_request(account, when), Via::Route).await?;
+        let Response::Row { head, .. } = read else { return Err(Error::Unintelligible) };
+        let Some(row) = head.row else {
+            return Err(Invalid::new("account", "is open already, with other metadata").into());
+        };
+        if metadata::is_same(&spec.metadata, &String::from_utf8_lossy(&row.value)) {
+            return Ok(());
+        }
+        when = When::At(head.written.previous());
+    }
+}

@@ -1,0 +1,162 @@
+//! The first pass, which checks the whole file and writes nothing.
+
+use std::hash::{BuildHasher, Hash, RandomState};
+
+use tally_client::{
+    AccountId, AccountName, Capture, Change, Client, Invalid, Reference, Transfer, TransferId,
+    TransferKey,
+};
+use tally_types::{Map, Set};
+
+use super::{
+    expiry::{Clock, Expiry, Planner},
+    file::ChangeFile,
+    holds::Holds,
+    line::{Line, Write},
+};
+
+/// It stops at this many bad lines.
+const MAX_PROBLEMS: usize = 20;
+
+/// What the first pass learns.
+pub struct Survey {
+    pub changes: u64,
+    /// See [`Planner::finish`].
+    pub expiries: Map<u64, Expiry>,
+}
+
+pub async fn survey(
+    client: &Client,
+    clock: Clock,
+    file: &mut ChangeFile,
+    holds: &mut Holds,
+) -> anyhow::Result<Survey> {
+    let (mut changes, mut problems) = (0, Vec::new());
+    let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
+    while problems.len() < MAX_PROBLEMS
+        && let Some(line) = file.next_line()?
+    {
+        changes += 1;
+        let checked = match line {
+            Ok(mut line) => {
+                let fits_hold = holds.add(client, &mut line).await?;
+                planner.add(&line);
+                earlier.add(&line, clock).and(fits_hold).map_err(|it| it.to_string())
+            }
+            Err(problem) => Err(problem),
+        };
+        problems.extend(checked.err().map(|problem| (file.number(), problem)));
+    }
+    if problems.is_empty() {
+        problems.extend(planner.too_distant(clock).map(|(number, it)| (number, it.to_string())));
+        problems.sort();
+        problems.truncate(MAX_PROBLEMS);
+    }
+    if !problems.is_empty() {
+        let more = if problems.len() == MAX_PROBLEMS { "\n  and perhaps more" } else { "" };
+        let lines = problems.iter().map(|(number, it)| format!("\n  line {number}: {it}"));
+        let problem = format!("nothing was imported{}{more}", String::from_iter(lines));
+        return Err(Invalid::new("the file has bad lines", problem).into());
+    }
+    Ok(Survey { changes, expiries: planner.finish(clock) })
+}
+
+/// What only one line can have. The cluster would take a second for a retry of the first, or decline it.
+#[derive(Hash)]
+enum Claim<'a> {
+    /// The id of a transfer, a hold or a named capture, under an account that it debits.
+    Id(AccountId, &'a TransferId),
+    Reference(&'a Reference),
+    Adjustment(&'a TransferKey, &'a TransferId),
+    EndOfHold(&'a TransferKey),
+    Account(AccountId),
+    Name(&'a AccountName),
+    Change(AccountId, &'a TransferId),
+    Period(&'a TransferId),
+}
+
+impl Claim<'_> {
+    fn taken_by(&self, line: u64) -> Invalid {
+        let backup = "move the books with a backup instead";
+        let of_tenants = format!("is that of line {line} too; if these are two tenants', {backup}");
+        let (field, problem) = match self {
+            Self::Id(account, _) => (
+                "id",
+                format!(
+                    "is that of line {line}, which debits account {account} too; if release 0.1.0 \
+                     stored both, {backup}"
+                ),
+            ),
+            Self::Reference(_) => ("reference", of_tenants),
+            Self::Name(_) => ("name", of_tenants),
+            Self::EndOfHold(_) => ("hold", format!("has been ended by line {line}")),
+            Self::Account(_) => ("account", format!("has been opened by line {line}")),
+            Self::Adjustment(..) | Self::Change(..) | Self::Period(_) => {
+                ("id", format!("is that of line {line} too"))
+            }
+        };
+        Invalid::new(field, problem)
+    }
+}
+
+fn claims_of_transfer(transfer: &Transfer) -> Vec<Claim<'_>> {
+    let debited = transfer.debits().chunk_by(|a, b| a.account == b.account);
+    let ids = debited.map(|legs| Claim::Id(legs[0].account, transfer.id()));
+    ids.chain(transfer.reference().map(Claim::Reference)).collect()
+}
+
+fn claims(line: &Line) -> Vec<Claim<'_>> {
+    let hold = || line.hold.as_ref().expect("it is about a hold");
+    let mut claims = match &line.write {
+        Write::Transfer(it) | Write::Reversal(it, _) | Write::Hold(it, _) => claims_of_transfer(it),
+        Write::Adjustment(id, _) => vec![Claim::Adjustment(&hold().key, id)],
+        Write::Capture(Capture::Partial(id) | Capture::Final(id), ..) => {
+            hold().accounts.debited().iter().map(|account| Claim::Id(*account, id)).collect()
+        }
+        Write::Opening(account, spec) => [Claim::Account(*account)]
+            .into_iter()
+            .chain(spec.name.as_ref().map(Claim::Name))
+            .collect(),
+        Write::Change(account, id, _) => vec![Claim::Change(*account, id)],
+        Write::Period(closing) => vec![Claim::Period(&closing.id)],
+        Write::Capture(Capture::Unnamed, ..) | Write::Void | Write::Nothing => Vec::new(),
+    };
+    claims.extend(line.ends_hold().then(|| Claim::EndOfHold(&hold().key)));
+    claims
+}
+
+/// What the lines so far have done.
+#[derive(Default)]
+struct Earlier {
+    /// The number of the line that has each claim. A file may have billions, so they are kept as keyed hashes.
+    claims: Map<[u64; 2], u64>,
+    hashers: [RandomState; 2],
+    /// The accounts that were opened with `allow_negative`.
+    unlimited: Set<AccountId>,
+}
+
+impl Earlier {
+    fn add(&mut self, line: &Line, clock: Clock) -> Result<(), Invalid> {
+        for claim in claims(line) {
+            let hash = self.hashers.each_ref().map(|hasher| hasher.hash_one(&claim));
+            if let Some(earlier) = self.claims.insert(hash, line.number) {
+                return Err(claim.taken_by(earlier));
+            }
+        }
+        match &line.write {
+            Write::Opening(account, spec) if spec.allow_negative => {
+                self.unlimited.insert(*account);
+                Ok(())
+            }
+            Write::Change(account, _, Change::CreditLimit(_))
+                if self.unlimited.contains(account) =>
+            {
+                Err(Invalid::new("credit_limit", "cannot go with `allow_negative`"))
+            }
+            Write::Period(closing) if closing.through.end() >= clock.now() => {
+                Err(Invalid::new("through", "must be a day that has ended, in UTC"))
+            }
+            _ => Ok(()),
+        }
+    }
+}

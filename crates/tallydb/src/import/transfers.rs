@@ -1,0 +1,147 @@
+//! Committing plain transfers in order, so that one which would be declined leaves its id free.
+//!
+//! They go as [`Sequence`]s, which commit whole or leave nothing.
+
+use tally_client::{
+    Account, Client, Cluster, Error, Leg, PeriodClosing, Reason, State, Status, Transfer, Via,
+    When, with_retries,
+};
+use tally_ledger::{MAX_BATCH_TRANSFERS, Sequence, Sequenced};
+use tally_types::{Map, Response};
+
+use super::send;
+
+/// After a success, the next sequence may be this many times as long.
+const GROWTH: usize = 4;
+
+/// A [line](super::line::Line) that is a plain transfer.
+pub struct Plain {
+    pub number: u64,
+    pub transfer: Transfer,
+    pub is_dated: bool,
+}
+
+/// What has come of one try at the transfers that are left.
+enum Step {
+    /// This many are in.
+    Done(usize),
+    /// None is in, but this many may go together.
+    Shorten(usize),
+}
+
+/// Tells `done` how many more are in. Stops at the first that fails, and gives its line's number.
+pub async fn commit_in_order(
+    client: &Client,
+    mut lines: &[Plain],
+    done: impl Fn(usize),
+) -> Result<(), (u64, Error)> {
+    let mut length = MAX_BATCH_TRANSFERS;
+    while let Some(first) = lines.first() {
+        let step = with_retries(|| step(client, &lines[..length.min(lines.len())])).await;
+        match step.map_err(|error| (first.number, error))? {
+            Step::Done(count) => {
+                (lines, length) = (&lines[count..], MAX_BATCH_TRANSFERS.min(GROWTH * count));
+                done(count);
+            }
+            Step::Shorten(shorter) => length = shorter.max(1),
+        }
+    }
+    Ok(())
+}
+
+/// An error is the first line's.
+async fn step(client: &Client, lines: &[Plain]) -> Result<Step, Error> {
+    let Some(sequence) = Sequence::longest(lines.iter().map(|line| &line.transfer)) else {
+        if already_in(client, &lines[..1]).await? == 0 {
+            foresee(client, &lines[0].transfer).await?.require_commit()?;
+            send_alone(client, &lines[0]).await?;
+        }
+        return Ok(Step::Done(1));
+    };
+    let lines = &lines[..sequence.transfers().len()];
+    let response = match client.cluster().call(sequence.request(), Via::Route).await {
+        // It may be too wide to find all its accounts free.
+        Err(_) if lines.len() > 1 => return Ok(Step::Shorten(1)),
+        response => response?,
+    };
+    match sequence.outcome(&response)? {
+        Sequenced::Committed(_) => Ok(Step::Done(lines.len())),
+        Sequenced::StoppedAt(place, _) if lines.len() > 1 => Ok(Step::Shorten(place)),
+        Sequenced::StoppedAt(_, decline) => {
+            decline.ok_or(Error::Unintelligible)?.require_commit()?;
+            Err(Error::Unintelligible)
+        }
+        Sequenced::IdInUse => match already_in(client, lines).await? {
+            0 if lines.len() > 1 => Ok(Step::Shorten(lines.len() / 2)),
+            // Its id is taken under another account that it debits, as the answer will say.
+            0 => send_alone(client, &lines[0]).await.map(|()| Step::Done(1)),
+            count => Ok(Step::Done(count)),
+        },
+    }
+}
+
+async fn send_alone(client: &Client, line: &Plain) -> Result<(), Error> {
+    Ok(send::pay(client, &line.transfer, line.is_dated).await?.status.require_commit()?)
+}
+
+/// How many of these, from the first on, have committed before. Fails if the first one's id has any other record.
+async fn already_in(client: &Client, lines: &[Plain]) -> Result<usize, Error> {
+    let find = |it: &Transfer| Transfer::find_request(it.payer(), it.id());
+    let found = client.cluster().call_all((0..lines.len()).map(|i| find(&lines[i].transfer))).await;
+    for (place, (line, found)) in lines.iter().zip(found).enumerate() {
+        let record @ Response::Record(Some(_)) = found? else { return Ok(place) };
+        let receipt = send::receipt(&line.transfer, line.is_dated, record);
+        match receipt.and_then(|it| Ok(it.status.require_commit()?)) {
+            Ok(()) => {}
+            Err(error) if place == 0 => return Err(error),
+            Err(_) => return Ok(place),
+        }
+    }
+    Ok(lines.len())
+}
+
+/// How a transfer would end, as the books stand. No sequence takes one that is forced or has an account in two
+/// legs, and by itself it would be declined for good.
+async fn foresee(client: &Client, transfer: &Transfer) -> Result<Status, Error> {
+    if let Some(reference) = transfer.reference()
+        && client.owner_of(reference).await?.value.is_some()
+    {
+        return Ok(Status::Declined { account: transfer.payer(), reason: Reason::ReferenceTaken });
+    }
+    if let Some(date) = transfer.effective_at() {
+        let last =
+            client.cluster().call(PeriodClosing::last_request(When::Now), Via::Route).await?;
+        if PeriodClosing::last(last)?.value.is_some_and(|day| date <= day.end()) {
+            return Ok(Status::Declined {
+                account: transfer.payer(),
+                reason: Reason::PeriodClosed,
+            });
+        }
+    }
+    let mut sums = Map::<_, i128>::default();
+    for leg in transfer.legs() {
+        *sums.entry(leg.account).or_default() += i128::from(leg.amount);
+    }
+    let ids = Vec::from_iter(transfer.legs().iter().map(|leg| leg.account));
+    let accounts = client.balances(&ids, When::Now).await?.value;
+    let decline = transfer.legs().iter().zip(accounts).find_map(|(leg, account)| {
+        let reason = obstacle(leg, sums[&leg.account], account, transfer.is_forced())?;
+        Some(Status::Declined { account: leg.account, reason })
+    });
+    Ok(decline.unwrap_or(Status::Committed))
+}
+
+/// Why an account would decline a leg, if all its legs together add `sum` to it.
+fn obstacle(leg: &Leg, sum: i128, account: Option<Account>, is_forced: bool) -> Option<Reason> {
+    let Some(account) = account else { return Some(Reason::UnknownAccount) };
+    let is_overdrawn = i128::from(account.available) + sum < -i128::from(account.credit_limit);
+    match account.state {
+        State::Closed => Some(Reason::AccountClosed),
+        State::Frozen if !is_forced => Some(Reason::AccountFrozen),
+        _ if account.currency != leg.currency => Some(Reason::CurrencyMismatch),
+        _ if leg.amount < 0 && is_overdrawn && !account.allow_negative && !is_forced => {
+            Some(Reason::InsufficientFunds)
+        }
+        _ => i64::try_from(i128::from(account.balance) + sum).is_err().then_some(Reason::Overflow),
+    }
+}
