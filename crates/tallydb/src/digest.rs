@@ -1,7 +1,6 @@
 //! `tallydb digest`, which needs no cluster.
 
 use std::{
-    fs::File,
     hash::{BuildHasher, RandomState},
     io::{BufRead, BufReader},
     path::PathBuf,
@@ -11,7 +10,10 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use tally_client::Digest;
 
-use crate::{exit::No, output::Output};
+use crate::{
+    exit::{No, open_input},
+    output::Output,
+};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -37,7 +39,7 @@ impl Copies {
         Self { hasher: RandomState::new(), counts: vec![0; 1 << 24] }
     }
 
-    fn count(&mut self, line: &str) -> Result<(), No> {
+    fn count(&mut self, line: &[u8]) -> Result<(), No> {
         let place = self.hasher.hash_one(line) as usize % self.counts.len();
         let too_many = || No("a line comes many times, and no feed has any line twice".into());
         self.counts[place] = self.counts[place].checked_add(1).ok_or_else(too_many)?;
@@ -49,12 +51,12 @@ pub fn run(Args { files, expect, output }: Args) -> anyhow::Result<()> {
     let (mut digest, mut copies, mut changes) = (Digest::default(), Copies::new(), 0u64);
     for path in files {
         let cannot_read = || format!("cannot read {}", path.display());
-        for line in BufReader::new(File::open(&path).with_context(cannot_read)?).lines() {
+        for line in BufReader::new(open_input(&path)?).split(b'\n') {
             let line = line.with_context(cannot_read)?;
-            let line = line.trim_start_matches('\u{feff}').trim();
+            let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii();
             if !line.is_empty() {
                 copies.count(line)?;
-                digest.insert(line.as_bytes());
+                digest.insert(line);
                 changes += 1;
             }
         }

@@ -1,6 +1,6 @@
 //! Exit codes, which tell a script whether to try again.
 
-use std::process::ExitCode;
+use std::{fs::File, path::Path, process::ExitCode};
 
 use tally_client::{Client, Error, Expected, Invalid, TransferId, grpc::ConnectError};
 use tally_server::IdInUse;
@@ -27,6 +27,15 @@ pub struct No(pub String);
 #[derive(Debug, thiserror::Error)]
 #[error("only part is done, so run the same command again: {0}")]
 pub struct Unfinished(pub Error);
+
+/// Opens a file that the command line names. If that fails, the command is wrong.
+pub fn open_input(path: &Path) -> Result<File, Invalid> {
+    let unreadable = |problem| Invalid::new(format!("cannot read {}", path.display()), problem);
+    if path.is_dir() {
+        return Err(unreadable("it is a directory".into()));
+    }
+    File::open(path).map_err(|error| unreadable(error.to_string()))
+}
 
 /// Does some long `reads`, and fails if a blank cluster was restored meanwhile.
 pub async fn in_one_history<T>(

@@ -30,7 +30,11 @@ use self::{
     survey::{Survey, survey},
     transfers::commit_in_order,
 };
-use crate::{exit::Unfinished, output::Output, remote::Verb};
+use crate::{
+    exit::{Unfinished, open_input},
+    output::Output,
+    remote::Verb,
+};
 
 /// A window ends at whichever of these comes first.
 const WINDOW_LINES: u64 = 16_000;
@@ -49,7 +53,8 @@ pub struct Import {
 impl Verb for Import {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let cannot_read = || format!("cannot read {}", self.file.display());
-        let mut file = ChangeFile::open(&self.file).with_context(cannot_read)?;
+        let path = if self.file == *"-" { "/dev/stdin".as_ref() } else { &*self.file };
+        let mut file = ChangeFile::new(open_input(path)?).with_context(cannot_read)?;
         let (clock, mut holds) = (Clock::read(client).await?, Holds::default());
         let Survey { changes, expiries } = survey(client, clock, &mut file, &mut holds).await?;
         holds.rewind();

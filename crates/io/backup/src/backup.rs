@@ -72,7 +72,7 @@ pub async fn follow(
         match ended {
             Ok(()) => {}
             // What the last layer rested on may have been deleted, in favour of a newer full backup.
-            Err(error) if has_saved || (has_ever_saved && error.is_passing()) => {
+            Err(error) if has_saved || (has_ever_saved && error.may_be_outage()) => {
                 progress
                     .note(&format!("warning: a layer failed, and will be taken again: {error}"));
                 sleep(Duration::from_secs(1)).await;

@@ -171,7 +171,11 @@ impl Layer<'_> {
         let half = (self.at - since) / 2;
         match error {
             Error::Cluster(ClusterError::Invalid(_)) if !half.is_zero() => {
-                Ok(Reach(Some(if half < MIN_REACH { Duration::ZERO } else { half })))
+                // A restored cluster's versions begin at the restored moment, which halving must not skip.
+                let restored = self.books.gaps.iter().map(|gap| gap.intact_through);
+                let restored = restored.filter(|it| since < *it && *it < self.at);
+                let half = if half < MIN_REACH { Duration::ZERO } else { half };
+                Ok(Reach(Some(restored.map(|it| self.at - it).fold(half, Ord::max))))
             }
             // A range that lost nothing may have collected what they were at the cut.
             Error::Cluster(ClusterError::Invalid(_)) if self.is_cut => Ok(Reach(None)),
@@ -260,25 +264,29 @@ impl Layer<'_> {
         let base = self.base.map(|base| &*base.top);
         let last_write =
             base.filter(|it| it.is_of(self.books)).and_then(|it| it.last_write.as_ref());
-        let (kind, expected) = match (last_write, base) {
-            (Some(last), _) => (ScanKind::ChecksumAfter(last.timestamp), checksum),
-            (None, Some(base)) => (ScanKind::Checksum, checksum.wrapping_add(base.checksum)),
-            (None, None) => (ScanKind::Checksum, checksum),
+        let (kind, below) = match last_write {
+            Some(last) => (ScanKind::ChecksumAfter(last.timestamp), 0),
+            None => (ScanKind::Checksum, base.map_or(0, |base| base.checksum)),
         };
         let pieces = cluster::lasting(client).await;
-        let mut agrees =
-            cluster::checksum(&mut self.scheduler, &pieces, self.at, kind).await? == expected;
+        let mut sum = async |at| cluster::checksum(&mut self.scheduler, &pieces, at, kind).await;
+        let is_whole = sum(self.at).await? == checksum.wrapping_add(below);
+        let mut is_same_history = match base {
+            Some(base) if !is_whole => sum(base.timestamp).await? == below,
+            _ => true,
+        };
         if let Some(LastWrite { timestamp, key }) = last_write {
             let key = Key::new(&hex::decode(key).or(Err(Error::UNINTELLIGIBLE))?);
             let (before, start) = (timestamp.previous(), Position::of(key.clone()));
             let span = Span { start, end: Position { key, at: before } };
             let sums = cluster::pages(client, span, *timestamp, ScanKind::ChecksumAfter(before));
-            agrees &= sums.await?.iter().any(|sum| *sum != Scanned::Checksum(0));
+            is_same_history &= sums.await?.iter().any(|sum| *sum != Scanned::Checksum(0));
         }
         let present = with_retries(|| client.history()).await?;
         Expected::Seen(self.books.id().into()).check(&present.id())?;
         match (&repository.archive, base) {
-            _ if agrees => Ok(()),
+            _ if !is_same_history => Err(Error::OtherHistory),
+            _ if is_whole => Ok(()),
             (Some(url), _) => Err(Error::OtherArchive(url.clone())),
             (None, Some(_)) => Err(Error::OtherHistory),
             (None, None) => Err(Error::Mismatch),

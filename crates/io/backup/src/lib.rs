@@ -150,7 +150,9 @@ pub enum Error {
          this one with its old data; found the new cluster under a new name"
     )]
     SameName(String),
-    #[error("the cluster is part of the way through a restore to {0}")]
+    #[error(
+        "the cluster is part of the way through a restore; to finish it, give restore --at {0}"
+    )]
     Restoring(Timestamp),
     #[error(
         "the cluster is part of the way through a restore to {0} from other backups than these; \
@@ -203,6 +205,21 @@ impl Error {
             Self::Bucket(error) => matches!(error, BucketError::Store(_) | BucketError::Disk(_)),
             other => matches!(other, Self::Store(_) | Self::Disk(_) | Self::FromTheFuture(_)),
         }
+    }
+
+    /// Whether an outage can have caused it. A directory that is not mounted seems to have lost its files,
+    /// and a long wait for the store leaves a backup's moment behind the nodes' retention.
+    fn may_be_outage(&self) -> bool {
+        self.is_passing()
+            || matches!(
+                self,
+                Self::Damaged { .. }
+                    | Self::Unfinished(_)
+                    | Self::Unclaimed
+                    | Self::OtherArchive(_)
+                    | Self::Bucket(_)
+                    | Self::Cluster(tally_client::Error::Invalid(_))
+            )
     }
 }
 

@@ -7,7 +7,7 @@ use tally_types::{BLANK_FOR, Contents, CursorMark, Gap, MAX_BACKUP_LEAD, ScanKin
 
 use crate::{
     Error, Progress, Repository, Result, Summary, TaskCounts,
-    chain::Catalog,
+    chain::{Catalog, Chain},
     cluster,
     copying::until_checkpoint,
     cuts::Histogram,
@@ -41,16 +41,12 @@ pub async fn restore(
     progress: &dyn Progress,
 ) -> Result<Summary> {
     repository.reach().await?;
-    let mut catalog = Catalog::read(repository).await?;
-    let chain = match target.at {
-        Some(at) => catalog.covering(at).await?,
-        None => catalog.last_saved(progress).await?,
-    };
+    let (chain, chain_id) = choose(client, repository, target.at, progress).await?;
     let top = &**chain.top();
     let at = target.at.unwrap_or(top.timestamp);
     refuse_before(top.began, "at", at).map_err(tally_client::Error::from)?;
     let name = with_retries(|| client.cluster_name()).await?;
-    let job = Restore { client, repository, progress, name: &name, top, at, chain: chain.id() };
+    let job = Restore { client, repository, progress, name: &name, top, at, chain: chain_id };
 
     let reached = job.reached().await?;
     if chain.0.iter().any(|layer| layer.cluster.as_ref() == Some(&name)) {
@@ -95,6 +91,37 @@ pub async fn restore(
         resumed_items,
         tasks,
     })
+}
+
+/// The backups to restore, and the id by which the ranges know them.
+///
+/// That id is inverted if the restore began with no moment named. So the same command can go on with it when
+/// newer backups have come, and never takes up one that was begun for some chosen moment.
+async fn choose(
+    client: &Client,
+    repository: &Repository,
+    at: Option<Timestamp>,
+    progress: &dyn Progress,
+) -> Result<(Chain, u64)> {
+    let mut catalog = Catalog::read(repository).await?;
+    let ranges = with_retries(|| client.range_contents()).await?;
+    let begun = ranges.into_iter().find(|range| matches!(range, Contents::Loading { .. }));
+    if let Some(Contents::Loading { backup, chain: id, .. }) = begun
+        && at.is_none_or(|at| at == backup)
+        && catalog.manifest(backup).await?.is_some()
+    {
+        let chain = catalog.covering(backup).await?;
+        if id == !chain.id() {
+            progress.note(&format!("going on with backup {backup}, the newest when this began"));
+            return Ok((chain, id));
+        }
+    }
+    let chain = match at {
+        Some(at) => catalog.covering(at).await?,
+        None => catalog.last_saved(progress).await?,
+    };
+    let id = if at.is_some() { chain.id() } else { !chain.id() };
+    Ok((chain, id))
 }
 
 struct Restore<'a> {

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
-use tally_client::{Client, Credentials, Error, Expected, Invalid, Token};
+use tally_client::{Client, Credentials, Denial, Error, Expected, Invalid, Token};
 use tally_security::Role;
 
 use crate::Config;
@@ -71,11 +71,15 @@ impl ClusterArgs {
         let token = self.token.clone().or_else(|| Some(lab.as_ref()?.token.clone()));
         match (&self.ca, lab, token) {
             (Some(ca), _, token) => {
+                let token = token.ok_or(Error::Denied(Denial::Unauthenticated));
                 Credentials::new(ca, token.context("--ca needs --token")?).map(Some)
             }
             (None, Some(lab), Some(token)) => Ok(Some(Credentials { token, ..lab })),
             (None, _, token) => {
-                ensure!(token.is_none(), "a token is sent only over TLS, so --ca is needed");
+                ensure!(
+                    token.is_none(),
+                    Invalid::new("--ca", "is needed, since a token is sent only over TLS")
+                );
                 Ok(None)
             }
         }
@@ -120,7 +124,9 @@ impl ClusterDescription {
 
     fn read(dir: &Path) -> anyhow::Result<Self> {
         let path = dir.join(Self::FILE);
-        let bytes = fs::read(&path).with_context(|| format!("no lab in {}", dir.display()))?;
+        let bytes = fs::read(&path).map_err(|error| {
+            Invalid::new(format!("no lab in {}", dir.display()), error.to_string())
+        })?;
         let mut description: Self = serde_json::from_slice(&bytes)
             .with_context(|| format!("{} is damaged", path.display()))?;
         if description.locked_while_running && fs::File::open(&path)?.try_lock_shared().is_ok() {

@@ -3,7 +3,6 @@
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read, Seek},
-    path::Path,
 };
 
 use super::line::Line;
@@ -21,8 +20,7 @@ pub struct ChangeFile {
 
 impl ChangeFile {
     /// A pipe can be read only once, so it is copied to a temporary file.
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let mut file = File::open(if path == "-" { Path::new("/dev/stdin") } else { path })?;
+    pub fn new(mut file: File) -> io::Result<Self> {
         if !file.metadata()?.is_file() {
             let mut copy = tempfile::tempfile()?;
             io::copy(&mut file, &mut copy)?;

@@ -38,3 +38,22 @@ fn a_node_is_not_drained_in_place_of_another() {
     assert_eq!(cluster.post("/v1/admin/drain", json!({"node": 2})).problem(400, "invalid"), "node");
     assert!(!send_once(&cluster.node(1), "GET", "/readyz", "").text.contains("draining"));
 }
+
+#[test]
+fn bad_input_and_a_missing_token_have_their_exit_codes() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("damaged"), b"{\"currency\":\"\xd5SD\"}\n").unwrap();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let balance = format!("balance 1 --address {}", silent.local_addr().unwrap());
+    for (line, code) in [
+        ("digest --expect 00 damaged", 3),
+        ("digest missing", 2),
+        ("balance 1 --dir .", 2),
+        (&format!("{balance} --ca damaged"), 6),
+        (&format!("{balance} --token secret"), 2),
+    ] {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tallydb"));
+        let output = command.args(line.split(' ')).env_clear().current_dir(&dir).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{line}");
+    }
+}

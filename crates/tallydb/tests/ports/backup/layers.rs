@@ -135,3 +135,13 @@ fn every_node_knows_the_age_of_the_newest_backup_even_after_a_restart() {
         assert!(0.0 < age && age < (now - backup).as_secs_f64() + 1.0, "{age}");
     }
 }
+
+#[test]
+fn a_restored_clusters_backup_has_users_keys_from_the_restored_moment_on() {
+    let (source, [old, new]) = (Cluster::start(1), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let restored = source.back_up(&[], old.path());
+    let target = Cluster::empty(1, Options::default());
+    target.command(&["restore", "--from"], old.path()).unwrap();
+    let backup = target.back_up(&[], new.path());
+    rewrite(new.path(), backup, |it| assert_eq!(it["rows_since"], restored.0));
+}

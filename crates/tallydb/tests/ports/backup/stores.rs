@@ -1,10 +1,12 @@
-//! Places that cannot be read whole.
+//! Places that cannot be read whole, or that change while they are used.
 
-use std::{fs, os::unix::fs::symlink};
+use std::{cell::Cell, fs, os::unix::fs::symlink, path::PathBuf, time::Duration};
 
+use tally_backup::{Progress, Repository};
 use tally_lab::Options;
+use tokio::sync::Notify;
 
-use super::NO;
+use super::{Blocking, NO, interrupt_restore, timestamp};
 use crate::{Cluster, transfer};
 
 #[test]
@@ -37,4 +39,58 @@ fn a_new_clusters_backup_does_not_hide_one_whose_manifest_is_damaged() {
     let (code, complaint) = new.command(&["backup", "--to"], place.path()).unwrap_err();
     assert!(code == NO && complaint.contains("other books"), "{complaint}");
     source.back_up(&[], place.path());
+}
+
+/// Puts a file back once a follower has failed three times for want of it.
+struct Remount {
+    file: PathBuf,
+    away: PathBuf,
+    failures: Cell<u32>,
+}
+
+impl Progress for Remount {
+    fn begin(&self, _: &'static str, _: u64) {}
+
+    fn advance(&self, _: u64, _: u64) {}
+
+    fn note(&self, text: &str) {
+        if text.contains("is missing") && self.failures.replace(self.failures.get() + 1) == 2 {
+            fs::rename(&self.away, &self.file).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_follower_outlasts_files_that_are_away_for_a_while() {
+    let (source, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let file = place.path().join(format!("{}/manifest.json", source.back_up(&[], place.path())));
+    let remount = Remount { file, away: place.path().join("away"), failures: 0.into() };
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let (Blocking { client, runtime }, has_recovered) = (source.connect(), Notify::new());
+    let saved = |_| match remount.failures.get() {
+        0 => fs::rename(&remount.file, &remount.away).unwrap(),
+        _ => has_recovered.notify_one(),
+    };
+    let follow = tally_backup::follow(&client, &repository, Duration::ZERO, &remount, saved);
+    runtime.block_on(async {
+        tokio::select! {
+            () = has_recovered.notified() => {}
+            ended = follow => panic!("{ended:?}"),
+        }
+    });
+}
+
+#[test]
+fn the_same_command_finishes_a_restore_though_a_newer_backup_has_come() {
+    let (source, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let first = source.back_up(&[], place.path());
+    let [of_newest, of_chosen] = [None, Some(first)].map(|at| {
+        let target = Cluster::empty(1, Options::default());
+        interrupt_restore(&target.connect(), place.path(), at);
+        target
+    });
+    source.back_up(&["--incremental"], place.path());
+    assert_eq!(timestamp(&of_newest.command(&["restore --from"], place.path()).unwrap()), first);
+    assert_eq!(of_newest.balance(2), "1000");
+    of_chosen.refuses_restore(place.path(), &format!("--at {first}"));
 }
