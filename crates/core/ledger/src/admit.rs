@@ -152,12 +152,22 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
     let (account, id, _) =
         keys::parse_record(id).ok_or_else(|| Invalid::new("id", "does not name a record"))?;
     let honest = match Special::decode(memo).ok_or_else(memo::malformed)? {
-        Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
+        Special::Hold { lasts, transfer } => {
+            let hold = Hold::from_memo(id, lasts, &transfer)?;
+            hold.transfer().check_new()?;
+            hold.transaction()
+        }
         ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
-            HoldEnding::of(id, ending)?.transaction()
+            let ending = HoldEnding::of(id, ending)?;
+            ending.hold().transfer().check_whole()?;
+            ending.transaction()
         }
         Special::Period(through) => PeriodClosing { id, through }.transaction(),
-        Special::Adjustment(memo) => Adjustment::from_memo(memo)?.transaction(),
+        Special::Adjustment(memo) => {
+            let adjustment = Adjustment::from_memo(memo)?;
+            adjustment.before().hold().transfer().check_whole()?;
+            adjustment.transaction()
+        }
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
         Special::Opening(opening) => {
             let opening = Opening::from_memo(account, opening)?;

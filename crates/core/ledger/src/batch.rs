@@ -35,6 +35,11 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
+    /// What an [excerpt](crate::excerpt) has of it.
+    pub fn without_others(self) -> Self {
+        Self { digest: [0; 16], place: self.place, steps: Vec::new() }
+    }
+
     /// The transfer's receipt. One transfer gets the reason for a decline.
     pub fn receipt(&self, transfer: &Transfer, record: &Record) -> Result<Receipt, Error> {
         let (payer, timestamp) = (transfer.payer(), record.timestamp);

@@ -85,6 +85,9 @@ pub(crate) struct Extras {
     /// the capture's own memo.
     #[serde(skip)]
     pub hold: Option<(TransferId, Leg)>,
+    /// The payer, if the transfer is an [excerpt](crate::excerpt).
+    #[serde(skip)]
+    pub outside_payer: Option<AccountId>,
     /// Format 9 has fixed the encoding of the rest, so a memo has these apart.
     #[serde(skip)]
     pub options: Options,
@@ -173,6 +176,7 @@ impl Transfer {
 
     /// Checks what is asked of a new transfer, and not of one that is stored.
     pub(crate) fn check_new(&self) -> Result<(), Invalid> {
+        self.check_whole()?;
         let Some(date) = self.effective_at() else { return Ok(()) };
         check_new_date(date)?;
         self.is_tallied()

@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 use tally_types::{Action, Map, Record, Request, Response, Timestamp, Transaction};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::terms::Adjusted;
+pub(crate) use self::terms::{Adjusted, NewTerms};
 pub use self::{
     adjustment::Adjustment,
     ending::{Capture, CaptureOptions, HoldEnding, MAX_CAPTURES, Portion},

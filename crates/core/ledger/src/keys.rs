@@ -93,6 +93,19 @@ pub(crate) enum Allowance {
     ReversedDebits(AccountId),
 }
 
+impl Allowance {
+    /// Its byte in a key, and the leg that it is for.
+    fn parts(self) -> (u8, Option<AccountId>) {
+        match self {
+            Self::Reversed(account) => (0, Some(account)),
+            Self::Captured(account) => (1, Some(account)),
+            Self::Captures => (2, None),
+            Self::Terms => (3, None),
+            Self::ReversedDebits(account) => (4, Some(account)),
+        }
+    }
+}
+
 /// All accounts and records.
 pub fn span() -> Span {
     Span::of_prefix(PREFIX)
@@ -196,16 +209,18 @@ pub fn as_in_memo(key: &[u8]) -> &[u8] {
 }
 
 pub(crate) fn allowance(payer: AccountId, id: &TransferId, allowance: Allowance) -> Key {
-    let (kind, leg) = match allowance {
-        Allowance::Reversed(account) => (0, Some(account)),
-        Allowance::Captured(account) => (1, Some(account)),
-        Allowance::Captures => (2, None),
-        Allowance::Terms => (3, None),
-        Allowance::ReversedDebits(account) => (4, Some(account)),
-    };
+    let (kind, leg) = allowance.parts();
     let leg = leg.map(|account| [&[STEP][..], &account.0.to_be_bytes()].concat());
     let stem = stem(payer, kind);
     Key::concat(&[&[ALLOWANCE_PREFIX], &stem[1..], id.as_bytes(), &leg.unwrap_or_default()])
+}
+
+/// If `key` is that of a hold's terms, or of the count of its captures, the key of the hold's record.
+pub fn hold_of_row(key: &[u8]) -> Option<Key> {
+    let (payer, rest) = key.strip_prefix(&[ALLOWANCE_PREFIX])?.split_first_chunk()?;
+    let (kind, id) = rest.split_first()?;
+    let is_of_hold = [Allowance::Captures, Allowance::Terms].iter().any(|it| it.parts().0 == *kind);
+    is_of_hold.then(|| join_record(AccountId(u64::from_be_bytes(*payer)), id, None))
 }
 
 /// The account, if `key` is that of its metadata.

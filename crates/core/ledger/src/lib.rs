@@ -112,6 +112,7 @@ mod change;
 pub mod cross_check;
 pub mod dates;
 mod error;
+pub mod excerpt;
 mod extras;
 pub mod feed;
 mod hold;

@@ -6,7 +6,7 @@
 //! integers; and then the metadata, to the end or to [`END_OF_METADATA`]. If the legs name no
 //! currencies, the last leg has no amount, since they sum to zero. A transfer that has [`Extras`]
 //! has a one and those in front, or a two if their [options](Extras::options) follow them. Any other
-//! record starts with a zero, and is [`Special`].
+//! record starts with a zero, and is [`Special`]. An [excerpt](crate::excerpt) starts with a three.
 
 use std::time::Duration;
 
@@ -88,6 +88,7 @@ fn decode_currency(bytes: &mut &[u8]) -> Option<Currency> {
 
 const HAS_EXTRAS: u8 = 1;
 const HAS_OPTIONS: u8 = 2;
+pub(crate) const IS_EXCERPT: u8 = 3;
 
 /// Puts `extras` in front of the memo of a plain transfer.
 pub(crate) fn extend(extras: &Extras, plain: &[u8]) -> Value {

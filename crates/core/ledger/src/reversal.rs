@@ -20,6 +20,13 @@ pub(crate) struct Reversal {
     allowances: Vec<u64>,
 }
 
+impl Reversal {
+    /// What an [excerpt](crate::excerpt) has of it.
+    pub fn without_amounts(self) -> Self {
+        Self { original: self.original, allowances: Vec::new() }
+    }
+}
+
 impl Transfer {
     /// Makes it a reversal of `original`, which must have committed. That is part of its identity.
     /// Each leg must run against the original's on the same account, and it is declined if all the

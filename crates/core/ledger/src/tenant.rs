@@ -7,19 +7,20 @@
 //! |---|---|
 //! | Accounts, and all that lies under an account | Those of its span |
 //! | Names and references | A *namespace* of its own. It sees the entries that lead into its span |
-//! | Tags | Any. It sees the postings whose payer is in its span |
+//! | Tags | Any. It sees the postings that debit its accounts |
+//! | Outsiders' transfers and holds | [Excerpts](crate::excerpt) of those that debit its accounts |
 //! | Users' keys | Those that start with [its prefix](Tenant::key_prefix) |
 
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    COLLECTED_PREFIX, DataRequest, DirectoryRequest, Head, Key, Op, RangeRequest, Request,
-    ScanKind, Span, Transaction,
+    COLLECTED_PREFIX, DataRequest, DirectoryRequest, Key, Op, RangeRequest, Request, ScanKind,
+    Span, Transaction,
 };
 
 use crate::{
-    AccountId, Adjustment, Hold, HoldEnding, Invalid, NameEntry, actions, keys,
+    AccountId, Adjustment, Hold, HoldEnding, Invalid, actions, keys,
     memo::Special,
     user_keys::{self, KeyRange},
 };
@@ -36,7 +37,7 @@ pub struct Tenant {
 pub enum Access {
     /// It touches only what is the tenant's own.
     Direct,
-    /// It touches an index that tenants share. A gateway must make it for the tenant, and filter the answer.
+    /// It touches what the tenant may share with others. A gateway must make it for the tenant, and filter the answer.
     Mediated,
     /// It is refused.
     Forbidden,
@@ -97,13 +98,11 @@ impl Tenant {
         own.within(span)
     }
 
-    /// Whether it may know of this row of the index of names, or of references.
-    pub fn sees(self, key: &[u8], head: &Head) -> bool {
-        let account = match key.first() {
-            Some(&keys::NAME_PREFIX) => NameEntry::account_in(head).ok().flatten(),
-            _ => head.row.as_ref().and_then(|row| Some(keys::parse_transfer(&row.value)?.0)),
-        };
-        account.is_some_and(|account| self.has(account))
+    /// Whether the record with this key is an outsider's, and could debit one of its accounts too. A payer is the
+    /// lowest of the debited accounts.
+    pub fn may_share(self, record: &[u8]) -> bool {
+        keys::split_record(record)
+            .is_some_and(|(payer, ..)| payer < self.first && self.first <= self.last)
     }
 
     /// Judges a request by its keys. That is enough only if the request is also [valid](user_keys::admit()).
@@ -116,7 +115,7 @@ impl Tenant {
             Request::Directory(it) => {
                 Access::direct_if(!matches!(**it, DirectoryRequest::Order(..)))
             }
-            Request::Follow(it) => Access::direct_if(self.covers(&it.span) && !it.is_salvage),
+            Request::Follow(it) if self.covers(&it.span) && !it.is_salvage => Access::Mediated,
             Request::Ping | Request::Name => Access::Direct,
             _ => Access::Forbidden,
         }
@@ -133,6 +132,12 @@ impl Tenant {
             DataRequest::History { key, .. } if key.first() == Some(&keys::TAG_PREFIX) => {
                 Access::Mediated
             }
+            DataRequest::Find(key) if self.may_share(key) => Access::Mediated,
+            DataRequest::Read { key, .. } | DataRequest::History { key, .. }
+                if keys::hold_of_row(key).is_some_and(|hold| self.may_share(&hold)) =>
+            {
+                Access::Mediated
+            }
             DataRequest::Find(key)
             | DataRequest::Read { key, .. }
             | DataRequest::History { key, .. }
@@ -141,14 +146,10 @@ impl Tenant {
             DataRequest::Scan { span, kind, .. } => {
                 match (kind, is_unique_index(&span.start.key)) {
                     (ScanKind::Rows(_), true) => Access::Mediated,
-                    (
-                        ScanKind::Sum
-                        | ScanKind::Rows(_)
-                        | ScanKind::Versions(_)
-                        | ScanKind::Records(_)
-                        | ScanKind::Commits(_),
-                        false,
-                    ) => Access::Direct,
+                    (ScanKind::Records(_) | ScanKind::Commits(_), false) => Access::Mediated,
+                    (ScanKind::Sum | ScanKind::Rows(_) | ScanKind::Versions(_), false) => {
+                        Access::Direct
+                    }
                     _ => Access::Forbidden,
                 }
             }

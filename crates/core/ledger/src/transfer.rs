@@ -12,6 +12,7 @@ use tally_types::{
 use crate::{
     AccountId, Currency, Difference, Error, HoldEnding, Invalid, Receipt, State, Status, Tagged,
     batch::{self, Membership},
+    excerpt,
     extras::Extras,
     keys::{self, Step},
     memo, metadata, pointer,
@@ -182,7 +183,8 @@ impl Transfer {
     /// The debited account with the lowest number. A capture has its hold's payer. If every leg is
     /// zero, every account counts as debited.
     pub fn payer(&self) -> AccountId {
-        self.payers_leg().account
+        let outsider = self.extras.as_ref().and_then(|extras| extras.outside_payer);
+        outsider.unwrap_or(self.payers_leg().account)
     }
 
     /// The currency of the payer's account.
@@ -196,7 +198,8 @@ impl Transfer {
         own.map(|leg| leg.amount.unsigned_abs()).sum()
     }
 
-    /// One of the payer's debits. If a capture's is zero, it is not among the legs.
+    /// One of the payer's debits. If a capture's is zero, it is not among the legs. In an excerpt, the first
+    /// debited account that is shown stands for the payer.
     pub(crate) fn payers_leg(&self) -> &Leg {
         match self.extras.as_ref().and_then(|extras| extras.hold.as_ref()) {
             Some((_, leg)) => leg,
@@ -466,6 +469,16 @@ impl Transfer {
 
     /// The transfer that a transaction or a record with this memo stands for.
     pub fn from_memo(id: TransferId, mut memo: &[u8]) -> Result<Self, Invalid> {
+        if let Some(memo) = memo.strip_prefix(&[memo::IS_EXCERPT]) {
+            let (legs, metadata, extras) = excerpt::decode(memo)?;
+            return Ok(Self {
+                id,
+                legs,
+                metadata,
+                has_repeats: false,
+                extras: Some(extras.into()),
+            });
+        }
         let mut extras = memo::take_extras(&mut memo)?;
         extras.as_deref().map_or(Ok(()), Extras::check)?;
         let sweep = extras.as_mut().and_then(|extras| extras.options.sweep.take());

@@ -10,7 +10,7 @@ use crate::{Key, Outcome, Position, Record, Row, Timestamp, Value, Version};
 pub struct Committed {
     /// When it took effect.
     pub timestamp: Timestamp,
-    /// The transaction's id, or the row that the lone write changed.
+    /// The transaction's id, or else the row that was written.
     pub key: Key,
     /// What it was.
     pub body: CommittedBody,
@@ -23,6 +23,13 @@ pub enum CommittedBody {
     Write(Option<Box<Row>>),
     /// A transaction's memo.
     Memo(Value),
+    /// A transaction whose record lies outside the span, and which wrote this row. Only a gateway makes these.
+    Outside {
+        /// The transaction's id.
+        id: Box<Key>,
+        /// What may be shown of its memo.
+        memo: Box<Value>,
+    },
 }
 
 impl Committed {
@@ -45,8 +52,19 @@ impl Committed {
     /// Where it is stored.
     pub fn position(&self) -> Position {
         match self.body {
-            CommittedBody::Write(_) => Position { key: self.key.clone(), at: self.timestamp },
+            CommittedBody::Write(_) | CommittedBody::Outside { .. } => {
+                Position { key: self.key.clone(), at: self.timestamp }
+            }
             CommittedBody::Memo(_) => Position::of(self.key.clone()),
+        }
+    }
+
+    /// The id of its transaction, unless it is a lone write.
+    pub fn id(&self) -> Option<&Key> {
+        match &self.body {
+            CommittedBody::Write(_) => None,
+            CommittedBody::Memo(_) => Some(&self.key),
+            CommittedBody::Outside { id, .. } => Some(id),
         }
     }
 
@@ -55,6 +73,9 @@ impl Committed {
         let body = match &self.body {
             CommittedBody::Write(row) => row.as_ref().map_or(0, |it| size_of::<Row>() + it.bytes()),
             CommittedBody::Memo(memo) => memo.len(),
+            CommittedBody::Outside { id, memo } => {
+                size_of::<(Key, Value)>() + id.len() + memo.len()
+            }
         };
         size_of::<Self>() + self.key.len() + body
     }

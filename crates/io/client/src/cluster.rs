@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::join_all;
 use tally_ledger::{AccountId, Error, Tenant};
-use tally_types::{Failure, History, NodeId, Request, Response};
+use tally_types::{Denial, Failure, History, NodeId, Request, Response};
 use tokio::sync::Semaphore;
 
 use crate::{Expected, NameCache, Session};
@@ -104,6 +104,21 @@ impl<C: Cluster> Client<C> {
     /// Whether its user may use this account.
     pub(crate) fn reaches(&self, account: AccountId) -> bool {
         self.cluster.tenant().is_none_or(|tenant| tenant.has(account))
+    }
+
+    /// Runs the `lookup` of a record under `payer`. A tenant finds none where it is not to be shown one.
+    pub(crate) async fn if_shown<T>(
+        &self,
+        payer: AccountId,
+        lookup: impl Future<Output = Result<Option<T>, Error>>,
+    ) -> Result<Option<T>, Error> {
+        if self.cluster.tenant().is_some_and(|tenant| payer > *tenant.accounts().end()) {
+            return Ok(None);
+        }
+        match lookup.await {
+            Err(Error::Denied(Denial::Forbidden)) if !self.reaches(payer) => Ok(None),
+            found => found,
+        }
     }
 
     pub(crate) async fn call(&self, request: impl Into<Request>) -> Result<Response, Error> {

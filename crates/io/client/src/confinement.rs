@@ -2,23 +2,30 @@
 //!
 //! This is a reference monitor, so it runs in a gateway, and never in the tenant's own program. Most requests
 //! are passed on as they are, or refused. The rest use an index that tenants share. Their answers are those that
-//! the index would give if no other tenant had ever used it.
+//! the index would give if no other tenant had ever used it. Or they need outsiders' records, of which
+//! the tenant gets [excerpts](tally_ledger::excerpt).
 
+mod excerpts;
 mod unique;
 
-use std::{future::ready, sync::Arc};
+use std::sync::Arc;
 
-use tally_ledger::{Access, MAX_ENTRIES, Posting, Tenant, keys, user_keys};
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_ledger::{Access, MAX_ENTRIES, NameEntry, Posting, Tenant, keys, user_keys};
 use tally_types::{
     DataRequest, Denial, Failure, Head, Key, Position, Request, Response, Row, ScanKind, Scanned,
-    Span, Timestamp, Transaction, Value, Version, When,
+    Set, Span, Timestamp, Transaction, Value, Version, When,
 };
 
 use self::unique::Rival;
 use crate::{Cluster, Via};
 
-/// A page of a tag's list ends early after this many reads.
+/// A page of a tag's list ends early after this many reads, or this many look-ups of outsiders' records.
 const MAX_TAG_READS: usize = 32;
+const MAX_TAG_LOOKUPS: usize = 1000;
+/// How many outsiders' records one request looks up at once.
+const LOOKUP_WINDOW: usize = 64;
+const FORBIDDEN: Failure = Failure::Denied(Denial::Forbidden);
 /// How many rows of an index are read at a time, once the first few were not the tenant's.
 const INDEX_PAGE: u32 = 4096;
 
@@ -34,14 +41,26 @@ pub async fn call_for(
         (Access::Direct, request) => cluster.call(request, via).await,
         (Access::Mediated, Request::Data(request)) => match request {
             DataRequest::Commit(transaction) => agent.commit(transaction).await,
+            DataRequest::Find(key) => agent.find(key).await,
+            DataRequest::Read { ref key, .. } | DataRequest::History { ref key, .. }
+                if key.first() == Some(&keys::ALLOWANCE_PREFIX) =>
+            {
+                agent.read_of_hold(keys::hold_of_row(key).ok_or(FORBIDDEN)?, request).await
+            }
             DataRequest::Read { key, when } => agent.look_up(key, when).await,
             DataRequest::History { key, when, limit } => agent.postings(key, when, limit).await,
             DataRequest::Scan { span, at, kind: ScanKind::Rows(limit) } => {
                 agent.entries(*span, at, limit).await
             }
-            _ => Err(Failure::Denied(Denial::Forbidden)),
+            DataRequest::Scan {
+                span,
+                at,
+                kind: kind @ (ScanKind::Records(after) | ScanKind::Commits(after)),
+            } => agent.scan_with_excerpts(*span, (after, at), kind).await,
+            _ => Err(FORBIDDEN),
         },
-        _ => Err(Failure::Denied(Denial::Forbidden)),
+        (Access::Mediated, Request::Follow(follow)) => agent.follow(*follow).await,
+        _ => Err(FORBIDDEN),
     }
 }
 
@@ -69,15 +88,14 @@ impl<C: Cluster> Agent<'_, C> {
                 rivals.push(Rival { place, key: common });
             }
         }
-        let clashes = |key: Key, head| ready(Ok(self.tenant.sees(&key, &head)));
+        let clashes = |key: Key, head: Head| async move { self.sees(&key, &head).await };
         unique::commit((self.cluster, self.via), transaction, rivals, clashes).await
     }
 
     /// Looks a name or a reference up in the tenant's namespace, and then in that of unconfined callers,
     /// at one timestamp.
     async fn look_up(&self, key: Key, when: When) -> Result<Response, Failure> {
-        let [own, common] =
-            self.tenant.own_and_common(&key).ok_or(Failure::Denied(Denial::Forbidden))?;
+        let [own, common] = self.tenant.own_and_common(&key).ok_or(FORBIDDEN)?;
         let (at, mut head) = self.visible(own, when).await?;
         if head.row.is_none() {
             // A node has just served this timestamp, so only a clock can be at fault.
@@ -89,10 +107,30 @@ impl<C: Cluster> Agent<'_, C> {
         Ok(Response::Row { at, head })
     }
 
+    /// Whether the tenant may know of this row of the index of names, or of references.
+    async fn sees(&self, key: &Key, head: &Head) -> Result<bool, Failure> {
+        match &head.row {
+            Some(row) if key.first() == Some(&keys::REFERENCE_PREFIX) => {
+                self.is_debited_by(&Key::new(&row.value)).await
+            }
+            _ => {
+                Ok(NameEntry::account_in(head).ok().flatten().is_some_and(|it| self.tenant.has(it)))
+            }
+        }
+    }
+
+    /// Whether the commit with this record debits one of the tenant's accounts, or is a step of a hold that does.
+    async fn is_debited_by(&self, record: &Key) -> Result<bool, Failure> {
+        if self.tenant.may_share(record) {
+            return Ok(self.excerpt(record).await?.is_some());
+        }
+        Ok(keys::split_record(record).is_some_and(|(payer, ..)| self.tenant.has(payer)))
+    }
+
     /// Reads a row of an index. One that leads out of the span seems never to have existed.
     async fn visible(&self, key: Key, when: When) -> Result<(Timestamp, Head), Failure> {
         match self.call(DataRequest::Read { key: key.clone(), when }).await? {
-            Response::Row { at, head } if self.tenant.sees(&key, &head) => Ok((at, head)),
+            Response::Row { at, head } if self.sees(&key, &head).await? => Ok((at, head)),
             Response::Row { at, .. } => Ok((at, Head::default())),
             _ => Err(Failure::Unavailable),
         }
@@ -114,7 +152,8 @@ impl<C: Cluster> Agent<'_, C> {
             else {
                 return Err(Failure::Unavailable);
             };
-            rows.retain(|(key, head)| self.tenant.sees(key, head));
+            let seen = passing(rows.len(), |i| self.sees(&rows[i].0, &rows[i].1)).await?;
+            rows = seen.into_iter().map(|i| rows[i].clone()).collect();
             let next = next.filter(|next| **next < span.end);
             let has_more = next.is_some() || rows.len() > limit as usize;
             rows.truncate(limit as usize);
@@ -133,16 +172,22 @@ impl<C: Cluster> Agent<'_, C> {
     /// Reads the tenant's part of a tag's list.
     async fn postings(&self, key: Key, mut when: When, limit: u32) -> Result<Response, Failure> {
         let (mut own, mut first_at, mut wanted) = (Vec::new(), None, 1);
+        let mut lookups = 0;
         for reads in 1.. {
             let read = DataRequest::History { key: key.clone(), when, limit: wanted };
             let Response::History { at, versions, next } = self.call(read).await? else { break };
             let (at, older) =
                 (*first_at.get_or_insert(at), versions.last().map(Posting::count_before));
             let mut next = next.filter(|_| older != Some(0));
-            own.extend(versions.iter().filter_map(|version| self.own_part(version)));
+            let causes =
+                Vec::from_iter(versions.iter().flat_map(|it| it.writes().filter_map(|it| it.1)));
+            lookups += causes.iter().filter(|cause| self.tenant.may_share(cause)).count();
+            let seen = passing(causes.len(), |i| self.is_debited_by(causes[i])).await?;
+            let seen = Set::from_iter(seen.into_iter().map(|i| causes[i]));
+            own.extend(versions.iter().filter_map(|version| own_part(version, &seen)));
             match (own.get(limit as usize), next) {
                 (Some(following), _) => next = Some(following.head.written),
-                (None, Some(next)) if reads < MAX_TAG_READS => {
+                (None, Some(next)) if reads < MAX_TAG_READS && lookups < MAX_TAG_LOOKUPS => {
                     let most = (limit + 1).max(4 * wanted).min(MAX_ENTRIES);
                     (when, wanted) = (When::At(next), older.unwrap_or(1).min(most.into()) as u32);
                     continue;
@@ -154,17 +199,24 @@ impl<C: Cluster> Agent<'_, C> {
         }
         Err(Failure::Unavailable)
     }
+}
 
-    /// The tenant's own postings of a version. The tag's count is hidden behind the highest that there can be.
-    fn own_part(&self, version: &Version) -> Option<Version> {
-        let row = Some(Row::new(Value::default(), i64::MAX, 0));
-        let head = Head { written: version.head.written, row };
-        let causes = version.writes().filter_map(|(_, cause)| cause);
-        let own: Vec<_> = causes
-            .filter(|cause| keys::split_record(cause).is_some_and(|it| self.tenant.has(it.0)))
-            .collect();
-        let versions =
-            own.into_iter().rev().map(|it| Version::new(head.clone(), 1, Some(it.clone())));
-        versions.reduce(Version::tied_with)
-    }
+/// The numbers below `count` that pass a test.
+async fn passing<F: Future<Output = Result<bool, Failure>>>(
+    count: usize,
+    test: impl Fn(usize) -> F,
+) -> Result<Vec<usize>, Failure> {
+    let results: Vec<_> =
+        stream::iter(0..count).map(test).buffered(LOOKUP_WINDOW).try_collect().await?;
+    Ok((0..count).filter(|i| results[*i]).collect())
+}
+
+/// The postings of a version that are `seen`. The tag's count is hidden behind the highest that there can be.
+fn own_part(version: &Version, seen: &Set<&Key>) -> Option<Version> {
+    let row = Some(Row::new(Value::default(), i64::MAX, 0));
+    let head = Head { written: version.head.written, row };
+    let causes = version.writes().filter_map(|(_, cause)| cause);
+    let own = Vec::from_iter(causes.filter(|cause| seen.contains(cause)));
+    let versions = own.into_iter().rev().map(|it| Version::new(head.clone(), 1, Some(it.clone())));
+    versions.reduce(Version::tied_with)
 }

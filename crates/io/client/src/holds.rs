@@ -117,6 +117,9 @@ impl<C: Cluster> Client<C> {
     ) -> Result<Result<Placed, Receipt>, Error> {
         let held = |placed: &Placed| placed.receipt.status == Status::Committed;
         if let Some(placed) = self.placed(account, id).await?.filter(held) {
+            if placed.hold.transfer().is_excerpt() {
+                return Err(crate::Denial::Forbidden.into());
+            }
             return Ok(Ok(placed));
         }
         // A decline needs a timestamp at which it is true, and only a read can fix one.
@@ -259,7 +262,9 @@ impl<C: Cluster> Client<C> {
         let TransferKey { payer, id } = placed.hold.transfer().key();
         // Every step of a hold that commits writes the payer's row. Once that is read, none can
         // come at or below the read's timestamp, and those that did have their records.
-        if read != payer {
+        // A tenant cannot read an outsider's row. It need not, since a step that passes `read` by has
+        // an id, and so is in the count of captures.
+        if read != payer && self.reaches(payer) {
             self.read_account(payer, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
         }
         let named = self.named_captures(payer, &id, When::At(at), MAX_CAPTURES);
@@ -279,7 +284,20 @@ impl<C: Cluster> Client<C> {
         reference: &Reference,
     ) -> Result<Option<AsOf<FoundHold>>, Error> {
         let Some(owner) = self.owner_of(reference).await?.value else { return Ok(None) };
-        self.find_hold_now(owner.payer, &owner.id).await
+        self.indexed_hold(owner).await
+    }
+
+    /// Looks up a hold that an index names, under an account that the caller may read.
+    pub(crate) async fn indexed_hold(
+        &self,
+        key: TransferKey,
+    ) -> Result<Option<AsOf<FoundHold>>, Error> {
+        let TransferKey { payer, id } = key;
+        if self.reaches(payer) {
+            return self.find_hold_now(payer, &id).await;
+        }
+        let Some(placed) = self.placed(payer, &id).await? else { return Ok(None) };
+        self.find_hold_now(placed.hold.transfer().legs()[0].account, &id).await
     }
 
     pub(crate) async fn placed(

@@ -82,10 +82,12 @@ impl<C: Cluster> Client<C> {
         };
         let placing = versions.first().ok_or(Error::Unintelligible)?;
         let causes = placing.writes().filter_map(|(_, cause)| keys::parse_transfer(cause?));
-        let causes: Vec<_> = causes.filter(|(payer, ..)| self.reaches(*payer)).collect();
+        let causes: Vec<_> = causes.collect();
         let mut holds = Vec::new();
         for (payer, id) in causes {
-            let Some(placed) = self.placed(payer, &id).await? else { continue };
+            let Some(placed) = self.if_shown(payer, self.placed(payer, &id)).await? else {
+                continue;
+            };
             let found = self.hold_as_of(placed, account, at).await?;
             holds.extend(found.filter(|found| found.state == HoldState::Held));
         }

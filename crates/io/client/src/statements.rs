@@ -173,7 +173,7 @@ impl<C: Cluster> Client<C> {
     }
 
     /// Gives each entry of a page its [transfer](Entry::transfer). If those are large, the page ends
-    /// sooner, and its cursor says where. A tenant does not get the transfers that outsiders paid.
+    /// sooner, and its cursor says where. A tenant does not get the transfers that only outsiders paid.
     pub async fn with_details(&self, page: Statement) -> Result<Statement, Error> {
         let Statement { mut entries, next, through } = page;
         let (mut done, mut bytes) = (0, 0);
@@ -195,10 +195,11 @@ impl<C: Cluster> Client<C> {
     }
 
     async fn transfer_of(&self, entry: &Entry) -> Result<Option<Transfer>, Error> {
-        if !self.reaches(entry.payer) {
-            return Ok(None);
-        }
-        Ok(Some(self.find_transfer(entry.payer, &entry.id).await?.ok_or(Error::Unintelligible)?.0))
+        let lookup = async {
+            let found = self.find_transfer(entry.payer, &entry.id).await?;
+            Ok(Some(found.ok_or(Error::Unintelligible)?.0))
+        };
+        self.if_shown(entry.payer, lookup).await
     }
 
     /// Checks the cursor of a page about one account. A recovered cluster has entries in its gap, and so gives

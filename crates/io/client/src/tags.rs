@@ -45,9 +45,9 @@ impl<C: Cluster> Client<C> {
         cursor: Option<Timestamp>,
     ) -> Result<TagPage<AsOf<FoundHold>>, Error> {
         let postings = self.postings(tag, Tagged::Holds, limit, cursor).await?;
-        let find = |TransferKey { payer, id }| async move {
+        let find = |key| async move {
             // A hold that is listed can lie in the future only by a clock that lies.
-            self.find_hold_now(payer, &id).await?.ok_or(Error::ClockUncertain).map(Some)
+            self.indexed_hold(key).await?.ok_or(Error::ClockUncertain).map(Some)
         };
         look_up(postings, HOLD_WINDOW, find, |found| size_in_memory(&found.value)).await
     }

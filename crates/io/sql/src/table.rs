@@ -27,7 +27,7 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use tally_client::{AccountId, Client, Error, Tag, Timestamp};
+use tally_client::{AccountId, Client, Cluster, Error, Tag, Timestamp};
 use tally_ledger::{actions, keys, metadata};
 use tally_types::{ScanKind, Scanned, Span};
 
@@ -187,7 +187,16 @@ impl<T: Send + 'static> Source<T> {
                 return Ok(joined.collect());
             }
             Source::Scan { key, kind, read } => {
-                (pieces(&client, bounds::of(key, filters)).await, kind, read)
+                let mut accounts = bounds::of(key, filters);
+                // A tenant finds what has an outside payer under any of its own accounts.
+                if let Some((first, last)) =
+                    client.cluster().tenant().map(|it| it.accounts().into_inner())
+                    && key == "payer"
+                    && accounts.iter().any(|range| *range.start() < first.0)
+                {
+                    accounts = vec![first.0..=last.0];
+                }
+                (pieces(&client, accounts).await, kind, read)
             }
             Source::ActionLog(read) => (actions::spans(None), ScanKind::Versions as _, read),
             Source::Present(list) => {

@@ -1,5 +1,7 @@
 //! Tokens that are confined to a span of accounts, and the role `monitor`.
 
+mod excerpts;
+
 use tally_client::{
     AccountId, AccountSpec, Cluster as _, Denial, Error, KeyRange, Leg, Reference, Status,
     Transfer, TransferId, Via, When, feed::ALL_ACCOUNTS,

@@ -36,7 +36,7 @@ pub enum IndexOp {
     /// page claimed to be the last.
     List { scope: Scope, prefix: String, at: u64, names: Vec<(String, u64)>, complete: bool },
     /// The feed told of a transfer, or a hold, that has tags.
-    FedTags { tags: Vec<String>, is_hold: bool, id: TransferId, at: u64 },
+    FedTags { tags: Vec<String>, is_hold: bool, id: TransferId, debited: Vec<u64>, at: u64 },
     /// Listing what has a tag from now on, newest first, each with its timestamp.
     Tagged {
         scope: Scope,
@@ -61,6 +61,8 @@ struct Model {
     known: BTreeMap<u64, u64>,
     /// Each tag's transfers and its holds, and when the feed first told of each.
     tagged: BTreeMap<(String, bool), BTreeMap<(u64, TransferId), u64>>,
+    /// The accounts that each of those debits.
+    debited: BTreeMap<(u64, TransferId), Vec<u64>>,
 }
 
 /// Checks operations, each of which comes with its start and its end.
@@ -84,7 +86,8 @@ impl Model {
         if let IndexOp::FedName { ref name, namespace, account, terms, at } = *op {
             self.names.entry((name.clone(), namespace)).or_insert(Named { account, terms, at });
         }
-        if let IndexOp::FedTags { ref tags, is_hold, id, at } = *op {
+        if let IndexOp::FedTags { ref tags, is_hold, id, ref debited, at } = *op {
+            self.debited.insert((at, id), debited.clone());
             for tag in tags {
                 let list = self.tagged.entry((tag.clone(), is_hold)).or_default();
                 list.entry((at, id)).and_modify(|known| *known = end.min(*known)).or_insert(end);
@@ -139,7 +142,9 @@ impl Model {
             IndexOp::FedTags { .. } => true,
             IndexOp::Tagged { scope, ref tag, is_hold, ref items, complete } => {
                 let all = self.tagged.get(&(tag.clone(), is_hold)).into_iter().flatten();
-                let all = all.filter(|((_, id), _)| sees(scope, id.payer));
+                let all = all.filter(|(item @ (_, id), _)| {
+                    self.debited[item].iter().chain([&id.payer]).any(|it| sees(scope, *it))
+                });
                 let newest = items.first().map_or(0, |(at, _)| *at);
                 let oldest = items.last().filter(|_| !complete).map_or(0, |(at, _)| *at);
                 let is_stale = all.clone().any(|((at, _), known)| *at > newest && *known < start);
@@ -209,8 +214,19 @@ mod tests {
     fn a_tag_lists_its_transfers_with_no_gap_and_misses_none_that_was_known() {
         let lists = |found: &[u64], complete| {
             let (id, is_hold) = (|id| TransferId { payer: 1, id }, false);
-            let fed =
-                |at| (0, at, IndexOp::FedTags { tags: vec!["t".into()], is_hold, id: id(at), at });
+            let fed = |at| {
+                (
+                    0,
+                    at,
+                    IndexOp::FedTags {
+                        tags: vec!["t".into()],
+                        is_hold,
+                        id: id(at),
+                        debited: vec![1],
+                        at,
+                    },
+                )
+            };
             let items = found.iter().map(|at| (*at, id(*at))).collect();
             let list = IndexOp::Tagged { scope: None, tag: "t".into(), is_hold, items, complete };
             let mut report = Report::default();

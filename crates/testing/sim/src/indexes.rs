@@ -44,7 +44,9 @@ pub(crate) fn fed(event: &Event) -> Option<Op> {
     let tagged = |transfer: &Transfer, is_hold| {
         let tags: Vec<_> = transfer.tags().iter().map(Tag::to_string).collect();
         let (at, id) = posting(transfer, event.timestamp);
-        (!tags.is_empty()).then(|| Op::Index(Box::new(IndexOp::FedTags { tags, is_hold, id, at })))
+        let debited = transfer.debits().iter().map(|leg| leg.account.0).collect();
+        (!tags.is_empty())
+            .then(|| Op::Index(Box::new(IndexOp::FedTags { tags, is_hold, id, debited, at })))
     };
     let opening = match &event.kind {
         Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => {
@@ -275,7 +277,12 @@ impl User<'_> {
         let Some(account) = found else { return Ok(()) };
         let id = self.fresh_id()?;
         let amount = self.rng.pick(&[5, -1]);
-        let transfer = Transfer::new(id, [Leg::new(BANK, -amount), Leg::new(account, amount)])?;
+        let mut legs = vec![Leg::new(BANK, -amount), Leg::new(account, amount)];
+        if self.rng.chance(0.3) {
+            // Both are debited, so a tenant's payment has an outside payer.
+            legs.extend([Leg::new(BANK, amount.signum()), Leg::new(account, -amount.signum())]);
+        }
+        let transfer = Transfer::new(id, legs)?;
         self.recording.transfer(&with_tags(transfer)).await.map(drop)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, collections::BinaryHeap, mem, time::Duration};
 
-use tally_types::{Committed, CommittedBody, History, Timestamp};
+use tally_types::{Committed, History, Timestamp};
 
 use super::{Event, Window};
 use crate::Error;
@@ -237,11 +237,11 @@ struct OldestFirst(Committed);
 
 impl Ord for OldestFirst {
     fn cmp(&self, other: &Self) -> Ordering {
-        let is_transaction = |commit: &Committed| matches!(commit.body, CommittedBody::Memo(_));
         let (this, other) = (&self.0, &other.0);
-        other.timestamp.cmp(&this.timestamp).then_with(|| {
-            (is_transaction(other), &other.key).cmp(&(is_transaction(this), &this.key))
-        })
+        other
+            .timestamp
+            .cmp(&this.timestamp)
+            .then_with(|| (other.id(), &other.key).cmp(&(this.id(), &this.key)))
     }
 }
 

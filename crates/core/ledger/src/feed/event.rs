@@ -58,6 +58,9 @@ impl Event {
             CommittedBody::Memo(memo) => {
                 Kind::of_record(key, memo).or(Err(Error::Unintelligible))?
             }
+            CommittedBody::Outside { id, memo } => {
+                Kind::of_record(id, memo).or(Err(Error::Unintelligible))?
+            }
             CommittedBody::Write(row) => {
                 let (id, row) =
                     keys::parse_account(key).zip(row.as_ref()).ok_or(Error::Unintelligible)?;
@@ -70,7 +73,7 @@ impl Event {
     }
 
     /// The one account whose span of the feed has this event: the payer, or the account that was
-    /// opened or changed.
+    /// opened or changed. A tenant's feed also has [excerpts](crate::excerpt), whose payers are outside its span.
     pub fn account(&self) -> AccountId {
         match &self.kind {
             Kind::Opening(account) => account.id,

@@ -32,19 +32,19 @@ pub struct HoldTerms {
 pub(crate) struct Adjusted {
     at: Timestamp,
     /// One for each of the hold's legs.
-    amounts: Vec<i64>,
+    pub amounts: Vec<i64>,
     expires: Timestamp,
 }
 
 /// The value of the row of a hold's terms. It is made before its own timestamp is known.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct NewTerms {
+pub(crate) struct NewTerms {
     pub amounts: Vec<i64>,
     pub expiry: Expiry,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Expiry {
+pub(crate) enum Expiry {
     At(Timestamp),
     After(Duration),
 }
@@ -185,7 +185,10 @@ impl Hold {
 
     /// Checks that these are amounts that [`Self::amounts_of`] can give.
     pub(super) fn check_amounts(&self, amounts: &[i64]) -> Result<(), Invalid> {
-        let is_same = self.amounts_of(&self.with_amounts(amounts))? == amounts;
+        let is_same = match self.transfer.is_excerpt() {
+            true => amounts.len() == self.transfer.legs().len(),
+            false => self.amounts_of(&self.with_amounts(amounts))? == amounts,
+        };
         if is_same { Ok(()) } else { Err(crate::memo::malformed()) }
     }
 }

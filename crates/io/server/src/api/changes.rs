@@ -15,7 +15,7 @@ use std::{
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use tally_client::{
-    self as client, AccountId, Error, Expected, Timestamp,
+    self as client, AccountId, Error, Expected, Tenant, Timestamp,
     feed::{ALL_ACCOUNTS, Event, Feed, Kind, MAX_CHANGES, Page},
 };
 use tally_types::{Denial, Overload};
@@ -58,14 +58,17 @@ fn admit(grant: Option<&Grant>) -> Result<Slot> {
     slot.ok_or_else(|| Problem::overloaded(Overload::FeedConsumers))
 }
 
-/// The accounts to follow. Consumers share feeds, so a tenant is confined here, and not by its gateway.
+fn tenant_of(grant: Option<&Grant>) -> Option<Tenant> {
+    grant.and_then(|grant| grant.holder.rights.tenant())
+}
+
+/// The accounts to follow.
 fn accounts(
     first: Option<u64>,
     last: Option<u64>,
     grant: Option<&Grant>,
 ) -> Result<RangeInclusive<AccountId>> {
-    let tenant = grant.and_then(|grant| grant.holder.rights.tenant());
-    let own = tenant.map_or(ALL_ACCOUNTS, |tenant| tenant.accounts());
+    let own = tenant_of(grant).map_or(ALL_ACCOUNTS, |tenant| tenant.accounts());
     let (first, last) = (first.map_or(*own.start(), AccountId), last.map_or(*own.end(), AccountId));
     if own.contains(&first) && own.contains(&last) {
         Ok(first..=last)
@@ -79,6 +82,8 @@ struct Opened {
     feed: Feed,
     /// A restore changes this, and adds history where the feed may have found none.
     began: Timestamp,
+    /// A tenant's feed of a span has more than an unconfined consumer's.
+    tenant: Option<Tenant>,
 }
 
 /// What one node keeps for the consumers that it serves.
@@ -107,17 +112,22 @@ impl Feeds {
         accounts: RangeInclusive<AccountId>,
         after: Option<u64>,
         expected: Option<Expected>,
+        tenant: Option<Tenant>,
     ) -> std::result::Result<Opened, Error> {
         let (after, client) = (after.map(Timestamp), self.gateway.clone().expecting(expected));
-        let feed = client.feed(accounts.clone(), after)?;
+        let feed = client.clone().confined_to(tenant).feed(accounts.clone(), after)?;
         // A parked feed would go on from any cursor that it has passed.
         let began = client.history_for_feed(&accounts, after).await?.began;
         // An earlier poll from the beginning may have left its first window unfinished.
         let after = after.unwrap_or(began.previous());
         let mut parked = self.parked.lock();
-        let fits = |it: &mut Opened| it.began == began && it.feed.seek(&accounts, after);
+        let fits = |it: &mut Opened| {
+            (it.began, it.tenant) == (began, tenant) && it.feed.seek(&accounts, after)
+        };
         let found = parked.iter_mut().rposition(|(_, it)| fits(it));
-        Ok(found.and_then(|it| parked.remove(it)).map_or(Opened { feed, began }, |(_, it)| it))
+        Ok(found
+            .and_then(|it| parked.remove(it))
+            .map_or(Opened { feed, began, tenant }, |(_, it)| it))
     }
 
     fn park(&self, opened: Opened) {
@@ -172,7 +182,10 @@ impl Api {
             let _slot = admit(grant.as_ref())?;
             let accounts = accounts(first_account, last_account, grant.as_ref())?;
             let page = async {
-                let opened = self.feeds.open(accounts, after, history::expected()).await?;
+                let opened = self
+                    .feeds
+                    .open(accounts, after, history::expected(), tenant_of(grant.as_ref()))
+                    .await?;
                 let mut polled = Polled { feeds: &self.feeds, opened: Some(opened) };
                 let feed = &mut polled.opened.as_mut().expect("it was just opened").feed;
                 self.next_page(feed, limit.unwrap_or(DEFAULT_LIMIT), wait).await
@@ -248,7 +261,14 @@ impl Follower {
         let accounts = accounts(request.first_account, request.last_account, grant.as_ref())?;
         let limit = request.limit.unwrap_or(MAX_CHANGES);
         let page = async {
-            let open = || api.feeds.open(accounts.clone(), request.after, expected.clone());
+            let open = || {
+                api.feeds.open(
+                    accounts.clone(),
+                    request.after,
+                    expected.clone(),
+                    tenant_of(grant.as_ref()),
+                )
+            };
             let mut opened = loop {
                 match open().await {
                     Err(error) if error.is_passing() => sleep(RETRY_PAUSE).await,

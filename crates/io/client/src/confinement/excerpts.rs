@@ -1,0 +1,175 @@
+//! Gets a tenant the [excerpts](tally_ledger::excerpt) of what outsiders have paid together with its accounts.
+//!
+//! A scan finds those in the accounts' own histories, where each version names the record that caused it. Pointers
+//! would not do: a void, an adjustment and a capture with no id leave none, and those of format 9 came late.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tally_ledger::{excerpt, keys};
+use tally_types::{
+    Committed, CommittedBody, DataRequest, Failure, Follow, Head, Key, Outcome, Position, Record,
+    Request, Response, ScanKind, Scanned, Span, Timestamp, Version, testhooks::reached,
+};
+
+use super::{Agent, FORBIDDEN, LOOKUP_WINDOW};
+use crate::Cluster;
+
+/// A page of a scan ends once its excerpts take this much.
+const MAX_EXCERPT_BYTES: usize = 1 << 20;
+
+/// An excerpt, its record's key, and the version that a scan found it by.
+type Found = (Position, Key, Record);
+
+impl<C: Cluster> Agent<'_, C> {
+    /// The record with this key, if it is of a commit.
+    async fn commit_at(&self, key: &Key) -> Result<Option<Record>, Failure> {
+        match self.call(DataRequest::Find(key.clone())).await? {
+            Response::Record(found) => Ok(found.filter(|it| it.outcome == Outcome::Committed)),
+            _ => Err(Failure::Unavailable),
+        }
+    }
+
+    /// The excerpt of an outsider's record. A decline has none: it debited nobody, and tells of outsiders' accounts.
+    pub(super) async fn excerpt(&self, key: &Key) -> Result<Option<Record>, Failure> {
+        let Some(record) = self.commit_at(key).await? else { return Ok(None) };
+        let memo = self.tenant.excerpt(key, &record.memo).inspect(|_| reached("excerpt made"));
+        Ok(memo.map(|memo| Record { memo, ..record }))
+    }
+
+    /// Looks up an outsider's record. Only of a step of a hold that it shares may the tenant learn that there is none.
+    pub(super) async fn find(&self, key: Key) -> Result<Response, Failure> {
+        let found = self.excerpt(&key).await?;
+        if found.is_none() {
+            let Some((payer, id, Some(_))) = keys::split_record(&key) else {
+                return Err(FORBIDDEN);
+            };
+            self.excerpt(&keys::join_record(payer, id.as_bytes(), None)).await?.ok_or(FORBIDDEN)?;
+        }
+        Ok(Response::Record(found))
+    }
+
+    /// Reads the terms of an outsider's `hold`, or the list of its captures.
+    pub(super) async fn read_of_hold(
+        &self,
+        hold: Key,
+        read: DataRequest,
+    ) -> Result<Response, Failure> {
+        let memo = self.commit_at(&hold).await?.ok_or(FORBIDDEN)?.memo;
+        self.tenant.excerpt(&hold, &memo).ok_or(FORBIDDEN)?;
+        let cut = |head: &mut Head| {
+            // The count of captures has no value.
+            if let Some(row) = head.row.as_mut().filter(|row| !row.value.is_empty()) {
+                row.value =
+                    self.tenant.excerpt_of_terms(&hold, &memo, &row.value).ok_or(FORBIDDEN)?;
+            }
+            Ok::<_, Failure>(())
+        };
+        let mut response = self.call(read).await?;
+        match &mut response {
+            Response::Row { head, .. } => cut(head)?,
+            Response::History { versions, .. } => {
+                versions.iter_mut().try_for_each(|version| cut(&mut version.head))?
+            }
+            _ => return Err(Failure::Unavailable),
+        }
+        Ok(response)
+    }
+
+    /// A push has no excerpts, so the consumer gets only its timestamp, and must scan for the commits.
+    pub(super) async fn follow(&self, follow: Follow) -> Result<Response, Failure> {
+        let request = Request::Follow(Follow { max_bytes: 0, ..follow }.into());
+        let Response::Followed(mut push) = self.cluster.call(request, self.via).await? else {
+            return Err(Failure::Unavailable);
+        };
+        push.unscanned.append(&mut push.complete);
+        push.commits.clear();
+        Ok(Response::Followed(push))
+    }
+
+    /// Scans for the records or the commits above `after`, with the excerpts among them.
+    pub(super) async fn scan_with_excerpts(
+        &self,
+        whole: Span,
+        (after, at): (Timestamp, Timestamp),
+        kind: ScanKind,
+    ) -> Result<Response, Failure> {
+        // Each step may cover less than the one before.
+        let mut span = whole.clone();
+        let mut result = self.scan_some(&mut span, at, kind).await?;
+        if !matches!(result, Scanned::Periods(_)) {
+            match self.scan_some(&mut span, at, ScanKind::Versions(after)).await? {
+                Scanned::Versions(versions) => {
+                    let found = self.excerpts_in(&mut span, versions).await?;
+                    merge(&mut result, &span, found);
+                }
+                periods => result = periods,
+            }
+        }
+        Ok(Response::Scanned { result, next: (span.end < whole.end).then(|| span.end.into()) })
+    }
+
+    /// Scans the beginning of a span, and cuts the span to that.
+    async fn scan_some(
+        &self,
+        span: &mut Span,
+        at: Timestamp,
+        kind: ScanKind,
+    ) -> Result<Scanned, Failure> {
+        let scan = DataRequest::Scan { span: span.clone().into(), at, kind };
+        let Response::Scanned { result, next } = self.call(scan).await? else {
+            return Err(Failure::Unavailable);
+        };
+        if let Some(next) = next.filter(|next| **next < span.end) {
+            span.end = *next;
+        }
+        Ok(result)
+    }
+
+    /// The excerpts that a span's `versions` lead to. If those are large, it cuts the span short.
+    async fn excerpts_in(
+        &self,
+        span: &mut Span,
+        versions: Vec<(Key, Version)>,
+    ) -> Result<Vec<Found>, Failure> {
+        let mut causes = Vec::new();
+        for (key, version) in versions.iter().filter(|it| keys::parse_account(&it.0).is_some()) {
+            let position = Position { key: key.clone(), at: version.head.written };
+            let own = self.tenant.outside_causes(version).into_iter();
+            causes.extend(own.map(|cause| (position.clone(), cause)));
+        }
+        let lookups = causes.into_iter().map(|(position, cause)| async move {
+            Ok::<_, Failure>(self.excerpt(&cause).await?.map(|record| (position, cause, record)))
+        });
+        let mut lookups = stream::iter(lookups).buffered(LOOKUP_WINDOW);
+        let (mut all, mut bytes) = (Vec::<Found>::new(), 0);
+        while let Some(found) = lookups.try_next().await? {
+            let Some((position, cause, record)) = found else { continue };
+            if bytes >= MAX_EXCERPT_BYTES && all.last().is_some_and(|last| last.0 < position) {
+                span.end = position;
+                break;
+            }
+            if excerpt::listed_under(&cause, &record.memo) == keys::parse_account(&position.key) {
+                bytes += cause.len() + record.memo.len();
+                all.push((position, cause, record));
+            }
+        }
+        Ok(all)
+    }
+}
+
+/// Cuts a page to `span`, and adds the excerpts that were `found` there.
+fn merge(page: &mut Scanned, span: &Span, found: Vec<Found>) {
+    match page {
+        Scanned::Records(records) => {
+            records.retain(|(key, _)| span.contains_key(key));
+            records.extend(found.into_iter().map(|(_, key, record)| (key, record)));
+        }
+        Scanned::Commits(commits) => {
+            commits.retain(|commit| span.contains(&commit.position()));
+            commits.extend(found.into_iter().map(|(Position { key, at }, id, record)| {
+                let body = CommittedBody::Outside { id: id.into(), memo: record.memo.into() };
+                Committed { timestamp: at, key, body }
+            }));
+        }
+        _ => {}
+    }
+}
