@@ -27,6 +27,7 @@
 //! 0a | account, big-endian | day                a tally: the sum of the entries that are dated on that day
 //! 0b | account, big-endian                      a mark that the account has any of the next kind
 //! 0b | account, big-endian | day | commit       a dated entry of format 9
+//! 0c                                            the spans of the tenants' namespaces
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
@@ -62,6 +63,8 @@ pub const PERIOD_PREFIX: u8 = 9;
 pub const TALLY_PREFIX: u8 = 10;
 /// The first byte of the keys of [corrections](crate::dates::Correction).
 pub const CORRECTION_PREFIX: u8 = 11;
+/// The key of the row of [`Namespaces`](crate::Namespaces).
+pub const NAMESPACES_PREFIX: u8 = 12;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
@@ -156,6 +159,12 @@ pub fn name(name: &str, namespace: Option<AccountId>) -> Key {
             Key::concat(&[&[NAME_PREFIX], name.as_bytes(), &[0], &first.0.to_be_bytes()])
         }
     }
+}
+
+/// Whether this is the key of a name or a reference.
+#[inline]
+pub fn is_unique(key: &[u8]) -> bool {
+    matches!(key.first(), Some(&(NAME_PREFIX | REFERENCE_PREFIX)))
 }
 
 /// The inverse of [`name`].

@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, DataRequest, Expect, Head, Op, Outcome, Request, Response, Timestamp, Transaction,
-    Value, wire,
+    Action, DataRequest, Expect, Head, Op, Outcome, Refusal, Request, Response, Timestamp,
+    Transaction, Value, wire,
 };
 
 use crate::{
@@ -230,6 +230,17 @@ impl Opening {
     pub fn request(&self, nonce: u64) -> Request {
         let nonce = TransferId::new(&format!("{nonce:016x}")).expect("it has 16 bytes");
         DataRequest::Commit(self.transaction(&nonce).into()).into()
+    }
+
+    /// The account that has the name, if that is why the opening got this answer.
+    pub fn namesake(response: &Response) -> Option<AccountId> {
+        let Response::Record(Some(record)) = response else { return None };
+        // The name's operation follows the account's.
+        let Outcome::Refused { op: 1, why: Refusal::Mismatch { value, .. } } = &record.outcome
+        else {
+            return None;
+        };
+        Some(AccountId(u64::from_be_bytes(value[..].try_into().ok()?)))
     }
 
     /// Reads the answer to [`Self::request`]: `None` if the id or the name was taken.

@@ -109,7 +109,8 @@ impl<'a> Sequence<'a> {
                 let place =
                     last.checked_sub(obstacle.lead.0.into()).ok_or(Error::Unintelligible)?;
                 let transfer = self.transfers[place];
-                let op = transfer.transaction().ops.iter().position(|op| op.key == obstacle.row);
+                let row = keys::as_in_memo(&obstacle.row);
+                let op = transfer.transaction().ops.iter().position(|op| *op.key == *row);
                 let blame = op.and_then(|op| transfer.blames().nth(op));
                 Ok(Sequenced::StoppedAt(place, blame.and_then(|it| it.decline(&obstacle.why).ok())))
             }

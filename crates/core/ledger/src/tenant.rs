@@ -11,6 +11,8 @@
 //! | Outsiders' transfers and holds | [Excerpts](crate::excerpt) of those that debit its accounts |
 //! | Users' keys | Those that start with [its prefix](Tenant::key_prefix) |
 
+mod namespaces;
+
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use serde::{Deserialize, Serialize};
@@ -19,8 +21,9 @@ use tally_types::{
     Span, Transaction,
 };
 
+pub use self::namespaces::Namespaces;
 use crate::{
-    AccountId, Adjustment, Hold, HoldEnding, Invalid, actions, keys,
+    AccountId, Adjustment, Hold, HoldEnding, Invalid, Opening, actions, keys,
     memo::Special,
     user_keys::{self, KeyRange},
 };
@@ -44,6 +47,20 @@ pub enum Access {
 }
 
 impl Access {
+    /// Judges the request of a caller that is not confined, on a cluster that may have tenants. Its names and references
+    /// must not clash with theirs, nor lie in their namespaces.
+    #[inline]
+    pub fn of_unconfined(request: &Request) -> Self {
+        let Request::Data(DataRequest::Commit(it)) = request else { return Self::Direct };
+        if !it.ops.iter().any(|op| keys::is_unique(&op.key)) {
+            return Self::Direct;
+        }
+        match Opening::of(&it.id, &it.memo).and_then(|opening| opening.namespace) {
+            None => Self::Mediated,
+            Some(_) => Self::Forbidden,
+        }
+    }
+
     fn direct_if(is_own: bool) -> Self {
         if is_own { Self::Direct } else { Self::Forbidden }
     }
@@ -122,13 +139,11 @@ impl Tenant {
     }
 
     fn access_to_data(self, request: &DataRequest) -> Access {
-        let is_unique_index =
-            |key: &Key| matches!(key.first(), Some(&(keys::NAME_PREFIX | keys::REFERENCE_PREFIX)));
         match request {
             DataRequest::Commit(transaction) => self.access_to_commit(transaction),
             DataRequest::Write(op) => Access::direct_if(self.owns(&op.key)),
             DataRequest::Read { key, .. } if **key == [keys::PERIOD_PREFIX] => Access::Direct,
-            DataRequest::Read { key, .. } if is_unique_index(key) => Access::Mediated,
+            DataRequest::Read { key, .. } if keys::is_unique(key) => Access::Mediated,
             DataRequest::History { key, .. } if key.first() == Some(&keys::TAG_PREFIX) => {
                 Access::Mediated
             }
@@ -144,7 +159,7 @@ impl Tenant {
             | DataRequest::HistoryAfter { key, .. } => Access::direct_if(self.owns(key)),
             DataRequest::Scan { span, .. } if !self.covers(span) => Access::Forbidden,
             DataRequest::Scan { span, kind, .. } => {
-                match (kind, is_unique_index(&span.start.key)) {
+                match (kind, keys::is_unique(&span.start.key)) {
                     (ScanKind::Rows(_), true) => Access::Mediated,
                     (ScanKind::Records(_) | ScanKind::Commits(_), false) => Access::Mediated,
                     (ScanKind::Sum | ScanKind::Rows(_) | ScanKind::Versions(_), false) => {

@@ -6,6 +6,7 @@
 //! the tenant gets [excerpts](tally_ledger::excerpt).
 
 mod excerpts;
+mod namespaces;
 mod unique;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tally_types::{
     Set, Span, Timestamp, Transaction, Value, Version, When,
 };
 
+pub use self::namespaces::Mediator;
 use self::unique::Rival;
 use crate::{Cluster, Via};
 
@@ -30,7 +32,7 @@ const FORBIDDEN: Failure = Failure::Denied(Denial::Forbidden);
 const INDEX_PAGE: u32 = 4096;
 
 /// Answers a tenant's `request` by way of a `cluster` that is not confined.
-pub async fn call_for(
+async fn call_for(
     tenant: Tenant,
     cluster: &impl Cluster,
     request: Request,

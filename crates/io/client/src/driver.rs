@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Backfill, Credentials, NameCache, Settings};
+use crate::{Backfill, Credentials, Mediator, NameCache, Settings};
 
 const TICK: Duration = Duration::from_millis(10);
 /// A request has left the processor's cache by the time of its reply, so this many are fetched together.
@@ -161,6 +161,7 @@ struct Shared {
     on_overload: fn(),
     history: OnceLock<Arc<History>>,
     backfill: OnceLock<Backfill>,
+    mediator: OnceLock<Mediator>,
     names: OnceLock<NameCache>,
     max_name_bytes: usize,
     runtime: Handle,
@@ -221,6 +222,10 @@ impl Lane {
 
     pub fn backfill(&self) -> &OnceLock<Backfill> {
         &self.shared.backfill
+    }
+
+    pub fn mediator(&self) -> &OnceLock<Mediator> {
+        &self.shared.mediator
     }
 
     /// The runtime of the pool's task. Requests may come from threads that have none.
@@ -295,6 +300,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         names: OnceLock::new(),
         max_name_bytes: settings.max_name_bytes,
         backfill: OnceLock::new(),
+        mediator: OnceLock::new(),
         runtime: Handle::current(),
         credentials,
     });

@@ -79,7 +79,7 @@ pub use adjustments::Adjusted;
 pub use admin::{Comparison, RangeInfo};
 pub use backfill::Backfill;
 pub use cluster::{Client, Cluster, Via};
-pub use confinement::call_for;
+pub use confinement::Mediator;
 pub use dates::MAX_DATED_ACCOUNTS;
 pub use digest::Digest;
 pub use driver::{Inbox, Transport};

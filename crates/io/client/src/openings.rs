@@ -75,7 +75,15 @@ impl<C: Runtime> Client<C> {
                 None => self.pick_id().await?,
             };
             let request = spec.opening(id, self.namespace()).request(self.cluster.random() as u64);
-            if let Some(timestamp) = Opening::created_at(self.call(request).await?)? {
+            let response = self.call(request).await?;
+            // An unconfined caller will not find a tenant's name by looking again.
+            if let Some(owner) = spec.name.as_ref().and(Opening::namesake(&response))
+                && self.namespace().is_none()
+                && self.opening_terms(owner, When::Now).await?.namespace.is_some()
+            {
+                return Err(Error::IdConflict(Difference::NameTaken(owner)));
+            }
+            if let Some(timestamp) = Opening::created_at(response)? {
                 return Ok((id, Opened { timestamp, created: true, state: State::Open }));
             }
             reached("an opening lost a race");

@@ -20,7 +20,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use self::expectation::Expectation;
 use crate::{
-    Backfill, Client, Cluster, Credentials, Expected, Inbox, NameCache, Transport, Via, call_for,
+    Backfill, Client, Cluster, Credentials, Expected, Inbox, Mediator, NameCache, Transport, Via,
     driver::{self, Completion, Lane, Submission},
     feed::Detach,
 };
@@ -78,7 +78,7 @@ pub struct Session {
     deadline: Option<Instant>,
     expected: Option<Arc<Expectation>>,
     tenant: Option<Tenant>,
-    /// Whether it enforces that confinement itself, as a gateway must. Otherwise the nodes do.
+    /// Whether it keeps tenants and their names apart itself, as a gateway must. Otherwise the nodes do.
     is_enforcing: bool,
 }
 
@@ -98,10 +98,8 @@ impl Session {
         if self.must_check_history(&request) {
             return self.submit_in_history(request, via, completion);
         }
-        if let Some(tenant) = self.tenant.filter(|_| self.is_enforcing)
-            && tenant.access(&request) != Access::Direct
-        {
-            return self.submit_for(tenant, request, via, completion);
+        if self.is_enforcing && self.access(&request) != Access::Direct {
+            return self.mediate(request, via, completion);
         }
         match self.lane.backfill().get() {
             Some(backfill) if backfill.holds_back(&request) => {
@@ -111,12 +109,21 @@ impl Session {
         }
     }
 
+    fn access(&self, request: &Request) -> Access {
+        match self.tenant {
+            Some(tenant) => tenant.access(request),
+            None if self.lane.mediator().get().is_some() => Access::of_unconfined(request),
+            None => Access::Direct,
+        }
+    }
+
     #[cold]
-    fn submit_for(&self, tenant: Tenant, request: Request, via: Via, completion: Completion) {
-        let unconfined =
-            Self { tenant: None, deadline: Some(self.deadline_by(via)), ..self.clone() };
+    fn mediate(&self, request: Request, via: Via, completion: Completion) {
+        let (tenant, deadline) = (self.tenant, Some(self.deadline_by(via)));
+        let direct = Self { tenant: None, is_enforcing: false, deadline, ..self.clone() };
         self.lane.runtime().spawn(async move {
-            completion.complete(call_for(tenant, &unconfined, request, via).await, None);
+            let mediator = direct.lane.mediator().get_or_init(|| Mediator::new(Vec::new));
+            completion.complete(mediator.call(tenant, &direct, request, via).await, None);
         });
     }
 
@@ -311,6 +318,16 @@ impl Client {
     /// If the pool has a backfill already.
     pub fn wait_for(&self, backfill: Backfill) {
         assert!(self.cluster.lane.backfill().set(backfill).is_ok());
+    }
+
+    /// Has the whole pool hold unconfined callers to tenants' names and references, once a client is
+    /// [confined](Self::confined_to) to no tenant. This is for the gateway of a node that may have tenants.
+    ///
+    /// # Panics
+    ///
+    /// If the pool has a mediator already.
+    pub fn mediate_by(&self, mediator: Mediator) {
+        assert!(self.cluster.lane.mediator().set(mediator).is_ok());
     }
 
     /// The backfill that its requests [wait for](Self::wait_for).

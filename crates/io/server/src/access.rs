@@ -5,7 +5,7 @@
 //! memory. A token that the cache lacks may be new, so it triggers an early refresh. [`rules`] says
 //! which permission each operation needs, and [`layers`] enforces the rules in front of every
 //! route. A [`Caller`] puts its name into the action log. A token may also be confined to a
-//! [`Tenant`](tally_client::Tenant), and each request that is made for it is then judged by its keys.
+//! [`Tenant`], and each request that is made for it is then judged by its keys.
 //!
 //! A node that cannot read the row does not know which tokens have been revoked. The node trusts
 //! its cache for `token_grace`, and then answers `unavailable`. The exceptions are the root token,
@@ -23,7 +23,7 @@ mod token_table;
 
 use std::{future::pending, sync::Arc, time::Duration};
 
-use tally_client::{Client, Error};
+use tally_client::{Client, Error, Tenant};
 use tally_clock::uptime;
 use tally_security::{Permission, Token, TokenHash};
 use tally_types::{Denial, Map, Uptime};
@@ -99,6 +99,12 @@ impl Authorizer {
     pub fn age(&self) -> Option<Duration> {
         let Some(shared) = &self.0 else { return Some(Duration::ZERO) };
         shared.cache.borrow().as_of.map(|as_of| uptime() - as_of)
+    }
+
+    /// The tenants that have tokens, by the cache.
+    pub fn tenants(&self) -> Vec<Tenant> {
+        let Some(shared) = &self.0 else { return Vec::new() };
+        shared.cache.borrow().holders.values().filter_map(|it| it.rights.tenant()).collect()
     }
 
     /// Keeps the cache current, for ever.

@@ -24,7 +24,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_client::{Backfill, Client, Error};
+use tally_client::{Backfill, Client, Error, Mediator};
 use tally_types::Overload;
 use tokio_util::sync::CancellationToken;
 
@@ -86,6 +86,10 @@ impl Api {
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
         gateway.wait_for(start_backfill(for_feeds));
+        if authorizer.is_secure() {
+            let authorizer = authorizer.clone();
+            gateway.mediate_by(Mediator::new(move || authorizer.tenants()));
+        }
         let feeds = changes::Feeds::new(for_feeds.with_timeout(timeout), config.feed_bytes());
         let batches = batch::windows(config.weight_under_way());
         let streams = stream::windows(config.weight_under_way());

@@ -3,7 +3,7 @@
 mod excerpts;
 
 use tally_client::{
-    AccountId, AccountSpec, Cluster as _, Denial, Error, KeyRange, Leg, Reference, Status,
+    AccountId, AccountSpec, Cluster as _, Denial, Error, KeyRange, Leg, Reason, Reference, Status,
     Transfer, TransferId, Via, When, feed::ALL_ACCOUNTS,
 };
 use tally_ledger::{Tag, Tagged, keys};
@@ -166,6 +166,38 @@ fn each_tenant_has_its_own_names_references_and_tags() {
     picked.sort();
     assert_eq!(picked, ["7", "8", "9"]);
     assert_eq!(open("c").problem(400, "invalid"), "id");
+    it.lab.0.run("range verify --transactions").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenants_name_and_reference_bind_an_unconfined_token_in_its_span_for_good() {
+    let it = Platform::start();
+    it.lab.revoke("app-1000-1999");
+    let again = it.post(&it.admin, "transfers", payment("http", 1001, 1, "r"));
+    assert_eq!(again.expect(422)["reason"], "reference_taken");
+    it.post(&it.admin, "accounts", json!({"id": 1005, "name": "till"})).problem(409, "id_conflict");
+
+    let mut open = Exchange::open(&it.lab.0.node(1), Some(&it.lab.credentials(&it.admin))).await;
+    let sent = serde_json::from_str(&payment("stream", 1001, 1, "r").to_string()).unwrap();
+    open.ask(Call::CreateTransfer(sent)).await.unwrap();
+    assert_eq!(
+        it.get(&it.admin, "accounts/1001/transfers/stream").ok()["reason"],
+        "reference_taken"
+    );
+
+    let client = it.lab.connect(&it.admin).await.unwrap();
+    let legs = [(1, -1), (1000, -1), (2000, 2)].map(|leg| Leg::new(AccountId(leg.0), leg.1));
+    let shared = Transfer::new(TransferId::new("routed").unwrap(), legs).unwrap();
+    let receipt = client.transfer(&shared.with_reference(Reference::new("r").unwrap())).await;
+    let taken = Status::Declined { account: AccountId(1), reason: Reason::ReferenceTaken };
+    assert_eq!(receipt.unwrap().status, taken);
+    let squat =
+        AccountSpec::named("new".parse().unwrap()).opening(AccountId(5), Some(AccountId(1000)));
+    let answer = client.cluster().call(squat.request(1), Via::Route).await;
+    assert_eq!(answer, Err(Failure::Denied(Denial::Forbidden)));
+
+    it.post(&it.admin, "transfers", payment("deposit", 1, 1000, "r")).ok();
+    it.post(&it.admin, "accounts", json!({"id": 5, "name": "till"})).ok();
     it.lab.0.run("range verify --transactions").unwrap();
 }
 

@@ -57,6 +57,8 @@ struct Named {
 #[derive(Default)]
 struct Model {
     names: BTreeMap<ScopedName, Named>,
+    /// The last account of each tenant that has opened one.
+    spans: BTreeMap<u64, u64>,
     /// When a client first knew that each account had its name.
     known: BTreeMap<u64, u64>,
     /// Each tag's transfers and its holds, and when the feed first told of each.
@@ -86,6 +88,9 @@ impl Model {
         if let IndexOp::FedName { ref name, namespace, account, terms, at } = *op {
             self.names.entry((name.clone(), namespace)).or_insert(Named { account, terms, at });
         }
+        if let IndexOp::Open { scope, .. } = *op {
+            self.spans.extend(scope);
+        }
         if let IndexOp::FedTags { ref tags, is_hold, id, ref debited, at } = *op {
             self.debited.insert((at, id), debited.clone());
             for tag in tags {
@@ -108,11 +113,18 @@ impl Model {
         found.filter(move |it| sees(scope, it.account))
     }
 
+    /// The accounts that tenants have given this name, of the tenants whose spans have `account`.
+    fn of_tenants(&self, account: u64, name: &str) -> impl Iterator<Item = &Named> {
+        let spans = self.spans.range(..=account).filter(move |(_, last)| **last >= account);
+        spans.filter_map(move |(first, _)| self.names.get(&(name.into(), Some(*first))))
+    }
+
     fn allows(&self, start: u64, op: &IndexOp) -> bool {
         let was_known = |it: &Named| self.known[&it.account] < start;
         match *op {
             IndexOp::FedName { ref name, namespace, account, terms, at } => {
                 self.names[&(name.clone(), namespace)] == Named { account, terms, at }
+                    && (namespace.is_some() || self.of_tenants(account, name).next().is_none())
             }
             IndexOp::Open { scope, ref name, id, terms, answer } => {
                 let meanings = || self.meanings(scope, name);
@@ -128,6 +140,9 @@ impl Model {
                     Err(Failure::Conflict) => {
                         let has_id = |it: &Named| Some(it.account) == id;
                         meanings().any(|it| !fits(it))
+                            || id.is_some_and(|id| {
+                                scope.is_none() && self.of_tenants(id, name).next().is_some()
+                            })
                             || (self.names.values().any(has_id) && !meanings().any(has_id))
                     }
                     Err(_) => true,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tally_checker::{self as check, Fact, IndexOp, Op};
 use tally_client::{
-    AccountId, AccountName, AccountSpec, Client, Cluster, Denial, Error, Leg, Reference, Runtime,
-    Tag, Tenant, Transfer, TransferId, Via, call_for,
+    AccountId, AccountName, AccountSpec, Client, Cluster, Denial, Error, Leg, Mediator, Reference,
+    Runtime, Tag, Tenant, Transfer, TransferId, Via,
     feed::{Event, Kind},
 };
 use tally_ledger::{Invalid, Opening, keys, user_keys};
@@ -68,13 +68,20 @@ pub(crate) fn fed(event: &Event) -> Option<Op> {
 /// Validates a request as a server would have, before its gateway moved and guarded its names and references.
 pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
     user_keys::admit(request).or_else(|invalid| {
-        let Request::Data(DataRequest::Commit(moved)) = request else { return Err(invalid) };
+        let is_list = |key: &Key| **key == [keys::NAMESPACES_PREFIX];
+        let moved = match request {
+            Request::Data(DataRequest::Commit(moved)) => moved,
+            Request::Data(DataRequest::Read { key, .. }) if is_list(key) => return Ok(()),
+            Request::Data(DataRequest::Write(op)) if is_list(&op.key) => return Ok(()),
+            _ => return Err(invalid),
+        };
         let mut sent = (**moved).clone();
-        let is_unique = |key: &Key| [keys::NAME_PREFIX, keys::REFERENCE_PREFIX].contains(&key[0]);
-        sent.ops.retain(|op| !(is_unique(&op.key) && op.action == Action::Check));
+        sent.ops.retain(|op| {
+            op.action != Action::Check || !(keys::is_unique(&op.key) || is_list(&op.key))
+        });
         sent.ops.iter_mut().for_each(|op| op.key = Key::new(keys::as_in_memo(&op.key)));
         if let Some(Opening { name: Some(name), namespace, .. }) = Opening::of(&sent.id, &sent.memo)
-            && let Some(op) = sent.ops.iter_mut().find(|op| is_unique(&op.key))
+            && let Some(op) = sent.ops.iter_mut().find(|op| keys::is_unique(&op.key))
         {
             op.key = keys::name(name.as_str(), namespace);
         }
@@ -157,10 +164,8 @@ struct Gateway {
 
 impl Cluster for Gateway {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
-        match self.tenant {
-            Some(tenant) => call_for(tenant, &self.spy, request, via).await,
-            None => self.spy.call(request, via).await,
-        }
+        // Each call begins with the oldest copy of the list of namespaces that there can be.
+        Mediator::new(Vec::new).call(self.tenant, &self.spy, request, via).await
     }
 
     fn tenant(&self) -> Option<Tenant> {

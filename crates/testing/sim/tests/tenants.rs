@@ -3,12 +3,12 @@
 use std::{cell::Cell, time::Duration};
 
 use tally_client::{
-    AccountId, AccountSpec, AtomicBatch, Cluster, Hold, Leg, Reason, Reference, Status, Transfer,
-    TransferId, Via, call_for,
+    AccountId, AccountSpec, AtomicBatch, Cluster, Hold, Leg, Mediator, Reason, Reference, Status,
+    Tenant, Transfer, TransferId, Via,
 };
 use tally_ledger::{Opening, Sequence, Sequenced};
 use tally_sim::{Layout, Scene, SimClient};
-use tally_types::{Failure, Request, Response};
+use tally_types::{DataRequest, Failure, Request, Response};
 
 /// The tenant has Alice and Bob.
 const SPAN: &str = "10-29";
@@ -20,43 +20,64 @@ const TAKEN: Status =
     Status::Declined { account: AccountId(ALICE), reason: Reason::ReferenceTaken };
 
 fn scene() -> Scene {
-    Scene::new(&Layout::plain(3), &[(ALICE, 2), (BOB, 3), (STRANGER, 1)])
+    Scene::new(&Layout::plain(3), &[(ALICE, 2), (BOB, 3), (STRANGER, 1), (STRANGER + 10, 1)])
 }
 
 fn payment(id: &str, from: u64, reference: &str) -> Transfer {
-    let legs = [Leg::new(AccountId(from), -1), Leg::new(AccountId(BOB), 1)];
+    let legs = [Leg::new(AccountId(from), -1), Leg::new(AccountId(from + 10), 1)];
     let transfer = Transfer::new(TransferId::new(id).unwrap(), legs).unwrap();
     transfer.with_reference(Reference::new(reference).unwrap())
 }
 
-/// Commits a rival's request just ahead of the first write that passes through.
-struct Overtaken(SimClient, Cell<Option<Request>>);
+/// The caller that loses a race, and the one that wins it.
+type Callers = [Option<Tenant>; 2];
+
+/// Commits a rival's request through another gateway, just ahead of the first commit that passes through.
+struct Overtaken(SimClient, Cell<Option<(Option<Tenant>, Request)>>);
 
 impl Cluster for Overtaken {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
-        if request.may_write()
-            && let Some(rival) = self.1.take()
+        if let Request::Data(DataRequest::Commit(_)) = request
+            && let Some((caller, rival)) = self.1.take()
         {
-            self.0.call(rival, via).await?;
+            Mediator::new(Vec::new).call(caller, &self.0, rival, via).await?;
         }
         self.0.call(request, via).await
     }
 }
 
-/// The answer to the tenant's `own` request, which an unconfined `rival` overtakes at the last moment.
-fn overtaken(scene: &mut Scene, own: Request, rival: Request) -> Response {
-    let cluster = Overtaken(scene.client.runtime().clone(), Some(rival).into());
-    let tenant = SPAN.parse().unwrap();
-    scene.finish(async move { call_for(tenant, &cluster, own, Via::Route).await }).unwrap()
+/// The answer to a caller's `own` request, which a `rival` overtakes at the last moment.
+fn overtaken(
+    scene: &mut Scene,
+    [loser, winner]: Callers,
+    own: Request,
+    rival: Request,
+) -> Response {
+    let cluster = Overtaken(scene.client.runtime().clone(), Some((winner, rival)).into());
+    let call = async move { Mediator::new(Vec::new).call(loser, &cluster, own, Via::Route).await };
+    scene.finish(call).unwrap()
+}
+
+/// Each race, with the account that the winner uses, and whether the loser's text is still free.
+fn races() -> [(Callers, u64, bool); 4] {
+    let (tenant_loses, tenant_wins) = ([SPAN.parse().ok(), None], [None, SPAN.parse().ok()]);
+    let stranger_wins = [None, "30-49".parse().ok()];
+    [
+        (tenant_loses, ALICE, false),
+        (tenant_loses, STRANGER, true),
+        (tenant_wins, ALICE, false),
+        (stranger_wins, STRANGER, true),
+    ]
 }
 
 #[test]
-fn a_reference_that_was_just_taken_stops_a_tenant_only_within_its_span() {
-    for (rival, status) in [(ALICE, TAKEN), (STRANGER, Status::Committed)] {
+fn a_reference_that_was_just_taken_stops_a_payment_only_within_one_span() {
+    for (callers, rival, is_free) in races() {
+        let status = if is_free { Status::Committed } else { TAKEN };
         let mut scene = scene();
         let own = |reference: &str| payment(&format!("own-{reference}"), ALICE, reference);
         let mut race = |request, reference| {
-            overtaken(&mut scene, request, payment(reference, rival, reference).request())
+            overtaken(&mut scene, callers, request, payment(reference, rival, reference).request())
         };
         for (transfer, reference) in [(own("a"), "a"), (own("b").up_to().unwrap(), "b")] {
             let receipt = transfer.receipt(race(transfer.request(), reference));
@@ -79,12 +100,18 @@ fn a_reference_that_was_just_taken_stops_a_tenant_only_within_its_span() {
 }
 
 #[test]
-fn a_name_that_was_just_taken_stops_a_tenant_only_within_its_span() {
-    let mut scene = scene();
-    for (rival, is_free) in [(ALICE + 1, false), (STRANGER + 1, true)] {
+fn a_name_that_was_just_taken_stops_an_opening_only_within_one_span() {
+    for (callers, rival, is_free) in races() {
+        let mut scene = scene();
         let spec = AccountSpec::named(format!("name-{rival}").parse().unwrap());
-        let own = spec.opening(AccountId(BOB + 1), Some(AccountId(ALICE))).request(rival);
-        let answer = overtaken(&mut scene, own, spec.opening(AccountId(rival), None).request(0));
+        let own =
+            spec.opening(AccountId(BOB + 1), callers[0].map(Tenant::namespace)).request(rival);
+        let answer = overtaken(
+            &mut scene,
+            callers,
+            own,
+            spec.opening(AccountId(rival + 1), callers[1].map(Tenant::namespace)).request(0),
+        );
         assert_eq!(Opening::created_at(answer).unwrap().is_some(), is_free);
     }
 }

@@ -21,6 +21,17 @@ pub(super) struct Rival {
     pub key: Key,
 }
 
+impl Rival {
+    /// The operation that ends in a conflict if the rival exists.
+    fn guard(&self) -> Op {
+        Op {
+            key: self.key.clone(),
+            expect: Expect::Unchanged(Timestamp::ZERO),
+            action: Action::Check,
+        }
+    }
+}
+
 /// Commits a transaction, or has it refused by a rival that `clashes` with it.
 pub(super) async fn commit<F: Future<Output = Result<bool, Failure>>>(
     (cluster, via): (&impl Cluster, Via),
@@ -29,7 +40,8 @@ pub(super) async fn commit<F: Future<Output = Result<bool, Failure>>>(
     clashes: impl Fn(Key, Head) -> F,
 ) -> Result<Response, Failure> {
     loop {
-        let bet = DataRequest::Commit(Arc::new(guarded(&transaction, &rivals)));
+        let bet =
+            DataRequest::Commit(Arc::new(guarded(&transaction, rivals.iter().map(Rival::guard))));
         let response = cluster.call(bet.into(), via).await?;
         if !matches!(response, Response::Conflict) {
             return Ok(response);
@@ -47,19 +59,22 @@ pub(super) async fn commit<F: Future<Output = Result<bool, Failure>>>(
             }
         }
         if rivals.len() == count {
-            // The conflict is about the transaction's own reads, or else a clock has hidden a rival.
-            return transaction.snapshot().map(|_| response).ok_or(Failure::ClockUncertain);
+            return own_conflict(&transaction);
         }
     }
 }
 
-/// The same transaction, which ends in a conflict if any of the `rivals` exists.
-fn guarded(transaction: &Transaction, rivals: &[Rival]) -> Transaction {
-    let guards = rivals.iter().map(|rival| Op {
-        key: rival.key.clone(),
-        expect: Expect::Unchanged(Timestamp::ZERO),
-        action: Action::Check,
-    });
+/// The answer after a conflict that no check of the gateway's explains. It is about the transaction's own reads,
+/// or else a clock has hidden a row.
+pub(super) fn own_conflict(transaction: &Transaction) -> Result<Response, Failure> {
+    transaction.snapshot().map(|_| Response::Conflict).ok_or(Failure::ClockUncertain)
+}
+
+/// The same transaction, with these further checks.
+pub(super) fn guarded(
+    transaction: &Transaction,
+    guards: impl IntoIterator<Item = Op>,
+) -> Transaction {
     // A stored decline names an operation by its number, and claims come last. A sequence stores no
     // decline, and must not end with a check.
     let place = match transaction.first_lead() {

@@ -69,10 +69,14 @@ impl Caller {
         Grant::confirm(self.grant.as_ref())
     }
 
-    /// What its confinement, if it has any, makes of a request.
+    /// What is to become of its request, on account of tenants. A node without tokens has none.
     #[inline]
     pub fn access(&self, request: &Request) -> Access {
-        self.tenant.map_or(Access::Direct, |tenant| tenant.access(request))
+        match self.tenant {
+            Some(tenant) => tenant.access(request),
+            None if self.grant.is_some() => Access::of_unconfined(request),
+            None => Access::Direct,
+        }
     }
 
     /// A client that does through `gateway` what this caller asks for.

@@ -3,12 +3,12 @@
 //! A routing client builds its own transactions, and some of them quote a stored hold, account or
 //! transfer. The client is not trusted, so the server looks up what was quoted (the write's [`Premise`])
 //! and compares. Calls that go into the action log, or that wait for the [`Backfill`], take the same detour.
-//! So do those that the gateway must [make for a tenant](call_for).
+//! So do those that the gateway must [make itself](tally_client::Mediator), on account of tenants.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tally_client::{Backfill, Client, Cluster, Error, Via, call_for};
+use tally_client::{Backfill, Client, Cluster, Error, Via};
 use tally_ledger::{Access, Premise, actions::Operation};
 use tally_types::{
     Call, Contents, DataRequest, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection,
@@ -48,9 +48,9 @@ impl WriteValidator {
         admitted.retain(|call| {
             let premises = Premise::of(&call.request);
             let is_ready = self.awaited_backfill(&call.request).is_none();
-            let mediated = caller.tenant.filter(|_| caller.access(&call.request) != Access::Direct);
+            let is_mediated = caller.access(&call.request) != Access::Direct;
             if is_ready
-                && mediated.is_none()
+                && !is_mediated
                 && premises.is_empty()
                 && Operation::of(&call.request).is_none()
             {
@@ -59,7 +59,7 @@ impl WriteValidator {
             let (validator, mut call) = (self.clone(), call.clone());
             let (caller, calls) = (caller.clone(), calls.clone());
             tokio::spawn(async move {
-                let is_large = mediated.is_some()
+                let is_large = is_mediated
                     && matches!(
                         call.request,
                         Request::Data(DataRequest::Scan { .. } | DataRequest::History { .. })
@@ -70,10 +70,9 @@ impl WriteValidator {
                     Err(_) => Err(Rejection::Overloaded(Overload::PremiseChecks)),
                 };
                 match checked {
-                    Ok(_room) if let Some(tenant) = mediated => {
-                        let result =
-                            call_for(tenant, validator.gateway.cluster(), call.request, Via::Route)
-                                .await;
+                    Ok(_room) if is_mediated => {
+                        let gateway = validator.gateway.clone().confined_to(caller.tenant);
+                        let result = gateway.cluster().call(call.request, Via::Route).await;
                         calls.refuse(vec![Reply {
                             id: call.id,
                             result: result.map_err(as_own_rejection),
