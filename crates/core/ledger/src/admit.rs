@@ -57,7 +57,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         }
         DataRequest::Commit(transaction) if is_batch(transaction) => {
             let honest = AtomicBatch::from_transaction(transaction)?;
-            honest.transfers().iter().try_for_each(Transfer::check_new)?;
+            honest.transfers().iter().try_for_each(Transfer::check_sent)?;
             require(honest.transaction() == &**transaction, "ops", "are not what the memos say")
         }
         DataRequest::Commit(transaction) if memo::is_special(&transaction.memo) => {
@@ -132,7 +132,7 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     let (payer, id) = keys::parse_transfer(&transaction.id)
         .ok_or_else(|| Invalid::new("id", "does not name a transfer"))?;
     let transfer = Transfer::from_memo(id, &transaction.memo)?;
-    transfer.check_new()?;
+    transfer.check_sent()?;
     let (legs, ops) = (transfer.legs(), &transaction.ops);
     require(transfer.payer() == payer, "id", "does not name the payer")?;
     require(transfer.memo() == transaction.memo, "memo", "is not in its shortest form")?;
@@ -140,7 +140,7 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     let same = if is_plain {
         legs.len() == ops.len() && legs.iter().zip(ops).all(|(leg, op)| leg.op() == *op)
     } else {
-        transfer.asked_legs() == legs && transfer.transaction().ops == *ops
+        transfer.transaction().ops == *ops
     };
     require(same, "ops", "are not the legs in the memo")
 }
@@ -154,7 +154,7 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
     let honest = match Special::decode(memo).ok_or_else(memo::malformed)? {
         Special::Hold { lasts, transfer } => {
             let hold = Hold::from_memo(id, lasts, &transfer)?;
-            hold.transfer().check_new()?;
+            hold.transfer().check_sent()?;
             hold.transaction()
         }
         ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
@@ -168,7 +168,11 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
             adjustment.before().hold().transfer().check_whole()?;
             adjustment.transaction()
         }
-        Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
+        Special::Change { .. } => {
+            let amendment = Amendment::from_memo(account, id, memo)?;
+            metadata::check(amendment.new_metadata())?;
+            amendment.transaction()
+        }
         Special::Opening(opening) => {
             let opening = Opening::from_memo(account, opening)?;
             metadata::check(&opening.metadata)?;

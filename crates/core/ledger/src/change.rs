@@ -166,7 +166,7 @@ impl Amendment {
         retry::request(Arc::new(self.transaction()), metadata::check(self.new_metadata()))
     }
 
-    fn new_metadata(&self) -> &str {
+    pub(crate) fn new_metadata(&self) -> &str {
         if let Change::Metadata(text) = &self.change { text } else { "" }
     }
 

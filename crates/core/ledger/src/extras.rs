@@ -184,6 +184,46 @@ impl Transfer {
             .ok_or_else(|| Invalid::new("effective_at", "is in the form of format 9"))
     }
 
+    /// Checks that it is what a server makes of a request. It was read from the memo of a client that is not trusted,
+    /// so each field is worked out again. The patterns name them all, so that a new one cannot be forgotten.
+    pub(crate) fn check_sent(&self) -> Result<(), Invalid> {
+        self.fitness()?;
+        let Some(extras) = &self.extras else { return Ok(()) };
+        // A memo has no `hold`, and `fitness` refuses an `outside_payer`.
+        let Extras { reference, reversal, effective_at, batch, hold: _, outside_payer: _, options } =
+            (**extras).clone();
+        let Options { tags, is_forced, is_tallied: _, sweep, two_sided } = options;
+        let mut honest = Self::new(self.id().clone(), self.asked_legs().iter().copied())?
+            .with_metadata(self.metadata())?
+            .with_tags(tags)?;
+        if let Some(reference) = reference {
+            honest = honest.with_reference(reference);
+        }
+        if let Some(date) = effective_at {
+            honest = honest.with_effective_at(date)?;
+        }
+        if is_forced {
+            honest = honest.forced()?;
+        }
+        // A reversal's `Premise` works out its two fields, and a batch each of its memberships.
+        let own = honest.extras.get_or_insert_default();
+        own.batch = batch;
+        if reversal.is_some() {
+            (own.reversal, own.options.two_sided) = (reversal, two_sided);
+        }
+        honest = match (sweep, self.legs()[1]) {
+            (None, _) => honest,
+            (Some(Sweep { closes: false, .. }), _) => honest.up_to()?,
+            (Some(_), to) => {
+                Self::closing(self.id().clone(), self.payer(), to.account, to.currency)?
+            }
+        };
+        if honest != *self {
+            return Err(Invalid::new("memo", "has what no request can give"));
+        }
+        Ok(())
+    }
+
     /// The operations that come before those of its legs.
     pub(crate) fn preconditions(&self) -> Vec<(Op, Blame)> {
         let Some(extras) = &self.extras else { return Vec::new() };
@@ -260,4 +300,46 @@ fn a_stored_date_in_1970_is_read_but_a_new_one_is_refused() {
     assert_eq!(Transfer::from_memo(old.id().clone(), &old.memo()).as_ref(), Ok(&old));
     let commit = DataRequest::Commit(old.transaction().into()).into();
     assert_eq!(crate::admit(&commit).unwrap_err().field, "effective_at");
+}
+
+#[test]
+fn a_memo_with_what_no_request_can_give_is_refused_in_every_kind_of_write() {
+    use crate::{AtomicBatch, Hold, Sequence, user_keys};
+    let plain = |id| {
+        let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
+        Transfer::new(TransferId::new(id).unwrap(), legs).unwrap()
+    };
+    let with = |options| {
+        let mut forged = plain("a");
+        forged.extras.get_or_insert_default().options = options;
+        forged
+    };
+    for (forged, is_honest) in [
+        (plain("a").with_reference(Reference::new("r").unwrap()), true),
+        (with(Options { two_sided: vec![AccountId(1); 9], ..Options::default() }), false),
+        (with(Options { is_tallied: true, ..Options::default() }), false),
+        (plain("a").sweeping(true).unwrap(), false),
+        (plain("a").with_metadata("{ is not JSON").unwrap(), false),
+    ] {
+        let pair = vec![forged.clone(), plain("b")];
+        let mut all = vec![forged.transaction()];
+        all.extend(Hold::new(forged, crate::MAX_HOLD_DURATION).map(|it| it.transaction()));
+        all.extend(AtomicBatch::new(pair.clone()).map(|it| it.transaction().clone()));
+        let all = all.into_iter().map(|it| DataRequest::Commit(it.into()).into());
+        for request in all.chain(Sequence::longest(&pair).map(|it| it.request())) {
+            assert_eq!(user_keys::admit(&request).is_ok(), is_honest, "{request:?}");
+        }
+    }
+}
+
+#[test]
+fn a_padded_memo_is_read_without_its_padding() {
+    let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
+    let plain = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap();
+    let mut padded = plain.clone();
+    padded.extras.get_or_insert_default().options.two_sided = vec![AccountId(1); 9];
+    assert_eq!(
+        Transfer::from_memo(plain.id().clone(), &padded.memo()).unwrap().memo(),
+        plain.memo()
+    );
 }

@@ -107,6 +107,10 @@ pub(crate) fn take_extras(memo: &mut &[u8]) -> Result<Option<Box<Extras>>, Inval
     let mut extras: Box<Extras> = wire::take(memo).map_err(|_| malformed())?;
     if has_options {
         extras.options = wire::take(memo).map_err(|_| malformed())?;
+        // Format 10 stored any such list that a client sent. It means nothing, and a capture must not copy it.
+        if extras.reversal.is_none() {
+            extras.options.two_sided = Vec::new();
+        }
     }
     Ok(Some(extras))
 }

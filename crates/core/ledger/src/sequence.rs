@@ -69,6 +69,7 @@ impl<'a> Sequence<'a> {
         });
         let records = claims.chain([(&transaction.id, &transaction.memo[..])]);
         let transfers: Vec<_> = records.map(read).collect::<Result<_, _>>()?;
+        transfers.iter().try_for_each(Transfer::check_sent)?;
         match Sequence::longest(&transfers) {
             Some(honest) if *honest.transaction == *transaction => Ok(()),
             _ => Err(Invalid::new("ops", "are not what the memos say")),

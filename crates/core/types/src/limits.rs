@@ -20,8 +20,9 @@ use crate::{
 
 /// The largest message that a node reads from a peer, or a client from a node.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
-/// The largest message that a node reads from a routing client.
-pub const MAX_CALLS_BYTES: usize = 4 << 20;
+/// The largest message that a node reads from a routing client. A restore must be able to send any record,
+/// and format 10 could store one of a little over 4 MiB.
+pub const MAX_CALLS_BYTES: usize = 8 << 20;
 /// A session's calls or replies are sent in batches of this size. A larger item goes alone.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The largest reply. No page or record comes near it.

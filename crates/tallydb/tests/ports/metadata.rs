@@ -1,14 +1,17 @@
 //! Metadata that a reader could not read is refused, and what 0.1.0 stored of it stops no reader.
 
-use std::{process::Command, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, process::Command, time::Duration};
 
 use serde_json::{Value, json};
 use tally_client::{
-    AccountId, AtomicBatch, Change, Client, Cluster as _, Error, Hold, Leg, TransactionBuilder,
-    Transfer, TransferId, Via, When,
+    AccountId, AtomicBatch, Change, Client, Cluster as _, Error, Hold, Leg, Receipt,
+    TransactionBuilder, Transfer, TransferId, Via, When,
 };
-use tally_ledger::Amendment;
-use tally_types::{DataRequest, Transaction};
+use tally_ledger::{Amendment, keys};
+use tally_types::{
+    Contents, CursorMark, DataRequest, Failure, Gap, Item, Scan, ScanKind, Scanned, Span,
+    Timestamp, Transaction,
+};
 use tokio::runtime::Runtime;
 
 use crate::{Cluster, transfer};
@@ -113,25 +116,100 @@ fn metadata_that_a_reader_could_not_read_is_refused_wherever_it_is_sent() {
     assert_eq!(cluster.get("/v1/changes").ok()["changes"], before);
 }
 
+/// A cluster that has a transfer, a hold, a batch and a change with each unreadable text, as 0.1.0 committed them, and the
+/// transfers' receipts. No node takes such a write now. So they commit with other text, and are restored with their own.
+fn with_unreadable_metadata() -> (Cluster, Vec<Receipt>) {
+    let source = Cluster::start(1);
+    let (runtime, client) = connect(&source);
+    let account = runtime.block_on(client.balance(AccountId(2), When::Now)).unwrap().value.unwrap();
+    let (mut stored, mut receipts) = (BTreeMap::new(), Vec::new());
+    for (number, (text, _)) in unreadable().into_iter().enumerate() {
+        let [paid, held, batched] = ["paid", "held", "batched"].map(|it| format!("{it}-{number}"));
+        let writes = |text: &str| {
+            let (id, change) = (TransferId::new(&paid).unwrap(), Change::Metadata(text.into()));
+            [
+                payment(&paid, text).transaction(),
+                hold(&held, text).transaction(),
+                batch(&batched, text).transaction().clone(),
+                Amendment::new(&account, id, change).unwrap().transaction(),
+            ]
+        };
+        let commit = |it: Transaction| {
+            runtime
+                .block_on(client.cluster().call(DataRequest::Commit(it.into()).into(), Via::Route))
+        };
+        for (unfit, fit) in writes(&text).into_iter().zip(writes("fit")) {
+            assert!(matches!(commit(unfit.clone()), Err(Failure::Invalid(_))), "{text}");
+            commit(fit).unwrap();
+            let claims =
+                unfit.ops.iter().filter_map(|op| Some((&op.key, op.action.claimed_memo()?)));
+            let records = claims.chain([(&unfit.id, &unfit.memo)]);
+            stored.extend(records.map(|(id, memo)| (id.clone(), (memo.clone(), text.clone()))));
+        }
+        receipts.push(runtime.block_on(client.transfer(&payment(&paid, "fit"))).unwrap());
+    }
+    let (mut items, at) = runtime.block_on(all_items(&client));
+    for item in &mut items {
+        match item {
+            Item::Record(id, record) if stored.contains_key(id) => {
+                record.memo = stored[id].0.clone()
+            }
+            Item::Version(key, version) if keys::parse_metadata(key).is_some() => {
+                let text = stored[version.cause.as_ref().unwrap()].1.as_bytes();
+                version.head.row.as_mut().unwrap().value = tally_types::Value::new(text);
+            }
+            _ => {}
+        }
+    }
+    let cluster = Cluster::empty(1, Default::default());
+    let (runtime, client) = connect(&cluster);
+    runtime.block_on(restore(&client, &items, at));
+    (cluster, receipts)
+}
+
+/// All that the ledger has stored, and the moment that it is as of.
+async fn all_items(client: &Client) -> (Vec<Item>, Timestamp) {
+    let (at, mut items) = (client.clock().await.unwrap().latest, Vec::new());
+    let span = Span { end: Span::of_prefix(keys::METADATA_PREFIX).end, ..keys::span() };
+    for kind in [ScanKind::Records, ScanKind::Versions].map(|kind| kind(Timestamp::ZERO)) {
+        let mut scan = Scan::new(span.clone());
+        while let Some(page) = client.next_page(&mut scan, at, kind, Via::Route).await.unwrap() {
+            match page {
+                Scanned::Records(all) => {
+                    items.extend(all.into_iter().map(|it| Item::Record(it.0, it.1)))
+                }
+                Scanned::Versions(all) => {
+                    items.extend(all.into_iter().map(|it| Item::Version(it.0, it.1)))
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+    items.sort_by(Item::cmp_position);
+    (items, at)
+}
+
+async fn restore(client: &Client, items: &[Item], backup: Timestamp) {
+    let [shut, loading] = [0, 1].map(|layer| Contents::Loading { layer, backup, chain: 1 });
+    assert_eq!(client.advance_restore(shut).await, Ok(None));
+    assert_eq!(client.advance_restore(loading).await, Ok(None));
+    client.load_backup_items(loading, items).await.unwrap();
+    let began = items.iter().map(Item::timestamp).min().unwrap();
+    let gap =
+        Gap { intact_through: backup, resumed: backup.next(), parent: CursorMark::of("source") };
+    assert_eq!(
+        client.finish_restore(Contents::Restored { backup, began }, vec![gap]).await,
+        Ok(None)
+    );
+}
+
 #[test]
 fn such_metadata_that_is_stored_already_stops_no_reader_and_no_retry() {
-    let cluster = Cluster::start(1);
+    let (cluster, receipts) = with_unreadable_metadata();
     let (runtime, client) = connect(&cluster);
-    // These are the transactions that 0.1.0 committed.
-    let store = |transaction: Transaction| {
-        let commit = DataRequest::Commit(Arc::new(transaction)).into();
-        runtime.block_on(client.cluster().call(commit, Via::Route)).unwrap()
-    };
-    let account = runtime.block_on(client.balance(AccountId(2), When::Now)).unwrap().value.unwrap();
-    for (number, (text, _)) in unreadable().iter().enumerate() {
+    for (number, ((text, _), first)) in unreadable().iter().zip(receipts).enumerate() {
         let [paid, held, batched] = ["paid", "held", "batched"].map(|it| format!("{it}-{number}"));
-        let first =
-            payment(&paid, text).receipt(store(payment(&paid, text).transaction())).unwrap();
-        store(hold(&held, text).transaction());
-        store(batch(&batched, text).transaction().clone());
         let (id, change) = (TransferId::new(&paid).unwrap(), Change::Metadata(text.clone()));
-        store(Amendment::new(&account, id.clone(), change.clone()).unwrap().transaction());
-
         runtime.block_on(async {
             assert_eq!(client.transfer(&payment(&paid, text)).await, Ok(first));
             client.hold(&hold(&held, text)).await.unwrap();

@@ -91,7 +91,7 @@ fn require(holds: bool, field: &str, problem: &str) -> Result<(), Invalid> {
 fn rebuild(transaction: &Transaction) -> Result<Option<Request>, Invalid> {
     let mut builder = TransactionBuilder::default();
     if let Some((_, id)) = crate::keys::parse_transfer(&transaction.id) {
-        builder.transfer.insert(Transfer::from_memo(id, &transaction.memo)?).check_new()?;
+        builder.transfer.insert(Transfer::from_memo(id, &transaction.memo)?).check_sent()?;
     }
     for op in &transaction.ops {
         let Some(key) = keys::parse_row(&op.key) else { continue };
