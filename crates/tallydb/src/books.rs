@@ -108,11 +108,16 @@ impl Verb for Audit {
         let mut rows = table(["currency", "total"]);
         rows.add_rows(audit.totals.iter().map(|(currency, total)| [currency, total]));
         let (accounts, at) = (audit.accounts, time(Timestamp(audit.timestamp)));
-        let verdict = if audit.balanced { "balanced" } else { "NOT BALANCED" };
+        let tenant = tally_client::Cluster::tenant(client.cluster());
+        let verdict = match tenant {
+            Some(span) => format!("the totals are what came into accounts {span} from outside"),
+            None if audit.balanced => "balanced".into(),
+            None => "NOT BALANCED".into(),
+        };
         let digest = audit.digest.as_ref().map(|it| format!("\nDigest: {it}")).unwrap_or_default();
         let text = format!("{rows}\n\n{accounts} accounts as of {at}: {verdict}.{digest}");
         output.print(text, json!(audit))?;
-        ensure!(audit.balanced, No("the books do not sum to zero".into()));
+        ensure!(audit.balanced || tenant.is_some(), No("the books do not sum to zero".into()));
         Ok(())
     }
 }

@@ -66,13 +66,20 @@ function entryRow({ timestamp, id, payer, amount, balance }) {
   ];
 }
 
+/** A tenant's totals need not be zero. */
+function verdict(balanced, tenant) {
+  if (tenant) return el("span.pill", `What came into accounts ${tenant} from outside`);
+  return el(`span.pill.${balanced ? "good" : "bad"}`, balanced ? "The books balance" : "The books do not balance");
+}
+
 export const openAudit = view("audit", "at", async when => {
+  const tenant = await call("GET", "console/tenant");
   const [body, began] = [when === "now" ? {} : { at: parseMoment(when) }, performance.now()];
   const { timestamp, accounts, totals, balanced } = await call("POST", "v1/audits", { body, patience: 120_000 });
   const sums = Object.entries(totals).map(([currency, total]) => [currency, money(total)]);
   return [el("div.card",
     el("header",
-      el(`span.pill.${balanced ? "good" : "bad"}`, balanced ? "The books balance" : "The books do not balance"),
+      verdict(balanced, tenant),
       el("span.muted", `at timestamp ${timestamp}`)),
     figures([["Moment, in UTC", moment(timestamp)], ["Accounts", count(accounts)], ["Took", millis(performance.now() - began)]]),
     sums.length > 0 && table(["Currency", "#Sum of all balances, in minor units"], sums))];

@@ -24,7 +24,7 @@ use tokio::sync::Mutex;
 
 use self::overview::Overview;
 
-use crate::{Act, Acts, Config, api::Api, http::extract::Segments, proto::Problem};
+use crate::{Act, Acts, Config, access::Caller, api::Api, http::extract::Segments, proto::Problem};
 
 /// However many consoles are open on a node, it asks the directory no more often than this.
 const REUSE_FOR: Duration = Duration::from_millis(400);
@@ -70,6 +70,7 @@ pub fn routes(api: Arc<Api>, config: &Config) -> Router {
         .route("/", get(async || file("index.html")))
         .route("/console/files/{*name}", get(async |Segments::<String>(name)| file(&name)))
         .route("/console/overview", get(overview))
+        .route("/console/tenant", get(tenant))
         .route("/console/acts", get(progress))
         .route("/console/acts/{act}", put(begin).delete(end))
         .with_state(Arc::new(Console { api, cluster, node, acts, latest }))
@@ -106,6 +107,11 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<impl IntoRespon
         }
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], answer.clone()?))
+}
+
+/// The accounts that the caller is confined to, if any.
+async fn tenant(caller: Caller) -> impl IntoResponse {
+    axum::Json(caller.tenant.map(|tenant| tenant.to_string()))
 }
 
 async fn progress(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {

@@ -286,6 +286,10 @@ fn a_tenants_auditor_sees_its_span_and_a_monitor_sees_no_money() {
     assert_eq!(it.post(&auditor, "audits", json!({})).ok()["totals"]["USD"], "50");
     assert_eq!(it.post(&auditor, "audits", json!({"prefix": "till"})).ok()["totals"]["USD"], "10");
     assert_eq!(it.get(&auditor, "actions").ok()["actions"], json!([]));
+    let audit = it.lab.command("audit").env("TALLYDB_TOKEN", &auditor).output().unwrap();
+    let text = String::from_utf8_lossy(&audit.stdout);
+    assert!(audit.status.success() && text.contains("came into accounts 2000-2999"), "{audit:?}");
+    assert_eq!(it.lab.ask(1, &auditor, "GET /console/tenant", Value::Null).ok(), "2000-2999");
     #[cfg(feature = "sql")]
     for (query, rows) in [
         ("name FROM accounts ORDER BY id", "given/2000\ntill"),

@@ -126,6 +126,17 @@ visit("a statement and an audit show any currency in minor units", async ({ page
   await see("#view-audit td", "USDC");
 });
 
+visit("a tenant's audit has no verdict", async ({ page, see, signIn }) => {
+  const [mint, wallet] = ["9007199254741005", "9007199254741006"];
+  await postAsTreasurer(page, "v1/accounts/batch", { accounts: [{ id: mint, allow_negative: true }, { id: wallet }] });
+  await postAsTreasurer(page, "v1/transfers", { id: "deposit", legs: [{ account: mint, amount: -700 }, { account: wallet, amount: 700 }] });
+  const made = tallydb("token", "create", "shop", "--role", "auditor", "--accounts", `${wallet}-${wallet}`, "--json");
+  await page.goto(`${home}#audit/now`);
+  await signIn(JSON.parse(made).token);
+  await see("#view-audit .pill", `What came into accounts ${wallet}-${wallet} from outside`);
+  await see("#view-audit td", "700");
+});
+
 visit("a visitor starts traffic and watches the three failures", async ({ page, see, signIn }) => {
   const press = name => page.getByRole("button", { name, exact: true }).click();
   await page.goto(home);

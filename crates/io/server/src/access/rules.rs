@@ -24,6 +24,7 @@ pub const OPERATIONS: &[(&str, &str, Permission)] = &[
     ("",                                              "Health/Watch",            Observe),
     ("GET /metrics",                                  "",                        Observe),
     ("GET /console/overview",                         "",                        Observe),
+    ("GET /console/tenant",                           "",                        Observe),
     ("GET /console/acts",                             "",                        Observe),
     ("GET /v1/clock",                                 "Cluster/GetClock",        Observe),
     ("GET /v1/ranges",                                "Cluster/ListRanges",      Observe),
