@@ -287,6 +287,13 @@ pub fn spans(account: Option<AccountId>) -> Vec<Span> {
     vec![Span { start: position(0), end: position(u8::MAX) }]
 }
 
+/// The closings of periods. They lie under an account, but are about the whole ledger.
+pub fn periods_span() -> Span {
+    let account = PeriodClosing::ACCOUNT;
+    let start = Position::of(Key::concat(&[&[PREFIX], &account.0.to_be_bytes(), &[u8::MAX]]));
+    Span { start, ..keys::under(PREFIX, account..=account) }
+}
+
 /// The actions that lie in the directory's range.
 pub fn cluster_span() -> Span {
     let [prefix, kind] = CLUSTER_PREFIX;

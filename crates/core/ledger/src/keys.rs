@@ -256,6 +256,11 @@ pub(crate) fn is_of_all_dates(key: &[u8]) -> bool {
     key == [PERIOD_PREFIX] || key.len() == 9 && key[0] == CORRECTION_PREFIX
 }
 
+/// Whether this is the key of the record of a period's closing.
+pub fn is_period_closing(key: &[u8]) -> bool {
+    split_record(key).is_some_and(|(.., step)| step == Some(Step::Period as u8))
+}
+
 /// Where to split so that a range starts with everything of this account's.
 pub fn start_of(account: AccountId) -> Position {
     Position::of(Key::new(&stem(account, ROW)[..9]))

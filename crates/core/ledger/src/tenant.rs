@@ -161,6 +161,7 @@ impl Tenant {
             DataRequest::Scan { span, kind, .. } => {
                 match (kind, keys::is_unique(&span.start.key)) {
                     (ScanKind::Rows(_), true) => Access::Mediated,
+                    _ if span.overlaps(&actions::periods_span()) => Access::Mediated,
                     (ScanKind::Records(_) | ScanKind::Commits(_), false) => Access::Mediated,
                     (ScanKind::Sum | ScanKind::Rows(_) | ScanKind::Versions(_), false) => {
                         Access::Direct
@@ -220,6 +221,7 @@ impl Tenant {
 
     fn owns(self, key: &[u8]) -> bool {
         match key.split_first() {
+            _ if keys::is_period_closing(key) => false,
             Some((&COLLECTED_PREFIX, rest)) => rest.starts_with(self.key_prefix().as_bytes()),
             Some((&prefix, rest)) if is_by_account(prefix) => {
                 rest.first_chunk().is_some_and(|it| self.has(AccountId(u64::from_be_bytes(*it))))

@@ -12,7 +12,7 @@ mod unique;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_ledger::{Access, MAX_ENTRIES, NameEntry, Posting, Tenant, keys, user_keys};
+use tally_ledger::{Access, MAX_ENTRIES, NameEntry, Posting, Tenant, actions, keys, user_keys};
 use tally_types::{
     DataRequest, Denial, Failure, Head, Key, Position, Request, Response, Row, ScanKind, Scanned,
     Set, Span, Timestamp, Transaction, Value, Version, When,
@@ -51,6 +51,9 @@ async fn call_for(
             }
             DataRequest::Read { key, when } => agent.look_up(key, when).await,
             DataRequest::History { key, when, limit } => agent.postings(key, when, limit).await,
+            DataRequest::Scan { span, at, kind } if span.overlaps(&actions::periods_span()) => {
+                agent.actions(*span, at, kind).await
+            }
             DataRequest::Scan { span, at, kind: ScanKind::Rows(limit) } => {
                 agent.entries(*span, at, limit).await
             }
@@ -169,6 +172,28 @@ impl<C: Cluster> Agent<'_, C> {
                 }
             }
         }
+    }
+
+    /// Scans the action log, and passes over the closings of periods.
+    async fn actions(
+        &self,
+        span: Span,
+        at: Timestamp,
+        kind: ScanKind,
+    ) -> Result<Response, Failure> {
+        let hidden = actions::periods_span();
+        let scan = DataRequest::Scan { span: span.into(), at, kind };
+        let Response::Scanned { mut result, next } = self.call(scan).await? else {
+            return Err(Failure::Unavailable);
+        };
+        match &mut result {
+            Scanned::Rows(rows) => rows.retain(|(key, _)| !hidden.contains_key(key)),
+            Scanned::Versions(versions) => versions.retain(|(key, _)| !hidden.contains_key(key)),
+            Scanned::Periods(_) => {}
+            _ => return Err(FORBIDDEN),
+        }
+        let next = next.map(|next| if hidden.contains(&next) { hidden.end.into() } else { next });
+        Ok(Response::Scanned { result, next })
     }
 
     /// Reads the tenant's part of a tag's list.

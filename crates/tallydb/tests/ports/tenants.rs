@@ -315,3 +315,23 @@ fn a_tenants_auditor_sees_its_span_and_a_monitor_sees_no_money() {
         assert_eq!(it.post(&it.admin, "admin/tokens", asked).problem(400, "invalid"), "accounts");
     }
 }
+
+#[test]
+fn the_tenant_that_has_account_zero_is_not_shown_the_closings_of_periods() {
+    let it = Platform::start();
+    it.post(&it.admin, "periods/close", json!({"id": "year", "through": "2020-12-31"})).ok();
+    it.post(&it.admin, "accounts", json!({"id": 0})).ok();
+    it.post(&it.admin, "accounts/0/freeze", json!({"id": "f"})).ok();
+    let auditor = it.token("auditor", "0-1");
+    let list = |path: &str, field: &str| -> Value {
+        it.get(&auditor, path).ok()[path]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| it[field].clone())
+            .collect()
+    };
+    assert_eq!(list("actions", "action"), json!(["open_account", "freeze"]));
+    let kinds = list("changes", "kind").to_string();
+    assert!(kinds.contains("account_frozen") && !kinds.contains("period_closed"), "{kinds}");
+}

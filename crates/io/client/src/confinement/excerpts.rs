@@ -156,15 +156,17 @@ impl<C: Cluster> Agent<'_, C> {
     }
 }
 
-/// Cuts a page to `span`, and adds the excerpts that were `found` there.
+/// Cuts a page to `span`, takes out the closings of periods, which lie under account 0, and adds the excerpts that were `found` there.
 fn merge(page: &mut Scanned, span: &Span, found: Vec<Found>) {
     match page {
         Scanned::Records(records) => {
-            records.retain(|(key, _)| span.contains_key(key));
+            records.retain(|(key, _)| span.contains_key(key) && !keys::is_period_closing(key));
             records.extend(found.into_iter().map(|(_, key, record)| (key, record)));
         }
         Scanned::Commits(commits) => {
-            commits.retain(|commit| span.contains(&commit.position()));
+            commits.retain(|commit| {
+                span.contains(&commit.position()) && !keys::is_period_closing(&commit.key)
+            });
             commits.extend(found.into_iter().map(|(Position { key, at }, id, record)| {
                 let body = CommittedBody::Outside { id: id.into(), memo: record.memo.into() };
                 Committed { timestamp: at, key, body }
