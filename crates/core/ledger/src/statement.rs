@@ -1,5 +1,7 @@
 //! Statements, which are read from a row's history.
 
+use std::sync::Arc;
+
 use tally_types::{Timestamp, Version};
 
 use crate::{AccountId, Error, Transfer, TransferId, keys};
@@ -33,8 +35,8 @@ pub struct Entry {
     pub balance: i64,
     /// When the transfer committed.
     pub timestamp: Timestamp,
-    /// The whole transfer, if details were asked for.
-    pub transfer: Option<Box<Transfer>>,
+    /// The whole transfer, if details were asked for. Its entries share it.
+    pub transfer: Option<Arc<Transfer>>,
 }
 
 impl Entry {

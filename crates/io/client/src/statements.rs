@@ -1,6 +1,6 @@
 //! Statements.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use tally_ledger::{
@@ -176,19 +176,27 @@ impl<C: Cluster> Client<C> {
     /// sooner, and its cursor says where. A tenant does not get the transfers that only outsiders paid.
     pub async fn with_details(&self, page: Statement) -> Result<Statement, Error> {
         let Statement { mut entries, next, through } = page;
-        let (mut done, mut bytes) = (0, 0);
-        while done < entries.len() {
-            let end = entries.len().min(done + DETAIL_WINDOW);
-            let lookups = (done..end).map(|i| self.transfer_of(&entries[i]));
-            for found in try_join_all(lookups).await? {
+        // A transfer's entries lie together. Each run of them begins at one of these places, and ends at the next.
+        let is_first = |i: &usize| {
+            let of = |entry: &Entry| (entry.timestamp, entry.payer, entry.id.clone());
+            *i == 0 || of(&entries[*i]) != of(&entries[*i - 1])
+        };
+        let bounds = Vec::from_iter((0..entries.len()).filter(is_first).chain([entries.len()]));
+        let runs = Vec::from_iter(bounds.windows(2).map(|pair| pair[0]..pair[1]));
+        let mut bytes = 0;
+        for runs in runs.chunks(DETAIL_WINDOW) {
+            let lookups = (0..runs.len()).map(|i| self.transfer_of(&entries[runs[i].start]));
+            for (found, run) in try_join_all(lookups).await?.into_iter().zip(runs) {
+                let done = run.start;
                 let is_tied = done > 0 && entries[done].timestamp == entries[done - 1].timestamp;
                 if bytes >= MAX_DETAIL_BYTES && !is_tied {
                     return Ok(Statement { through, ..Statement::page(entries, done) });
                 }
-                bytes +=
-                    found.as_ref().map_or(0, |it| it.metadata().len() + size_of_val(it.legs()));
-                entries[done].transfer = found.map(Box::new);
-                done += 1;
+                // An answer repeats the metadata in each entry.
+                let size = |it: &Transfer| run.len() * it.metadata().len() + size_of_val(it.legs());
+                bytes += found.as_ref().map_or(0, size);
+                let found = found.map(Arc::new);
+                entries[run.clone()].iter_mut().for_each(|entry| entry.transfer = found.clone());
             }
         }
         Ok(Statement { entries, next, through })

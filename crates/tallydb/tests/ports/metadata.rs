@@ -271,3 +271,19 @@ fn such_metadata_that_is_stored_already_stops_no_reader_and_no_retry() {
         assert_eq!(cluster.sql(search), "7|1");
     }
 }
+
+#[test]
+fn a_statement_has_the_details_of_a_payroll_with_a_debit_for_each_wage() {
+    let cluster = Cluster::start(1);
+    let wage = [json!({"account": 1, "amount": -1}), json!({"account": 300, "amount": 1})];
+    let legs = Vec::from_iter(wage.iter().cycle().take(4096));
+    for (id, length, repeats) in [("short", 100, 2048), ("long", 16_382, 192)] {
+        let text = "m".repeat(length);
+        let payroll = json!({"id": id, "legs": legs, "reference": id, "metadata": text});
+        cluster.post("/v1/transfers", payroll).ok();
+        let page = cluster.get("/v1/accounts/1/entries?details=true&limit=10").ok();
+        let entries = page["entries"].as_array().unwrap();
+        assert!(entries.len() == 2048 && entries.iter().all(|it| it["reference"] == id));
+        assert_eq!(entries.iter().take_while(|it| it["metadata"] == text).count(), repeats);
+    }
+}

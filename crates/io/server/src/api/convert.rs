@@ -267,17 +267,25 @@ impl Account {
     }
 }
 
+/// A page of entries cannot part those of one transfer. Beyond this much metadata, it stops repeating that.
+const MAX_REPEATED_METADATA_BYTES: usize = 3 << 20;
+
 impl From<client::Statement> for Statement {
     fn from(page: client::Statement) -> Self {
-        let entries = page.entries.into_iter().map(|entry| {
+        let (mut bytes, mut last) = (0, None);
+        let entries = page.entries.iter().map(|entry| {
             let transfer = entry.transfer.as_deref();
+            let is_repeat =
+                last.replace((entry.payer, &entry.id)) == Some((entry.payer, &entry.id));
+            bytes += transfer.map_or(0, |it| it.metadata().len());
+            let has_room = !is_repeat || bytes <= MAX_REPEATED_METADATA_BYTES;
             Entry {
                 payer: entry.payer.0,
                 id: entry.id.to_string(),
                 amount: entry.amount,
                 balance: entry.balance,
                 timestamp: entry.timestamp.0,
-                metadata: transfer.and_then(|it| metadata(it.metadata())),
+                metadata: transfer.filter(|_| has_room).and_then(|it| metadata(it.metadata())),
                 reference: transfer.and_then(|it| Some(it.reference()?.to_string())),
                 effective_at: transfer.and_then(|it| Some(it.effective_at()?.0)),
             }
