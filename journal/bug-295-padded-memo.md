@@ -16,6 +16,8 @@ Validation rebuilt a transaction from the client's own memo, and compared the by
 `Transfer::check_sent` builds the transfer anew, by the functions that a request goes through, from patterns that name every field. It also refuses tallies with no date, a closing with an amount or labels of its own,
 and metadata that a request may not have. A stored list of that kind is dropped as it is read, so captures no longer copy it. A routing message may have 8 MiB, so that such records can be restored.
 
+The first version left empty extras behind, so such a hold was unequal to its capture's quote of it, and the capture was answered `id_conflict`. Restoring a padded hold and capturing it showed that.
+
 ## Test
 
 `a_memo_with_what_no_request_can_give_is_refused_in_every_kind_of_write` and `a_padded_memo_is_read_without_its_padding`, in `crates/core/ledger/src/extras.rs`.

@@ -338,8 +338,18 @@ fn a_padded_memo_is_read_without_its_padding() {
     let plain = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap();
     let mut padded = plain.clone();
     padded.extras.get_or_insert_default().options.two_sided = vec![AccountId(1); 9];
-    assert_eq!(
-        Transfer::from_memo(plain.id().clone(), &padded.memo()).unwrap().memo(),
-        plain.memo()
-    );
+    assert_eq!(Transfer::from_memo(plain.id().clone(), &padded.memo()), Ok(plain));
+
+    let mut builder = crate::user_keys::TransactionBuilder::default();
+    builder.write(b"key", None).unwrap();
+    builder.transfer = Some(padded);
+    let request = builder.finish(b"").unwrap().unwrap().request();
+    let Request::Data(DataRequest::Commit(general)) = request else { panic!("{request:?}") };
+    let record = tally_types::Record {
+        timestamp: Timestamp(1),
+        attempt: tally_types::Attempt::OLDEST,
+        outcome: tally_types::Outcome::Committed,
+        memo: general.memo.clone(),
+    };
+    assert!(crate::user_keys::may_have_written(&general.id, &record));
 }

@@ -108,11 +108,17 @@ pub(crate) fn take_extras(memo: &mut &[u8]) -> Result<Option<Box<Extras>>, Inval
     if has_options {
         extras.options = wire::take(memo).map_err(|_| malformed())?;
         // Format 10 stored any such list that a client sent. It means nothing, and a capture must not copy it.
-        if extras.reversal.is_none() {
+        if extras.reversal.is_none() && !extras.options.two_sided.is_empty() {
             extras.options.two_sided = Vec::new();
+            return Ok(Some(extras).filter(|rest| **rest != Extras::default()));
         }
     }
     Ok(Some(extras))
+}
+
+/// What follows the extras in a transfer's memo.
+pub(crate) fn after_extras(mut memo: &[u8]) -> Option<&[u8]> {
+    take_extras(&mut memo).ok().map(|_| memo)
 }
 
 /// Takes the amount that moved off the end of a sweep's memo.

@@ -134,7 +134,11 @@ pub(crate) fn keys_written(key: &[u8], record: &Record) -> Option<KeysWritten> {
     }
     // The same byte can lie there by chance. Only the mark has a transfer's whole memo before it.
     let between = match crate::keys::parse_transfer(key) {
-        Some((_, id)) => rest.strip_prefix(&*Transfer::from_memo(id, &record.memo).ok()?.memo())?,
+        Some((_, id)) => {
+            let own = Transfer::from_memo(id, &record.memo).ok()?.memo();
+            // Extras that were stored with padding are read without it.
+            memo::after_extras(rest)?.strip_prefix(memo::after_extras(&own)?)?
+        }
         None if key.first() == Some(&keys::RECORD_PREFIX) => rest,
         None => return None,
     };
