@@ -102,11 +102,19 @@ demo: build
 	target/release/tallydb demo
 
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
-faults: build outside-tools
+faults: build outside-tools $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0)
 	@scripts/setup.sh sql
 	clients/tests/install.sh
 	bash -ec '. scripts/toolchain.sh && needs crates/tallydb/tests/ports/sql/requirements.txt'
-	tests/faults/run
+	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools tests/faults/run'
+
+# The first release, from git's history, for the cases about upgrades.
+target/release/tallydb-0.1.0: | build
+	rm -rf target/0.1.0 && mkdir target/0.1.0
+	git archive 1053b3a0 | tar --extract --directory target/0.1.0
+	target/0.1.0/scripts/cargo build --locked --release --package tallydb --target-dir target
+	mv target/0.1.0/target/release/tallydb $@
+	rm -r target/0.1.0
 
 ## Runs the black-box suite, which checks the promises under faults.
 ## ARGS='-scenario pause -seed 7' narrows it.

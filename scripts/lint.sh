@@ -15,11 +15,14 @@ mapfile -t python < <(tracked '*.py' ':!clients')
 mapfile -t shell < <(tracked '*.sh')
 
 "$venv/bin/shellcheck" "${shell[@]}"
-for file in "${python[@]}"; do
-    "$venv/bin/ruff" check --quiet --no-cache --line-length 120 --select B,E,F,UP "$file"
-    "$venv/bin/ruff" format --quiet --no-cache --line-length 120 --diff "$file"
-    # One at a time, since each is a program of its own. What it imports may have no annotations.
-    "$venv/bin/mypy" --cache-dir "$cache/mypy" --no-error-summary --strict --follow-imports silent \
-        --ignore-missing-imports --allow-untyped-calls "$file"
+"$venv/bin/ruff" check --quiet --no-cache --line-length 120 --select B,E,F,UP "${python[@]}"
+"$venv/bin/ruff" format --quiet --no-cache --line-length 120 --diff "${python[@]}"
+# One folder at a time, since scripts import their neighbours by name. What they import may have no annotations.
+for folder in $(dirname "${python[@]}" | sort --unique); do
+    mapfile -t scripts < <(tracked ":(glob)$folder/*.py")
+    modules=
+    [[ $folder != tests/faults/* ]] || modules=tests/faults
+    MYPYPATH=$modules "$venv/bin/mypy" --cache-dir "$cache/mypy" --no-error-summary --strict --follow-imports silent \
+        --ignore-missing-imports --allow-untyped-calls "${scripts[@]}"
 done
 gofmt -d clients/go clients/tests tests/conformance | diff /dev/null -

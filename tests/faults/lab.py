@@ -4,21 +4,22 @@ A case exits with 0 if its promise holds, 1 if it is broken, and 2 if it could n
 TALLYDB names the binary.
 """
 import http.client, json, os, shutil, signal, ssl, subprocess, sys, tempfile, time, traceback
+from typing import Any, NoReturn
 
 BINARY = os.path.abspath(os.environ.get("TALLYDB", "target/release/tallydb"))
 
 
-def broken(what):
+def broken(what: object) -> NoReturn:
     print("BROKEN:", what)
     sys.exit(1)
 
 
-def holds(what):
+def holds(what: object) -> NoReturn:
     print("holds:", what)
     sys.exit(0)
 
 
-def undecided(why):
+def undecided(why: object) -> NoReturn:
     print("could not tell:", why)
     sys.exit(2)
 
@@ -39,7 +40,7 @@ def until(condition, seconds):
     return result
 
 
-def transfer(id, payer, payee, amount, **more):
+def transfer(id, payer, payee, amount, **more) -> dict[str, Any]:
     return {"id": id, "legs": [{"account": payer, "amount": -amount}, {"account": payee, "amount": amount}], **more}
 
 
@@ -62,7 +63,7 @@ class Lab:
         if not os.environ.get("KEEP"):
             shutil.rmtree(self.dir, ignore_errors=True)
 
-    def cli(self, verb, *args, timeout=300):
+    def cli(self, verb, *args, timeout=300) -> subprocess.CompletedProcess[str]:
         return subprocess.run([BINARY, *verb.split(), "--dir", self.dir, *map(str, args)],
                               capture_output=True, text=True, timeout=timeout)
 

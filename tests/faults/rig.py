@@ -7,7 +7,8 @@ remount, so the kernel itself drops what was not synced. That needs root; the mo
 import base64, ctypes, fcntl, http.client, json, mmap, os, random, re, shutil, signal, socket, ssl, struct, subprocess, sys, tempfile, threading, time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
-from lab import BINARY, broken, holds, transfer, undecided, until
+from lab import BINARY as BINARY  # A case sets it to run another release.
+from lab import broken, holds, transfer, undecided, until
 
 libc = ctypes.CDLL(None, use_errno=True)
 SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2

@@ -7,7 +7,7 @@ MAX = 2**64 - 1
 FORMAT = re.findall(r"messages\D*(\d+)", subprocess.check_output([BINARY, "--version"], text=True))[0]
 
 
-def var(n):
+def var(n) -> bytes:
     out = bytearray()
     while n > 127:
         out.append(n & 127 | 128)
@@ -24,14 +24,14 @@ def unvar(data, at=0):
             return n, at
 
 
-def signed(n): return var(n << 1 if n >= 0 else (-n << 1) - 1)
-def blob(data): return var(len(data)) + data
-def field(number, value): return var(number << 3) + var(value) if isinstance(value, int) else var(number << 3 | 2) + blob(value)
+def signed(n) -> bytes: return var(n << 1 if n >= 0 else (-n << 1) - 1)
+def blob(data) -> bytes: return var(len(data)) + data
+def field(number, value) -> bytes: return var(number << 3) + var(value) if isinstance(value, int) else var(number << 3 | 2) + blob(value)
 
 
 # The routing port's requests, as crates/core/types/src/request.rs defines them.
-def account_key(account): return b"\x01" + account.to_bytes(8, "big") + b"\x01"
-def record_key(payer, id): return b"\x01" + payer.to_bytes(8, "big") + b"\x00" + id.encode()
+def account_key(account) -> bytes: return b"\x01" + account.to_bytes(8, "big") + b"\x01"
+def record_key(payer, id) -> bytes: return b"\x01" + payer.to_bytes(8, "big") + b"\x00" + id.encode()
 def position(key, at=MAX): return blob(key) + var(at)
 def find(key): return b"\x00\x01" + blob(key)
 def read(key, at=None): return b"\x00\x03" + blob(key) + (b"\x00" if at is None else b"\x01" + var(at))

@@ -1,0 +1,13 @@
+"""An empty `effective_through` must be refused. The control gives the day."""
+
+from lab import transfer
+from steps import CONTROL, conclude, funded_lab
+
+with funded_lab({100: 9000}) as lab:
+    lab.ok("/v1/transfers", transfer("june", 1, 100, 40, effective_at="2024-06-15"))
+    day = "2024-06-30" if CONTROL else ""
+    status, answer = lab.call(f"/v1/accounts/100?effective_through={day}")
+    in_body, _ = lab.call("/v1/balances", {"accounts": [100], "effective_through": day})
+    is_wrong = status == 200 and answer["balance"] != "40"
+    fault = f"the URL gives today's balance, {answer.get('balance')}, where the same in a body gets {in_body}"
+    conclude([fault] * is_wrong, "the date was used or refused")
