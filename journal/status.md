@@ -1,0 +1,335 @@
+# Status: every known bug, admitted limit and lead
+
+The bugs are those of release 05fafd51 and later. All testers, fixers and reviewers named here are language models.
+[The known issues](../README.md#known-issues) list what is open, and [tests/faults](../tests/faults/README.md) has the cases.
+
+## Bugs
+
+40 are fixed, and 66 are open. In each table the worst come first.
+
+### Open
+
+| Bug | What happens | What was tried |
+|---|---|---|
+| 340 | A cluster that was moved by copying its files commits on files that were never synced. A power cut soon afterwards leaves no node able to start | No fix yet |
+| 252 | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | No fix yet |
+| 253 | A planned move with every disk stays shut if keys were being read, and the way out drops acknowledged transfers | No fix yet |
+| 254 | After one `--trust-disk` under 0.1.0, a later `recover` cuts the books back to that day | No fix yet |
+| 255 | A recovery from disks of 0.1.0 opens with a torn transfer: the books do not balance, and a retry pays twice | No fix yet |
+| 256 | A recovery loses what the upgrade's scan wrote: a dated balance becomes 0, and an old id debits again | No fix yet |
+| 241 | A void or capture that races an extension is `hold_expired` for good, and the hold can never be voided | No fix yet |
+| 264 | A stored decline's reason changes later, to one that was false at its timestamp | No fix yet. It lacks a test that is expected to fail |
+| 341 | `import` calls a line declined, and a late copy of that line then moves the money | No fix yet |
+| 273 | After `import`, a client's retry unfreezes a frozen account, moves money that had been declined, or is an `id_conflict` | No fix yet |
+| 274 | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted | No fix yet |
+| 343 | If the archive is mounted late after a blackout, its first slice is published twice, so that readers of its files count it twice, or archiving stops | No fix yet |
+| 275 | A named capture above its hold is `invalid` and not declined, so its retry can take the money | No fix yet |
+| 276 | The retry of a committed capture is `invalid` if its metadata is unfit | No fix yet |
+| 342 | A Rust client that names the old history writes to restored books | No fix yet. It lacks a test that is expected to fail |
+| 281 | A recovery forgets the gap of a restore that 0.1.0 made, so one timestamp has two balances | No fix yet |
+| 282 | A payment whose reference is taken is declined as `insufficient_funds` | No fix yet |
+| 283 | An atomic batch blames a later `period_closed` ahead of the first transfer at fault | No fix yet |
+| 284 | A capture of the rest is an `id_conflict`, and its unchanged retry is `hold_expired` | No fix yet |
+| 285 | A capture of a voided hold says `account_frozen` | No fix yet |
+| 286 | An atomic batch of one transfer takes `force` | No fix yet |
+| 287 | A capture of nothing commits on a frozen account | No fix yet |
+| 347 | A `Commit` with only a transfer is `committed`, and not `duplicate`, though that transfer had committed with other writes | No fix yet |
+| 290 | `account list` stops at 50 accounts, and does not say so | No fix yet |
+| 292 | The console shows a funded account as having no entries, and a frozen one as open | No fix yet. It lacks a test that is expected to fail |
+| 296 | After a blackout, nodes that missed a recommission refuse a voter, and no range serves | No fix yet |
+| 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
+| 298 | `recover inspect` changes a disk of 0.1.0, and neither release then serves it | No fix yet |
+| 300 | The scan after the upgrade never ends, so reads by business date stay `unavailable` | No fix yet |
+| 301 | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail | No fix yet |
+| 302 | A sweep gets no outcome for as long as its payer's holds keep expiring | No fix yet |
+| 344 | After a recovery or a planned move, a listing by tag is refused its own cursor | No fix yet |
+| 240 | A write gives up as `outcome_unknown` at its first overload, long before its deadline | No fix yet |
+| 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
+| 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
+| 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
+| 311 | With a bad page on the only survivor, `recover verify` asks to be run again for ever | No fix yet |
+| 312 | An atomic batch within every limit is too large for the routing port, which ends the session | No fix yet |
+| 345 | A new Rust client cannot read a key of 147 to 256 bytes at a timestamp | No fix yet |
+| 346 | A tenant's transaction that scans beyond its prefix can read, but never commit | No fix yet |
+| 348 | One request that does not decode ends its whole stream | No fix yet |
+| 313 | A payer's reference can redraw the statement in an operator's terminal | No fix yet |
+| 314 | The console keeps one token's answers on screen for the next | No fix yet. It lacks a test that is expected to fail |
+| 316 | A revoked token's `Health/Watch` stream stays open | No fix yet |
+| [106](bug-106-all-replicas-damaged.md) | A range whose replicas are all damaged is kept but not repaired, if the damage of every two overlaps in both keys and time. A lost table file counts as all of both | Its entry has what was tried |
+| [54](bug-54-unread-answers.md) | A flood of reads of the largest values can take a node of less than 256 MiB beyond its memory and its spare fifth | Its entry has what was tried |
+| [94](bug-94-flood-in-doubt.md) | A flood on disks that take 400 ms a write can end in `outcome_unknown` rather than `overloaded`, if a failover, a split or a lease transfer uses up the deadline | Its entry has what was tried |
+| 317 | `status` says that all is well while a replaced node has 1 of its 43 replicas | No fix yet |
+| 318 | `status` succeeds on a recovered cluster that is shut | No fix yet |
+| 319 | The console is green while `status` fails | No fix yet. It lacks a test that is expected to fail |
+| 320 | A wrong clock on the console's node blames the others, and then freezes the charts | No fix yet. It lacks a test that is expected to fail |
+| 321 | After a restart on clocks that were set back, every node is ready and nothing is served | No fix yet |
+| 322 | A node with no replica stays ready while it is cut off | No fix yet |
+| 323 | Failed items of batches, and requests whose clients hang up, never count towards the alert `RequestsFailing` | No fix yet |
+| 324 | The alert `TwoZonesImpaired` forgets a zone that has been down for a day | No fix yet |
+| 325 | A disk that missed an earlier `recover verify` takes the next recovery back to the earlier one | No fix yet |
+| 326 | After two moves under 0.1.0, the upgrade refuses reads between them | No fix yet |
+| 331 | A stream's message of answers exceeds 4 MiB | No fix yet |
+| 332 | A large batch is answered well after its gRPC deadline | No fix yet |
+| 349 | An HTTP/1.1 head of 100,000 bytes is served, though the limit is 64 KiB | No fix yet |
+| 334 | `token` commands go to the lowest node whatever `--address` says, and fail just after it has left | No fix yet |
+| 242 | Three messages mislead: of a capture above its hold, of a statement from before an account's opening, and of a void after a capture | No fix yet |
+| 336 | The developers' pages give a join that fails, a page's `timestamp` that does not exist, and a command line that can do all that HTTP can | No fix yet |
+| 337 | The console's audit refuses some valid moments, "Transfers" counts declines, and two of the lab's buttons misbehave | No fix yet. It lacks a test that is expected to fail |
+| 338 | The documents contradict each other in up to 20 places, such as on what a `monitor` may read and on what three old snapshots do | No fix yet. It lacks a test that is expected to fail |
+| 339 | Three cases of `make faults` can fail for reasons of their own: `power_loss.py`, `crowded_revocation.py`, and `slow_and_far.py` without `nft` | No fix yet. It lacks a test that is expected to fail |
+
+### Fixed
+
+Each entry has the cause, the fix and its test.
+
+| Bug | What happened |
+|---|---|
+| [250](bug-250-unreadable-backup-passed-over.md) | `restore` takes an older backup in silence if it cannot `stat` the newest: 1 of 100 transfers came back |
+| [251](bug-251-recover-misses-boot-tokens.md) | Under the shipped unit, `recover` never finds the boot tokens. The cluster stays shut, and the way out keeps 0 of 100 transfers of a sound range |
+| [257](bug-257-send-again-by-time-of-sending.md) | "Send again all that they sent from" a recovery's moment leaves out an acknowledged payment |
+| [258](bug-258-import-dropped-fields.md) | `import` drops fields in silence: euros are paid as dollars, and a sale is paid back twice |
+| [259](bug-259-import-repeated-id.md) | `import` drops payments and freezes that repeat an id, and counts them as imported |
+| [260](bug-260-import-later-export.md) | Importing a later export drops a hold's extension |
+| [261](bug-261-import-expiry-unit.md) | A hold whose `expires_at` is in seconds or milliseconds is imported as expired |
+| [262](bug-262-one-reference-two-namespaces.md) | A tenant and an unconfined token both get one reference, so the order is paid twice. One name gets two accounts |
+| [263](bug-263-tenants-second-debit.md) | A tenant is not shown payments and holds on its own account if a lower account is debited too, and can pay again |
+| [265](bug-265-ordered-item-in-doubt.md) | All four libraries call an ordered batch's item `invalid`, and it then moves the money |
+| [266](bug-266-late-ordered-copy.md) | A late copy of an ordered batch commits an item that was `invalid` after those that follow it |
+| [267](bug-267-sql-amount-of-one-leg.md) | SQL's `transfers.amount` leaves out all but the largest of the payer's debits |
+| [268](bug-268-closing-with-a-phantom-amount.md) | A closing with `sweep_to` shows as a declined transfer of 2^63 − 1, even one that was answered `committed` |
+| [269](bug-269-sql-tags-reordered.md) | `tagged_transfers.tags` differs between one transfer's rows, so `DISTINCT` counts it three times |
+| [270](bug-270-tenants-audit-by-date.md) | A tenant's audit by business date has wrong totals on books that 0.1.0 began |
+| [271](bug-271-empty-parameter.md) | An empty `effective_through` gives today's balance |
+| [272](bug-272-python-none.md) | Python sends an amount of `None` as zero: a payment commits with no money, and an adjustment empties a hold |
+| [277](bug-277-stream-across-restore.md) | A stream that was open before a restore reads and writes the restored books, though it names another history |
+| [278](bug-278-history-at-start.md) | A node that has just started commits writes that name another history |
+| [279](bug-279-full-page-cursor.md) | After a restore, the feed accepts a full page's cursor from beyond the restored moment. **Still open, with no test:** After a restore, the feed accepts a cursor from beyond the restored moment, if one millisecond's changes filled that page to 2 MiB |
+| [280](bug-280-name-in-gap.md) | A look-up by name in a restore's gap says that the account did not exist |
+| [288](bug-288-credit-limit-of-zero.md) | Go and Java drop a credit limit of zero, and report success |
+| [289](bug-289-import-prose.md) | `import` changes metadata that is prose |
+| [291](bug-291-tenants-audit-unbalanced.md) | `audit` and the console tell a tenant's auditor that sound books do not balance |
+| [293](bug-293-query-not-utf8.md) | A query that is not UTF-8 finds another name, reference or tag |
+| [294](bug-294-declined-hold-expires.md) | A declined hold has an expiry in SQL |
+| [295](bug-295-padded-memo.md) | Any token that may write can store 4 MiB in a memo. Backups then do not restore, and one read takes three times a node's memory |
+| [299](bug-299-step-six-again.md) | Running step 6 of "A lost majority" again takes the recovered cluster's majority away |
+| [303](bug-303-details-of-a-payroll.md) | After one payroll, its account's statements with details never come, and take twice a node's memory |
+| [304](bug-304-long-ordered-batch.md) | A long ordered batch never gets its receipts from a library |
+| [308](bug-308-store-errors-not-retried.md) | One broken listing, or one `RequestTimeout`, of S3 ends a backup or a restore |
+| [309](bug-309-follower-ends.md) | `backup --follow` ends if a directory archive is away for some seconds |
+| [310](bug-310-restore-newer-layer.md) | An interrupted restore does not go on if a follower has added a layer |
+| [315](bug-315-tenant-of-account-zero.md) | The tenant whose span has account 0 reads who closed each period |
+| [327](bug-327-keys-after-restore.md) | A restored cluster's backup lacks users' keys for moments well within the retention |
+| [328](bug-328-import-own-feed.md) | `import` declines a cluster's own feed, in two ways |
+| [329](bug-329-import-declined-id.md) | A declined line with an account in two legs uses up its id, so the mended file cannot be imported |
+| [330](bug-330-import-late-check.md) | Some malformed lines are noticed only after part of the file is in |
+| [333](bug-333-statement-through-9999.md) | Python and TypeScript refuse a statement through 9999-12-31 |
+| [335](bug-335-exit-codes.md) | A damaged feed in `digest`, and a missing token, exit with 1 in place of their documented codes. **Still open, with no test:** A command that gives a secure cluster neither `--ca` nor a token exits with 4, as if it were worth trying again |
+
+## Existing tests that were changed
+
+Each such change is to be checked by somebody who did not write it.
+
+| Bug | Change | Checked |
+|---|---|---|
+| 271 | `ports/http.rs` no longer expects an empty `at` to work, and `ports/backup/gaps.rs` sends no empty `after` to the action log | Not yet |
+| 279 | `ports/backup/gaps.rs`, the ledger's `tests/feed.rs`, the simulator's `recoveries/readers.rs` and the black-box check of the feed let a full page run on to a marked cursor | Not yet |
+| 266 | The simulator's workload also requires that reversals keep their order | Not yet |
+| 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | Not yet |
+| 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | Not yet |
+| 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | Not yet |
+| 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
+| 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
+| 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
+| 271 | `empty_business_date.py` no longer passes if a document concedes the fault | Not yet |
+
+## Costs
+
+Each bug's entry has its own cost. What the fixes cost together has not been measured. These matter most:
+
+- Disks are of format 11 and messages of format 12, so the upgrade stops every node.
+- Bug 262, in one run of a debug build on a busy machine: a batch of 10,000 unconfined transfers on a secure cluster took 0.31 s without references and 0.64 s with them. There is no figure from before. An ordered batch of 200 whose references were all taken in the other namespace took 12 s.
+- A node stays down on a damaged `decommissioned`, `drains` or `recovery` file (251), and `backup` fails while the newest folder cannot be read (250).
+- One misspelt name holds up the rest of its ordered batch (266).
+- An archive's file of 05fafd51 that has a needless closing cannot be made again byte for byte. If it is damaged before eviction, its history stays on the nodes (268).
+- A page of the feed can exceed its `limit` (279).
+
+## Admitted faults and limits
+
+A tester gathered these 50 from the journal and the documents of 05fafd51. One that is "not yet tried" is a bug if it can be staged and breaks a promise.
+One that "stays a limit" is a matter of speed, a fault beyond the model, a safe wait or a missing feature. It is a bug after all if it loses what could have been kept.
+
+| Row | What happens | State |
+|---|---|---|
+| K1 | A void or capture that races a hold's extension is declined for good as `hold_expired` | Bug 241 is open |
+| K2 | Seeds 41024454, 41027643, 41042089 and 41053277 ended in "the history is wrong". 11 of 61,000 failed in all | Bug 241 is open, and bug 274 is open |
+| K3 | A range whose replicas are all damaged is never repaired if the damage of every two overlaps. A lost table file overlaps everything | Bug 106 is open |
+| K4 | A write in doubt gives up at its first `overloaded` | Bug 240 is open |
+| K5 | A flood ends in `outcome_unknown` and not `overloaded`, if a failover, split or lease transfer uses up the deadline. Reads have no bulkhead | Bug 94 is open |
+| K6 | Reads of the largest values take a node of under 256 MiB beyond its memory (209 MiB for 128) | Bug 54 is open |
+| K7 | Seven minutes at 350,000/s stalled for seconds, and 2.5% of transfers failed. Blamed on the disk. No rate is shown to be sustained | Stays a limit |
+| K8 | Under overload on three cores, commits fell by two thirds for seconds, in two runs of three. Cause not found | Not yet tried |
+| K9 | One run with a consumer of the feed had a long lag and committed only 95% of its load. Cause not found | Not yet tried |
+| K10 | A wrong error message | Bug 242 is open |
+| K11 | A transaction that read before a restore or recovery conflicts with no rival | Stays a limit |
+| K12 | The hostile mix misses the p99 of 50 ms at 37,500/s. 400 machines, 3 TB and a real S3 were never tried | Stays a limit |
+| K13 | A majority of volumes rolled back together (or one beside two empty nodes, or two of three voters) looks like a blackout, and loses commits. So does a restored image of memory. Put outside the fault model | Stays a limit |
+| K14 | Volumes cloned block by block, at the same addresses, can take over real ranges. If every volume goes back to before a recovery, a later disk does not stop them | Stays a limit |
+| K15 | An image of a lone node of 0.1.0 serves its old books until a peer calls | Not yet tried |
+| K16 | The founder's image from before its first start, beside empty disks on all other voters, founds the cluster again | Not yet tried |
+| K17 | A boot token remembers one earlier store. An older image, or one of an earlier boot, passes as rebooted | Not yet tried |
+| K18 | A replaced machine that starts while its replacement is down takes the id back, and the replacement is refused | Not yet tried |
+| K19 | If the old cluster ran on past a restore or recovery (as nodes named lost but only cut off do), or its clock lied, one timestamp has two answers. A full page's cursor, one of 0.1.0, or one of a sibling restore is accepted | For a full page's cursor, bug 279 is fixed in part. The rest is not yet tried |
+| K20 | A recovery loses commits and action log entries that only lost disks held. The log does not mark the place. A torn cluster goes back to its cut, which can be 225 s earlier | Stays a limit |
+| K21 | A recovery or a plain move that lost nothing stays shut, if transactions read users' keys shortly before (4 runs of 8) | Bug 253 is open |
+| K22 | With a damaged page on the best survivor, `recover verify` exits 4 for ever, and blames the directory | Bug 311 is open |
+| K23 | A backup that 0.1.0 took of a torn cluster is still torn, and no check finds a lost key | Not yet tried |
+| K24 | A clock beyond its bound misorders commits, makes strong reads stale, ends holds early or late, changes a closed day, and stalls ranges. Fast clocks under a followed feed hold up writes after a restart | Stays a limit |
+| K25 | A replaced process that still runs could share a timestamp with its lane's next holder | Not yet tried |
+| K26 | `audit --at`, `statement` and `Client::audit` may span a recovery. A feed's check needs a replacement to take over a second. A connected command follows its address to another `dev` | Not yet tried |
+| K27 | `import` voids an expired hold on a frozen account; stops if a hold expires while it runs; frees the ids of declines and of empty sweeps; uses up the id of a declined hold, capture or reversal; splits atomic batches; drops tenants' namespaces | Not yet tried |
+| K28 | A decline of 0.1.0 keeps its id only under its payer. .NET ticks as `effective_at` are booked in 1990. Legs with no `currency` are declined for good on a euro account | Not yet tried |
+| K29 | An order takes effect twice: with no id after ten minutes, or on ranges and drains at any time; after 256 or 1,024 later orders; after a restore; or if the directory's leader dies before it records the id | Not yet tried |
+| K30 | Once nodes have dropped history, the archive's file is the only copy. Missing and inherited files are never uploaded again | Stays a limit |
+| K31 | A node's backup task follows a symbolic link that is made between its check and its use | Not yet tried |
+| K32 | Every node is trusted entirely, a "leaving" one too. A decommissioned one keeps replicas and passes for a node to clients. No certificate is revoked. A recovery puts it back in service | Not yet tried |
+| K33 | An unconfined token and a tenant that give one name or reference at once both succeed | Bug 262 is fixed |
+| K34 | A tenant sees the load, and the keys at which ranges begin (others' names and tags). A tag's cursor can be another's timestamp. A confined treasurer creates money. Overlapping spans are left to the operator | Not yet tried |
+| K35 | A hand-made routing client can store unreadable metadata | Not yet tried |
+| K36 | The published digest passes 65,536 copies of a line (only `tallydb digest` checks). It leaves out declines, users' keys, the action log and a batch's order | Not yet tried |
+| K37 | All feed calls and scans through one gateway or relay have one owner, so one client can shut out the others there | Not yet tried |
+| K38 | Tokens never expire. A revocation takes a second, or a minute with no directory. Nothing is encrypted at rest. A backup may go unlogged. An `app` can pay from any account | Stays a limit |
+| K39 | After a blackout, or an upgrade, a range needs all five nodes. Most voters on copied files or at new addresses never serve | Stays a limit |
+| K40 | A merge closes its range while the neighbour has no majority | Stays a limit |
+| K41 | A secure cluster stops after a minute with no directory. A rebooted node writes only once the directory grants it a lane, and lanes can run out | Stays a limit |
+| K42 | A blackout just as a leaver's last move ends leaves a range waiting for a node that its peers refuse | Not yet tried |
+| K43 | A store that cannot be opened in a blackout waits for the others, which wait for it, until an operator acts. A page that passes its checksum and does not decode stops its node, even after an upgrade has marked the directory. So does a damaged `FORMAT` | Not yet tried |
+| K44 | Wide transfers on a few poor accounts starve in a healthy cluster (3 to 12 of 100 batches get an outcome). Only the error's name was mended | Not yet tried |
+| K45 | A transfer in doubt blocks reads of its accounts in other ranges. A range with no majority answers past reads only as far as its log reaches | Stays a limit |
+| K46 | Indexes of holds count against no memory budget. Each split makes captures on a busy pool wait for a rebuild | Not yet tried |
+| K47 | One slow or lossy link is not avoided. A scan of over 2.5 s cannot take a detour. Syncs of 800 ms count as a hung disk. Snapshots on links under 25 Mbit/s were not tried | Not yet tried |
+| K48 | After an upgrade, first debits of long accounts, and all reads by date, are `unavailable` until a scan has passed | Stays a limit |
+| K49 | A decline whose reason is in a failed archive is `outcome_unknown`. A merge through a large payer's archived ids fails again and again, and stops its range for 2 s each time. A file that no log names stops archiving | Not yet tried |
+| K50 | Disks grow for good. No archive has held over half an hour of load. Small files and partitions are never joined. A zone away for over 2 GiB of log is copied whole | Stays a limit |
+
+## The latest testers
+
+Three tested 05fafd51 while the fixes were being made. Each found new bugs, so the list above is not complete. No tester has yet tried the fixes themselves.
+
+### Storage under real power cuts
+
+It found bug 343. Otherwise 94 cuts on ext4, about half of them torn, gave no loss and no wrong answer. Those five runs had sealed epochs, levels of ids,
+an archive that lost power too, bad pages, lost table files, wiped nodes and snapshots in parts. Only one cut surely met a wiped node before it had caught up.
+Three more runs were not counted: a mistake in the checker spoiled two, and one filled its volumes.
+
+Leads, not yet tried:
+
+- Two polls of the feed over archived history got 503 or 429 twelve times running, on a very busy machine. The polls went to changing nodes.
+- `range verify` took up to two minutes on 2 million transfers that were mostly archived.
+- By reading: past some 10,000 table files, RocksDB may replace its manifest at every append.
+- Not reached: a damaged level, cuts during a merge of levels or with several sealed epochs, XFS and S3.
+
+### The Rust client, general transactions and streams
+
+It found bugs 341, 342 and 345 to 348. Four runs recorded 152,103 transactions and reads through about 80 faults. A replay in timestamp order found only bug 282.
+Real-time order was not checked in the run with lying clocks. Also sound: streams through a SIGTERM, retries across a restore, progress among 120 rivals, and the largest transactions.
+
+Leads, not yet tried:
+
+- By reading: a commit whose transfer has two debits is not charged to the quota for users' keys. Two trials disagreed.
+- Rivals that scan and insert slow each other badly: with zones 30 ms apart, 4 made 28 commits in 10 s, and 40 made 7. The machine was overloaded.
+- Seen once each: a sweep that `find_transfer` returned is `invalid` if it is sent again. `Transaction::finish` with a bad id throws the writes away.
+- By reading: a tenant's `commit_in_order` that meets a taken reference gives `Unintelligible`.
+- Not reached: a tenant's Rust client under faults, transactions across a recovery or real power cuts, retries of commits that were archived, and relays.
+
+### Clients' records against every promise
+
+It found bugs 340, 344 and 349. Its last run had 90,000 writes, 32,000 reads and 5,400 transactions on keys, through 63 faults and four recoveries.
+No run of that load paid twice, gave a wrong balance, statement or page of the feed, or lost an acknowledged commit from before a recovery's cut. With one payment dropped on purpose, 15 checks failed.
+
+| Of 224 promises | |
+|---|---|
+| 181 | Held, in checks that often cover only a part of the promise. Bug 340 breaks two of these outside that run |
+| 15 | Broken, by bugs 241, 262, 263, 267 to 269, 275, 283, 285, 286, 344 and 349 |
+| 6 | Marked broken by six refused reads after a recovery. The three that were logged are bug 344 |
+| 11 | Their faults lost nothing, but their own terms were not judged |
+| 11 | Not checked |
+
+Leads, not yet tried:
+
+- A move that keeps every disk still leaves a gap. It covered 1 to 3 s of acknowledged commits, whose timestamps are then `history_changed`.
+- Not reached: the Rust client's own transactions, levels of ids, S3 and lost packets.
+
+## Earlier testers' leads
+
+These were suspected on 05fafd51, and not reproduced. None has been tried since, unless it says so. Those that became bugs are left out.
+
+**Access and tenants**
+
+- A sum of metadata has no bound in bytes, and any auditor can ask for one. Nodes lost their leases under such scans in two labs of nine, on a busy disk.
+- One `SetCreditLimit` of 27,864 requests was `unavailable` with no fault.
+- Not reached: malformed tasks for `Backups/Work`, a revocation during a batch or a backup, and `token_grace`.
+
+**Backups**
+
+- A node's late write can put a part into a failed backup's folder after it was discarded. If that folder is the newest, `restore` needs `--at`.
+- After an outage longer than `--retention`, a follower's layer fails with an error that does not count as passing. Two in a row may end it.
+- The archive's page lists `step` 0 to 2, but openings, adjustments and closed periods have 3 to 5.
+- For some seconds after a restore during which nodes restarted, `range verify` exits with 3 and calls a node slow.
+- Not reached: importing a later export in which a hold was shortened.
+
+**Libraries and SQL**
+
+- A library stays with a node whose ordered items are all `unavailable`. The fix of bug 265 changed those retries.
+- Go's audit with an empty `Prefix` sums the whole ledger, where HTTP sums the named accounts. Seen once.
+- One run had a committed capture that the checker had not counted. Two more runs suggest that it was rightly `outcome_unknown`.
+- `force = 'true'` fails with `42000`, and some `SELECT DISTINCT ... IS NOT TRUE` over a `RIGHT JOIN` with `XX000`.
+
+**The ledger and transactions**
+
+- Six of eleven failing seeds of the simulator were not named, and so were not run again.
+- Long ordered batches over poor accounts ended half of their writes in doubt or late, under faults on four cores. That was not told apart from overload.
+- Ordered batches that pass money through empty accounts committed 4,200 transfers in 4 s, and atomic ones 15,040. A sequence's escrow counts none of its credits.
+- On 30 nodes sharing four cores, `range verify` once found one replica `unavailable` after the faults had ended.
+- Not reached: the unbounded retry of `Vote::Barred`, `overflow` at a day's tally, a payer whose records and row lie in different ranges, and a routing session's writes across a restore.
+
+**Settings and limits**
+
+- A `Commit` whose `snapshot` is far in the future is `clock_uncertain`, which invites retries. Two testers saw it.
+- A `Get` of 256 of the largest keys and values answers with over 16 MiB.
+- SIGHUP ends `tallydb dev`, and leaves its boot tokens. The `lab` commands call its `lab.json` damaged. On a stalling disk it twice took over 15 s to start.
+- A node starts with `request_timeout = "0s"`, with `lease_zones` that name no zone, and with addresses that have no port.
+- By reading: two equal orders are matched without their ids. Lowering `epsilon_limit` may shorten a restarted node's promises. One time server under two names has two votes.
+- By reading: if all nodes keep the default `zone`, a lost majority fires neither `TwoZonesImpaired` nor `RangeWithoutLeader`.
+
+**Membership and recovery**
+
+- By reading: while one node is away, each rolling restart of the others allows nearly 2 GiB more of log, and as much in the mirror. With no restart the peak may be near 8 GiB.
+- A stream of the feed lagged by 10 s, probably on a decommissioned node that still ran.
+- With syncs of 0.4 s, three clusters were not ready after a minute. That is probably K47.
+- With an archive, one repair of a damaged log and engine took a minute, where others took ten seconds.
+- A copy of a running node's files could not be opened, and kept the cluster waiting after a blackout. That is K43.
+- Not reached: a second recovery that stays shut.
+
+**Load**
+
+- An empty node got three small replicas a second, on short cores. That made `lab chaos` fail with seed 7101.
+- Open files rose from 120 to over 700 in 20 minutes, and 176 files were left in the archive's `staging/`.
+- With all nodes paused, `backup` once said that the port does not speak gRPC in the clear. The cluster had no TLS.
+- 5,000 new clients got ten redirects each, over some 65 ranges. Nothing failed.
+- `Cells.arrange` in tests/faults does not pin a range that is in place already, so a case can kill the wrong nodes.
+
+**From reading the code**
+
+- Under systemd, the SQL process's death for lack of memory would stop the node. The unit now has `OOMPolicy=continue`, which was not tried under a running systemd.
+- Any XML passed for a listing of S3. That was fixed with bug 250.
+- A retry to S3 keeps its first signature, though temporary credentials may expire. A prefix with `~` or a letter beyond ASCII is percent-encoded.
+- With no birth times, the copy guard is only an inode number, and nothing warns.
+- The head of a connection's later request gets 120 s, and not 30 s.
+- Not reached: a running systemd, cgroup limits, a real suspend and a real S3.
+
+**Everyday use,** each seen once
+
+- `import` refuses a leg with a `name` unclearly, takes a final capture above its hold, and lets `up_to` draw on credit. Its checks have been rewritten since.
+- An adjustment of a euro hold whose legs have no currency says nothing of currencies.
+- An `effective_at` of 2262-12-31 is refused with "must be from 1971 to 2262".
+- `/openapi.json` allows only strings for accounts and amounts, so the README's own requests do not fit it.
