@@ -28,7 +28,7 @@ use crate::{Disk, RangeState, StoreId, eras::Eras, store_table::StoreTable};
 
 /// Generations and terms rise by this much, and so above those that were lost. Clients that outlive
 /// the recovery then prefer the new routes to the ones that they know.
-const LEAP: u64 = 1 << 32;
+pub(crate) const LEAP: u64 = 1 << 32;
 
 /// What all the ranges of a recovered cluster begin with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub struct Adoption {
     pub high: Timestamp,
     /// The gaps of earlier recoveries, and then that of this one.
     pub gaps: Vec<Gap>,
+    /// Whether the parent was itself recovered, and no survivor knows of its verification.
+    pub is_parent_shut: bool,
 }
 
 impl Adoption {
@@ -52,22 +54,28 @@ impl Adoption {
         mut intact_through: Timestamp,
     ) -> Self {
         let (mut generation, mut start, mut high) = (0, LogPoint::default(), Timestamp::ZERO);
-        let mut earlier: &[Gap] = &[];
-        for RangeState { descriptor, applied, high: logged, ceiling, .. } in survivors {
+        // A replica may have missed a whole recovery, or only its verification.
+        let mut newest = (0, false, Vec::new());
+        for state @ RangeState { descriptor, applied, high: logged, ceiling, .. } in survivors {
             generation = generation.max(descriptor.generation + LEAP);
             start.index = start.index.max(applied.index + 1);
             start.term = start.term.max(applied.term + LEAP);
             high = high.max(*logged).max(*ceiling);
-            if (descriptor.gaps.len(), descriptor.gaps.last()) > (earlier.len(), earlier.last()) {
-                earlier = &descriptor.gaps;
-            }
+            let gaps = state.gaps();
+            newest = newest.max((gaps.len(), !descriptor.is_unverified(), gaps));
         }
+        let (_, was_open, earlier) = newest;
         // What an earlier recovery tore is still torn, unless it was verified.
-        if let Some(unverified) = earlier.last().filter(|gap| gap.resumed == Timestamp::MAX) {
+        if let Some(unverified) = earlier.last().filter(|_| !was_open) {
             intact_through = intact_through.min(unverified.intact_through);
         }
         let gap = Gap { intact_through, resumed: Timestamp::MAX, parent: CursorMark::of(parent) };
-        Self { generation, start, high, gaps: gap.after(earlier) }
+        Self { generation, start, high, gaps: gap.after(&earlier), is_parent_shut: !was_open }
+    }
+
+    /// The new cluster has the same books as its parent up to this moment.
+    pub fn intact_through(&self) -> Timestamp {
+        self.gaps.last().expect("a recovery has a gap").intact_through
     }
 }
 
@@ -82,14 +90,14 @@ impl RangeState {
         lost_after: Option<Timestamp>,
     ) {
         self.trim(span.clone());
-        let Descriptor { pinned, retired, lost_after: earlier, .. } = *self.descriptor;
+        let Descriptor { pinned, retired, .. } = *self.descriptor;
         let mut descriptor = Descriptor {
             generation: adoption.generation,
             pinned,
             retired,
             standing: AdoptionStage::Licensed,
             gaps: adoption.gaps.clone(),
-            lost_after: lost_after.into_iter().chain(earlier).min(),
+            lost_after,
             ..Descriptor::new(id, span, voters.to_vec())
         };
         descriptor.voters.sort();

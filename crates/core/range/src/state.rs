@@ -17,8 +17,8 @@ use tally_types::{
 
 use self::revival::Revival;
 use crate::{
-    Admission, ArchiveState, ArchiveStep, LaneChange, LaneTable, eras::Eras, message::node_id,
-    store_table::StoreTable, timing::CEILING_AHEAD,
+    Admission, ArchiveState, ArchiveStep, LaneChange, LaneTable, adoption::LEAP, eras::Eras,
+    message::node_id, store_table::StoreTable, timing::CEILING_AHEAD,
 };
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
@@ -237,7 +237,9 @@ impl RangeState {
 
     /// Reads a state that was saved or sent.
     pub fn decode(bytes: &[u8]) -> Result<Self, wire::Malformed> {
-        versioned::decode::<Self, format9::RangeState>(bytes)
+        let mut state = versioned::decode::<Self, format9::RangeState>(bytes)?;
+        Arc::make_mut(&mut state.descriptor).forget_revivals();
+        Ok(state)
     }
 
     /// The write that saves the state in the engine.
@@ -256,21 +258,33 @@ impl RangeState {
     /// The history that it is part of, in the cluster with this name. `None` if it cannot tell: the
     /// directory has no books, and a range that is shut or has never served is not sure of them.
     pub fn history(&self, cluster: &str) -> Option<History> {
-        let Descriptor { id, standing, gaps, .. } = &*self.descriptor;
+        let Descriptor { id, standing, .. } = &*self.descriptor;
         let has_books = *id != RangeId::DIRECTORY && *standing != AdoptionStage::Outdated;
         if !has_books || self.founded.is_none() || self.contents.is_shut() {
             return None;
         }
-        let gaps = match self.contents {
-            // A restore of format 9 recorded no gap, and no mark of its parent.
-            Contents::Restored { backup, .. } if gaps.is_empty() => {
-                let (resumed, parent) = (self.continuous_since, CursorMark::of(""));
-                vec![Gap { intact_through: backup, resumed, parent }]
-            }
-            _ => gaps.clone(),
-        };
         let is_blank = self.contents == Contents::Blank;
-        Some(History { cluster: cluster.into(), began: self.beginning(), gaps, is_blank })
+        Some(History {
+            cluster: cluster.into(),
+            began: self.beginning(),
+            gaps: self.gaps(),
+            is_blank,
+        })
+    }
+
+    /// The gaps of its history. A restore of format 9 recorded none, and no mark of its parent.
+    pub(crate) fn gaps(&self) -> Vec<Gap> {
+        let mut gaps = self.descriptor.gaps.clone();
+        if let Contents::Restored { backup, .. } = self.contents
+            && gaps.iter().all(|gap| backup < gap.intact_through)
+        {
+            // A revival or a recovery overwrites when the restore ended. It began after the founding.
+            let has_leapt = self.descriptor.generation >= LEAP;
+            let resumed = self.founded.filter(|_| has_leapt).unwrap_or(self.continuous_since);
+            let parent = CursorMark::of("");
+            gaps.insert(0, Gap { intact_through: backup, resumed, parent });
+        }
+        gaps
     }
 
     pub(crate) fn open(&mut self, proposed: Timestamp) {
@@ -385,7 +399,7 @@ impl RangeState {
         self.next_descriptor();
     }
 
-    pub(crate) fn absorb(&mut self, right: Self) {
+    pub(crate) fn absorb(&mut self, mut right: Self) {
         assert!(self.opened.is_none() && !self.subsumed && right.subsumed);
         assert!(self.borders(&right.descriptor) && !self.refuses(&right.descriptor));
         self.high = self.high.max(right.high);
@@ -394,7 +408,8 @@ impl RangeState {
         merged.generation = merged.generation.max(right.descriptor.generation + 1);
         merged.span.end = right.descriptor.span.end.clone();
         merged.retired = merged.retired.max(right.descriptor.retired).max(right.descriptor.id);
-        merged.inherit_gaps(&right.descriptor.gaps, right.descriptor.lost_after);
+        Arc::make_mut(&mut right.descriptor).forget_revivals();
+        merged.inherit_gaps(&right.descriptor.gaps);
         self.locks.absorb(right.locks);
         self.archive.absorb(right.archive, &right.descriptor.span);
         self.horizon = self.horizon.max(right.horizon);

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tally_range::{Adoption, RangeState, Replayed};
 use tally_storage::Inheritance;
-use tally_types::{Descriptor, LogPoint, MIN_VOTERS, NodeId, RangeId, Span, Timestamp};
+use tally_types::{
+    AdoptionStage, Descriptor, LogPoint, MIN_VOTERS, NodeId, RangeId, Span, Timestamp,
+};
 
 use self::cover::{Piece, cover, in_raft_order, is_same};
 pub use self::refusal::Refusal;
@@ -102,7 +104,7 @@ impl Plan {
         let mut unused_ids = (ids.max().unwrap_or(data.id.0) + 1..).map(RangeId);
         let pieces = pieces.map_err(Refusal::NoReplica)?;
         let ranges = pieces.iter().map(|piece| survivors.plan_range(piece, &mut unused_ids));
-        let ranges = ranges.collect::<Result<Vec<_>, _>>()?;
+        let mut ranges = ranges.collect::<Result<Vec<_>, _>>()?;
 
         // Even if nothing was lost, the old cluster may run on, as it does beside a rehearsal.
         let least_closed = pieces.iter().map(|piece| piece.source.state.intact_through()).min();
@@ -112,6 +114,12 @@ impl Plan {
         let parent = inspections[0].cluster.clone();
         let adoption =
             Adoption::new(states, &parent, intact_through.expect("some range holds the data"));
+        if adoption.is_parent_shut {
+            for (range, piece) in ranges.iter_mut().zip(&pieces) {
+                let earlier = piece.source.state.descriptor.lost_after;
+                range.lost_after = range.lost_after.into_iter().chain(earlier).min();
+            }
+        }
         Ok(Self {
             inheritance: inheritance(&parent, &pieces),
             parent,
@@ -131,9 +139,10 @@ impl Plan {
         self.stores.get(&store.node) == Some(&store.digest())
     }
 
-    /// The moment after which an acknowledged write may be lost, if any may be.
+    /// The moment after which an acknowledged write may be lost, if any may be. The new cluster's gap begins there.
     pub fn lost_after(&self) -> Option<Timestamp> {
-        self.ranges.iter().filter_map(|range| range.lost_after).min()
+        let is_exposed = self.ranges.iter().any(|range| range.lost_after.is_some());
+        is_exposed.then(|| self.adoption.intact_through())
     }
 
     /// The voters that have no inspected store, and so must start empty.
@@ -232,12 +241,7 @@ impl<'a> Survivors<'a> {
             false => unused_ids.next().expect("there is always another id"),
         };
         let is_exposed = *span != descriptor.span || !self.has_every_commit(source);
-        // An earlier recovery may have left it so, and never have been verified.
-        let lost_after = is_exposed
-            .then(|| source.state.intact_through())
-            .into_iter()
-            .chain(descriptor.lost_after)
-            .min();
+        let lost_after = is_exposed.then(|| source.state.intact_through());
         let (span, source) = (span.clone(), (descriptor.id, *applied));
         Ok(PlannedRange { id, span, voters, source, holders, lost_after })
     }
@@ -297,7 +301,7 @@ impl<'a> Survivors<'a> {
     /// voters are here on stores that the range admitted, since each commit is on one of those.
     /// A store that has been through a reboot since may be an old snapshot, so it counts only in a cluster of one.
     fn has_every_commit(&self, best: &Replayed) -> bool {
-        let Descriptor { id, voters, outgoing, .. } = &*best.state.descriptor;
+        let Descriptor { id, voters, outgoing, standing, .. } = &*best.state.descriptor;
         let remembers = |node: &&NodeId| {
             self.by_range[id].iter().any(|(store, replica)| {
                 let is_admitted = |id| best.state.has_admitted(store.node, id);
@@ -312,6 +316,7 @@ impl<'a> Survivors<'a> {
         // The neighbour that was to absorb a subsumed range may have done so, and served its keys.
         best.is_proven()
             && !best.state.subsumed
+            && *standing != AdoptionStage::Outdated
             && [voters, outgoing].iter().filter(|set| !set.is_empty()).all(has_majority)
     }
 }

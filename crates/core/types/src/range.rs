@@ -225,38 +225,34 @@ pub struct LogPoint {
 
 impl From<format9::Descriptor> for Descriptor {
     fn from(old: format9::Descriptor) -> Self {
-        let format9::Ancestry { retired, intact_through, resumed, .. } = old.ancestry;
-        let mut descriptor = Self {
+        Self {
             generation: old.generation,
             outgoing: old.outgoing,
             learners: old.learners,
             pinned: old.pinned,
-            retired,
+            retired: old.ancestry.retired,
             ..Self::new(old.id, old.span, old.voters)
-        };
-        if let Some(reached) = intact_through {
-            descriptor.note_revival(reached, resumed);
         }
-        descriptor
     }
 }
 
 impl Descriptor {
-    /// Notes that in format 9 the range went on, at `resumed`, from survivors whose log had `reached`
-    /// this timestamp. That format has one gap for all such revivals, and verifies none for good.
-    pub fn note_revival(&mut self, reached: Timestamp, resumed: Timestamp) {
-        let intact_through = reached - LOG_DISORDER;
-        let gap = Gap { intact_through, resumed, parent: CursorMark::of("") };
-        self.inherit_gaps(&[gap], Some(intact_through));
+    /// Drops the gap and the `lost_after` that format 10 stored for a range which format 9 had revived.
+    /// They spanned all time from its first revival to its last, in which it had been serving.
+    pub fn forget_revivals(&mut self) {
+        if !self.is_unverified()
+            && let Some(first) = self.lost_after.take()
+        {
+            self.gaps.retain(|gap| (gap.intact_through, gap.parent) != (first, CursorMark::of("")));
+        }
     }
 
-    /// Widens the range's gaps to cover those of other keys in the same cluster, and its `lost_after`.
-    pub fn inherit_gaps(&mut self, gaps: &[Gap], lost_after: Option<Timestamp>) {
+    /// Widens the range's gaps to cover those of other keys in the same cluster.
+    pub fn inherit_gaps(&mut self, gaps: &[Gap]) {
         for (own, other) in self.gaps.iter_mut().zip(gaps) {
             own.intact_through = own.intact_through.min(other.intact_through);
             own.resumed = own.resumed.max(other.resumed);
         }
         self.gaps.extend(gaps.iter().skip(self.gaps.len()));
-        self.lost_after = self.lost_after.into_iter().chain(lost_after).min();
     }
 }

@@ -39,9 +39,8 @@ impl Revival {
 impl RangeState {
     /// Returns the span that the range has given up, if any.
     pub(crate) fn apply_revival(&mut self, step: Revival) -> Option<Span> {
-        let reached = self.reached();
         let descriptor = Arc::make_mut(&mut self.descriptor);
-        let Revival::End { judged, generation, neighbour, at } = step else {
+        let Revival::End { judged, generation, neighbour, .. } = step else {
             (descriptor.standing, self.opened) =
                 (AdoptionStage::Outdated, Some(self.applied.index));
             return None;
@@ -51,7 +50,6 @@ impl RangeState {
             return None;
         }
         (descriptor.standing, descriptor.generation) = (AdoptionStage::Adopted, generation);
-        descriptor.note_revival(reached, at);
         self.continuous_since = Timestamp::MAX;
         let (divide, end_since) = neighbour?;
         let Span { start, end } = descriptor.span.clone();

@@ -1,3 +1,5 @@
+mod moments;
+
 use std::{sync::Arc, time::Duration};
 
 use tally_node::ClusterId;

@@ -1,0 +1,60 @@
+//! From when on a plan takes commits to be lost, and which gaps it keeps.
+
+use tally_types::{Contents, CursorMark, Gap};
+
+use super::*;
+
+fn gap(parent: &str, intact_through: u64, resumed: Timestamp) -> Gap {
+    Gap { intact_through: second(intact_through), resumed, parent: CursorMark::of(parent) }
+}
+
+/// A replica that has every write up to `seconds`, as it is read from a disk.
+fn stored(seconds: u64, gaps: &[Gap], lost_after: Option<u64>) -> Replayed {
+    let mut state = replica(2, "az", 1, (1, seconds)).state;
+    let descriptor = Arc::make_mut(&mut state.descriptor);
+    (descriptor.gaps, descriptor.lost_after) = (gaps.to_vec(), lost_after.map(second));
+    Replayed::proven(RangeState::decode(&state.encode()).unwrap())
+}
+
+#[test]
+fn a_revival_of_format_9_is_neither_a_loss_nor_a_gap() {
+    let revived = stored(90, &[gap("", 5, second(50))], Some(5));
+    assert_eq!(plan(&CELL.map(|node| store(node, &[&revived]))).unwrap().lost_after(), None);
+    let exposed = plan(&[store(5, &[&revived])]).unwrap();
+    assert_eq!(exposed.ranges[0].lost_after, Some(second(90)));
+    assert_eq!(exposed.adoption.gaps, [gap("old", 90, Timestamp::MAX)]);
+}
+
+#[test]
+fn an_earlier_recovery_counts_as_verified_if_any_survivor_knows_that() {
+    let missed = stored(20, &[gap("first", 5, Timestamp::MAX)], Some(5));
+    let verified = gap("first", 5, second(30));
+    let both = plan(&[store(4, &[&stored(90, &[verified], None)]), store(5, &[&missed])]).unwrap();
+    assert_eq!(both.lost_after(), Some(second(90)));
+    assert_eq!(both.adoption.gaps, [verified, gap("old", 90, Timestamp::MAX)]);
+}
+
+#[test]
+fn a_plan_names_the_cut_of_an_earlier_recovery_that_was_never_verified() {
+    for lost_after in [None, Some(5)] {
+        let shut = stored(20, &[gap("first", 5, Timestamp::MAX)], lost_after);
+        let plan = plan(&[store(5, &[&shut])]).unwrap();
+        assert_eq!(plan.lost_after(), Some(second(5)));
+        assert_eq!(plan.ranges[0].lost_after, Some(second(lost_after.unwrap_or(20))));
+    }
+}
+
+#[test]
+fn a_recovery_keeps_the_gap_of_a_restore_of_format_9() {
+    let mut restored = stored(90, &[], None);
+    restored.state.contents = Contents::Restored { backup: second(5), began: second(1) };
+    restored.state.founded = Some(second(8));
+    let gaps = |it: &Replayed| plan(&[store(5, &[it])]).unwrap().adoption.gaps;
+    assert_eq!(gaps(&restored)[..1], restored.state.history("old").unwrap().gaps);
+
+    // A recovery of format 10 left that gap out.
+    let (descriptor, recovery) =
+        (Arc::make_mut(&mut restored.state.descriptor), gap("first", 20, second(30)));
+    (descriptor.generation, descriptor.gaps) = (1 << 33, vec![recovery]);
+    assert_eq!(gaps(&restored)[..2], [gap("", 5, second(8)), recovery]);
+}
