@@ -219,7 +219,8 @@ pub fn report(verification: Verification, output: Output) -> anyhow::Result<()> 
             let json = json!({ "open": false, "cut": cut.to_string(), "transactions": report.json });
             output.print(report.text, json)?;
             Err(No(format!(
-                "{}. So this cluster stays shut. Its books are whole up to the cut, {cut} ({}). \
+                "{}. So this cluster stays shut. If it was made of copies, and no node was lost, start \
+                 the originals again: they have every commit. Otherwise, its books are whole up to the cut, {cut} ({}). \
                  `tallydb backup` copies them as of then, to restore into a new cluster, and `tallydb \
                  feed --salvage --once --after {cut}` lists what came later. See \"If it stays shut\" \
                  in the runbook",

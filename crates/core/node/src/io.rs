@@ -60,6 +60,8 @@ pub enum Input {
     Disconnected(NodeId),
     /// Transfer every lease away and take no more, so that the process can stop gracefully.
     Drain,
+    /// Give up the leases that are left. The process ends once the log has synced.
+    Stop,
     /// The time sources stepped. It must come no later than the first reading from after the step.
     ClockStepped,
     /// What [`Engine::damage`](tally_storage::Engine::damage) returns. Unless that is nothing, give
@@ -191,6 +193,8 @@ pub struct Status {
     pub safe_time_lag: Duration,
     /// The age of its oldest unfinished write to the log.
     pub log_stalled: Duration,
+    /// Whether the log has finished every batch.
+    pub is_log_idle: bool,
     /// Bytes that wait for the engine.
     pub engine_backlog: u64,
     /// For how long history of the ranges that it leads has been due to go to the archive.

@@ -261,6 +261,7 @@ impl Node {
                 self.timers.note_activity(self.host.uptime);
                 self.monitor.draining = true;
             }
+            Input::Stop => self.with_each(Replica::stop),
             Input::ClockStepped => {
                 self.counters.clock_steps += 1;
                 self.monitor.quarantine.clock_stepped();

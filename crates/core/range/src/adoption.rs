@@ -69,6 +69,7 @@ impl Adoption {
         if let Some(unverified) = earlier.last().filter(|_| !was_open) {
             intact_through = intact_through.min(unverified.intact_through);
         }
+        let high = high.max(intact_through);
         let gap = Gap { intact_through, resumed: Timestamp::MAX, parent: CursorMark::of(parent) };
         Self { generation, start, high, gaps: gap.after(&earlier), is_parent_shut: !was_open }
     }

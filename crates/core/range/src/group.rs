@@ -412,6 +412,12 @@ impl Group {
         self.last_index()
     }
 
+    /// Appends an empty entry, and does not send it. The replica must be the leader, and step down next.
+    pub fn append_locally(&mut self, context: Vec<u8>) {
+        let entry = Entry { context: context.into(), ..Entry::default() };
+        assert!(self.node.raft.append_entry(&mut [entry]), "an empty entry always has room");
+    }
+
     /// Tells the followers at once how much is committed.
     pub fn announce_commit(&mut self) {
         if self.is_leader() {

@@ -101,6 +101,8 @@ pub(crate) struct Leader {
     pub size: Option<Size>,
     /// A safe time that holds if this leader's log commits up to its index.
     pub proposed_safe: Option<SafePoint>,
+    /// The last such safe time that has come to hold.
+    pub safe_time: Timestamp,
     /// The range takes no new work, because too much earlier work is unfinished.
     pub congested: bool,
     pub undone_merge: Option<UndoneMerge>,
@@ -138,6 +140,7 @@ impl Leader {
             traffic: Traffic::new(now),
             size: None,
             proposed_safe: None,
+            safe_time: Timestamp::ZERO,
             congested: false,
             undone_merge: None,
             last_archive_step: 0,
@@ -306,10 +309,15 @@ impl Leader {
 
     /// Ends the tenure, if there is one, and logs `Close`.
     fn close(&mut self, ctx: &mut LeaderContext) {
+        self.close_above(Timestamp::ZERO, ctx);
+    }
+
+    /// The same, and has the next tenure start above `floor`, which must be within the lease.
+    fn close_above(&mut self, floor: Timestamp, ctx: &mut LeaderContext) {
         self.take_back(ctx);
         self.propose_redo(ctx.group);
         if let Some(high) = self.end_tenure(ctx) {
-            ctx.group.propose(&Command::Close(high));
+            ctx.group.propose(&Command::Close(high.max(floor)));
         }
     }
 
@@ -336,7 +344,13 @@ impl Leader {
 
     fn transfer_lease(&mut self, successor: NodeId, ctx: &mut LeaderContext) {
         reached("lease transferred");
-        self.close(ctx);
+        // If the quorum has just gone, this is the last that the log says of how complete it is.
+        let now = self.leased_clock(ctx.host).map_or(Timestamp::ZERO, |clock| clock.latest);
+        self.close_above(now, ctx);
+        let closed = self.safe_time.min(now);
+        if closed > ctx.state.closed && self.range != RangeId::DIRECTORY {
+            ctx.group.propose(&Command::Closed(closed));
+        }
         ctx.group.transfer_lease(successor);
         self.phase = Phase::TransferringLease(ctx.host.uptime);
     }

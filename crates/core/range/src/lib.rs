@@ -111,6 +111,7 @@ mod adoption;
 mod archive;
 mod deferred;
 mod eras;
+mod farewell;
 mod fragment;
 mod group;
 mod host;
@@ -136,6 +137,7 @@ mod writes;
 
 pub use adoption::Adoption;
 pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, FilePoll, PollResult, end_of_period};
+pub use farewell::Farewell;
 pub use group::{Fetch, ReplicaTrust};
 pub use host::{
     Actions, Event, Fitness, Host, Incarnation, LogBatch, LogPressure, RangeEffect, Stores,

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{Entry, Log, LogPoint, Result, StoredLog, Write};
 use tally_types::{Descriptor, RangeId, Span, wire};
 
-use crate::{Command, RangeState, fragment::Fragments, transition::Transition};
+use crate::{Command, Farewell, RangeState, fragment::Fragments, transition::Transition};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -31,6 +31,8 @@ pub struct Replayed {
     pub proofs: Vec<Proof>,
     /// Whether the log had entries that could not be applied.
     pub is_cut_short: bool,
+    /// The last farewell in the part of its log that was replayed.
+    pub farewell: Option<Farewell>,
 }
 
 /// A descriptor that has committed, and how much of its range's log a replica has.
@@ -51,7 +53,7 @@ impl Proof {
 impl Replayed {
     /// A replica that has applied nothing but committed entries.
     pub fn proven(state: RangeState) -> Self {
-        Self { proofs: vec![Proof::of(&state)], state, is_cut_short: false }
+        Self { proofs: vec![Proof::of(&state)], state, is_cut_short: false, farewell: None }
     }
 
     /// Whether its descriptor is known to have committed.
@@ -117,6 +119,13 @@ impl Replay<'_> {
             for entry in entries {
                 next = entry.index + 1;
                 let is_committed = entry.index <= stored.hard_state.commit;
+                if entry.entry_type == EntryType::EntryNormal && !entry.context.is_empty() {
+                    replica.farewell = Some(wire::decode(&entry.context)?);
+                    // Otherwise no other replica would be as good, and each would be copied anew.
+                    if entry.index == stored.last_index && !is_committed {
+                        break;
+                    }
+                }
                 if !self.apply_entry(replica, entry, &mut fragments, is_committed)? {
                     return Ok(false);
                 }

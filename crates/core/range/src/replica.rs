@@ -15,14 +15,14 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tally_storage::{Entry, LogPoint, StoredLog, Write};
 use tally_txn::WarmRows;
 use tally_types::{
-    Descriptor, NodeId, RangeStatus, Route, Size, Timestamp, Uptime, testhooks::reached,
+    Descriptor, NodeId, RangeStatus, Route, Size, Timestamp, Uptime, testhooks::reached, wire,
 };
 
 pub(crate) use self::divergence::Comparison;
 use self::{serve::Queued, strong_reads::Allegiance};
 use crate::{
-    Child, Disk, Event, Fetch, Host, RaftMessage, RangeState, RunningTenure, Sender, StoreId,
-    TenureId,
+    Child, Disk, Event, Farewell, Fetch, Host, RaftMessage, RangeState, RunningTenure, Sender,
+    StoreId, TenureId,
     deferred::Deferred,
     fragment::Fragments,
     group::{Group, ReplicaTrust},
@@ -304,7 +304,7 @@ impl Replica {
         if let Some(leader) = &self.leader
             && leader.lease.has_lost_quorum(host.lease_duration, host.uptime)
         {
-            self.group.step_down(0, host);
+            self.step_down_with_farewell(host);
             self.is_cut_off = true;
         } else {
             self.step_down_if_stalled(host);
@@ -319,6 +319,27 @@ impl Replica {
             self.deferred.abandon(&mut host.out);
         }
         self.expire_queue(host);
+    }
+
+    /// Leads no more, since the process is about to end.
+    pub fn stop(&mut self, host: &mut Host) {
+        self.group.abstain_until(host.uptime + CAMPAIGN_BACKOFF);
+        if self.leads() {
+            self.step_down_with_farewell(host);
+            self.follow_role(host);
+        }
+    }
+
+    fn step_down_with_farewell(&mut self, host: &mut Host) {
+        if self.group.is_leader() {
+            let farewell = Farewell {
+                generation: self.descriptor().generation,
+                closed: self.safe_time(),
+                lease_end: self.lease_end(),
+            };
+            self.group.append_locally(wire::encode(&farewell));
+        }
+        self.group.step_down(0, host);
     }
 
     fn step_down_if_stalled(&mut self, host: &mut Host) {

@@ -313,6 +313,12 @@ impl RangeState {
         if self.closed > Timestamp::ZERO { self.closed } else { self.reached() - LOG_DISORDER }
     }
 
+    /// Between two tenures, the log has the version or the intent of every write at or below this.
+    pub fn next_floor(&self) -> Option<Timestamp> {
+        let is_between = self.opened.is_none() && !self.awaits_voters && !self.contents.is_shut();
+        is_between.then_some(self.high)
+    }
+
     /// About when the log was last written to.
     fn reached(&self) -> Timestamp {
         self.high.max(self.ceiling - CEILING_AHEAD)

@@ -67,7 +67,7 @@ fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
         writes.extend(unless_empty(Span { start, end: range.span.start.clone() }));
         let mut part = state.clone();
         part.adopt(&plan.adoption, (range.id, range.span.clone()), &range.voters, range.lost_after);
-        if let Some(lost_after) = range.lost_after {
+        if let Some(lost_after) = range.lost_after.map(|it| it.min(range.intact_through)) {
             part.archive.note_loss(&plan.parent, lost_after, &plan.inheritance);
         }
         writes.push(part.save());

@@ -68,6 +68,8 @@ pub struct PlannedRange {
     pub source: (RangeId, LogPoint),
     /// The voters whose stores have that log. There is at least one.
     pub holders: Vec<NodeId>,
+    /// It has the very commits that its source had up to this moment.
+    pub intact_through: Timestamp,
     /// It may lack acknowledged writes from after this moment. `None` if it has them all.
     pub lost_after: Option<Timestamp>,
 }
@@ -107,8 +109,9 @@ impl Plan {
         let mut ranges = ranges.collect::<Result<Vec<_>, _>>()?;
 
         // Even if nothing was lost, the old cluster may run on, as it does beside a rehearsal.
-        let least_closed = pieces.iter().map(|piece| piece.source.state.intact_through()).min();
-        let intact_through = ranges.iter().filter_map(|it| it.lost_after).min().or(least_closed);
+        let is_whole = ranges.iter().all(|it| it.lost_after.is_none());
+        let counted = ranges.iter().filter(|it| is_whole || it.lost_after.is_some());
+        let intact_through = counted.map(|it| it.intact_through).min();
         let states = survivors.replicas().map(|(_, replica)| &replica.state);
         let (directory, directory_holders) = survivors.plan_directory(&ranges);
         let parent = inspections[0].cluster.clone();
@@ -241,9 +244,17 @@ impl<'a> Survivors<'a> {
             false => unused_ids.next().expect("there is always another id"),
         };
         let is_exposed = *span != descriptor.span || !self.has_every_commit(source);
-        let lost_after = is_exposed.then(|| source.state.intact_through());
+        let mut intact_through = source.state.intact_through();
+        let mut complete_through = source.state.next_floor().unwrap_or_default();
+        // The best log has every committed entry that any other has, so any replica's farewell holds for it.
+        let farewells = self.by_range[&descriptor.id].iter().filter_map(|(_, it)| it.farewell);
+        for farewell in farewells.filter(|it| it.generation == descriptor.generation) {
+            intact_through = intact_through.max(farewell.closed);
+            complete_through = complete_through.max(farewell.lease_end);
+        }
+        let lost_after = is_exposed.then_some(complete_through.max(intact_through));
         let (span, source) = (span.clone(), (descriptor.id, *applied));
-        Ok(PlannedRange { id, span, voters, source, holders, lost_after })
+        Ok(PlannedRange { id, span, voters, source, holders, intact_through, lost_after })
     }
 
     /// The voters that the range had or was moving to, with one of `holders` among them.

@@ -149,4 +149,13 @@ impl Health {
         };
         tokio::time::timeout(timeout, transferred).await.is_ok()
     }
+
+    /// Has the node give up the leases that it still holds, and waits until its log has their
+    /// [farewells](tally_range::Farewell).
+    pub async fn give_up_leases(&self) {
+        self.inbox.post(Input::Stop);
+        while self.inbox.status().await.is_some_and(|status| !status.is_log_idle) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
 }

@@ -46,6 +46,8 @@ use crate::{
 
 /// How long a node that is told to stop tries to transfer its leases.
 const LEASE_TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node that stops waits for its log.
+const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 /// The node then stays this long, to vote for its successors and to redirect clients to them.
 const LINGER: Duration = Duration::from_millis(200);
 
@@ -259,7 +261,8 @@ impl Server {
                 step_down(&api.health).await;
             }
             stop.cancel();
-            timeout(finishing, ports).await
+            drop(timeout(finishing, ports).await);
+            timeout(LAST_SYNC_TIMEOUT, api.health.give_up_leases()).await
         };
         tokio::select! {
             _ = leave => {}

@@ -11,6 +11,7 @@
 mod cells;
 mod leftovers;
 mod lost_reads;
+mod moves;
 mod readers;
 mod survivors;
 mod torn;

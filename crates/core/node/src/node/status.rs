@@ -61,6 +61,7 @@ impl Node {
                 .interval
                 .zip(oldest_safe)
                 .map_or(Duration::ZERO, |(clock, safe)| clock.latest - safe),
+            is_log_idle: self.log.is_idle(),
             log_stalled: self.log.stalled(now.uptime),
             engine_backlog: self.engine.backlog(),
             archive_lag: self.archiver.archive_lag(&self.replicas, now.interval),

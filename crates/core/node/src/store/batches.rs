@@ -120,6 +120,10 @@ impl LogQueue {
         std::mem::take(&mut self.slowest)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     /// The age of the oldest unfinished batch.
     pub fn stalled(&self, now: Uptime) -> Duration {
         self.batches.front().map_or(Duration::ZERO, |(_, began, _)| now - *began)

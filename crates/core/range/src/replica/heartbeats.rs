@@ -119,6 +119,7 @@ impl Replica {
         let applied = self.state.applied.index;
         let Some(leader) = &mut self.leader else { return };
         if let Some(safe) = leader.proposed_safe.take_if(|safe| safe.index <= applied) {
+            leader.safe_time = safe.time;
             self.safe.learn(safe, applied);
         }
     }
