@@ -193,7 +193,7 @@ fn continuations(key: Key, limit: u8) -> Span {
 }
 
 /// No reference is empty, so this is the key of none.
-pub(crate) fn backfill() -> Key {
+pub fn backfill() -> Key {
     Key::new(&[REFERENCE_PREFIX])
 }
 

@@ -4,6 +4,7 @@
 //! scan has yet to cover, the node *fills* that account: it writes the account's pointers from the account's
 //! own history.
 
+mod progress;
 mod scan;
 
 use std::sync::Arc;

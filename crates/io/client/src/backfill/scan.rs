@@ -7,11 +7,11 @@ use tally_ledger::{
     AccountId, Error, keys,
     pointer::backfill::{self, Progress},
 };
-use tally_types::{Response, Scan, ScanKind, Scanned, Span, Timestamp, When};
+use tally_types::{Response, Scan, ScanKind, Scanned, Span, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::Backfill;
-use crate::{Cluster, Via};
+use crate::Via;
 
 /// How often a node looks whether there is a backfill to do.
 const POLL: Duration = Duration::from_millis(250);
@@ -43,18 +43,6 @@ impl Backfill {
                 _ => {}
             }
             sleep(POLL).await;
-        }
-    }
-
-    /// `Done` is final, so a stale read may tell of it. That needs no majority of the row's range.
-    pub(super) async fn read_progress(&self) -> Result<Option<Progress>, Error> {
-        let read = |when, via| {
-            let response = self.0.client.cluster.call(Progress::request(when), via);
-            async { Progress::from_response(response.await?) }
-        };
-        match read(When::Within(Duration::MAX), Via::RouteBriefly).await {
-            done @ Ok(Some(Progress::Done)) => done,
-            _ => read(When::Now, Via::Route).await,
         }
     }
 
