@@ -16,6 +16,7 @@
 //! | `corrupt` | Says why release 0.1.0 did not trust the store, which is then never used again. |
 //! | `suspect` | Says what damage stopped the last process. |
 //! | `recovery` | Says that `tallydb recover` has begun or finished here. See `data_dir/recovery.rs`. |
+//! | `inspected/` | A copy of a store of an older format, while `tallydb recover` reads it. |
 //! | `damaged-N/` | A store or a log that was set aside. Only an operator deletes it. |
 //! | `salvaged-N/` | A log whose copy has taken its place, with every vote. Likewise. |
 //!
@@ -34,6 +35,7 @@
 
 mod notes;
 mod recovery;
+mod scratch;
 
 use std::{
     fmt,
@@ -117,6 +119,7 @@ impl DataDir {
             let (_lock, is_guard_cleared) = (lock(&path.join("lock"))?, Mutex::new(false));
             let dir = Self { path: path.to_owned(), _lock, is_guard_cleared };
             dir.refuse_unfinished_plan()?;
+            dir.delete_scratch_copy()?;
             dir.check_identity(&owner(cluster, node), STORED_FORMATS)?;
             if !dir.store().try_exists()? {
                 dir.remove(CORRUPT)?;

@@ -21,7 +21,7 @@ use crate::{
     data_dir::DataDir,
     driver::node_config,
     mint,
-    store::{DiskHealth, Store},
+    store::{DiskHealth, Store, check_formats},
 };
 
 const BEGIN_AGAIN: &str =
@@ -52,10 +52,10 @@ impl BoundPlan {
 }
 
 /// Reads the store of a stopped node. Damaged files are salvaged as they would be at a start, and
-/// nothing else in the data dir changes.
+/// nothing else in the data dir changes. The release that last ran there can run there again.
 pub fn inspect(config: &Config) -> anyhow::Result<Inspected> {
     with_data_dir(config, "inspect", |dir| {
-        let mut inspection = StoppedStore::open(&dir, config)?.inspection()?;
+        let mut inspection = look_at(&dir, config)?;
         let has_only_a_plan = inspection.runs == 0 && inspection.founded.is_some();
         match dir.last_plan()?.filter(|plan| has_only_a_plan || !plan.is_finished) {
             // It has nothing of the new cluster's yet, so it can go into one plan with disks that the
@@ -111,8 +111,7 @@ pub fn apply(config: &Config, BoundPlan { plan, nonces }: &BoundPlan) -> anyhow:
         if dir.belongs_to(&plan.cluster, config.id)? && !is_unfinished {
             return Ok(());
         }
-        let (store, nonce_file) = (StoppedStore::open(&dir, config)?, NonceFile::of(config, &dir)?);
-        let found = store.inspection()?;
+        let (found, nonce_file) = (look_at(&dir, config)?, NonceFile::of(config, &dir)?);
         let was_begun = is_unfinished && found.founded == Some(ClusterId::of(&plan.cluster));
         ensure!(
             was_begun || plan.is_for(&found),
@@ -125,7 +124,10 @@ pub fn apply(config: &Config, BoundPlan { plan, nonces }: &BoundPlan) -> anyhow:
              applied to another copy. {BEGIN_AGAIN}"
         );
         dir.begin_plan(&plan.parent)?;
-        ensure!(store.apply(plan)? == Applied::Done, "it has changed while it was locked");
+        let applied = with_store(&dir, dir.clone(), config, |node, store| {
+            tally_recovery::apply(plan, node, store, store.engine())
+        })?;
+        ensure!(applied == Applied::Done, "it has changed while it was locked");
         dir.write_inheritance(&plan.cluster, &plan.inheritance)?;
         dir.relabel(&plan.cluster, &config.member())?;
         nonce_file.remove()?;
@@ -139,39 +141,44 @@ fn label_of(name: &str) -> &str {
     name.rsplit_once('-').filter(|(_, end)| is_random(end)).map_or(name, |(label, _)| label)
 }
 
-/// Does `work` on a thread of its own, since a thread must not read from two logs.
-fn with_data_dir<T: Send>(
+fn with_data_dir<T>(
     config: &Config,
     verb: &str,
-    work: impl FnOnce(Arc<DataDir>) -> anyhow::Result<T> + Send,
+    work: impl FnOnce(Arc<DataDir>) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     config.validate()?;
-    let work = || work(Arc::new(DataDir::open_stopped(&config.data_dir)?));
-    let done = thread::scope(|scope| scope.spawn(work).join().expect("a panic ends the process"));
+    let done = DataDir::open_stopped(&config.data_dir).map(Arc::new).and_then(work);
     done.with_context(|| format!("cannot {verb} {}", config.data_dir.display()))
 }
 
-struct StoppedStore {
-    store: Store,
-    config: tally_node::Config,
+/// Inspects the store, or a scratch copy of it if to open it would be to upgrade it.
+fn look_at(dir: &Arc<DataDir>, config: &Config) -> anyhow::Result<Inspection> {
+    let is_older = dir.is_of_older_format()?;
+    check_formats(&dir.store(), is_older)?;
+    let inspect = |opened| {
+        with_store(dir, opened, config, |node, store| Inspection::of(node, store, store.engine()))
+    };
+    if !is_older {
+        return inspect(dir.clone());
+    }
+    let copy = dir.scratch_copy().context("cannot copy its log, which is of an older format");
+    let inspection = copy.map(Arc::new).and_then(inspect);
+    dir.delete_scratch_copy()?;
+    inspection
 }
 
-impl StoppedStore {
-    fn open(dir: &Arc<DataDir>, config: &Config) -> anyhow::Result<Self> {
-        // This fails first if the store is of a format that must not be touched.
-        dir.owner()?;
-        let node = node_config(config, dir, TokenFile::find(config, dir)?)?;
-        let store = Store::open(dir.clone(), config, DiskHealth::new(DiskFaults::default()))?;
-        Ok(Self { store, config: node })
-    }
-
-    fn inspection(&self) -> tally_storage::Result<Inspection> {
-        Inspection::of(&self.config, &self.store, self.store.engine())
-    }
-
-    fn apply(self, plan: &Plan) -> tally_storage::Result<Applied> {
-        tally_recovery::apply(plan, &self.config, &self.store, self.store.engine())
-    }
+/// Does `work` on the store in `opened`, which is `dir` or a scratch copy of it.
+fn with_store<T: Send>(
+    dir: &DataDir,
+    opened: Arc<DataDir>,
+    config: &Config,
+    work: impl FnOnce(&tally_node::Config, &Store) -> tally_storage::Result<T> + Send,
+) -> anyhow::Result<T> {
+    let node = node_config(config, dir, TokenFile::find(config, dir)?)?;
+    let work =
+        || work(&node, &Store::open(opened, config, DiskHealth::new(DiskFaults::default()))?);
+    // A thread must not read from two logs.
+    Ok(thread::scope(|scope| scope.spawn(work).join().expect("a panic ends the process"))?)
 }
 
 #[test]

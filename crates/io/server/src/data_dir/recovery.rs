@@ -53,6 +53,15 @@ impl DataDir {
 
     /// The cluster and the node that it belongs to, in words.
     pub fn owner(&self) -> anyhow::Result<String> {
+        Ok(self.identity()?.1)
+    }
+
+    /// Whether only releases with an older format have written here.
+    pub fn is_of_older_format(&self) -> anyhow::Result<bool> {
+        Ok(self.identity()?.0.holds < STORED_FORMATS.writes)
+    }
+
+    fn identity(&self) -> anyhow::Result<(FormatMark, String)> {
         let (found, copy) = self.identity_files()?;
         let line = sound(&found)
             .or_else(|| sound(&copy))
@@ -60,7 +69,7 @@ impl DataDir {
         let (mark, owner) =
             FormatMark::parse(&line).with_context(|| format!("it is marked `{line}`"))?;
         mark.admit(STORED_FORMATS)?;
-        Ok(owner.into())
+        Ok((mark, owner.into()))
     }
 
     /// Differs for every copy of the store's files.
@@ -86,15 +95,20 @@ impl DataDir {
         Ok(())
     }
 
-    /// Keeps nodes from starting here, until [`Self::finish_plan`].
-    pub fn begin_plan(&self, parent: &str) -> io::Result<()> {
-        self.write(FILE, &format!("{UNFINISHED}{parent}"))
+    /// Keeps nodes from starting here, until [`Self::finish_plan`]. Older releases are kept out for good.
+    pub fn begin_plan(&self, parent: &str) -> anyhow::Result<()> {
+        self.write(FILE, &format!("{UNFINISHED}{parent}"))?;
+        Ok(self.give_to(&self.owner()?)?)
+    }
+
+    fn give_to(&self, owner: &str) -> io::Result<()> {
+        let mark = FormatMark { holds: STORED_FORMATS.writes, ready_for: STORED_FORMATS.newest };
+        self.write_identity(&format!("{mark}, {owner}"))
     }
 
     /// Gives the data dir to a new cluster, in which its store is no copy and has no past.
     pub fn relabel(&self, cluster: &str, node: &Member) -> io::Result<()> {
-        let mark = FormatMark { holds: STORED_FORMATS.writes, ready_for: STORED_FORMATS.newest };
-        self.write_identity(&format!("{mark}, {}", owner(cluster, node.id.0)))?;
+        self.give_to(&owner(cluster, node.id.0))?;
         self.clear_suspicion()?;
         self.renew_copy_guard(&Seal { synced: 0, address: Some(node.peer.clone()) })
     }
