@@ -75,7 +75,8 @@ A cluster with nothing torn is not cut at all. A sound cell keeps what it commit
 
 One idle range sets the cut for all, and it logs a timestamp only every sixteenth of `--retention`, which is 225 s by default. In the runbook's test the cut came 9 and 24 s before the loss, behind transfers that were whole.
 Logging one every 5 s was tried, and taken out: with many idle ranges the largest message grew from 371 to 1,090 bytes, and `idle_ranges_add_nothing_to_the_traffic` failed.
-A backup as of the first torn transaction, whose gap still begins at the cut, would keep those transfers. It was not built.
+So a backup is now as of just before the first transaction that is torn, or that read keys which may be lost. If keys' versions were collected, it stays at the moment of doubt.
+The gap, the feed's rewind and "send again" still begin at the cut. The backup runs the cross-check itself, since a shut cluster stores no verdict.
 
 A sound range may have collected the users' keys of that moment. The backup then has no keys, and says so, and `restore` refuses it if any had been written.
 

@@ -63,7 +63,7 @@ go_on_without() {
 }
 
 lose_majority() {
-    "$tallydb" account open 2001 3001 --allow-negative >/dev/null
+    "$tallydb" account open 2001 2002 3001 --allow-negative >/dev/null
     "$tallydb" range split 3001 >/dev/null
     pay kept
     local before; before=$(books)
@@ -101,8 +101,10 @@ tear_a_transfer() {
         await "$tallydb" range move "$range" --from "$2" --to "$3"
     }
     place 2001 6 1; place 3001 1 6
-    local at_the_cut; at_the_cut=$(books)
     sleep 2; end KILL node4; end KILL node5
+    # This is whole, and later than the cut.
+    await "$tallydb" transfer send --id whole 2001=-1 2002=1
+    local before_the_tear; before_the_tear=$(books)
     await pay torn
     local acknowledged; acknowledged=$(books)
     for n in 2 3 6; do end KILL "node$n"; done
@@ -111,7 +113,7 @@ tear_a_transfer() {
     go_on_without second "1 4 5" "2 3 6"
     refused "$tallydb" balance 1
     follow "### If it stays shut" 1
-    jq -se 'map(.id) == ["torn"]' after-the-cut.jsonl >/dev/null
+    jq -se 'map(.id) == ["whole", "torn"]' after-the-cut.jsonl >/dev/null
 
     say "  a new cluster, from the backup"
     cd "$work" || return
@@ -121,7 +123,8 @@ tear_a_transfer() {
     cd second || return
     follow "### If it stays shut" 2
     cd "$work" || return
-    [[ $(books) == "$at_the_cut" ]]
+    [[ $(books) == "$before_the_tear" ]]
+    "$tallydb" transfer show 2001 whole >/dev/null
     pay kept; pay torn
     [[ $(books) == "$acknowledged" ]]
 }

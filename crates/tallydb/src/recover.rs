@@ -9,13 +9,13 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tally_client::{Client, Error, Invalid, Verification};
+use tally_client::{Client, Error, Invalid, Salvage, Verification};
 use tally_recovery::{Orders, Plan};
 use tally_server::{
     ConfigArgs,
     recover::{self, BoundPlan},
 };
-use tally_types::NodeId;
+use tally_types::{NodeId, NodeStatus};
 
 use crate::{
     exit::No,
@@ -125,7 +125,7 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
     let json = json!({
         "cluster": plan.cluster, "ranges": plan.ranges.len(),
         "apply_on": Vec::from_iter(plan.stores.keys()), "start_empty": plan.empty_voters(),
-        "without_boot_token": plan.unproven,
+        "without_boot_token": plan.unproven, "is_estimate": plan.is_estimated(),
         "lost_after": plan.lost_after().map(|it| it.to_string()),
     });
     args.output.print(describe(plan), json)
@@ -137,6 +137,13 @@ pub fn losses(plan: &Plan) -> String {
         (plan.ranges.len(), plan.ranges.iter().filter(|it| it.lost_after.is_some()));
     match plan.lost_after() {
         None => "Every range has all its commits.".into(),
+        Some(after) if plan.is_estimated() => format!(
+            "{} of {all} ranges may lack commits from after about {}. That is an estimate, since some \
+             logs do not say how complete they are. So `recover verify` will check all history, and \
+             applications should go back further, by as long as any request has waited.",
+            exposed.count(),
+            time(after)
+        ),
         Some(after) => format!(
             "{} of {all} ranges may lack commits from after {}. None from before is lost.",
             exposed.count(),
@@ -173,9 +180,34 @@ impl Verb for Verify {
     }
 
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let verification = client.verify_recovery(torn::MEMORY_BYTES).await.map_err(explain)?;
-        report(verification, output)
+        let verification = client.verify_recovery(torn::MEMORY_BYTES).await;
+        // If the directory does not answer either, the first failure is the one to report.
+        if verification.as_ref().is_err_and(Error::is_passing)
+            && let Ok(nodes) = client.nodes().await
+        {
+            refuse_damage(&nodes)?;
+        }
+        report(verification.map_err(explain)?, output)
     }
+}
+
+/// No wait helps a range whose only replica is damaged.
+fn refuse_damage(nodes: &[NodeStatus]) -> anyhow::Result<()> {
+    let name = |node: &NodeStatus| {
+        Some(format!(
+            "node {}'s replica of range {} is damaged",
+            node.member.id,
+            node.health.as_ref()?.damaged?
+        ))
+    };
+    let damaged = Vec::from_iter(nodes.iter().filter_map(name));
+    ensure!(
+        damaged.is_empty(),
+        "{}. If `tallydb status` still says so in a few minutes, no other node has a copy. Then begin \
+         the recovery again with only that node lost, or restore a backup",
+        damaged.join(", and ")
+    );
+    Ok(())
 }
 
 fn explain(error: Error) -> anyhow::Error {
@@ -215,16 +247,22 @@ pub fn report(verification: Verification, output: Output) -> anyhow::Result<()> 
             output.print(text, json)
         }
         Verification::Shut(gap, findings) => {
-            let (report, cut) = (torn::report(&findings), gap.intact_through);
-            let json = json!({ "open": false, "cut": cut.to_string(), "transactions": report.json });
+            let (report, Salvage { cut, whole_through }) = (torn::report(&findings), Salvage::new(gap, &findings));
+            let json = json!({
+                "open": false, "cut": cut.to_string(), "whole_through": whole_through.to_string(),
+                "transactions": report.json,
+            });
             output.print(report.text, json)?;
             Err(No(format!(
-                "{}. So this cluster stays shut. If it was made of copies, and no node was lost, start \
-                 the originals again: they have every commit. Otherwise, its books are whole up to the cut, {cut} ({}). \
-                 `tallydb backup` copies them as of then, to restore into a new cluster, and `tallydb \
-                 feed --salvage --once --after {cut}` lists what came later. See \"If it stays shut\" \
-                 in the runbook",
+                "{}. So this cluster stays shut.\n\
+                 If it was made of copies, and no node was lost, start the originals again: they have every commit.\n\
+                 Otherwise `tallydb backup` copies its books as of {}, to restore into a new cluster. They \
+                 may lack whole transactions from after the cut, {cut} ({}), so applications must send \
+                 again every write that was answered with a timestamp after the cut, and every one that got no \
+                 outcome. `tallydb feed --salvage --once --after {cut}` lists what is left of those. See \
+                 \"If it stays shut\" in the runbook",
                 torn::verdict(&findings),
+                time(whole_through),
                 time(cut),
             ))
             .into())

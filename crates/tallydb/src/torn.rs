@@ -16,7 +16,7 @@ pub struct Report {
 }
 
 pub fn report(findings: &Findings) -> Report {
-    let Findings { checked, torn, earliest, doubt } = findings;
+    let Findings { checked, torn, earliest, doubt, .. } = findings;
     let mut text = format!("{checked} transactions cross-checked: {torn} torn.");
     if !earliest.is_empty() {
         let mut rows = table(["time", "transaction", "what is lost"]);

@@ -51,13 +51,15 @@ pub struct Findings {
     pub earliest: Vec<Torn>,
     /// General transactions after this moment may be torn, and nothing can show whether they are.
     pub doubt: Option<Timestamp>,
+    /// If there is doubt, no transaction that is left is in doubt up to this moment.
+    pub certain_through: Option<Timestamp>,
 }
 
 impl Findings {
-    /// The moment to restore to, if any transaction is torn or in doubt.
+    /// If any transaction is torn or in doubt, the last moment before the first of them.
     pub fn go_back_to(&self) -> Option<Timestamp> {
         let before_torn = self.earliest.first().map(|torn| torn.timestamp.previous());
-        before_torn.into_iter().chain(self.doubt).min()
+        before_torn.into_iter().chain(self.certain_through).min()
     }
 
     /// Adds what was found in a `later` part of history.
@@ -67,6 +69,7 @@ impl Findings {
         self.earliest.extend(later.earliest);
         self.earliest.truncate(MAX_NAMED);
         self.doubt = self.doubt.or(later.doubt);
+        self.certain_through = self.certain_through.into_iter().chain(later.certain_through).min();
         self
     }
 }
@@ -276,7 +279,11 @@ impl CrossCheck {
             let has_record = has_commit || !has_version;
             let (exposure, counted_after) = (&self.exposure, self.counted_after);
             let lacks_unlisted = exposure.is_torn(timestamp, traces, counted_after);
-            findings.doubt = findings.doubt.or(exposure.doubt(timestamp, traces, counted_after));
+            if let Some(certain) = exposure.certain_through(timestamp, traces, counted_after) {
+                findings.doubt = exposure.keys_after;
+                findings.certain_through =
+                    Some(findings.certain_through.map_or(certain, |it| it.min(certain)));
+            }
             let lacks_records = !has_record || has_wrong_pointers || !batch::are_whole(batched);
             if difference != 0 || lacks_unlisted || lacks_records {
                 findings.torn += 1;

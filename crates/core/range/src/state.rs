@@ -310,7 +310,12 @@ impl RangeState {
     /// The log has every commit at or below this. If it has no closed timestamp, as in format 9, this is
     /// an estimate.
     pub fn intact_through(&self) -> Timestamp {
-        if self.closed > Timestamp::ZERO { self.closed } else { self.reached() - LOG_DISORDER }
+        if self.has_closed_timestamp() { self.closed } else { self.reached() - LOG_DISORDER }
+    }
+
+    /// Whether [`Self::intact_through`] is known.
+    pub fn has_closed_timestamp(&self) -> bool {
+        self.closed > Timestamp::ZERO
     }
 
     /// Between two tenures, the log has the version or the intent of every write at or below this.

@@ -4,7 +4,7 @@ use tally_ledger::actions;
 use tally_node::{ClusterId, Config, relabel};
 use tally_range::RangeState;
 use tally_storage::{Engine, Log, Result, Write};
-use tally_types::{NodeId, RangeId, Span};
+use tally_types::{Descriptor, NodeId, RangeId, Span};
 
 use crate::{Inspection, Plan, PlannedRange, orphan};
 
@@ -66,7 +66,8 @@ fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
     for range in taken {
         writes.extend(unless_empty(Span { start, end: range.span.start.clone() }));
         let mut part = state.clone();
-        part.adopt(&plan.adoption, (range.id, range.span.clone()), &range.voters, range.lost_after);
+        let loss = if range.is_estimated { Descriptor::ESTIMATED_LOSS } else { range.lost_after };
+        part.adopt(&plan.adoption, (range.id, range.span.clone()), &range.voters, loss);
         if let Some(lost_after) = range.lost_after.map(|it| it.min(range.intact_through)) {
             part.archive.note_loss(&plan.parent, lost_after, &plan.inheritance);
         }

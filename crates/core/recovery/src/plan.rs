@@ -72,6 +72,8 @@ pub struct PlannedRange {
     pub intact_through: Timestamp,
     /// It may lack acknowledged writes from after this moment. `None` if it has them all.
     pub lost_after: Option<Timestamp>,
+    /// Whether it may lack writes, and those moments are only estimates.
+    pub is_estimated: bool,
 }
 
 impl Plan {
@@ -120,7 +122,10 @@ impl Plan {
         if adoption.is_parent_shut {
             for (range, piece) in ranges.iter_mut().zip(&pieces) {
                 let earlier = piece.source.state.descriptor.lost_after;
+                let was_estimated = earlier == Descriptor::ESTIMATED_LOSS;
+                let earlier = if was_estimated { Some(adoption.intact_through()) } else { earlier };
                 range.lost_after = range.lost_after.into_iter().chain(earlier).min();
+                range.is_estimated |= was_estimated;
             }
         }
         Ok(Self {
@@ -146,6 +151,11 @@ impl Plan {
     pub fn lost_after(&self) -> Option<Timestamp> {
         let is_exposed = self.ranges.iter().any(|range| range.lost_after.is_some());
         is_exposed.then(|| self.adoption.intact_through())
+    }
+
+    /// Whether [`Self::lost_after`] is only an estimate.
+    pub fn is_estimated(&self) -> bool {
+        self.ranges.iter().any(|range| range.is_estimated)
     }
 
     /// The voters that have no inspected store, and so must start empty.
@@ -253,8 +263,18 @@ impl<'a> Survivors<'a> {
             complete_through = complete_through.max(farewell.lease_end);
         }
         let lost_after = is_exposed.then_some(complete_through.max(intact_through));
+        let is_estimated = is_exposed && !source.state.has_closed_timestamp();
         let (span, source) = (span.clone(), (descriptor.id, *applied));
-        Ok(PlannedRange { id, span, voters, source, holders, intact_through, lost_after })
+        Ok(PlannedRange {
+            id,
+            span,
+            voters,
+            source,
+            holders,
+            intact_through,
+            lost_after,
+            is_estimated,
+        })
     }
 
     /// The voters that the range had or was moving to, with one of `holders` among them.

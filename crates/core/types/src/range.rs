@@ -49,6 +49,7 @@ pub struct Descriptor {
     /// What recoveries may have lost of these keys' history, oldest first.
     pub gaps: Vec<Gap>,
     /// If the range lost its majority, and has not been verified since, it may lack commits above this.
+    /// See also [`Self::ESTIMATED_LOSS`].
     pub lost_after: Option<Timestamp>,
 }
 
@@ -66,6 +67,9 @@ pub enum AdoptionStage {
 }
 
 impl Descriptor {
+    /// The `lost_after` of a range whose log had no closed timestamp. The start of its gap is an estimate.
+    pub const ESTIMATED_LOSS: Option<Timestamp> = Some(Timestamp::ZERO);
+
     /// A range that has no past.
     pub fn new(id: RangeId, span: Span, voters: Vec<NodeId>) -> Self {
         Self {

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_client::{Client, History, with_retries};
+use tally_client::{Client, History, Salvage, with_retries};
 use tally_types::{Contents, Timestamp};
 use tokio::time::sleep;
 
@@ -26,13 +26,15 @@ use crate::{
 
 /// How many folders a backup tries to claim.
 const MAX_CLAIMS: usize = 8;
+/// What the cross-check of a shut cluster may keep in memory.
+const CROSS_CHECK_BYTES: usize = 256 << 20;
 /// A follower looks at the whole repository this often, for a newer full backup and for lost files.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Copies all that was acknowledged before now. An incremental backup is a layer on the newest
 /// complete one that rests on the repository's newest full backup.
 ///
-/// A recovered cluster that is shut is copied as of its [cut](Client::cut), since what follows may be torn.
+/// A recovered cluster that is shut is copied as far as it is [whole](Client::salvage).
 pub async fn backup(
     client: &Client,
     repository: &Repository,
@@ -111,14 +113,14 @@ impl<'a> Series<'a> {
         kind: Kind,
         progress: &'a dyn Progress,
     ) -> Result<Self> {
-        let cut = with_retries(|| client.cut()).await?;
-        let client = if cut.is_some() { client.salvaging() } else { client.clone() };
+        let salvage = with_retries(|| client.salvage(CROSS_CHECK_BYTES)).await?;
+        let client = if salvage.is_some() { client.salvaging() } else { client.clone() };
         for contents in with_retries(|| client.begin_backup()).await? {
             if let Contents::Loading { backup, .. } = contents {
                 return Err(Error::Restoring(backup));
             }
         }
-        let books = with_retries(|| client.history()).await?;
+        let mut books = with_retries(|| client.history()).await?;
         let mut catalog = Catalog::read(repository).await?;
         catalog.refuse_other_books(books.began).await?;
         let below = match kind {
@@ -133,13 +135,22 @@ impl<'a> Series<'a> {
         {
             return Err(Error::BaseNeedsArchive(below.top().timestamp));
         }
+        if let Some(Salvage { cut, .. }) = salvage {
+            // A later backup may have whole transactions that this cluster has lost.
+            if let Some(base) = below.as_ref().map(|it| it.top().timestamp).filter(|it| *it > cut) {
+                return Err(Error::BeyondCut(base));
+            }
+            for gap in &mut Arc::make_mut(&mut books).gaps {
+                gap.intact_through = gap.intact_through.min(cut);
+            }
+        }
         let mut series = Self {
             client,
             nodes: Nodes::default(),
             repository,
             progress,
             kind,
-            cut: cut.map(|cut| cut.max(books.began)),
+            cut: salvage.map(|it| it.whole_through.max(books.began)),
             books,
             base: below.as_ref().map(Base::of),
             interrupted: None,

@@ -89,7 +89,7 @@ pub use moments::{parse_date, parse_moment, refuse_before};
 pub use names::{AccountPage, NameCache};
 pub use open_holds::HoldPage;
 pub use ordered::{in_order, stops_an_ordered_batch};
-pub use recovery::Verification;
+pub use recovery::{Salvage, Verification};
 pub use retry::with_retries;
 pub use session::{Session, Settings};
 pub use statements::Book;

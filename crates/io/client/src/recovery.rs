@@ -1,8 +1,10 @@
 //! The gate of a recovered cluster, which stays shut until its transactions are shown to be whole.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{Error, cross_check::Findings};
-use tally_types::{Gap, Position, RangeRequest, Response, Span, Timestamp};
+use tally_types::{Descriptor, Gap, Position, RangeRequest, Response, Span, Timestamp};
 
 use crate::{Client, Cluster, Runtime, Via, cluster::WINDOW};
 
@@ -14,8 +16,25 @@ pub enum Verification {
     /// It is open. There are no findings if an earlier call had verified it.
     Open(Gap, Option<Findings>),
     /// Some transaction is torn or in doubt, so it stays shut for good. Its books are as they were up to
-    /// the start of the gap.
+    /// the start of the gap, and whole up to [`Findings::go_back_to`].
     Shut(Gap, Findings),
+}
+
+/// How much of a recovered cluster that is shut can be saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Salvage {
+    /// The *cut*: its books are as the old cluster had them up to this moment.
+    pub cut: Timestamp,
+    /// No transaction is torn or in doubt up to this moment, though whole ones may be lost after the cut.
+    pub whole_through: Timestamp,
+}
+
+impl Salvage {
+    /// For a cluster with this gap. Only a gap that was estimated can begin after a torn transaction.
+    pub fn new(gap: Gap, findings: &Findings) -> Self {
+        let whole_through = findings.go_back_to().unwrap_or(gap.intact_through);
+        Self { cut: gap.intact_through.min(whole_through), whole_through }
+    }
 }
 
 impl<C: Cluster + Clone> Client<C> {
@@ -36,7 +55,8 @@ impl<C: Runtime> Client<C> {
             _ => None,
         };
         if let Some(findings) = findings.clone().filter(|it| it.go_back_to().is_some()) {
-            return Ok(Verification::Shut(gap, findings));
+            let intact_through = Salvage::new(gap, &findings).cut;
+            return Ok(Verification::Shut(Gap { intact_through, ..gap }, findings));
         }
         // The directory's range goes first, and its log decides between rivals. From then on the others
         // may be open and written to, so they could not be checked again.
@@ -53,13 +73,14 @@ impl<C: Runtime> Client<C> {
         Ok(Verification::Open(gap, findings))
     }
 
-    /// The *cut* of a recovered cluster that is shut: its books are as they were up to this moment.
-    /// `None` for any other cluster.
-    pub async fn cut(&self) -> Result<Option<Timestamp>, Error> {
+    /// Cross-checks a recovered cluster that is shut, in about `max_bytes` of memory. `None` for any other
+    /// cluster.
+    pub async fn salvage(&self, max_bytes: usize) -> Result<Option<Salvage>, Error> {
         // This range is asked because it serves while the directory is down.
         let range = self.describe(Span::of_schemas().start, Via::RouteWithRetries).await?;
         let gap = range.status.route.descriptor.gaps.last().copied();
-        Ok(gap.filter(|gap| gap.resumed == Timestamp::MAX).map(|gap| gap.intact_through))
+        let Some(gap) = gap.filter(|gap| gap.resumed == Timestamp::MAX) else { return Ok(None) };
+        Ok(Some(Salvage::new(gap, &self.cross_check_gap(gap, max_bytes).await?)))
     }
 
     async fn cross_check_gap(&self, gap: Gap, max_bytes: usize) -> Result<Findings, Error> {
@@ -70,7 +91,12 @@ impl<C: Runtime> Client<C> {
             position = range.span().end.clone();
             ranges.push(range.status.route.descriptor);
         }
-        self.salvaging().cross_check_after(gap.intact_through, &ranges, max_bytes).await
+        let mut intact = gap.intact_through;
+        for range in ranges.iter_mut().filter(|it| it.lost_after == Descriptor::ESTIMATED_LOSS) {
+            Arc::make_mut(range).lost_after = Some(gap.intact_through);
+            intact = Timestamp::ZERO;
+        }
+        self.salvaging().cross_check_after(intact, &ranges, max_bytes).await
     }
 
     /// The gap of the recovery that made this cluster, if one did.

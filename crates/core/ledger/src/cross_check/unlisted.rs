@@ -54,8 +54,8 @@ impl Exposure {
         (needs_action && !traces.is_in_action_log) || (is_counted && traces.missing_keys != 0)
     }
 
-    /// The moment from which on general transactions are in doubt, if what was found at `at` shows that.
-    pub(super) fn doubt(
+    /// If what was found at `at` casts doubt on general transactions, the last moment that it leaves certain.
+    pub(super) fn certain_through(
         &self,
         at: Timestamp,
         traces: Traces,
@@ -64,8 +64,8 @@ impl Exposure {
         let may_rest_on_loss =
             traces.read_other_keys && self.reads_after.is_some_and(|after| after < at);
         // A deletion that lost its record leaves no trace. Any use of users' keys makes one possible.
-        self.keys_after
-            .filter(|after| may_rest_on_loss || (traces.is_general && *after < counted_after))
+        let uncounted = self.keys_after.filter(|after| traces.is_general && *after < counted_after);
+        uncounted.or(may_rest_on_loss.then(|| at.previous()))
     }
 }
 

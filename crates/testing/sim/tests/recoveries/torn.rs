@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tally_client::{
     AccountId, AtomicBatch, Capture, Change, Client, Error, Findings, Hold, Leg, NewAccount,
-    Portion, Reference, Status, Transfer, TransferId, Verification, When,
+    Portion, Reference, Salvage, Status, Transfer, TransferId, Verification, When,
 };
 use tally_ledger::user_keys::Ending;
+use tally_recovery::Orders;
 use tally_sim::{Layout, Scene, SimClient, ms};
 use tally_types::{NodeId, RangeId, Timestamp};
 
@@ -108,6 +109,8 @@ fn recover(scene: &mut Scene) -> Findings {
 fn verify_again(scene: &mut Scene) -> Findings {
     let Verification::Shut(gap, findings) = scene.verify_recovery() else { panic!("it opened") };
     assert!(findings.go_back_to().is_some_and(|moment| gap.intact_through <= moment));
+    let salvage =
+        Salvage { cut: gap.intact_through, whole_through: findings.go_back_to().unwrap() };
     let (client, expected) = (scene.client(None).raw, Verification::Shut(gap, findings.clone()));
     scene.finish(async move {
         assert_eq!(
@@ -115,7 +118,7 @@ fn verify_again(scene: &mut Scene) -> Findings {
             expected,
             "the windows' lengths matter"
         );
-        assert_eq!(client.cut().await.unwrap(), Some(gap.intact_through));
+        assert_eq!(client.salvage(1024).await.unwrap(), Some(salvage));
         assert!(client.transfer(&transfer("later", ALICE, BOB)).await.is_err());
         assert!(client.balances(&[AccountId(ALICE)], When::Now).await.is_err());
         assert!(client.begin().get("order").await.is_err());
@@ -249,13 +252,13 @@ fn a_transfer_that_lost_its_users_keys_is_found() {
 }
 
 /// Pays Bob on the strength of a key that it does not write.
-fn read_and_pay(scene: &mut Scene, name: &'static str) {
+fn read_and_pay(scene: &mut Scene, name: &'static str) -> Ending {
     scene.ask(async move |client| {
         let transaction = client.raw.begin();
         transaction.get("price").await?;
         transaction.transfer(transfer(name, ALICE, BOB))?;
         client.raw.commit(&transaction.finish(name.as_bytes())?.unwrap()).await
-    });
+    })
 }
 
 #[test]
@@ -275,8 +278,8 @@ fn a_transfer_that_read_a_lost_write_is_in_doubt_and_no_earlier_one_is() {
             read_and_pay(&mut scene, "meanwhile");
         }
         let Ending::Committed(lost) = lost else { panic!("{lost:?}") };
-        let way_back = recover(&mut scene).go_back_to();
-        assert_eq!(way_back.map(|moment| moment < lost), is_dependent.then_some(true));
+        let doubt = recover(&mut scene).doubt;
+        assert_eq!(doubt.map(|moment| moment < lost), is_dependent.then_some(true));
     }
 }
 
@@ -403,6 +406,7 @@ fn a_transaction_is_in_doubt_once_a_sound_range_may_have_collected_what_was_left
     scene.run_for(2 * RETENTION);
     let findings = recover(&mut scene);
     assert!(findings.doubt.is_some_and(|it| it < lost && lost - it < RETENTION), "{findings:?}");
+    assert_eq!(findings.go_back_to(), findings.doubt);
 }
 
 /// Bug 157: neither time, nor splits, moves and merges, nor a second recovery may hide a lost key.
@@ -475,4 +479,37 @@ fn nothing_is_torn_if_the_survivors_missed_nothing() {
     });
     assert_eq!(findings.earliest, []);
     assert!(findings.checked >= 9, "{findings:?}");
+}
+
+#[test]
+fn a_shut_cluster_is_whole_up_to_its_first_reader_that_is_in_doubt() {
+    let mut scene = two_ranges(Back::Last);
+    fall_behind(&mut scene);
+    let kept = scene.pay(ALICE, BOB, 1).result.unwrap().timestamp;
+    let first = read_and_pay(&mut scene, "first");
+    read_and_pay(&mut scene, "second");
+    let whole_through = recover(&mut scene).go_back_to().unwrap();
+    assert!(kept <= whole_through && first == Ending::Committed(whole_through.next()));
+}
+
+/// A log of format 9 can end well after a commit that it lacks.
+#[test]
+fn a_transfer_that_was_torn_before_an_estimated_moment_sets_the_cut() {
+    let mut scene = two_ranges(Back::Last);
+    fall_behind(&mut scene);
+    let torn = scene.ask(async |client| client.raw.transfer(&transfer("rent", DORA, BOB)).await);
+    scene.run_for(ms(3000));
+    let orders = Orders { lost: nodes(1..=3).collect(), ..Orders::default() };
+    let mut plan = scene.plan_recovery(&orders).unwrap();
+    let estimate = torn.timestamp + ms(1000);
+    plan.adoption.gaps[0].intact_through = estimate;
+    for range in plan.ranges.iter_mut().filter(|range| range.lost_after.is_some()) {
+        (range.lost_after, range.is_estimated) = (Some(estimate), true);
+    }
+    scene.apply_plan(&plan);
+    nodes(1..=10).for_each(|node| scene.start(node));
+    for _ in 0..2 {
+        assert_only_torn(verify_again(&mut scene), torn.timestamp);
+        scene.recover(&[]).unwrap();
+    }
 }

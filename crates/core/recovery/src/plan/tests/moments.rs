@@ -58,3 +58,10 @@ fn a_recovery_keeps_the_gap_of_a_restore_of_format_9() {
     (descriptor.generation, descriptor.gaps) = (1 << 33, vec![recovery]);
     assert_eq!(gaps(&restored)[..2], [gap("", 5, second(8)), recovery]);
 }
+
+#[test]
+fn the_loss_of_a_log_with_no_closed_timestamp_is_an_estimate() {
+    let range = stored(90, &[], None);
+    assert!(plan(&[store(5, &[&range])]).unwrap().is_estimated());
+    assert!(!plan(&CELL.map(|node| store(node, &[&range]))).unwrap().is_estimated());
+}
