@@ -108,7 +108,7 @@ func allOnCopies(r *run) {
 }
 
 // tornRecovery has one cell's survivors miss a payment into the other cell. Recovered from them, a twin of the cluster
-// has half of that payment. It must never open, and its backup has to be the true books of a moment before.
+// has half of that payment. It must never open, and its backup has to end before that payment, and have the true books of its cut.
 func tornRecovery(r *run) {
 	r.nearIf(startsAt(banker))
 	r.load.Pay(1, banker, spender, 5)
@@ -137,12 +137,16 @@ func tornRecovery(r *run) {
 			}
 		}
 	}
-	var cut backup
-	lab.Must(twin.lab.Tool(toolTimeout, &cut, "backup", "--to", r.backups()))
-	if cut.Timestamp >= at {
-		r.found.Add(check.Backups, "a torn cluster gave a backup as of %d, and the torn transfer is of %d", cut.Timestamp, at)
+	var verdict struct {
+		Cut int64 `json:"cut,string"`
 	}
-	r.wantRestored(cut, "a torn cluster is whole up to its cut")
+	var saved backup
+	lab.Must(twin.lab.Tool(toolTimeout, &saved, "backup", "--to", r.backups()))
+	r.note("verify: %v", twin.lab.Tool(lab.WaitTimeout, &verdict, "recover verify"))
+	if saved.Timestamp >= at {
+		r.found.Add(check.Backups, "a torn cluster gave a backup as of %d, and the torn transfer is of %d", saved.Timestamp, at)
+	}
+	r.wantRestored(backup{Timestamp: verdict.Cut}, "a torn cluster has the true books up to its cut", "--at", verdict.Cut)
 }
 
 // restartAll is killAll for a cluster that may lead no range.

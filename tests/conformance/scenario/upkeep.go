@@ -47,10 +47,10 @@ func (r *run) newTarget() *lab.Lab {
 }
 
 // wantRestored restores the newest backup into another cluster, whose answers join the history.
-func (r *run) wantRestored(b backup, why string) {
+func (r *run) wantRestored(b backup, why string, flags ...any) {
 	target := r.newTarget()
 	defer target.Run("down")
-	if err := target.Tool(toolTimeout, new(any), "restore", "--from", r.backups()); err != nil {
+	if err := target.Tool(toolTimeout, new(any), "restore", append(flags, "--from", r.backups())...); err != nil {
 		r.found.Add(check.Backups, "%s, but: %v", why, err)
 		return
 	}

@@ -151,7 +151,7 @@ impl Health {
     }
 
     /// Has the node give up the leases that it still holds, and waits until its log has their
-    /// [farewells](tally_range::Farewell).
+    /// farewells.
     pub async fn give_up_leases(&self) {
         self.inbox.post(Input::Stop);
         while self.inbox.status().await.is_some_and(|status| !status.is_log_idle) {
