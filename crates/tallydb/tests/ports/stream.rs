@@ -323,3 +323,24 @@ async fn a_stream_that_asks_for_heartbeats_gets_them_while_an_answer_is_slow() {
     }
     panic!("no heartbeat came");
 }
+
+/// One answer may take nearly all of the 4 MiB that a client accepts, so it must never be added to a full message.
+#[tokio::test]
+async fn a_message_ends_before_an_answer_that_does_not_fit() {
+    let cluster = Cluster::start(1);
+    let mut payment = crate::transfer("large", 1, 2, 1);
+    payment["metadata"] = "x".repeat(16_000).into();
+    cluster.post("/v1/transfers", payment).ok();
+    let find = GetTransferRequest { payer: 1, id: "large".into() };
+    let mut exchange = Exchange::open(&cluster.node(1), None).await;
+    let mut left = 1000;
+    exchange.send(0, vec![Call::GetTransfer(find); left]);
+    while left > 0 {
+        // Answers gather while none is read.
+        sleep(Duration::from_millis(50)).await;
+        let answers = exchange.answers.message().await.unwrap().unwrap().answers;
+        left -= answers.len();
+        let found = answers.iter().filter(|it| !matches!(it.reply, Some(Reply::Problem(_))));
+        assert!(found.map(prost::Message::encoded_len).sum::<usize>() <= 1 << 20);
+    }
+}

@@ -35,7 +35,7 @@ use crate::{
 const MAX_PAGE_WEIGHT: usize = 1 << 15;
 /// The weight of a request whose work or answer may be as large as the largest transfer.
 const UNKNOWN_WEIGHT: usize = 64;
-/// A message of answers ends with the first that takes it over this size.
+/// A message of answers ends at about this size. An answer that is larger has a message to itself.
 const ANSWER_BYTES: usize = 1 << 20;
 
 /// The windows of streams, for a gateway that takes this weight from everybody. On a large node one
@@ -59,6 +59,8 @@ pub struct Window {
     /// The window is what bounds this channel.
     sender: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
+    /// The answer that did not fit in the last message.
+    left_over: Option<Finished>,
 }
 
 /// The right and the duty to answer one request.
@@ -130,6 +132,7 @@ impl Window {
             reader,
             sender,
             finished,
+            left_over: None,
         }
     }
 
@@ -213,10 +216,20 @@ impl Window {
     /// Waits for an answer, and returns it with whichever others are ready, as an encoded
     /// [`StreamAnswers`]. Safe to cancel.
     pub async fn answers(&mut self) -> Vec<u8> {
-        let mut next = self.finished.recv().await;
+        let mut next = match self.left_over.take() {
+            None => self.finished.recv().await,
+            left_over => left_over,
+        };
         let mut message = Vec::new();
         let (now, mut answered) = (Instant::now(), 0);
         while let Some(Finished { tag, weight, answer }) = next.take() {
+            if let Answer::Encoded(encoded, _) = &answer
+                && !message.is_empty()
+                && message.len() + encoded.len() > ANSWER_BYTES
+            {
+                self.left_over = Some(Finished { tag, weight, answer });
+                break;
+            }
             answered += weight;
             let mut conclude = |operation, start, result: Result<Reply>| {
                 self.api.metrics.count(operation, now - start, result.as_ref().err());
