@@ -67,6 +67,8 @@ async fn a_transaction_over_grpc_is_reads_and_then_one_commit() {
 
     paying.writes.pop();
     assert_eq!(commit(&paying).await.unwrap().status, "duplicate");
+    let bare = CommitRequest { transfer: paying.transfer.clone(), ..Default::default() };
+    assert_eq!(commit(&bare).await.unwrap().status, "duplicate");
     let ancient = get(GetKeysRequest { at: Some(1), ..both }).await.unwrap_err();
     assert_eq!(ancient.code(), Code::InvalidArgument);
     assert_eq!(ancient.metadata().get("tallydb-field").unwrap(), "at");

@@ -97,8 +97,11 @@ impl Commit {
         };
         let response = Response::Record(Some(record.clone()));
         let own = &self.transaction;
-        let is_own = !is_general(own)
-            || record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..]);
+        let is_own = if is_general(own) {
+            record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..])
+        } else {
+            keys_written(&own.id, record).is_none_or(|written| written.count == 0)
+        };
         let at = record.timestamp;
         let ending = Ok(if is_own { Ending::Committed(at) } else { Ending::Duplicate(at) });
         match &self.transfer {
