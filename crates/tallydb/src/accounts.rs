@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tally_client::{
     Account, AccountId, AccountName, AccountSpec, Change, Client, Currency, Error, Invalid,
     NewAccount, Opened, State, Timestamp, TransferId, When,
@@ -121,12 +121,9 @@ impl Verb for Accounts {
                     Some(at) => at,
                     None => client.clock().await?.latest,
                 };
-                let accounts = client.accounts(AccountId(from), at, limit).await;
-                show_balances(
-                    at,
-                    &accounts.map_err(|error| error.at_timestamp(user_supplied))?,
-                    output,
-                )
+                let page = list(client, AccountId(from), at, limit).await;
+                let (text, json) = page.map_err(|error| error.at_timestamp(user_supplied))?;
+                output.print(text, json)
             }
             Show { account, name, at } => {
                 let id = match name {
@@ -180,8 +177,9 @@ async fn change(
 ) -> anyhow::Result<()> {
     let (account, id) = (AccountId(target.account), id_or_random(target.id));
     let made = client.change_account(account, &id, change).await;
-    let receipt =
-        made.map_err(|error| exit::of_write("change", &id, error))?.ok_or(missing(account))?;
+    let receipt = made
+        .map_err(|error| exit::of_write("change", &id, error))?
+        .ok_or(missing(account, None))?;
     conclude("Change", &id, proto::Receipt::of_change(receipt), output)
 }
 
@@ -192,9 +190,9 @@ async fn show(
     output: Output,
 ) -> anyhow::Result<()> {
     let metadata = client.metadata(id, at.map_or(When::Now, When::At)).await?;
-    let (at, metadata) = (metadata.timestamp, metadata.value.unwrap_or_default());
+    let (past, at, metadata) = (at, metadata.timestamp, metadata.value.unwrap_or_default());
     let account = client.balance(id, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
-    let account = account.value.ok_or(missing(id))?;
+    let account = account.value.ok_or(missing(id, past))?;
     let mut json = json!(proto::Account::new(&account, at));
     json["metadata"] = metadata.into();
     let mut rows = table(["account", &id.to_string()]);
@@ -233,16 +231,40 @@ impl Verb for Balances {
         let ids: Vec<_> = self.accounts.into_iter().map(AccountId).collect();
         let when = self.at.map(When::At).or(self.max_staleness.map(When::Within));
         let read = client.balances(&ids, when.unwrap_or(When::Now)).await?;
-        let found = ids.iter().zip(read.value).map(|(id, found)| found.ok_or_else(|| missing(*id)));
-        show_balances(read.timestamp, &found.collect::<Result<Vec<_>, _>>()?, output)
+        let past = when.map(|_| read.timestamp);
+        let found =
+            ids.iter().zip(read.value).map(|(id, found)| found.ok_or_else(|| missing(*id, past)));
+        let (text, json) =
+            describe_balances(read.timestamp, &found.collect::<Result<Vec<_>, _>>()?);
+        output.print(text, json)
     }
 }
 
-pub fn missing(account: AccountId) -> No {
-    No(format!("there is no account {account}"))
+/// For an account that was not found now, or at a moment in the `past`.
+pub fn missing(account: AccountId, past: Option<Timestamp>) -> No {
+    No(proto::Problem::no_account_yet(account.0, past.map(|at| at.0)).detail)
 }
 
-fn show_balances(at: Timestamp, accounts: &[Account], output: Output) -> anyhow::Result<()> {
+async fn list(
+    client: &Client,
+    from: AccountId,
+    at: Timestamp,
+    limit: u32,
+) -> Result<(String, Value), Error> {
+    let accounts = client.accounts(from, at, limit).await?;
+    let mut next = None;
+    if let Some(rest) = accounts.last().and_then(|last| last.id.0.checked_add(1)) {
+        next = client.accounts(AccountId(rest), at, 1).await?.first().map(|it| it.id.to_string());
+    }
+    let (mut text, mut json) = describe_balances(at, &accounts);
+    if let Some(next) = &next {
+        text += &format!("\n\nThere are more: add --from {next} --at {at}.");
+    }
+    json["next"] = next.into();
+    Ok((text, json))
+}
+
+fn describe_balances(at: Timestamp, accounts: &[Account]) -> (String, Value) {
     let (mut rows, mut balances) =
         (table(["account", "balance", "available", "currency", "state"]), Vec::new());
     for Account { id, balance, available, currency, allow_negative, state, .. } in accounts {
@@ -260,5 +282,5 @@ fn show_balances(at: Timestamp, accounts: &[Account], output: Output) -> anyhow:
         }));
     }
     let json = json!({ "timestamp": at.to_string(), "balances": balances });
-    output.print(format_args!("{rows}\n\nAs of {}.", time(at)), json)
+    (format!("{rows}\n\nAs of {}.", time(at)), json)
 }

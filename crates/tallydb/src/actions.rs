@@ -33,8 +33,7 @@ impl Verb for Actions {
                 &action.address,
                 &action.action,
                 &action.account.map(|account| account.to_string()).unwrap_or_default(),
-                // An id is the caller's own text, and must not be able to redraw the terminal.
-                &action.details.escape_debug().to_string(),
+                &action.details,
                 &action.status,
             ]);
         }

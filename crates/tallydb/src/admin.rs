@@ -3,7 +3,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
-use comfy_table::Table;
 use serde_json::{Value, json};
 use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo, TransferId, Via};
 use tally_ledger::keys;
@@ -16,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::{
     exit::{No, in_one_history, of_write},
-    output::{Output, bytes, millis, table},
+    output::{Output, Table, bytes, millis, table},
     remote::{Verb, answer, channel},
     torn,
     transfers::id_or_random,
@@ -389,7 +388,15 @@ impl Verb for Status {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let listed = async { Ok(client.ranges().await) };
         let (nodes, ranges) = tokio::try_join!(client.nodes(), listed)?;
-        let ranges = ranges.map_err(|error| explain(error, &nodes))?;
+        let mut ranges = ranges.map_err(|error| explain(error, &nodes))?;
+        // The directory hears of a verification only with the next reports.
+        for range in ranges.iter_mut().filter(|range| is_unverified(range)) {
+            let start = range.status.route.descriptor.span.start.clone();
+            match client.describe(start, Via::RouteBriefly).await {
+                Ok(current) if !is_unverified(&current) => *range = current,
+                _ => break,
+            }
+        }
         let Summary { well, mut text, mut json } = summarise(&nodes, &ranges);
         // A cluster that is being restored has none yet.
         if let Ok(history) = client.history_from(Span::of_schemas().start, Via::RouteBriefly).await
@@ -410,6 +417,10 @@ struct Summary {
     json: Value,
 }
 
+fn is_unverified(range: &RangeInfo) -> bool {
+    range.status.route.descriptor.is_unverified()
+}
+
 fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     // A founder that has never started is a voter, but the directory does not list it.
     let is_silent =
@@ -421,7 +432,10 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     let stalled: BTreeSet<_> = reports().filter_map(|health| health.stalled).collect();
     let merging: BTreeSet<_> = reports().filter_map(|health| health.stuck_merge).collect();
     let broken_links = broken_links(nodes);
-    let hazards = advice::on_hazards(nodes, ranges);
+    let mut hazards = advice::on_hazards(nodes, ranges);
+    if ranges.iter().any(is_unverified) {
+        hazards.push(format!("Ranges are shut: {}.", advice::UNVERIFIED));
+    }
     let well = leaderless + degraded + stalled.len() + merging.len() + broken_links.len() == 0
         && shut == 0
         && hazards.is_empty();
@@ -472,8 +486,11 @@ fn broken_links(nodes: &[NodeStatus]) -> BTreeSet<[NodeId; 2]> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use tally_types::{
-        AdoptionStage, Descriptor, Health, Member, Position, RangeStatus, Route, Span, Timestamp,
+        AdoptionStage, CursorMark, Descriptor, Gap, Health, Member, Position, RangeStatus, Route,
+        Span, Timestamp,
     };
 
     use super::*;
@@ -545,6 +562,18 @@ mod tests {
             is_shut: false,
         };
         (Vec::from_iter((1..).zip(zones).map(node)), RangeInfo::new(status, true))
+    }
+
+    #[test]
+    fn status_fails_until_a_recovered_cluster_is_verified() {
+        for (resumed, is_well) in [(Timestamp::MAX, false), (Timestamp(9), true)] {
+            let (nodes, mut range) = cluster(&[1, 2, 3], &[1, 2, 3], &[]);
+            let gap = Gap { intact_through: Timestamp(5), resumed, parent: CursorMark::of("old") };
+            Arc::make_mut(&mut range.status.route.descriptor).gaps.push(gap);
+            let summary = summarise(&nodes, &[range]);
+            assert_eq!(summary.well, is_well);
+            assert_eq!(summary.text.contains("recover verify"), !is_well);
+        }
     }
 
     #[test]

@@ -42,7 +42,7 @@ impl Verb for Statement {
             true => client.statement_from_oldest(account, period, self.limit, self.cursor).await?,
             false => client.statement_between(account, period, self.limit, self.cursor).await?,
         };
-        let mut page = page.ok_or_else(|| missing(account))?;
+        let mut page = page.ok_or_else(|| missing(account, self.through))?;
         let mut rows = table(["time", "payer", "id", "amount", "balance"]);
         if self.details {
             page = client.with_details(page).await?;

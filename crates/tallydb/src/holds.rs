@@ -12,7 +12,7 @@ use tally_server::proto::{self, HoldPage, HoldReceipt, Receipt, RecordedHold};
 use crate::{
     accounts::missing,
     exit::{self, No},
-    output::{Output, table, time},
+    output::{Output, escaped, table, time},
     remote::{Verb, parse_time},
     transfers::{
         Name, TransferArgs, conclude, describe, id_or_random, leg_table, parse_leg, with_id,
@@ -135,7 +135,7 @@ impl Verb for Holds {
             HoldCommand::List { account, limit, cursor } => {
                 let account = AccountId(account);
                 let read = client.open_holds(account, limit, cursor).await?.transpose();
-                let AsOf { timestamp, value } = read.ok_or(missing(account))?;
+                let AsOf { timestamp, value } = read.ok_or(missing(account, None))?;
                 list(account, HoldPage::new(&value, timestamp), output)
             }
             HoldCommand::Find { reference } => {
@@ -246,10 +246,14 @@ fn show(found: &FoundHold, at: Timestamp, output: Output) -> anyhow::Result<()> 
         leg_table(&hold.legs).to_string(),
     ];
     paragraphs.extend(match hold.ended_at {
-        Some(at) => Some(format!("Hold {id} {} at {}.", hold.status, time(Timestamp(at)))),
+        Some(at) => {
+            Some(format!("Hold {} {} at {}.", escaped(id), hold.status, time(Timestamp(at))))
+        }
         None => hold.expires_at.map(|at| format!("It expires at {}.", time(Timestamp(at)))),
     });
-    paragraphs.extend((!hold.captured.is_empty()).then(|| leg_table(&hold.captured).to_string()));
+    if !hold.captured.is_empty() {
+        paragraphs.push(format!("What was captured:\n\n{}", leg_table(&hold.captured)));
+    }
     let named = found.captures.iter().filter(|(capture, _)| capture.id() != id);
     paragraphs.extend(named.map(|(capture, receipt)| {
         describe("Capture", capture.id(), &Receipt::new("committed", *receipt))

@@ -182,7 +182,7 @@ impl Command {
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "tallydb", &mut script);
-                output::Output::default().print(String::from_utf8(script)?, serde_json::Value::Null)
+                output::print_verbatim(&String::from_utf8(script)?)
             }
             Self::Bench(args) => {
                 memory::keep_ready(256 << 20, usize::MAX);
@@ -207,7 +207,7 @@ fn main() -> ExitCode {
     match command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("tallydb: {error:#}");
+            eprintln!("tallydb: {}", output::escaped_lines(format_args!("{error:#}")));
             exit::code(&error)
         }
     }

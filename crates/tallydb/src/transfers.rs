@@ -1,7 +1,6 @@
 //! `tallydb transfer`, and what every command that writes to the ledger has in common with it.
 
 use anyhow::{Context, ensure};
-use comfy_table::Table;
 use serde_json::{Value, json};
 use tally_client::{
     AccountId, AtomicBatch, Client, Leg, Reference, Tag, Timestamp, Transfer, TransferId,
@@ -11,7 +10,7 @@ use tally_server::proto::{self, Receipt, RecordedTransfer};
 
 use crate::{
     exit::{self, No},
-    output::{Output, table, time},
+    output::{Output, Table, escaped, table, time},
     remote::Verb,
 };
 
@@ -149,9 +148,10 @@ async fn send_batch(
     for (transfer, result) in transfers.iter().zip(&results) {
         let (line, answer) = match result.as_ref().map(|it| Receipt::new("committed", *it)) {
             Ok(receipt) => (describe("Transfer", transfer.id(), &receipt), json!(receipt)),
-            Err(error) => {
-                (format!("Transfer {}: {error}.", transfer.id()), json!({"code": error.code()}))
-            }
+            Err(error) => (
+                escaped(format_args!("Transfer {}: {error}.", transfer.id())),
+                json!({"code": error.code()}),
+            ),
         };
         lines.push(line);
         answers.push(with_id(answer, transfer.id()));
@@ -174,8 +174,8 @@ fn show(
     sentences.extend(transfer.reverses().map(|it| format!("It reverses {}/{}.", it.payer, it.id)));
     sentences.extend(transfer.effective_at().map(|it| format!("It is effective at {}.", time(it))));
     sentences.extend(transfer.hold().map(|it| format!("It is a capture of hold {it}.")));
-    let (outcome, legs) = (sentences.join(" "), leg_table(&recorded.legs));
-    let text = format!("{outcome}\n\n{legs}\n\n{}", transfer.metadata());
+    let (outcome, legs) = (escaped(sentences.join(" ")), leg_table(&recorded.legs));
+    let text = format!("{outcome}\n\n{legs}\n\n{}", escaped(transfer.metadata()));
     output.print(text.trim_end(), with_id_and_metadata(json!(recorded), &transfer))
 }
 
@@ -228,7 +228,7 @@ pub fn describe(thing: &str, id: &TransferId, receipt: &Receipt) -> String {
     if let Some(payer) = receipt.payer {
         text += &format!(". Its payer is account {payer}");
     }
-    text + "."
+    escaped(text + ".")
 }
 
 /// Over HTTP the caller knows the id, but here it may have been made up.

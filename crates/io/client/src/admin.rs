@@ -293,7 +293,8 @@ impl<C: Cluster> Client<C> {
         Ok(())
     }
 
-    pub(crate) async fn describe(&self, position: Position, via: Via) -> Result<RangeInfo, Error> {
+    /// The range at `position`, as its leaseholder has it now.
+    pub async fn describe(&self, position: Position, via: Via) -> Result<RangeInfo, Error> {
         let Response::Ranges(ranges) =
             self.cluster.call(RangeRequest::Describe(position.clone()).into(), via).await?
         else {

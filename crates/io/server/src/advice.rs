@@ -28,7 +28,7 @@ pub(crate) fn on_silent_voters(voters: &[NodeId]) -> String {
 }
 
 /// For a node of a recovered cluster that has yet to open.
-pub(crate) const UNVERIFIED: &str = "the cluster was recovered, and serves no client until `tallydb \
+pub const UNVERIFIED: &str = "the cluster was recovered, and serves no client until `tallydb \
     recover verify` has passed";
 
 /// For a node with a replica that has another history than its leader's.

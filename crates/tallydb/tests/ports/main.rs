@@ -28,6 +28,7 @@ mod orders;
 mod outages;
 mod overloads;
 mod payments;
+mod printing;
 mod process;
 mod ranges;
 mod request_context;

@@ -203,7 +203,7 @@ impl Api {
             }
             let read =
                 self.client().metadata(AccountId(request.id), when(request.at, None)?).await?;
-            let text = read.value.ok_or_else(|| Problem::no_account(request.id))?;
+            let text = read.value.ok_or_else(|| Problem::no_account_yet(request.id, request.at))?;
             let metadata = convert::metadata(&text);
             Ok(AccountMetadata { timestamp: read.timestamp.0, metadata })
         };

@@ -44,7 +44,7 @@ impl Problem {
     }
 
     /// For a read that may be of the past.
-    pub(crate) fn no_account_yet(id: u64, at: Option<u64>) -> Self {
+    pub fn no_account_yet(id: u64, at: Option<u64>) -> Self {
         match at {
             Some(at) => Self::not_found(format!(
                 "there was no account {id} at {at}; it may have been opened since"
