@@ -139,6 +139,7 @@ impl Driver {
         if let Some(reason) = suspicion.filter(|reason| reason != UNREADABLE) {
             self.give_up_if_spared(&reason);
         }
+        self.dir.sync_if_copied().map_err(io_error)?;
         let token = self.boot_token.as_ref().map_or(Ok(None), TokenFile::read).map_err(io_error)?;
         let config = node_config(&self.config, &self.dir, token).map_err(io_error)?;
         let is_copy = config.is_copy;

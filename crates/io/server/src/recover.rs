@@ -123,6 +123,7 @@ pub fn apply(config: &Config, BoundPlan { plan, nonces }: &BoundPlan) -> anyhow:
             "this is not the copy that was inspected, or its machine has rebooted since, or the plan was \
              applied to another copy. {BEGIN_AGAIN}"
         );
+        dir.sync_if_copied()?;
         dir.begin_plan(&plan.parent)?;
         let applied = with_store(&dir, dir.clone(), config, |node, store| {
             tally_recovery::apply(plan, node, store, store.engine())

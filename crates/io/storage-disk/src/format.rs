@@ -29,6 +29,11 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
         _ if is_right(&marker) || (is_right(&copy) && !marker.as_deref().is_ok_and(is_format)) => {
             return mark(dir, format).map_err(io_error);
         }
+        Ok(marker)
+            if marker.iter().all(|byte| *byte == 0) && !copy.as_deref().is_ok_and(is_format) =>
+        {
+            return Err(Error::Corrupt(format!("{} has lost what its marker said", dir.display())));
+        }
         Ok(marker) => describe(&marker),
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(io_error(error)),
         Err(_) if holds(dir, |name| name != DRAFT && !LEFTOVERS.contains(&name))? => {

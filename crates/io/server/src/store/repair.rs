@@ -78,6 +78,15 @@ mod tests {
 
     use super::{super::ENGINE, *};
 
+    #[test]
+    fn empty_markers_are_damage_and_no_other_format() {
+        let home = tempfile::tempdir().unwrap();
+        for name in ["FORMAT", "FORMAT.copy"] {
+            fs::write(home.path().join(name), "").unwrap();
+        }
+        assert!(matches!(open_and_check(home.path()), Err(Error::Corrupt(_))));
+    }
+
     const VOTER: RangeId = RangeId(1);
 
     fn open(dir: &DataDir) -> (DiskLog, DiskEngine) {
