@@ -1,5 +1,7 @@
 //! `tallydb feed`.
 
+pub mod for_import;
+
 use std::{
     io::{self, Write},
     time::Duration,
@@ -26,6 +28,13 @@ pub struct Feed {
     /// Stop once everything that has been acknowledged so far is printed
     #[arg(long, conflicts_with = "through")]
     once: bool,
+    /// Add what `tallydb import` needs for retries to keep their outcomes: declines, changes that did
+    /// nothing, and each request as it was sent. Implies --once, unless --through is given
+    // Gains retries that are safe across an import; its cost, a scan of all records, was not measured. Off
+    // because a digest is of the plain lines. Turn it on for every export. See
+    // journal/bug-273-retry-after-import.md.
+    #[arg(long, conflicts_with_all = ["salvage", "first_account", "last_account"])]
+    for_import: bool,
     /// Read a recovered cluster that is shut. What follows its cut may be torn or have gaps
     // Gains the transfers that a backup as of the cut lacks; there is nothing to measure. Off because
     // a consumer would take them for commits. Turn it on where docs/operators/runbook.md says to. See
@@ -49,7 +58,7 @@ impl Verb for Feed {
             until_answered(async || client.check_moment("through", through).await).await?;
         }
         let end = match self.through {
-            None if self.once => client.clock().await?.latest,
+            None if self.once || self.for_import => client.clock().await?.latest,
             through => through.unwrap_or(Timestamp::MAX),
         };
         let mut lines = Vec::new();
@@ -58,18 +67,28 @@ impl Verb for Feed {
                 until_answered(async || feed.next(MAX_CHANGES, Duration::from_millis(200)).await)
                     .await?;
             lines.clear();
-            for event in page.events.iter().take_while(|event| event.timestamp <= end) {
-                Change::from(event).write_line(&mut lines);
-                lines.push(b'\n');
+            let events = &page.events[..page.events.partition_point(|it| it.timestamp <= end)];
+            if self.for_import {
+                for_import::write_events(client, events, &mut lines).await?;
+            } else {
+                for event in events {
+                    Change::from(event).write_line(&mut lines);
+                    lines.push(b'\n');
+                }
             }
             match io::stdout().write_all(&lines) {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
                 written => written?,
             }
             if page.through >= end {
-                return Ok(());
+                break;
             }
         }
+        if self.for_import {
+            let span = (self.after.unwrap_or_default(), end);
+            for_import::write_declines(client, span, &mut io::stdout()).await?;
+        }
+        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@ mod expiry;
 mod file;
 mod holds;
 mod line;
-mod metadata;
+pub mod metadata;
 mod rounds;
 mod send;
 mod survey;
@@ -56,17 +56,18 @@ impl Verb for Import {
         let path = if self.file == *"-" { "/dev/stdin".as_ref() } else { &*self.file };
         let mut file = ChangeFile::new(open_input(path)?).with_context(cannot_read)?;
         let (clock, mut holds) = (Clock::read(client).await?, Holds::default());
-        let Survey { changes, expiries } = survey(client, clock, &mut file, &mut holds).await?;
+        let Survey { writes, changes, expiries } =
+            survey(client, clock, &mut file, &mut holds).await?;
         holds.rewind();
         file.rewind()?;
 
         let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len}, {eta} left")?;
-        let (bar, mut reported) = (ProgressBar::new(changes).with_style(style), Duration::ZERO);
+        let (bar, mut reported) = (ProgressBar::new(writes).with_style(style), Duration::ZERO);
         let mut rounds = Rounds::default();
-        while bar.position() < changes {
+        while bar.position() < writes {
             let (start, mut lines) = (file.offset(), 0);
             let clock = Clock::read(client).await.map_err(unfinished)?;
-            let most = WINDOW_LINES.min(changes - bar.position());
+            let most = WINDOW_LINES.min(writes - bar.position());
             while lines < most && file.offset() - start < WINDOW_BYTES {
                 let mut line =
                     file.next_line()?.and_then(Result::ok).context("the file has changed")?;
@@ -81,7 +82,7 @@ impl Verb for Import {
                 send(client, clock, round, &bar).await?;
                 if bar.is_hidden() && bar.elapsed() >= reported + REPORT_INTERVAL {
                     reported = bar.elapsed();
-                    eprintln!("tallydb: {} of {changes} changes", bar.position());
+                    eprintln!("tallydb: {} of {writes} changes", bar.position());
                 }
             }
         }

@@ -52,6 +52,9 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
         }
+        DataRequest::Commit(transaction) if crate::imported::is_imported(transaction) => {
+            crate::imported::admit(transaction)
+        }
         DataRequest::Commit(transaction) if transaction.first_lead().is_some() => {
             Sequence::admit(transaction)
         }

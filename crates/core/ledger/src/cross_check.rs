@@ -330,7 +330,7 @@ fn pointer_hash(key: &[u8], memo: &[u8]) -> u128 {
 
 /// The operations on the ledger's rows and pointers that a record stands for, and its transfer if that is one of a
 /// batch.
-fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), Invalid> {
+pub(crate) fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), Invalid> {
     if key.first() == Some(&user_keys::keys::RECORD_PREFIX) {
         return Ok((Vec::new(), None));
     }

@@ -116,6 +116,7 @@ pub mod excerpt;
 mod extras;
 pub mod feed;
 mod hold;
+pub mod imported;
 pub mod keys;
 mod memo;
 pub mod metadata;

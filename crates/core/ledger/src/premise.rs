@@ -9,7 +9,7 @@ use tally_types::{DataRequest, Head, Request, Response, Timestamp, When};
 
 use crate::{
     Account, Adjustment, Amendment, HoldEnding, HoldTerms, Invalid, PeriodClosing, Placed, Status,
-    Transfer, TransferKey, batch, keys,
+    Transfer, TransferKey, batch, imported, keys,
     memo::{self, Special},
 };
 
@@ -34,6 +34,11 @@ impl Premise {
     #[inline]
     pub fn of(request: &Request) -> Vec<Self> {
         match request {
+            Request::Data(DataRequest::Commit(transaction))
+                if imported::is_imported(transaction) =>
+            {
+                imported::ordinary(transaction).as_ref().map(Self::of).unwrap_or_default()
+            }
             Request::Data(DataRequest::Commit(transaction))
                 if memo::is_special(&transaction.memo) || memo::has_extras(&transaction.memo) =>
             {

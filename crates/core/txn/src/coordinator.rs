@@ -435,6 +435,10 @@ impl Coordinator {
         if round.is_recovery() {
             reached("recovery committed");
         }
+        let outcome = match outcome {
+            Outcome::Committed => outcome,
+            refused => round.transaction().given_refusal().unwrap_or(refused),
+        };
         let (attempt, memo) = (round.attempt, round.memo().clone());
         let (id, record) =
             context.out.redo.record(id, Record { timestamp, attempt, outcome, memo });

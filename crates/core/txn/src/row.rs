@@ -98,6 +98,7 @@ fn judge_given(
         // `Unchanged` depends on the row's history, and `is_stale` checks it.
         Expect::Anything | Expect::Unchanged(_) => true,
         Expect::Absent => row.is_none(),
+        Expect::Never(_) => false,
         Expect::Value(value) => row.is_some_and(|row| row.value == *value),
         Expect::OtherThan(value) => row.is_some_and(|row| row.value != *value),
         Expect::Either(values) => row.is_some_and(|row| values.contains(&row.value)),

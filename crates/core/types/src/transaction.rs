@@ -60,6 +60,13 @@ impl Transaction {
         Self { memo: Value::concat(&[kept, &amount.to_le_bytes()]), ..measured }
     }
 
+    /// The outcome that it is to have, if it begins with an [`Expect::Never`].
+    #[inline]
+    pub fn given_refusal(&self) -> Option<Outcome> {
+        let Expect::Never(given) = &self.ops.first()?.expect else { return None };
+        Some(Outcome::Refused { op: given.0, why: given.1.clone() })
+    }
+
     /// Whether it gives its outcome to other ids too.
     pub fn has_claims(&self) -> bool {
         self.ops.last().is_some_and(|op| op.action.is_claim())
@@ -126,6 +133,9 @@ pub enum Expect {
     Either(Box<[Value; 2]>),
     /// The row does not exist, or its value sorts before this one.
     Below(Value),
+    /// Never holds. As a transaction's first operation, it has this number of an operation and this refusal
+    /// recorded in place of its own.
+    Never(Box<(u32, Refusal)>),
 }
 
 impl Expect {

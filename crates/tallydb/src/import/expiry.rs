@@ -11,8 +11,8 @@ use std::{
 };
 
 use tally_client::{
-    AccountId, Change, Client, Cluster, Error, FoundHold, HoldState, Invalid, Timestamp,
-    TransferId, TransferKey, Via, When, with_retries,
+    AccountId, Change, Client, Cluster, Error, FoundHold, HoldState, Invalid, Leg, Receipt,
+    Timestamp, TransferId, TransferKey, Via, When, with_retries,
 };
 use tally_ledger::MAX_HOLD_DURATION;
 use tally_types::{Map, Response};
@@ -24,6 +24,8 @@ use super::{
 
 /// The life of a hold that has expired already.
 const SHORTEST_LIFE: Duration = Duration::from_millis(1);
+/// An adjustment is given no shorter life than this while later lines need its hold.
+const SAFE_LIFE: Duration = Duration::from_secs(60);
 /// A hold with this much left is sure to outlast the import.
 const DISTANT: Duration = Duration::from_secs(24 * 3600);
 /// A life is counted from its commit, so an expiry may be early by the clocks' error, and late by a request's time.
@@ -131,6 +133,38 @@ impl Planner {
         }
         plan
     }
+}
+
+/// Makes an adjustment as it was sent, as far as that is known. If that leaves little time for the hold's
+/// later lines, a second one gives it a provisional life again.
+pub async fn adjust(
+    client: &Client,
+    hold: &OfHold,
+    id: &TransferId,
+    legs: &[Leg],
+) -> Result<Receipt, Error> {
+    let key @ (payer, hold_id) = (hold.key.payer, &hold.key.id);
+    let is_needed = !matches!(hold.expiry, Expiry::Final(_));
+    let is_below = |limit| is_needed && hold.expires_in.is_some_and(|life| life < limit);
+    let mut forms = [(Some(legs).filter(|_| !hold.no_legs), hold.expires_in), (Some(legs), None)];
+    if is_below(SAFE_LIFE) {
+        forms.reverse();
+    }
+    let [first, second] = forms.map(|(legs, life)| client.adjust(key, id, legs, life));
+    let receipt = match first.await {
+        // An import of an earlier file may have chosen the other.
+        Err(Error::IdConflict(_)) => second.await?.receipt,
+        adjusted => adjusted?.receipt,
+    };
+    if is_below(DISTANT)
+        && let Some(found) = client.find_hold_now(payer, hold_id).await?
+        && found.value.state == HoldState::Held
+        && found.value.terms.adjusted_at() == Some(receipt.timestamp)
+    {
+        let own_id = TransferId::new(&format!("import-{}", receipt.timestamp))?;
+        client.adjust(key, &own_id, None, Some(Expiry::PROVISIONAL_LIFE)).await?;
+    }
+    Ok(receipt)
 }
 
 /// Sees that the line which committed at `written` has left its hold with the `wanted` expiry. It changes

@@ -5,10 +5,20 @@ use std::{
     io::{self, BufRead, BufReader, Read, Seek},
 };
 
-use super::line::Line;
+use serde::Deserialize;
+use tally_client::{AtomicBatch, Invalid};
+use tally_ledger::{MAX_LEGS, imported::Decline};
+use tally_types::{Key, Outcome, Value, wire};
+
+use super::line::{Line, Write};
+use crate::feed::for_import::{Added, Sent};
 
 /// About three times the longest line that the feed can print.
 const MAX_LINE_BYTES: usize = 1 << 20;
+/// A transaction has at most one record for each leg.
+const MAX_TOGETHER: usize = MAX_LEGS;
+/// An outcome can nest, so a longer one could exhaust the stack.
+const MAX_OUTCOME_BYTES: usize = 512;
 
 pub struct ChangeFile {
     reader: BufReader<File>,
@@ -44,8 +54,43 @@ impl ChangeFile {
         self.offset
     }
 
-    /// The next line that is not blank, or what is wrong with it.
+    /// The next change, batch or decline, or what is wrong with the line that was last read.
     pub fn next_line(&mut self) -> io::Result<Option<Result<Line, String>>> {
+        let (mut parts, mut count, mut sent) = (Parts::default(), None, None);
+        while parts.len() < count.unwrap_or(1) {
+            let is_begun = count.is_some() || sent.is_some();
+            let text = match self.next_text()? {
+                None if is_begun => return Ok(Some(Err("is missing: the file ends early".into()))),
+                None => return Ok(None),
+                Some(Err(problem)) => return Ok(Some(Err(problem.into()))),
+                Some(Ok(text)) => text,
+            };
+            let read = added(&text).and_then(|added| match added {
+                None => parts.add_change(self.number, &text, sent.take().unwrap_or_default()),
+                Some(_) if sent.is_some() => Err("must be the change of the request above".into()),
+                Some(Added::Request(request)) => {
+                    sent = Some(request);
+                    Ok(())
+                }
+                Some(Added::Together { count: given @ 2..=MAX_TOGETHER }) if !is_begun => {
+                    count = Some(given);
+                    Ok(())
+                }
+                Some(Added::Together { .. }) => Err("count: cannot be so here".into()),
+                Some(Added::Record { key, outcome, memo }) => {
+                    parts.add_record(&key, &outcome, &memo)
+                }
+            });
+            if let Err(problem) = read {
+                // The parser was given only this line.
+                return Ok(Some(Err(problem.replace(" line 1 col", " col"))));
+            }
+        }
+        Ok(Some(parts.join(self.number).map_err(|it| it.to_string())))
+    }
+
+    /// The next line that is not blank, or what is wrong with it.
+    fn next_text(&mut self) -> io::Result<Option<Result<String, &'static str>>> {
         loop {
             self.text.clear();
             let mut bounded = self.reader.by_ref().take(MAX_LINE_BYTES as u64);
@@ -53,27 +98,86 @@ impl ChangeFile {
             (self.number, self.offset) = (self.number + 1, self.offset + length as u64);
             let text =
                 str::from_utf8(&self.text).map(|it| it.trim_start_matches('\u{feff}').trim());
-            let line = match text {
+            return Ok(Some(match text {
                 _ if length == 0 => return Ok(None),
                 _ if length == MAX_LINE_BYTES && !self.text.ends_with(b"\n") => {
                     self.reader.skip_until(b'\n')?;
-                    Err("is longer than 1 MiB".into())
+                    Err("is longer than 1 MiB")
                 }
-                Err(_) => Err("is not UTF-8; save the file in that encoding".into()),
+                Err(_) => Err("is not UTF-8; save the file in that encoding"),
                 Ok("") => continue,
                 Ok(text) if text.contains("}\r{") => {
-                    Err("has CR between its lines, and needs LF or CRLF".into())
+                    Err("has CR between its lines, and needs LF or CRLF")
                 }
                 Ok(text) if !text.starts_with('{') || !text.ends_with('}') => {
-                    Err("must be one whole JSON object".into())
+                    Err("must be one whole JSON object")
                 }
-                Ok(text) => Line::parse(self.number, text).map_err(|it| match &it.field[..] {
-                    "body" => it.problem,
-                    _ => it.to_string(),
-                }),
-            };
-            // The parser was given only this line.
-            return Ok(Some(line.map_err(|it: String| it.replace(" line 1 col", " col"))));
+                Ok(text) => Ok(text.into()),
+            }));
         }
+    }
+}
+
+/// Reads a line, if it is of a kind that `feed --for-import` adds.
+fn added(text: &str) -> Result<Option<Added>, String> {
+    #[derive(Deserialize)]
+    struct Head<'a> {
+        kind: &'a str,
+    }
+    match serde_json::from_str(text) {
+        Ok(Head { kind: "request" | "together" | "record" }) => {
+            serde_json::from_str(text).map(Some).map_err(|error| error.to_string())
+        }
+        _ => Ok(None),
+    }
+}
+
+/// The lines of one transaction.
+#[derive(Default)]
+struct Parts {
+    changes: Vec<Line>,
+    records: Vec<(Key, Value)>,
+    outcome: Option<Outcome>,
+}
+
+impl Parts {
+    fn len(&self) -> usize {
+        self.changes.len() + self.records.len()
+    }
+
+    fn add_change(&mut self, number: u64, text: &str, sent: Sent) -> Result<(), String> {
+        self.changes.push(Line::parse(number, text, sent).map_err(|it| match &it.field[..] {
+            "body" => it.problem,
+            _ => it.to_string(),
+        })?);
+        Ok(())
+    }
+
+    fn add_record(&mut self, key: &[u8], outcome: &[u8], memo: &[u8]) -> Result<(), String> {
+        let outcome = Some(outcome).filter(|it| it.len() <= MAX_OUTCOME_BYTES);
+        let outcome: Outcome =
+            outcome.and_then(|it| wire::decode(it).ok()).ok_or("outcome: is malformed")?;
+        if *self.outcome.get_or_insert_with(|| outcome.clone()) != outcome {
+            return Err("outcome: must be that of the line above".into());
+        }
+        self.records.push((Key::new(key), Value::new(memo)));
+        Ok(())
+    }
+
+    fn join(mut self, number: u64) -> Result<Line, Invalid> {
+        let write = match (self.outcome, self.changes.len()) {
+            (None, 1) => return Ok(self.changes.remove(0)),
+            (None, _) => {
+                let transfers = self.changes.iter().map(|line| match &line.write {
+                    Write::Transfer(it) | Write::Reversal(it, _) => Ok(it.clone()),
+                    _ => Err(Invalid::new("kind", "must be a transfer's, in a batch")),
+                });
+                AtomicBatch::new(transfers.collect::<Result<_, _>>()?)?;
+                Write::Batch(self.changes)
+            }
+            (Some(outcome), 0) => Write::Decline(Decline::new(outcome, self.records)?),
+            (Some(_), _) => return Err(Invalid::new("kind", "must be that of the lines above")),
+        };
+        Ok(Line { number, write, is_dated: false, hold: None })
     }
 }

@@ -111,7 +111,7 @@ impl Held {
         self.check(&of_hold.repeated)?;
         match &mut line.write {
             Write::Adjustment(id, legs) => {
-                let adjustment = self.terms.adjust(id.clone(), Some(legs), None)?;
+                let adjustment = self.terms.adjust(id.clone(), Some(legs), of_hold.expires_in)?;
                 self.terms = adjustment.terms_at(Timestamp::ZERO);
             }
             Write::Capture(capture, portion, options) => {

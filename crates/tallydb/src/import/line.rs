@@ -2,17 +2,21 @@
 //!
 //! Each kind takes out of the line the fields that it keeps. Any field that is then left refuses the line.
 
-use std::{collections::BTreeMap, mem, rc::Rc};
+use std::{collections::BTreeMap, mem, rc::Rc, time::Duration};
 
 use serde::de::IgnoredAny;
 use tally_client::{
     AccountId, AccountSpec, Capture, CaptureOptions, Change, Hold, Invalid, Leg, PeriodClosing,
     Portion, Timestamp, Transfer, TransferId, TransferKey,
 };
-use tally_ledger::check_new_date;
+use tally_ledger::{
+    check_new_date,
+    imported::{Decline, closing_sweep},
+};
 use tally_server::proto;
 
 use super::{expiry::Expiry, holds::HoldAccounts, metadata};
+use crate::feed::for_import::Sent;
 
 pub struct Line {
     pub number: u64,
@@ -31,6 +35,9 @@ pub struct OfHold {
     /// Empty until [`Holds`](super::holds::Holds) has found the hold.
     pub accounts: Rc<HoldAccounts>,
     pub expiry: Expiry,
+    /// Whether its request named no amounts, and the life that its request gave the hold, if those are known.
+    pub no_legs: bool,
+    pub expires_in: Option<Duration>,
 }
 
 /// The fields that a capture or a void only repeats from its hold. Each may be left out.
@@ -53,14 +60,25 @@ pub enum Write {
     Opening(AccountId, AccountSpec),
     Change(AccountId, TransferId, Change),
     Period(PeriodClosing),
-    /// A sweep that found nothing.
+    /// A sweep as it was sent, its original, and what it moved.
+    Sweep(Transfer, Option<TransferKey>, i64),
+    /// The transfers and reversals of an atomic batch.
+    Batch(Vec<Line>),
+    Decline(Decline),
+    /// A sweep that found nothing, and whose request is not known.
     Nothing,
 }
 
 impl Line {
-    pub fn parse(number: u64, text: &str) -> Result<Self, Invalid> {
-        let mut fields = Fields(text.parse()?);
+    pub fn parse(number: u64, text: &str, sent: Sent) -> Result<Self, Invalid> {
+        let mut fields = Fields(text.parse()?, sent);
         fields.0.metadata = fields.0.metadata.take().map(metadata::as_sent);
+        if let Some(text) = fields.1.text.take() {
+            if !metadata::is_same(&text, fields.0.metadata()) {
+                return Err(Invalid::new("metadata", "is not that of the request above"));
+            }
+            fields.0.metadata = Some(text);
+        }
         if fields.0.timestamp != 0 {
             moment(fields.0.timestamp, "timestamp")?;
         }
@@ -77,8 +95,8 @@ impl Line {
     }
 }
 
-/// The fields of a line that have yet to be taken.
-struct Fields(proto::Change);
+/// The fields of a line, and of its request, that have yet to be taken.
+struct Fields(proto::Change, Sent);
 
 impl Fields {
     fn hold(&mut self) -> Result<Option<Box<OfHold>>, Invalid> {
@@ -97,7 +115,17 @@ impl Fields {
             (Some(moment(expires_at, "expires_at")?), Repeated::default())
         };
         let expiry = Expiry::Provisional;
-        Ok(Some(Box::new(OfHold { key, expires_at, repeated, accounts: Rc::default(), expiry })))
+        let no_legs = mem::take(&mut self.1.no_legs);
+        let expires_in = self.1.expires_in.take_if(|_| self.0.kind == "hold_adjusted");
+        Ok(Some(Box::new(OfHold {
+            key,
+            expires_at,
+            repeated,
+            accounts: Rc::default(),
+            expiry,
+            no_legs,
+            expires_in,
+        })))
     }
 
     fn repeated(&mut self, id: &TransferId) -> Result<Repeated, Invalid> {
@@ -126,7 +154,10 @@ impl Fields {
             ("account_opened", _) => self.opening(),
             ("account_frozen", _) => self.amendment(Change::Freeze),
             ("account_unfrozen", _) => self.amendment(Change::Unfreeze),
-            ("account_closed", _) => self.amendment(Change::Close),
+            ("account_closed", _) => match self.1.sweep_to.take() {
+                Some(to) => self.amendment(Change::CloseInto(AccountId(number(&to, "sweep_to")?))),
+                None => self.amendment(Change::Close),
+            },
             ("credit_limit_set", _) => {
                 let limit = required(self.0.credit_limit.take(), "credit_limit")?;
                 self.amendment(Change::CreditLimit(limit))
@@ -144,10 +175,12 @@ impl Fields {
         }
     }
 
-    /// A sweep becomes a plain transfer of what it moved.
+    /// A sweep becomes a plain transfer of what it moved, unless its request is known.
     fn payment(&mut self) -> Result<Write, Invalid> {
         let payer = self.0.payer.take();
         let is_sweep = self.0.up_to.take() == Some(true);
+        let asked = self.1.up_to.take_if(|_| is_sweep);
+        let moved = asked.map(|asked| self.ask_for(number(&asked, "up_to")?)).transpose()?;
         let is_nothing = is_sweep && self.0.legs.iter().all(|leg| leg.amount == 0);
         let mut transfer = self.transfer(payer.filter(|_| !is_nothing), false)?;
         if self.0.force.take() == Some(true) {
@@ -156,11 +189,27 @@ impl Fields {
         if let Some(date) = self.business_date()? {
             transfer = transfer.with_effective_at(date)?;
         }
+        if let Some(moved) = moved {
+            let closes = mem::take(&mut self.1.closes);
+            let sweep = if closes { closing_sweep(transfer)? } else { transfer.up_to()? };
+            return Ok(Write::Sweep(sweep, self.original()?, moved));
+        }
         Ok(match self.original()? {
             _ if is_nothing => Write::Nothing,
             Some(original) => Write::Reversal(transfer, original),
             None => Write::Transfer(transfer),
         })
+    }
+
+    /// Gives a sweep's legs the amount that was asked for, and returns what they had.
+    fn ask_for(&mut self, asked: i64) -> Result<i64, Invalid> {
+        match &mut self.0.legs[..] {
+            [from, to] if (0..=asked).contains(&to.amount) && from.amount == -to.amount => {
+                from.amount = -asked;
+                Ok(mem::replace(&mut to.amount, asked))
+            }
+            _ => Err(Invalid::new("legs", "do not fit the sweep of the request above")),
+        }
     }
 
     /// What a transfer and a hold have in common. A hold's legs are netted.
@@ -195,8 +244,8 @@ impl Fields {
         let portion =
             if self.0.legs.is_empty() { Portion::Whole } else { Portion::Legs(self.legs(&id)?) };
         let options = CaptureOptions {
-            // The feed does not say whether it went over its hold.
-            over: is_final && portion != Portion::Whole,
+            // The change alone does not say whether it went over its hold.
+            over: self.1.over.take().unwrap_or(is_final && portion != Portion::Whole),
             force: self.0.force.take() == Some(true),
             metadata: self.0.metadata.take(),
             effective_at: self.business_date()?,
@@ -255,6 +304,9 @@ impl Fields {
     }
 
     fn refuse_the_rest(self) -> Result<(), Invalid> {
+        if self.1 != Sent::default() {
+            return Err(Invalid::new("kind", "does not fit the request above"));
+        }
         let mut rest = proto::Change { timestamp: 0, ..self.0 };
         let kind = mem::take(&mut rest.kind);
         // A flag that is off says no more than one that is absent.
@@ -273,6 +325,10 @@ impl Fields {
 
 fn required<T>(value: Option<T>, field: &str) -> Result<T, Invalid> {
     value.ok_or_else(|| Invalid::new(field, "is required"))
+}
+
+fn number<T: std::str::FromStr>(text: &str, field: &str) -> Result<T, Invalid> {
+    text.parse().map_err(|_| Invalid::new(field, "must be a whole number, in the request above"))
 }
 
 fn key(payer: u64, id: &str) -> Result<TransferKey, Invalid> {

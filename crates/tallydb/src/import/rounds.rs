@@ -100,7 +100,12 @@ fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
     let all = |legs: &[Leg], used| Vec::from_iter(legs.iter().map(|leg| (leg.account, used)));
     let mut uses = match &line.write {
         Write::Transfer(it) => all(it.legs(), Use::Transfers),
-        Write::Reversal(it, _) | Write::Hold(it, Some(_)) => all(it.legs(), Use::Exclusive),
+        Write::Reversal(it, _) | Write::Hold(it, Some(_)) | Write::Sweep(it, ..) => {
+            all(it.legs(), Use::Exclusive)
+        }
+        Write::Batch(lines) => lines.iter().flat_map(|line| uses(line, now)).collect(),
+        // Why a capture came too late is read from how its hold had ended by then.
+        Write::Decline(decline) => vec![(decline.account(), Use::Checks)],
         Write::Capture(_, Portion::Legs(legs), _) => all(legs, Use::Receives),
         Write::Opening(account, _) | Write::Change(account, ..) => vec![(*account, Use::Exclusive)],
         _ => Vec::new(),

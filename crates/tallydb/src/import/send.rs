@@ -1,10 +1,10 @@
 //! Sending one line. It is done only if what the cluster has under its id is what the line says.
 
 use tally_client::{
-    AccountId, AccountSpec, Client, Cluster, Error, Hold, Invalid, Receipt, Timestamp, Transfer,
-    TransferKey, Via, When,
+    AccountId, AccountSpec, AtomicBatch, Client, Cluster, Error, Hold, Invalid, Portion, Reason,
+    Receipt, Status, Timestamp, Transfer, TransferKey, Via, When,
 };
-use tally_ledger::metadata_request;
+use tally_ledger::{imported::capped_sweep, metadata_request};
 use tally_types::Response;
 
 use super::{
@@ -33,26 +33,40 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
             pay(client, &client.reversal(transfer.clone(), original).await?, line.is_dated).await?
         }
         Write::Hold(transfer, original) => {
-            let transfer = match original {
-                Some(original) => client.reversal(transfer.clone(), original).await?,
-                None => transfer.clone(),
-            };
+            let transfer = reversing(client, transfer, original.as_ref()).await?;
             let wanted = Hold::new(transfer, hold().expiry.life(clock))?;
             let placed = client.hold(&wanted).await?;
             compare(wanted.transfer(), line.is_dated, placed.hold.transfer())?;
             placed.receipt
         }
-        Write::Adjustment(id, legs) => {
-            let key = &hold().key;
-            client.adjust((key.payer, &key.id), id, Some(legs), None).await?.receipt
+        Write::Sweep(sweep, original, moved) => {
+            let sweep = reversing(client, sweep, original.as_ref()).await?;
+            let response = client.cluster().call(capped_sweep(&sweep, *moved), Via::Route).await?;
+            let receipt = receipt(&sweep, line.is_dated, response)?;
+            if let Some(swept) = receipt.swept.filter(|swept| swept != moved) {
+                return Err(Invalid::new("legs", format!("the sweep has moved {swept}")).into());
+            }
+            receipt
         }
+        Write::Batch(lines) => return pay_together(client, lines).await.map(|()| None),
+        Write::Decline(decline) => {
+            return match client.cluster().call(decline.request(), Via::Route).await? {
+                Response::Record(Some(record)) if decline.is_kept_by(&record) => Ok(None),
+                _ => Err(in_use("another outcome").into()),
+            };
+        }
+        Write::Adjustment(id, legs) => expiry::adjust(client, hold(), id, legs).await?,
         Write::Capture(capture, portion, options) => {
             let TransferKey { payer, id } = &hold().key;
+            let asked = if hold().no_legs { &Portion::Whole } else { portion };
             let receipt =
-                client.capture_with(*payer, id, capture.clone(), portion, options.clone()).await?;
+                client.capture_with(*payer, id, capture.clone(), asked, options.clone()).await?;
             receipt.status.require_commit()?;
             let found = client.find_transfer(*payer, capture.id().unwrap_or(id)).await?;
             let (stored, _) = found.ok_or(Error::Unintelligible)?;
+            if hold().no_legs && matches!(portion, Portion::Legs(legs) if legs != stored.legs()) {
+                return Err(Invalid::new("legs", "are not what was left of the hold").into());
+            }
             let metadata = options.metadata.as_deref().unwrap_or(stored.metadata());
             compare_notes(metadata, (options.effective_at, line.is_dated), &stored)?;
             receipt
@@ -66,6 +80,40 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
         Write::Period(closing) => client.close_period(closing).await?,
         Write::Nothing => return Ok(None),
     }))
+}
+
+async fn reversing(
+    client: &Client,
+    transfer: &Transfer,
+    original: Option<&TransferKey>,
+) -> Result<Transfer, Error> {
+    match original {
+        Some(original) => client.reversal(transfer.clone(), original).await,
+        None => Ok(transfer.clone()),
+    }
+}
+
+async fn pay_together(client: &Client, lines: &[Line]) -> Result<(), Error> {
+    let mut transfers = Vec::new();
+    for line in lines {
+        transfers.push(match &line.write {
+            Write::Transfer(it) => it.clone(),
+            Write::Reversal(it, original) => client.reversal(it.clone(), original).await?,
+            _ => unreachable!("a batch has only transfers"),
+        });
+    }
+    let batch = AtomicBatch::new(transfers)?;
+    for receipt in client.transfer_atomically(&batch).await? {
+        if !matches!(receipt.status, Status::Declined { reason: Reason::BatchDeclined, .. }) {
+            receipt.status.require_commit()?;
+        }
+    }
+    let all = batch.transfers();
+    let requests = (0..all.len()).map(|i| Transfer::find_request(all[i].payer(), all[i].id()));
+    for (place, found) in client.cluster().call_all(requests).await.into_iter().enumerate() {
+        receipt(&all[place], lines[place].is_dated, found?)?.status.require_commit()?;
+    }
+    Ok(())
 }
 
 /// Sends a transfer by itself.

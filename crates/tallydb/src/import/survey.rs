@@ -6,7 +6,8 @@ use tally_client::{
     AccountId, AccountName, Capture, Change, Client, Invalid, Reference, Transfer, TransferId,
     TransferKey,
 };
-use tally_types::{Map, Set};
+use tally_ledger::keys;
+use tally_types::{Key, Map, Set};
 
 use super::{
     expiry::{Clock, Expiry, Planner},
@@ -20,6 +21,8 @@ const MAX_PROBLEMS: usize = 20;
 
 /// What the first pass learns.
 pub struct Survey {
+    /// A batch is one write of several changes, and a decline is a write of none.
+    pub writes: u64,
     pub changes: u64,
     /// See [`Planner::finish`].
     pub expiries: Map<u64, Expiry>,
@@ -31,14 +34,19 @@ pub async fn survey(
     file: &mut ChangeFile,
     holds: &mut Holds,
 ) -> anyhow::Result<Survey> {
-    let (mut changes, mut problems) = (0, Vec::new());
+    let (mut writes, mut changes, mut problems) = (0, 0, Vec::new());
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
     {
-        changes += 1;
+        writes += 1;
         let checked = match line {
             Ok(mut line) => {
+                changes += match &line.write {
+                    Write::Batch(lines) => lines.len() as u64,
+                    Write::Decline(_) => 0,
+                    _ => 1,
+                };
                 let fits_hold = holds.add(client, &mut line).await?;
                 planner.add(&line);
                 earlier.add(&line, clock).and(fits_hold).map_err(|it| it.to_string())
@@ -58,14 +66,14 @@ pub async fn survey(
         let problem = format!("nothing was imported{}{more}", String::from_iter(lines));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
-    Ok(Survey { changes, expiries: planner.finish(clock) })
+    Ok(Survey { writes, changes, expiries: planner.finish(clock) })
 }
 
 /// What only one line can have. The cluster would take a second for a retry of the first, or decline it.
 #[derive(Hash)]
 enum Claim<'a> {
     /// The id of a transfer, a hold or a named capture, under an account that it debits.
-    Id(AccountId, &'a TransferId),
+    Id(AccountId, TransferId),
     Reference(&'a Reference),
     Adjustment(&'a TransferKey, &'a TransferId),
     EndOfHold(&'a TransferKey),
@@ -73,9 +81,15 @@ enum Claim<'a> {
     Name(&'a AccountName),
     Change(AccountId, &'a TransferId),
     Period(&'a TransferId),
+    /// Any other record of a decline.
+    Record(&'a Key),
 }
 
-impl Claim<'_> {
+impl<'a> Claim<'a> {
+    fn of_record(key: &'a Key) -> Self {
+        keys::parse_transfer(key).map_or(Self::Record(key), |(account, id)| Self::Id(account, id))
+    }
+
     fn taken_by(&self, line: u64) -> Invalid {
         let backup = "move the books with a backup instead";
         let of_tenants = format!("is that of line {line} too; if these are two tenants', {backup}");
@@ -91,7 +105,7 @@ impl Claim<'_> {
             Self::Name(_) => ("name", of_tenants),
             Self::EndOfHold(_) => ("hold", format!("has been ended by line {line}")),
             Self::Account(_) => ("account", format!("has been opened by line {line}")),
-            Self::Adjustment(..) | Self::Change(..) | Self::Period(_) => {
+            Self::Adjustment(..) | Self::Change(..) | Self::Period(_) | Self::Record(_) => {
                 ("id", format!("is that of line {line} too"))
             }
         };
@@ -101,18 +115,26 @@ impl Claim<'_> {
 
 fn claims_of_transfer(transfer: &Transfer) -> Vec<Claim<'_>> {
     let debited = transfer.debits().chunk_by(|a, b| a.account == b.account);
-    let ids = debited.map(|legs| Claim::Id(legs[0].account, transfer.id()));
+    let ids = debited.map(|legs| Claim::Id(legs[0].account, transfer.id().clone()));
     ids.chain(transfer.reference().map(Claim::Reference)).collect()
 }
 
 fn claims(line: &Line) -> Vec<Claim<'_>> {
     let hold = || line.hold.as_ref().expect("it is about a hold");
     let mut claims = match &line.write {
-        Write::Transfer(it) | Write::Reversal(it, _) | Write::Hold(it, _) => claims_of_transfer(it),
+        Write::Transfer(it)
+        | Write::Reversal(it, _)
+        | Write::Hold(it, _)
+        | Write::Sweep(it, ..) => claims_of_transfer(it),
+        Write::Batch(lines) => lines.iter().flat_map(claims).collect(),
+        Write::Decline(decline) => decline.keys().map(Claim::of_record).collect(),
         Write::Adjustment(id, _) => vec![Claim::Adjustment(&hold().key, id)],
-        Write::Capture(Capture::Partial(id) | Capture::Final(id), ..) => {
-            hold().accounts.debited().iter().map(|account| Claim::Id(*account, id)).collect()
-        }
+        Write::Capture(Capture::Partial(id) | Capture::Final(id), ..) => hold()
+            .accounts
+            .debited()
+            .iter()
+            .map(|account| Claim::Id(*account, id.clone()))
+            .collect(),
         Write::Opening(account, spec) => [Claim::Account(*account)]
             .into_iter()
             .chain(spec.name.as_ref().map(Claim::Name))

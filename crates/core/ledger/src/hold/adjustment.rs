@@ -76,6 +76,11 @@ impl Adjustment {
         self.lasts
     }
 
+    /// Whether it was given legs.
+    pub fn has_legs(&self) -> bool {
+        self.amounts.is_some()
+    }
+
     /// The terms that it replaces.
     pub fn before(&self) -> &HoldTerms {
         &self.before

@@ -475,8 +475,9 @@ impl HoldEnding {
         let is_stale = self.is_rest && self.terms != first.terms;
         let own = if is_stale { &self.after(first.terms.clone(), &[]) } else { self };
         let takes_the_same = first.amounts == own.amounts || first.is_rest && self.is_rest;
-        let is_retry = (first.hold(), &first.capture, first.options.over)
-            == (self.hold(), &self.capture, self.options.over);
+        // An imported decline quotes the hold as other books had it.
+        let is_retry = (first.hold().transfer.id(), &first.capture, first.options.over)
+            == (self.hold().transfer.id(), &self.capture, self.options.over);
         match is_retry && takes_the_same {
             true if first.options.force == self.options.force => Ok(receipt),
             true => Err(Error::IdConflict(Difference::Force)),

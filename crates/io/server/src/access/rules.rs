@@ -157,6 +157,7 @@ pub fn of_stream_call(call: &Call) -> Permission {
 pub fn of_request(request: &Request) -> Permission {
     match request {
         Request::Data(request) => match request {
+            DataRequest::Commit(it) if tally_ledger::imported::is_imported(it) => Administer,
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
             DataRequest::Read { .. }
             | DataRequest::History { .. }
@@ -226,4 +227,18 @@ mod tests {
             assert!(OPERATIONS.iter().any(|rule| rule.1 == method), "add {method} to OPERATIONS");
         }
     }
+}
+
+#[test]
+fn only_an_admin_may_make_the_writes_of_an_import() {
+    use tally_ledger::{AccountId, Leg, Transfer, TransferId, imported};
+    use tally_types::{Outcome, Refusal, Transaction};
+
+    let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
+    let sweep = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap().up_to().unwrap();
+    let Transaction { id, memo, .. } = sweep.transaction();
+    let outcome = Outcome::Refused { op: 0, why: Refusal::Absent };
+    let decline = imported::Decline::new(outcome, vec![(id, memo)]).unwrap();
+    let requests = [sweep.request(), imported::capped_sweep(&sweep, 4), decline.request()];
+    assert_eq!(requests.each_ref().map(of_request), [Write, Administer, Administer]);
 }

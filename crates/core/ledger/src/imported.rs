@@ -1,0 +1,227 @@
+//! The two writes that only an import makes, so that a retry gets the outcome that it had in other books.
+//!
+//! A [`Decline`] takes ids without running their request. Its one operation is always refused, so it can change
+//! no row. It leaves the very records that the request left, so nothing that reads records can tell.
+//!
+//! A [capped sweep](capped_sweep) keeps the amount that was asked for, and moves no more than it once did.
+
+use std::collections::BTreeSet;
+
+use tally_types::{
+    Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Timestamp,
+    Transaction, Value,
+};
+
+use crate::{
+    AccountId, Adjustment, Error, HoldEnding, Invalid, Placed, Transfer, batch,
+    cross_check::ledger_ops,
+    keys::{self, Step},
+    memo::{self, Special},
+    pointer, sweep,
+};
+
+/// More than the memo of any request.
+const MAX_MEMO_BYTES: usize = 384 << 10;
+
+/// The outcome of a request that was declined, or that found nothing to change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Decline {
+    /// Never [`Outcome::Committed`].
+    outcome: Outcome,
+    /// The key and the memo of each record that has this outcome. The first is no pointer.
+    records: Vec<(Key, Value)>,
+}
+
+/// Whether a record only stands for an id that another record has claimed.
+fn is_claimed(memo: &[u8]) -> bool {
+    pointer::target(memo).is_some() || sweep::is_claimed_closing(memo)
+}
+
+impl Decline {
+    /// Whether a retry could meet this record, though the feed does not have it. An opening's id is a nonce.
+    pub fn includes(key: &Key, record: &Record) -> bool {
+        record.outcome != Outcome::Committed
+            && keys::parse_record(key).is_some_and(|(.., step)| step != Some(Step::Open))
+    }
+
+    /// Whether the transaction of such a record left no other.
+    pub fn stands_alone(key: &Key, record: &Record) -> bool {
+        !is_claimed(&record.memo)
+            && ledger_ops(key, &record.memo).is_ok_and(|(ops, batched)| {
+                batched.is_none() && !ops.iter().any(|op| op.action.is_claim())
+            })
+    }
+
+    /// Checks that these are all the records of one request, and that each can be read.
+    pub fn new(outcome: Outcome, mut records: Vec<(Key, Value)>) -> Result<Self, Invalid> {
+        records.sort_by_key(|(key, memo)| (is_claimed(memo), key.clone()));
+        let (own, claimed) = records.split_at(records.partition_point(|it| !is_claimed(&it.1)));
+        let (mut batched, mut claims) = (Vec::new(), Vec::new());
+        for (key, memo) in own {
+            let (ops, member) = ledger_ops(key, memo)?;
+            batched.extend(member);
+            claims.extend(
+                ops.iter()
+                    .filter_map(|op| Some((op.key.clone(), op.action.claimed_memo()?.clone()))),
+            );
+            read(key, memo, &outcome).or(Err(Invalid::new("outcome", "is no decline of this")))?;
+        }
+        claims.sort_by(|a, b| a.0.cmp(&b.0));
+        // A decline of format 9 has no pointers.
+        let is_whole = (claimed.is_empty() || claimed == claims)
+            && own.len() == batched.len().max(1)
+            && batch::are_whole(batched)
+            && BTreeSet::from_iter(records.iter().map(|it| &it.0)).len() == records.len();
+        if !is_whole {
+            return Err(Invalid::new("memo", "is not with just the other records of its request"));
+        }
+        Ok(Self { outcome, records })
+    }
+
+    /// The keys of the records that it takes.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.records.iter().map(|(key, _)| key)
+    }
+
+    /// The account that its first record lies under.
+    pub fn account(&self) -> AccountId {
+        keys::owner(&self.records[0].0).expect("it was checked").0
+    }
+
+    fn transaction(&self) -> Transaction {
+        let Outcome::Refused { op, why } = self.outcome.clone() else { unreachable!("checked") };
+        let ((id, memo), others) = self.records.split_first().expect("it was checked");
+        let expect = Expect::Never(Box::new((op, why)));
+        let refused = Op { key: keys::account(self.account()), expect, action: Action::Check };
+        let claims = others.iter().cloned().map(|(key, memo)| Op {
+            key,
+            expect: Expect::Anything,
+            action: Action::ClaimId(memo),
+        });
+        let ops = [refused].into_iter().chain(claims).collect();
+        Transaction { id: id.clone(), memo: memo.clone(), ops, scanned: None }
+    }
+
+    /// The request that records it.
+    pub fn request(&self) -> Request {
+        DataRequest::Commit(self.transaction().into()).into()
+    }
+
+    /// Whether the `record` that answers [`Self::request`] is its own. An import may itself have voided an expired
+    /// hold, which is as good as a void that came too late.
+    pub fn is_kept_by(&self, record: &Record) -> bool {
+        let (key, memo) = &self.records[0];
+        (&record.outcome, &record.memo) == (&self.outcome, memo)
+            || matches!(keys::parse_record(key), Some((.., Some(Step::Void))))
+    }
+}
+
+/// Fails unless every reader of records makes sense of this one.
+fn read(key: &Key, memo: &Value, outcome: &Outcome) -> Result<(), Error> {
+    let (timestamp, attempt) = (Timestamp::ZERO, tally_types::Attempt::OLDEST);
+    let record = Record { timestamp, attempt, outcome: outcome.clone(), memo: memo.clone() };
+    let (Outcome::Refused { why, .. }, Some((_, id, _))) = (outcome, keys::parse_record(key))
+    else {
+        return Err(Error::Unintelligible);
+    };
+    match why.step().1 {
+        _ if memo.len() > MAX_MEMO_BYTES => return Err(Error::Unintelligible),
+        Refusal::Changed | Refusal::AtStep(..) => return Err(Error::Unintelligible),
+        _ => {}
+    }
+    Transfer::from_record(key, &record)?;
+    HoldEnding::scanned(key, &record)?;
+    Adjustment::from_record(&record)?;
+    Placed::found(&id, tally_types::Response::Record(Some(record))).map(drop)
+}
+
+/// The request for a `sweep` that moves no more than `most`. Its retries are those of the sweep itself.
+pub fn capped_sweep(sweep: &Transfer, most: i64) -> Request {
+    DataRequest::Commit(sweep.transaction().measured(most, Timestamp::MAX).into()).into()
+}
+
+/// The sweep of a closing, given the sweep of all there is between the same accounts.
+pub fn closing_sweep(sweep: Transfer) -> Result<Transfer, Invalid> {
+    sweep.sweeping(true)
+}
+
+/// Whether a transfer is the sweep of a closing.
+pub fn is_closing_sweep(transfer: &Transfer) -> bool {
+    transfer.closing_change().is_some()
+}
+
+/// Whether the capture that has this record was sent with `over`, and whether it was of all that was left.
+pub fn capture_as_sent(record: &Record) -> Result<(bool, bool), Error> {
+    match Special::decode(&record.memo) {
+        Some(Special::Ending(memo)) => Ok((false, memo.is_rest)),
+        Some(Special::EndingWith(memo, _, options)) => Ok((options.over, memo.is_rest)),
+        _ => Err(Error::Unintelligible),
+    }
+}
+
+/// If a transaction is a capped sweep, that sweep as it was asked for.
+fn uncapped(transaction: &Transaction) -> Option<(Transfer, i64)> {
+    transaction.ops.first().filter(|op| op.action.is_sweep())?;
+    let (_, id) = keys::parse_transfer(&transaction.id)?;
+    let capped = Transfer::from_memo(id.clone(), &transaction.memo).ok()?;
+    let (asked, most) = (capped.asked_legs().get(1)?.amount, capped.legs().get(1)?.amount);
+    let memo = (asked != most).then(|| transaction.measured(asked, Timestamp::MAX).memo)?;
+    Some((Transfer::from_memo(id, &memo).ok()?, most))
+}
+
+/// Whether it is one of these writes, which only an admin may make.
+#[inline]
+pub fn is_imported(transaction: &Transaction) -> bool {
+    transaction.given_refusal().is_some() || uncapped(transaction).is_some()
+}
+
+/// The ordinary request whose [premises](crate::Premise) such a write has, if there is one.
+pub(crate) fn ordinary(transaction: &Transaction) -> Option<Request> {
+    Some(DataRequest::Commit(uncapped(transaction)?.0.transaction().into()).into())
+}
+
+/// Checks that such a write is, byte for byte, what this module builds.
+pub(crate) fn admit(transaction: &Transaction) -> Result<(), Invalid> {
+    let honest = match transaction.given_refusal() {
+        Some(outcome) => {
+            let claims = transaction.ops.iter();
+            let claims =
+                claims.filter_map(|op| Some((op.key.clone(), op.action.claimed_memo()?.clone())));
+            let own = (transaction.id.clone(), transaction.memo.clone());
+            Decline::new(outcome, claims.chain([own]).collect())?.transaction()
+        }
+        None => {
+            let (mut sweep, most) = uncapped(transaction).ok_or_else(memo::malformed)?;
+            // Only an import gives a closing a date.
+            if let Some(date) = sweep.effective_at().filter(|_| is_closing_sweep(&sweep)) {
+                let (id, to) = (sweep.id().clone(), sweep.legs()[1]);
+                sweep = Transfer::closing(id, sweep.payer(), to.account, to.currency)?
+                    .with_effective_at(date)?;
+            } else {
+                crate::admit(&DataRequest::Commit(sweep.transaction().into()).into())?;
+            }
+            sweep.transaction().measured(most, Timestamp::MAX)
+        }
+    };
+    if honest != *transaction {
+        return Err(Invalid::new("ops", "are not what the memos say"));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_imported_decline_can_carry_no_other_operation_and_no_unreadable_record() {
+    use crate::{Leg, TransferId};
+    let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
+    let paying = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap().transaction();
+    let decline = |outcome| Decline::new(outcome, vec![(paying.id.clone(), paying.memo.clone())]);
+    let at_op = |op| Outcome::Refused { op, why: Refusal::BelowMinimum };
+    assert!(decline(Outcome::Committed).is_err() && decline(at_op(2)).is_err());
+
+    let mut transaction = decline(at_op(0)).unwrap().transaction();
+    let admit =
+        |it: &Transaction| crate::user_keys::admit(&DataRequest::Commit(it.clone().into()).into());
+    assert_eq!(admit(&transaction), Ok(()));
+    transaction.ops.push(paying.ops[1].clone());
+    assert!(admit(&transaction).is_err());
+}

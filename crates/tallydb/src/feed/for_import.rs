@@ -1,0 +1,180 @@
+//! The lines that `--for-import` adds to the feed, so that a retry gets its first outcome after an import.
+
+use std::{collections::BTreeMap, io::Write, ops::Not, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tally_client::{
+    Change, Client, Cluster, Error, HoldEnding, Timestamp, Transfer, Via,
+    feed::{Event, Kind},
+};
+use tally_ledger::{
+    imported::{self, Decline},
+    keys, metadata,
+};
+use tally_server::proto;
+use tally_types::{Key, Record, Response, Scan, ScanKind, Scanned, wire};
+
+use super::until_answered;
+use crate::import::metadata::as_sent;
+
+/// How many captures are looked up at once.
+const PARALLEL_LOOKUPS: usize = 256;
+
+/// A line that is no change.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Added {
+    /// How the change on the next line was asked for.
+    Request(Sent),
+    /// This many of the next changes, or of the next records, are of one transaction.
+    Together { count: usize },
+    /// The record of a request that changed nothing, as it is stored.
+    Record {
+        #[serde(with = "hex")]
+        key: Vec<u8>,
+        #[serde(with = "hex")]
+        outcome: Vec<u8>,
+        #[serde(with = "hex")]
+        memo: Vec<u8>,
+    },
+}
+
+/// What a request had, and its change does not show.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Sent {
+    /// The very text of its metadata.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
+    /// Of a final capture.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub over: Option<bool>,
+    /// A capture or an adjustment named no amounts.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub no_legs: bool,
+    /// The amount of a sweep, in decimal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub up_to: Option<String>,
+    /// A sweep was that of a closing.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub closes: bool,
+    /// Of a closing, in decimal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sweep_to: Option<String>,
+    /// Of an adjustment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_in: Option<Duration>,
+}
+
+impl Added {
+    fn write_line(&self, lines: &mut Vec<u8>) {
+        serde_json::to_writer(&mut *lines, self).expect("it is always JSON");
+        lines.push(b'\n');
+    }
+}
+
+/// Appends the lines of some events, each after those that say how it was sent.
+pub async fn write_events(
+    client: &Client,
+    events: &[Event],
+    lines: &mut Vec<u8>,
+) -> Result<(), Error> {
+    let requests = stream::iter(events).map(|it| until_answered(async || sent(client, it).await));
+    let mut requests = requests.buffered(PARALLEL_LOOKUPS);
+    let place = |event: &Event| match &event.kind {
+        Kind::Transfer(transfer) => transfer.place_in_batch(),
+        _ => None,
+    };
+    for together in events.chunk_by(|_, next| place(next) > Some(0)) {
+        if together.len() > 1 {
+            Added::Together { count: together.len() }.write_line(lines);
+        }
+        for event in together {
+            let (change, mut line) = (proto::Change::from(event), Vec::new());
+            change.write_line(&mut line);
+            let text = change.metadata.filter(|text| is_altered(text, &line));
+            let mut sent = requests.try_next().await?.expect("each event has one");
+            sent.text = sent.text.or(text);
+            if sent != Sent::default() {
+                Added::Request(sent).write_line(lines);
+            }
+            lines.extend(line);
+            lines.push(b'\n');
+        }
+    }
+    Ok(())
+}
+
+/// Whether an import could store this metadata, but would make another text of its `line`.
+fn is_altered(text: &str, line: &[u8]) -> bool {
+    let read = serde_json::from_slice::<proto::Change>(line).ok().and_then(|it| it.metadata);
+    read.map(as_sent).as_deref() != Some(text) && metadata::check(text).is_ok()
+}
+
+async fn sent(client: &Client, event: &Event) -> Result<Sent, Error> {
+    let mut sent = Sent::default();
+    match &event.kind {
+        Kind::Transfer(sweep) if sweep.is_sweep() => {
+            sent.up_to = Some(sweep.asked_legs()[1].amount.to_string());
+            sent.closes = imported::is_closing_sweep(sweep);
+        }
+        Kind::Capture { transfer, is_final } => {
+            let request = match transfer.hold() == Some(transfer.id()) {
+                true => HoldEnding::find_capture(transfer.payer(), transfer.id()),
+                false => Transfer::find_request(transfer.payer(), transfer.id()),
+            };
+            let found = client.cluster().call(request, Via::Route).await?;
+            let Response::Record(Some(record)) = found else { return Err(Error::Unintelligible) };
+            let (over, is_rest) = imported::capture_as_sent(&record)?;
+            (sent.over, sent.no_legs) = (is_final.then_some(over), is_rest);
+            // A line with no metadata would get its hold's.
+            sent.text = transfer.metadata().is_empty().then(String::new);
+        }
+        Kind::Adjustment(it) => (sent.no_legs, sent.expires_in) = (!it.has_legs(), it.lasts()),
+        Kind::Amendment(amendment) => {
+            if let Change::CloseInto(to) = amendment.change() {
+                sent.sweep_to = Some(to.0.to_string());
+            }
+        }
+        _ => {}
+    }
+    Ok(sent)
+}
+
+/// Writes the records of all requests that changed nothing, between two timestamps.
+pub async fn write_declines(
+    client: &Client,
+    (after, through): (Timestamp, Timestamp),
+    out: &mut impl Write,
+) -> anyhow::Result<()> {
+    let mut write = |records: &[(Key, Record)]| {
+        let mut lines = Vec::new();
+        if records.len() > 1 {
+            Added::Together { count: records.len() }.write_line(&mut lines);
+        }
+        for (key, Record { outcome, memo, .. }) in records {
+            let (key, outcome, memo) = (key.to_vec(), wire::encode(outcome), memo.to_vec());
+            Added::Record { key, outcome, memo }.write_line(&mut lines);
+        }
+        out.write_all(&lines)
+    };
+    // A scan goes by key, so the records of one transaction come far apart.
+    let (mut scan, mut shared) = (Scan::new(keys::span()), BTreeMap::<_, Vec<_>>::new());
+    let kind = ScanKind::Records(after);
+    while let Some(page) = until_answered(async || {
+        client.next_page(&mut scan, through, kind, Via::RouteWithRetries).await
+    })
+    .await?
+    {
+        let Scanned::Records(records) = page else { return Err(Error::Unintelligible.into()) };
+        for (key, record) in records.into_iter().filter(|(key, it)| Decline::includes(key, it)) {
+            if Decline::stands_alone(&key, &record) {
+                write(&[(key, record)])?;
+            } else {
+                shared.entry((record.timestamp, record.attempt)).or_default().push((key, record));
+            }
+        }
+    }
+    Ok(shared.values().try_for_each(|records| write(records))?)
+}
