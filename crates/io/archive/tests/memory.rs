@@ -90,10 +90,13 @@ fn work_on_files_fits_in_a_small_nodes_spare_memory() {
     engine.write(&[Write::Changes(Changes::encode((0..3000).map(large_row)))]).unwrap();
     engine.flush().unwrap();
     let (dir, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    // They all have one slice, whose upload is refused once it is published.
+    let all_uploaded = std::sync::Barrier::new(4);
     let work = |archive: &Arc<dyn Archive>, id| {
         let ask = |query| engine.query_archive(&query, archive).unwrap();
         let slice = Slice { span: keys::span(), after: Timestamp::ZERO, through: Timestamp(1) };
         let uploaded = ask(Query::Upload { id, slice: slice.into() });
+        all_uploaded.wait();
         let Answer::Uploaded { file: Some(file), .. } = uploaded else { panic!("{uploaded:?}") };
         assert!(file.digest.bytes > 16 << 20);
         assert_eq!(ask(Query::Publish(file.clone())), Answer::Published(true));

@@ -98,7 +98,24 @@ impl View {
                 return Err(ArchiveFault::Damaged.into());
             }
         }
+        self.refuse_second_copy(&file.slice)?;
         Ok(Answer::Uploaded { slice: file.slice.clone().into(), file: Some(Arc::new(file)) })
+    }
+
+    /// Before a span's first file, nothing shows that its survey was of the store that has now taken the
+    /// upload. It may have seen a directory that was not yet mounted, so it is made again.
+    fn refuse_second_copy(&self, slice: &Slice) -> Result<()> {
+        let mut own = self.layout.partitions().iter().filter(|it| it.span.overlaps(&slice.span));
+        if own.any(|it| it.catalog.indexes.is_empty() && it.catalog.recent.is_empty())
+            && self
+                .archive()?
+                .list(slice.after)?
+                .iter()
+                .any(|it| it.slice.span.overlaps(&slice.span))
+        {
+            return Err(ArchiveFault::Unreachable.into());
+        }
+        Ok(())
     }
 
     /// Gives `take` the pages of a file. They are right only if the runs have all of its slice.

@@ -622,3 +622,16 @@ fn a_scan_of_the_rows_at_an_archived_moment_reads_few_pages_in_each_step() {
     assert!((1..=20).contains(&most), "a step read {most} pages");
     rig.compare(Timestamp(100), 0);
 }
+
+/// As when the first file was withdrawn while the archive was not mounted.
+#[test]
+fn a_first_upload_is_refused_if_its_slice_turns_out_to_be_published() {
+    let mut rig = Rig::new();
+    rig.transfer(1);
+    let range = &rig.ranges[0];
+    let slice = Slice { span: range.span.clone(), after: Timestamp::ZERO, through: Timestamp(1) };
+    let upload = |id| rig.ask(range, &Query::Upload { id, slice: slice.clone().into() });
+    let Answer::Uploaded { file: Some(file), .. } = upload(1) else { panic!() };
+    assert_eq!(rig.ask(range, &Query::Publish(file)), Answer::Published(true));
+    assert!(matches!(upload(2), Answer::ArchiveFailed(_)));
+}
