@@ -117,7 +117,11 @@ async fn pay_together(client: &Client, lines: &[Line]) -> Result<(), Error> {
 }
 
 /// Sends a transfer by itself.
-pub async fn pay(client: &Client, transfer: &Transfer, is_dated: bool) -> Result<Receipt, Error> {
+pub async fn pay(
+    client: &Client<impl Cluster>,
+    transfer: &Transfer,
+    is_dated: bool,
+) -> Result<Receipt, Error> {
     let response = client.cluster().call(transfer.request(), Via::Route).await?;
     receipt(transfer, is_dated, response)
 }

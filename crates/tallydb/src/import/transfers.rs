@@ -2,6 +2,8 @@
 //!
 //! They go as [`Sequence`]s, which commit whole or leave nothing.
 
+use std::cell::Cell;
+
 use tally_client::{
     Account, Client, Cluster, Error, Leg, PeriodClosing, Reason, State, Status, Transfer, Via,
     When, with_retries,
@@ -27,30 +29,40 @@ enum Step {
     Done(usize),
     /// None is in, but this many may go together.
     Shorten(usize),
+    /// The first would be declined. But its id stays free, so a lost copy may yet commit it.
+    InDoubt,
 }
 
 /// Tells `done` how many more are in. Stops at the first that fails, and gives its line's number.
 pub async fn commit_in_order(
-    client: &Client,
+    client: &Client<impl Cluster>,
     mut lines: &[Plain],
     done: impl Fn(usize),
 ) -> Result<(), (u64, Error)> {
-    let mut length = MAX_BATCH_TRANSFERS;
+    let (mut length, is_in_doubt) = (MAX_BATCH_TRANSFERS, Cell::new(false));
     while let Some(first) = lines.first() {
-        let step = with_retries(|| step(client, &lines[..length.min(lines.len())])).await;
+        let step =
+            with_retries(|| step(client, &lines[..length.min(lines.len())], &is_in_doubt)).await;
         match step.map_err(|error| (first.number, error))? {
             Step::Done(count) => {
                 (lines, length) = (&lines[count..], MAX_BATCH_TRANSFERS.min(GROWTH * count));
+                // Any lost copy needs the id of the first of these.
+                is_in_doubt.set(false);
                 done(count);
             }
             Step::Shorten(shorter) => length = shorter.max(1),
+            Step::InDoubt => return Err((first.number, Error::OutcomeUnknown)),
         }
     }
     Ok(())
 }
 
-/// An error is the first line's.
-async fn step(client: &Client, lines: &[Plain]) -> Result<Step, Error> {
+/// An error is the first line's. `is_in_doubt` says whether a lost copy of an earlier try may yet commit that line.
+async fn step(
+    client: &Client<impl Cluster>,
+    lines: &[Plain],
+    is_in_doubt: &Cell<bool>,
+) -> Result<Step, Error> {
     let Some(sequence) = Sequence::longest(lines.iter().map(|line| &line.transfer)) else {
         if already_in(client, &lines[..1]).await? == 0 {
             foresee(client, &lines[0].transfer).await?.require_commit()?;
@@ -59,7 +71,9 @@ async fn step(client: &Client, lines: &[Plain]) -> Result<Step, Error> {
         return Ok(Step::Done(1));
     };
     let lines = &lines[..sequence.transfers().len()];
-    let response = match client.cluster().call(sequence.request(), Via::Route).await {
+    let answer = client.cluster().call(sequence.request(), Via::Route).await.map_err(Error::from);
+    is_in_doubt.set(is_in_doubt.get() || Sequence::is_in_doubt(&answer));
+    let response = match answer {
         // It may be too wide to find all its accounts free.
         Err(_) if lines.len() > 1 => return Ok(Step::Shorten(1)),
         response => response?,
@@ -67,6 +81,7 @@ async fn step(client: &Client, lines: &[Plain]) -> Result<Step, Error> {
     match sequence.outcome(&response)? {
         Sequenced::Committed(_) => Ok(Step::Done(lines.len())),
         Sequenced::StoppedAt(place, _) if lines.len() > 1 => Ok(Step::Shorten(place)),
+        Sequenced::StoppedAt(..) if is_in_doubt.get() => Ok(Step::InDoubt),
         Sequenced::StoppedAt(_, decline) => {
             decline.ok_or(Error::Unintelligible)?.require_commit()?;
             Err(Error::Unintelligible)
@@ -80,12 +95,12 @@ async fn step(client: &Client, lines: &[Plain]) -> Result<Step, Error> {
     }
 }
 
-async fn send_alone(client: &Client, line: &Plain) -> Result<(), Error> {
+async fn send_alone(client: &Client<impl Cluster>, line: &Plain) -> Result<(), Error> {
     Ok(send::pay(client, &line.transfer, line.is_dated).await?.status.require_commit()?)
 }
 
 /// How many of these, from the first on, have committed before. Fails if the first one's id has any other record.
-async fn already_in(client: &Client, lines: &[Plain]) -> Result<usize, Error> {
+async fn already_in(client: &Client<impl Cluster>, lines: &[Plain]) -> Result<usize, Error> {
     let find = |it: &Transfer| Transfer::find_request(it.payer(), it.id());
     let found = client.cluster().call_all((0..lines.len()).map(|i| find(&lines[i].transfer))).await;
     for (place, (line, found)) in lines.iter().zip(found).enumerate() {
@@ -102,7 +117,7 @@ async fn already_in(client: &Client, lines: &[Plain]) -> Result<usize, Error> {
 
 /// How a transfer would end, as the books stand. No sequence takes one that is forced or has an account in two
 /// legs, and by itself it would be declined for good.
-async fn foresee(client: &Client, transfer: &Transfer) -> Result<Status, Error> {
+async fn foresee(client: &Client<impl Cluster>, transfer: &Transfer) -> Result<Status, Error> {
     if let Some(reference) = transfer.reference()
         && client.owner_of(reference).await?.value.is_some()
     {
@@ -144,4 +159,32 @@ fn obstacle(leg: &Leg, sum: i128, account: Option<Account>, is_forced: bool) -> 
         }
         _ => i64::try_from(i128::from(account.balance) + sum).is_err().then_some(Reason::Overflow),
     }
+}
+
+#[tokio::test]
+async fn a_line_is_not_called_declined_while_a_lost_copy_may_commit_it() {
+    use tally_client::{AccountId, TransferId};
+    use tally_types::{Failure, Lead, Obstacle, Refusal, Request};
+
+    /// Stops every sequence at its first member. A copy of the longer one was lost.
+    struct Poor;
+
+    impl Cluster for Poor {
+        async fn call(&self, request: Request, _: Via) -> Result<Response, Failure> {
+            let Request::Data(tally_types::DataRequest::Commit(sent)) = request else { panic!() };
+            let (lead, row) =
+                (sent.first_lead().unwrap(), tally_ledger::keys::account(AccountId(1)));
+            let at = Some(Obstacle { lead, row, why: Refusal::BelowMinimum }.into());
+            Ok(Response::Stopped { at, has_lost_copy: lead > Lead(0) })
+        }
+    }
+
+    let lines = [1, 2].map(|number: u64| {
+        let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
+        let transfer = Transfer::new(TransferId::new(&number.to_string()).unwrap(), legs).unwrap();
+        Plain { number, transfer, is_dated: false }
+    });
+    let import = async |lines| commit_in_order(&Client::over(Poor), lines, drop).await;
+    assert_eq!(import(&lines[..]).await, Err((1, Error::OutcomeUnknown)));
+    assert!(matches!(import(&lines[..1]).await, Err((1, Error::Invalid(_)))));
 }
