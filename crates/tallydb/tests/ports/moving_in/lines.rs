@@ -18,7 +18,7 @@ impl Cluster {
 
     /// Checks that the last of `lines` is blamed for this `cause`, and that nothing is written.
     #[track_caller]
-    fn refuses(&self, lines: &[Value], cause: &str) {
+    fn refuses_file(&self, lines: &[Value], cause: &str) {
         let (code, printed) = self.import(&[&[opening(99)], lines].concat());
         let blame = format!("line {}: {cause}", lines.len() + 1);
         assert!(code == 2 && printed.contains(&blame), "{blame}, but {printed}");
@@ -88,7 +88,7 @@ fn a_field_that_would_be_dropped_refuses_the_file() {
         (opening(7), "legs", payment("")["legs"].take()),
         (change("account_frozen", "f"), "credit_limit", json!(0)),
     ] {
-        cluster.refuses(&[placing.clone(), with(&line, json!({field: value}))], field);
+        cluster.refuses_file(&[placing.clone(), with(&line, json!({field: value}))], field);
     }
 }
 
@@ -112,7 +112,7 @@ fn two_lines_that_would_take_the_same_id_refuse_the_file() {
         (order("a"), order("b"), "reference"),
         (named(7), named(8), "name"),
     ] {
-        cluster.refuses(&[placing.clone(), first, second], cause);
+        cluster.refuses_file(&[placing.clone(), first, second], cause);
     }
 }
 
@@ -164,7 +164,7 @@ fn an_expiry_that_cannot_be_kept_refuses_the_file() {
     let (placing, next_week) = (cluster.placing(), cluster.in_days(7));
     let in_other_units = [1_000, 1_000_000, 1_000_000_000].map(|unit| next_week / unit);
     for expires_at in in_other_units.into_iter().chain([0, cluster.in_days(700)]) {
-        cluster.refuses(&[with(&placing, json!({"expires_at": expires_at}))], "expires_at");
+        cluster.refuses_file(&[with(&placing, json!({"expires_at": expires_at}))], "expires_at");
     }
     let lapsed = with(&placing, json!({"expires_at": "2020-01-01T00:00:00Z"}));
     assert_eq!(cluster.import(&[lapsed]).0, 0);
@@ -254,6 +254,6 @@ fn a_malformed_line_of_any_kind_is_noticed_before_anything_is_written() {
         (with(&placing, json!({"id": "f"})), "force", json!(true)),
         (json!({"kind": "period_closed", "id": "p"}), "through", json!("2200-01-01")),
     ] {
-        cluster.refuses(&[placing.clone(), with(&line, json!({field: value}))], field);
+        cluster.refuses_file(&[placing.clone(), with(&line, json!({field: value}))], field);
     }
 }
