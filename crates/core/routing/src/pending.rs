@@ -98,6 +98,8 @@ pub(crate) struct Pending<T> {
     /// The newest took a detour through this node.
     pub via: Option<NodeId>,
     pub doubts: Doubts,
+    /// An earlier request has left its caller in doubt.
+    pub follows_doubt: bool,
     /// A node has refused because of its clock.
     pub clock_uncertain: bool,
     /// A coordinator has given up on it because of its rivals.
@@ -113,13 +115,18 @@ impl<T> Pending<T> {
         self.doubts.any() && self.request.may_write()
     }
 
+    /// Whether its failure would leave its caller with an unknown outcome.
+    pub fn is_call_in_doubt(&self) -> bool {
+        self.follows_doubt || self.may_have_written()
+    }
+
     pub fn is_clients_write(&self) -> bool {
         matches!(self.request, Request::Data(_)) && self.request.may_write()
     }
 
-    /// Whether it is a write of which every copy that has ended was rejected.
+    /// Whether it is a write of which every copy that has ended was rejected, and that follows no doubt.
     pub fn is_unwritten(&self) -> bool {
-        !self.doubts.any() && self.request.may_write()
+        !self.is_call_in_doubt() && self.request.may_write()
     }
 
     /// Whether it is a client's write that has just been rejected for certain, after longer than is

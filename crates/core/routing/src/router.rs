@@ -147,6 +147,15 @@ impl<T> Router<T> {
         self.dispatch(now, serial);
     }
 
+    /// As [`Self::submit`], for a request of a call that an earlier request has left in doubt. To give up
+    /// would end that call with an unknown outcome, so this one outlasts overloads until its deadline.
+    pub fn submit_in_doubt(&mut self, now: Uptime, request: Request, deadline: Uptime, token: T) {
+        self.submitted += 1;
+        let serial = self.enter(request, Owner::Caller(Some(token)), deadline, None);
+        self.pending.get_mut(&serial).expect("it was just entered").follows_doubt = true;
+        self.dispatch(now, serial);
+    }
+
     /// As [`Self::submit`], for a request whose result nobody wants.
     pub fn notify(&mut self, now: Uptime, request: Request, deadline: Uptime) {
         // A decision is sent once, so it need not be kept if it can go at once.
@@ -356,6 +365,7 @@ impl<T> Router<T> {
             relayed: false,
             via: None,
             doubts: Doubts::default(),
+            follows_doubt: false,
             clock_uncertain: false,
             was_contended: false,
         };
@@ -369,7 +379,7 @@ impl<T> Router<T> {
         // A write that has been held up can still fail for certain, while a copy that is sent too late
         // leaves it in doubt. A new write always goes, so that `write_time` stays current.
         let was_held_up = pending.copies > 0 || matches!(pending.state, RequestState::Waiting(_));
-        let is_cautious = was_held_up && pending.is_clients_write() && !pending.doubts.any();
+        let is_cautious = was_held_up && pending.is_clients_write() && pending.is_unwritten();
         let needed = if is_cautious { self.write_time * 2 } else { Duration::ZERO };
         if now + needed >= pending.deadline {
             return self.expire(now, serial);
@@ -412,7 +422,7 @@ impl<T> Router<T> {
         let (first_hop, forward) =
             pending.via.map_or((node, forward), |via| (via, Forward::To(node)));
         let id = CallId::new(serial, pending.copies);
-        let id = if pending.may_have_written() { id.in_doubt() } else { id };
+        let id = if pending.is_call_in_doubt() { id.in_doubt() } else { id };
         self.calls.push((first_hop, Call { id, request: pending.request.clone(), forward }));
         if pending.request.is_decision() {
             return self.finish(now, serial, Ok(Response::Done));
@@ -492,7 +502,7 @@ impl<T> Router<T> {
             Rejection::Overloaded(Overload::RelayedReads) if pending.via.is_some() => {
                 self.sleep(now, serial);
             }
-            Rejection::Overloaded(_) if pending.may_have_written() => self.sleep(now, serial),
+            Rejection::Overloaded(_) if pending.is_call_in_doubt() => self.sleep(now, serial),
             Rejection::Overloaded(_) => self.finish(now, serial, Err(Failure::Overloaded)),
             Rejection::Redirect(_) if pending.only.is_some() => {
                 self.finish(now, serial, Err(Failure::Unavailable));

@@ -20,6 +20,8 @@ pub(crate) const WINDOW: usize = 1024;
 pub enum Via {
     /// To whichever node can answer.
     Route,
+    /// As `Route`, for a call that is in doubt, and so does not give up at an overload.
+    RouteInDoubt,
     /// As `Route`, with a short timeout: the operation can do without the answer.
     RouteBriefly,
     /// As `Route`, with a long timeout, for work such as a scan or a move.
@@ -33,7 +35,7 @@ impl Via {
     pub fn timeout(self) -> Duration {
         match self {
             Self::RouteBriefly => Duration::from_millis(800),
-            Self::Route => Duration::from_secs(5),
+            Self::Route | Self::RouteInDoubt => Duration::from_secs(5),
             Self::Node(_) => Duration::from_secs(10),
             Self::RouteWithRetries => Duration::from_secs(30),
         }

@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Backfill, Credentials, Mediator, NameCache, Settings};
+use crate::{Backfill, Credentials, Mediator, NameCache, Settings, Via};
 
 const TICK: Duration = Duration::from_millis(10);
 /// A request has left the processor's cache by the time of its reply, so this many are fetched together.
@@ -107,7 +107,7 @@ impl Completion {
 
 pub(crate) struct Submission {
     pub request: Request,
-    pub only: Option<NodeId>,
+    pub via: Via,
     /// Counted from when the driver takes it, which saves reading the clock for each request.
     pub timeout: Duration,
     pub deadline: Option<Instant>,
@@ -121,7 +121,7 @@ struct Queued {
     timeout_nanos: u64,
     deadline: Uptime,
     weight: u32,
-    only: Option<NodeId>,
+    via: Via,
     tag: u16,
 }
 
@@ -238,7 +238,7 @@ impl Lane {
     }
 
     #[inline]
-    pub fn submit(&self, Submission { request, only, timeout, deadline, completion }: Submission) {
+    pub fn submit(&self, Submission { request, via, timeout, deadline, completion }: Submission) {
         let weight = request.weight().try_into().unwrap_or(u32::MAX);
         let timeout_nanos = timeout.as_nanos().try_into().unwrap_or(u64::MAX);
         let deadline = deadline.map_or(Uptime::MAX, |at| self.shared.uptime(at));
@@ -249,15 +249,8 @@ impl Lane {
             Failure::Overloaded
         } else {
             queue.in_flight += weight as usize;
-            let queued = Queued {
-                request,
-                completion,
-                timeout_nanos,
-                deadline,
-                weight,
-                only,
-                tag: self.tag,
-            };
+            let queued =
+                Queued { request, completion, timeout_nanos, deadline, weight, via, tag: self.tag };
             return self.shared.post_to(queue, Event::Submit(queued));
         };
         drop(queue);
@@ -439,7 +432,7 @@ impl<T: Transport> Driver<T> {
     }
 
     fn submit(&mut self, now: Uptime, queued: Queued) {
-        let Queued { request, completion, timeout_nanos, deadline, weight, only, tag } = queued;
+        let Queued { request, completion, timeout_nanos, deadline, weight, via, tag } = queued;
         let deadline = deadline.min(Uptime(now.0.saturating_add(timeout_nanos)));
         let slot = self.slots.get_mut(&tag).expect("a lane's router outlives it");
         if !mem::replace(&mut slot.busy, true) {
@@ -450,9 +443,10 @@ impl<T: Transport> Driver<T> {
             self.touched.push(tag);
         }
         let unfinished = Unfinished { completion, weight, may_write: request.may_write() };
-        match only {
-            Some(node) => slot.router.submit_to(now, node, request, deadline, unfinished),
-            None => slot.router.submit(now, request, deadline, unfinished),
+        match via {
+            Via::RouteInDoubt => slot.router.submit_in_doubt(now, request, deadline, unfinished),
+            Via::Node(node) => slot.router.submit_to(now, node, request, deadline, unfinished),
+            _ => slot.router.submit(now, request, deadline, unfinished),
         }
     }
 

@@ -52,6 +52,7 @@ mod confinement;
 mod cross_check;
 mod dates;
 mod digest;
+mod doubt;
 mod driver;
 pub mod feed;
 pub mod grpc;

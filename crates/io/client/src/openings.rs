@@ -46,15 +46,16 @@ impl<C: Cluster> Client<C> {
         if opened.created {
             return Ok(opened);
         }
-        match self.opening_terms(id, When::At(opened.timestamp)).await {
-            Ok(terms) if terms.name.is_some() => Err(Error::IdConflict(Difference::Name)),
-            Ok(terms) if credit_limit.is_some_and(|it| it != terms.credit_limit) => {
-                Err(Error::IdConflict(Difference::CreditLimit))
-            }
-            Ok(_) => Ok(opened),
-            // The request's own first copy may have opened the account.
-            Err(_) => Err(Error::OutcomeUnknown),
+        // The request's own first copy may have opened the account.
+        let call = self.resume_call(true);
+        let terms = call.conclude(call.opening_terms(id, When::At(opened.timestamp)).await)?;
+        if terms.name.is_some() {
+            return Err(Error::IdConflict(Difference::Name));
         }
+        if credit_limit.is_some_and(|it| it != terms.credit_limit) {
+            return Err(Error::IdConflict(Difference::CreditLimit));
+        }
+        Ok(opened)
     }
 }
 

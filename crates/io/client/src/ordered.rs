@@ -140,15 +140,12 @@ impl<'a, C: Cluster> OrderedBatch<'a, C> {
     }
 
     async fn send_alone(&mut self, place: usize) {
-        let result = self.client.transfer(&self.transfers[place]).await;
+        let call = self.client.resume_call(place < self.doubt_below);
+        let result = call.conclude(call.transfer(&self.transfers[place]).await);
         if self.suspect != Some(place) && result.is_ok() {
             self.grow();
         }
-        self.results[place] = Some(result.map_err(|error| match error {
-            Error::IdConflict(_) => error,
-            _ if place < self.doubt_below => Error::OutcomeUnknown,
-            _ => error,
-        }));
+        self.results[place] = Some(result);
     }
 
     fn grow(&mut self) {

@@ -32,6 +32,11 @@ impl<C: Cluster> Client<C> {
 
     /// Commits all of a batch at one timestamp, or declines all of it. The receipts are in order.
     pub async fn transfer_atomically(&self, batch: &AtomicBatch) -> Result<Vec<Receipt>, Error> {
+        let call = self.begin_call();
+        call.conclude(call.send_batch(batch).await)
+    }
+
+    async fn send_batch(&self, batch: &AtomicBatch) -> Result<Vec<Receipt>, Error> {
         if let Some(receipts) = batch.receipts(self.call(batch.request()).await?)? {
             return Ok(receipts);
         }

@@ -151,14 +151,7 @@ impl Session {
             (Some(timeout), Via::RouteBriefly) => via.timeout().min(timeout / 2),
             (Some(timeout), _) => timeout,
         };
-        let only = if let Via::Node(node) = via { Some(node) } else { None };
-        self.lane.submit(Submission {
-            request,
-            only,
-            timeout,
-            deadline: self.deadline,
-            completion,
-        });
+        self.lane.submit(Submission { request, via, timeout, deadline: self.deadline, completion });
     }
 }
 

@@ -224,6 +224,7 @@ impl SimClients {
                 let router = &mut self.states[index].router;
                 match via {
                     Via::Node(node) => router.submit_to(now, node, request, now + timeout, done),
+                    Via::RouteInDoubt => router.submit_in_doubt(now, request, now + timeout, done),
                     _ => router.submit(now, request, now + timeout, done),
                 }
             }

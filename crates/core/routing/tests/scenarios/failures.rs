@@ -132,6 +132,20 @@ fn overload_fails_at_once_unless_the_outcome_is_in_doubt() {
 }
 
 #[test]
+fn a_request_of_a_call_that_is_in_doubt_outlasts_overloads() {
+    for request in [write(5), read(5, When::Now)] {
+        for overload in [Overload::NodeQueue, Overload::CrowdedAccount] {
+            let (mut world, _) = World::warm(None);
+            world.set([1], Mood::Rejecting(Rejection::Overloaded(overload)));
+            let token = world.submit_in_doubt(request.clone());
+            world.run(3000);
+            world.set([1], Mood::Serving);
+            assert_eq!(world.finish(token).1, DONE);
+        }
+    }
+}
+
+#[test]
 fn a_poor_clock_on_one_node_only_delays() {
     let (mut world, route) = World::warm(None);
     world.set([1], Mood::Rejecting(Rejection::ClockUncertain));

@@ -139,6 +139,13 @@ impl World {
         token
     }
 
+    pub fn submit_in_doubt(&mut self, request: Request) -> usize {
+        let (now, token) = (self.uptime(), self.results.len());
+        self.results.push(None);
+        self.router.submit_in_doubt(now, request, now + Duration::from_secs(5), token);
+        token
+    }
+
     pub fn run(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds {
             self.step();

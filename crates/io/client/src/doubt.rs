@@ -1,0 +1,83 @@
+//! The one place that knows whether a call of several requests is in doubt.
+//!
+//! The router knows that of one request. But a capture may read, write, meet a conflict, and do both again.
+//! Once one of its writes may have left a record, no later failure can say that nothing happened.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use tally_ledger::{Error, Tenant};
+use tally_types::{Failure, History, Request, Response};
+use tokio::sync::Semaphore;
+
+use crate::{Client, Cluster, Expected, NameCache, Via};
+
+/// A cluster, as one call uses it.
+pub(crate) struct OneCall<'a, C> {
+    cluster: &'a C,
+    is_in_doubt: AtomicBool,
+}
+
+impl<C: Cluster> Client<C> {
+    /// A client for the requests of one call, whose result must go through [`Client::conclude`].
+    pub(crate) fn begin_call(&self) -> Client<OneCall<'_, C>> {
+        self.resume_call(false)
+    }
+
+    /// The same, for a call that has made requests already.
+    pub(crate) fn resume_call(&self, is_in_doubt: bool) -> Client<OneCall<'_, C>> {
+        let cluster = OneCall { cluster: &self.cluster, is_in_doubt: is_in_doubt.into() };
+        Client { cluster, is_salvaging: self.is_salvaging }
+    }
+}
+
+impl<C> Client<OneCall<'_, C>> {
+    /// What is true of the whole call. A conflict shows that another write has the id, so it stands.
+    pub(crate) fn conclude<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
+        result.map_err(|error| {
+            let stands = error.is_in_doubt() || matches!(error, Error::IdConflict(_));
+            if stands || !self.cluster.is_in_doubt.load(Relaxed) {
+                error
+            } else {
+                Error::OutcomeUnknown
+            }
+        })
+    }
+}
+
+impl<C: Cluster> Cluster for OneCall<'_, C> {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        let (is_write, is_in_doubt) = (request.may_write(), self.is_in_doubt.load(Relaxed));
+        let via = if is_in_doubt && via == Via::Route { Via::RouteInDoubt } else { via };
+        let result = self.cluster.call(request, via).await;
+        let may_have_record = matches!(
+            result,
+            Ok(Response::Record(Some(_)) | Response::Stopped { has_lost_copy: true, .. })
+                | Err(Failure::OutcomeUnknown)
+        );
+        self.is_in_doubt.fetch_or(is_write && may_have_record, Relaxed);
+        result
+    }
+
+    fn final_history(&self) -> Option<&OnceLock<Arc<History>>> {
+        self.cluster.final_history()
+    }
+
+    fn expected_history(&self) -> Option<&Expected> {
+        self.cluster.expected_history()
+    }
+
+    fn names(&self) -> Option<&NameCache> {
+        self.cluster.names()
+    }
+
+    fn tenant(&self) -> Option<Tenant> {
+        self.cluster.tenant()
+    }
+
+    fn large_reads(&self) -> Option<&Semaphore> {
+        self.cluster.large_reads()
+    }
+}
