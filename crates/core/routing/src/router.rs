@@ -202,9 +202,15 @@ impl<T> Router<T> {
                 self.learn_from(&response);
                 if let Some(mut pending) = self.withdraw(serial) {
                     // Like a rejection, this answer speaks only for one copy.
-                    if let Response::Stopped { has_lost_copy, .. } = &mut response {
+                    if matches!(response, Response::Stopped { .. } | Response::Conflict) {
                         pending.doubts.note_rejected(reply.id.copy(), &Rejection::Unavailable);
-                        *has_lost_copy |= pending.may_have_written();
+                        if pending.may_have_written() {
+                            let at = match response {
+                                Response::Stopped { at, .. } => at,
+                                _ => None,
+                            };
+                            response = Response::Stopped { at, has_lost_copy: true };
+                        }
                     }
                     if let RequestState::Sent { to, at, number, .. } = pending.state {
                         if pending.is_clients_write() {

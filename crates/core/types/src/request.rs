@@ -523,6 +523,7 @@ pub enum Response {
     Sequenced(Timestamp),
     /// This copy of a sequence left nothing: a member would have been refused, or else the sequence's id has
     /// a record. A router adds whether it has lost another copy, which may have committed, or may yet.
+    /// If it has, it gives this in place of a [`Self::Conflict`] too.
     Stopped { at: Option<Box<Obstacle>>, has_lost_copy: bool },
 }
 

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use futures::future::try_join;
-use tally_ledger::{AccountId, Error, HoldTerms, Leg, MAX_CAPTURES, Receipt, Status, TransferId};
-use tally_types::{Response, When};
+use tally_ledger::{
+    AccountId, Adjustment, Error, HoldTerms, Leg, MAX_CAPTURES, Receipt, Status, TransferId,
+};
+use tally_types::When;
 
-use crate::{Client, Cluster};
+use crate::{Client, Cluster, doubt::is_conflict};
 
 /// The first and only outcome of an adjustment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,20 +37,29 @@ impl<C: Cluster> Client<C> {
         let asked = placed.terms().adjust(id.clone(), legs, lasts)?;
         let captures = self.named_captures(placed.receipt.payer, hold, When::Now, MAX_CAPTURES);
         let (terms, captures) = try_join(self.terms_now(&placed), captures).await?;
-        let (mut adjustment, mut is_in_doubt) = (asked.after(terms, &captures), false);
+        let call = self.begin_call();
+        call.conclude(call.send_adjustment(&asked, asked.after(terms, &captures)).await)
+    }
+
+    async fn send_adjustment(
+        &self,
+        asked: &Adjustment,
+        mut adjustment: Adjustment,
+    ) -> Result<Adjusted, Error> {
+        let hold = asked.before().hold().transfer().id();
         let mut response = self.call(adjustment.request()).await?;
         // Each conflict means that a capture or another adjustment has committed.
         for _ in 0..=MAX_CAPTURES {
-            if !matches!(response, Response::Conflict) {
+            if !is_conflict(&response) {
                 let (first, mut receipt) = adjustment.receipt(response)?;
                 self.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
                 let terms = (receipt.status == Status::Committed)
                     .then(|| first.terms_at(receipt.timestamp));
                 return Ok(Adjusted { receipt, terms });
             }
-            let (terms, captures) = self.standing(adjustment.before(), &mut is_in_doubt).await?;
+            let (terms, captures) = self.standing(adjustment.before()).await?;
             adjustment = asked.after(terms, &captures);
-            response = self.send_anew(adjustment.request(), is_in_doubt).await?;
+            response = self.call(adjustment.request()).await?;
         }
         Err(Error::OutcomeUnknown)
     }

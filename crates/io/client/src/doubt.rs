@@ -47,6 +47,11 @@ impl<C> Client<OneCall<'_, C>> {
     }
 }
 
+/// Whether a write must be worked out anew, since what it quoted has changed.
+pub(crate) fn is_conflict(response: &Response) -> bool {
+    matches!(response, Response::Conflict | Response::Stopped { .. })
+}
+
 impl<C: Cluster> Cluster for OneCall<'_, C> {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
         let (is_write, is_in_doubt) = (request.may_write(), self.is_in_doubt.load(Relaxed));

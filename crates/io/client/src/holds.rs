@@ -11,9 +11,9 @@ use tally_ledger::{
     Hold, HoldEnding, HoldTerms, MAX_CAPTURES, Placed, Portion, Reason, Receipt, Reference, Status,
     Transfer, TransferId, TransferKey, keys, metadata_from_response, metadata_request,
 };
-use tally_types::{Key, Position, Request, Response, ScanKind, Span, Timestamp, When};
+use tally_types::{Key, Position, Response, ScanKind, Span, Timestamp, When};
 
-use crate::{Client, Cluster, Via};
+use crate::{Client, Cluster, Via, doubt::is_conflict};
 
 /// Captures and voids, with their outcomes.
 type Endings = Vec<(HoldEnding, Receipt)>;
@@ -89,24 +89,15 @@ impl<C: Cluster> Client<C> {
     }
 
     /// A hold's terms and its named captures at one moment, after a request that quoted the `old` terms has met a conflict.
-    ///
-    /// The conflict answered one copy, and another may have gone unanswered. Unless its terms are stale, that may yet be
-    /// declined under the request's id. The request is then in doubt, and no other error would be true of it.
-    pub(crate) async fn standing(
-        &self,
-        old: &HoldTerms,
-        is_in_doubt: &mut bool,
-    ) -> Result<(HoldTerms, Endings), Error> {
+    pub(crate) async fn standing(&self, old: &HoldTerms) -> Result<(HoldTerms, Endings), Error> {
         let TransferKey { payer, id } = old.hold().transfer().key();
         let read = async {
             let then = When::At(self.read_account(payer, When::Now).await?.timestamp);
             let terms = self.call(HoldTerms::request(payer, &id, then));
             try_join(terms, self.named_captures(payer, &id, then, MAX_CAPTURES)).await
         };
-        let (terms, captures) = read.await.or(Err(Error::OutcomeUnknown))?;
-        let terms = old.as_read(terms)?;
-        *is_in_doubt |= terms == *old;
-        Ok((terms, captures))
+        let (terms, captures) = read.await.map_err(Error::at_picked_timestamp)?;
+        Ok((old.as_read(terms)?, captures))
     }
 
     /// A hold that was placed and not declined, or else the decline of whatever needed it.
@@ -135,33 +126,26 @@ impl<C: Cluster> Client<C> {
 
     /// Sends the capture or the void of a hold that is at hand, which saves looking it up.
     pub async fn end_hold(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
+        let call = self.begin_call();
+        call.conclude(call.send_ending(ending).await)
+    }
+
+    async fn send_ending(&self, ending: &HoldEnding) -> Result<Receipt, Error> {
         let (mut ending, mut response) =
             (Cow::Borrowed(ending), self.call(ending.request()).await?);
-        let mut is_in_doubt = false;
         // Each conflict means that another capture or an adjustment has committed.
         for _ in 0..=MAX_CAPTURES {
-            if !matches!(response, Response::Conflict) {
+            if !is_conflict(&response) {
                 let mut receipt = self.receipt_of(&ending, response).await?;
                 let hold = ending.hold().transfer().id();
                 self.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
                 return Ok(receipt);
             }
-            let (terms, earlier) = self.standing(ending.terms(), &mut is_in_doubt).await?;
+            let (terms, earlier) = self.standing(ending.terms()).await?;
             ending = Cow::Owned(ending.after(terms, &earlier));
-            response = self.send_anew(ending.request(), is_in_doubt).await?;
+            response = self.call(ending.request()).await?;
         }
         Err(Error::OutcomeUnknown)
-    }
-
-    /// Sends what has been worked out again after a conflict.
-    pub(crate) async fn send_anew(
-        &self,
-        request: Request,
-        is_in_doubt: bool,
-    ) -> Result<Response, Error> {
-        self.call(request)
-            .await
-            .map_err(|error| if is_in_doubt { Error::OutcomeUnknown } else { error })
     }
 
     /// A capture of the rest names the whole hold at first. It is the retry of a declined capture

@@ -191,6 +191,8 @@ fn a_capture_of_the_rest_that_one_debit_declines_records_the_rest_of_the_others(
 struct FailingAfterConflict {
     client: SimClient,
     fails_writes: bool,
+    /// Whether the conflict comes as from a router that has lost another copy.
+    has_lost_copy: bool,
     has_conflicted: Cell<bool>,
 }
 
@@ -201,7 +203,31 @@ impl Cluster for FailingAfterConflict {
         }
         let response = self.client.call(request, via).await;
         self.has_conflicted.update(|it| it || matches!(response, Ok(Response::Conflict)));
-        response
+        match response {
+            Ok(Response::Conflict) if self.has_lost_copy => {
+                Ok(Response::Stopped { at: None, has_lost_copy: true })
+            }
+            response => response,
+        }
+    }
+}
+
+#[test]
+fn a_conflict_alone_leaves_a_capture_of_the_rest_in_no_doubt() {
+    for fails_writes in [false, true] {
+        let mut scene = split_bill();
+        parcel(&mut scene, "first", CARD, 5);
+        let placed = bill(&mut scene).placed;
+        let rest = placed.capture_as(Capture::Final(id("rest")), &Portion::Whole).unwrap();
+        let client = scene.client.runtime().clone();
+        let failing = FailingAfterConflict {
+            client,
+            fails_writes,
+            has_lost_copy: false,
+            has_conflicted: Cell::new(false),
+        };
+        let answer = scene.finish(async move { Client::over(failing).end_hold(&rest).await });
+        assert_eq!(answer, Err(Error::Unavailable));
     }
 }
 
@@ -214,8 +240,12 @@ fn a_capture_of_the_rest_that_fails_after_a_conflict_is_in_doubt() {
         let placed = bill(&mut scene).placed;
         let rest = placed.capture_as(Capture::Final(id("rest")), &Portion::Whole).unwrap();
         let (client, late_copy) = (scene.client.runtime().clone(), rest.request());
-        let failing =
-            FailingAfterConflict { client, fails_writes, has_conflicted: Cell::new(false) };
+        let failing = FailingAfterConflict {
+            client,
+            fails_writes,
+            has_lost_copy: true,
+            has_conflicted: Cell::new(false),
+        };
         let answer = scene.finish(async move { Client::over(failing).end_hold(&rest).await });
 
         let found = scene.ask(async move |client| {

@@ -90,7 +90,8 @@ impl Commit {
     pub fn ending(&self, response: Response) -> Result<Ending, Error> {
         retry::refuse_if_new(&response, || self.fitness())?;
         let record = &match (response, &self.transfer) {
-            (Response::Conflict, _) => return Ok(Ending::Conflict),
+            // A lost copy has the same stale reads.
+            (Response::Conflict | Response::Stopped { .. }, _) => return Ok(Ending::Conflict),
             (response, Some(transfer)) => pointer::own_record(transfer.payer(), response)?,
             (Response::Record(Some(record)), None) => record,
             _ => return Err(Error::Unintelligible),

@@ -146,6 +146,21 @@ fn a_request_of_a_call_that_is_in_doubt_outlasts_overloads() {
 }
 
 #[test]
+fn a_conflict_says_whether_another_copy_was_lost() {
+    let in_doubt = Response::Stopped { at: None, has_lost_copy: true };
+    for (wait, answer) in [(100, Response::Conflict), (2500, in_doubt)] {
+        let (mut world, _) = World::warm(None);
+        world.set([1], Mood::Slow(10_000));
+        let token = world.submit(write(5));
+        world.run(wait);
+        let (_, call) = world.calls.iter().rfind(|(_, call)| call.request.may_write()).unwrap();
+        let reply = Reply { id: call.id, result: Ok(Response::Conflict) };
+        world.router.receive(world.uptime(), NodeId(1), reply);
+        assert_eq!(world.finish(token).1, Ok(answer));
+    }
+}
+
+#[test]
 fn a_poor_clock_on_one_node_only_delays() {
     let (mut world, route) = World::warm(None);
     world.set([1], Mood::Rejecting(Rejection::ClockUncertain));
