@@ -66,11 +66,13 @@ impl<C: Runtime> Client<C> {
         if let Some(plain) = spec.as_plain() {
             return Ok((plain.id, self.open_plain(plain, spec.credit_limit).await?));
         }
-        spec.check()?;
+        // A retry may have any metadata.
+        AccountSpec { metadata: String::new(), ..spec.clone() }.check()?;
         for _ in 0..MAX_TRIES {
             if let Some(existing) = self.existing(spec).await? {
                 return Ok(existing);
             }
+            spec.check()?;
             let id = match spec.id {
                 Some(id) => id,
                 None => self.pick_id().await?,

@@ -287,3 +287,37 @@ fn a_statement_has_the_details_of_a_payroll_with_a_debit_for_each_wage() {
         assert_eq!(entries.iter().take_while(|it| it["metadata"] == text).count(), repeats);
     }
 }
+
+#[test]
+fn the_retry_of_a_capture_or_an_opening_gets_its_outcome_whatever_its_metadata_and_date() {
+    let cluster = Cluster::start(1);
+    let mut hold = transfer("card", 2, 300, 100);
+    hold["expires_in_ms"] = 600_000.into();
+    cluster.post("/v1/holds", hold).ok();
+    let capture = "/v1/accounts/2/holds/card/capture";
+    for (path, identity, field, unfit, same) in [
+        (
+            capture,
+            r#""id": "a", "amount": 1, "final": false"#,
+            "metadata",
+            r#""\ud83d""#,
+            "timestamp",
+        ),
+        (
+            capture,
+            r#""id": "b", "amount": 1, "final": false"#,
+            "effective_at",
+            "1799000000",
+            "timestamp",
+        ),
+        (capture, r#""final": true"#, "metadata", r#""\ud83d""#, "timestamp"),
+        ("/v1/accounts", r#""name": "ann""#, "metadata", r#""\ud83d""#, "id"),
+        ("/v1/accounts", r#""id": 77"#, "metadata", r#""\ud83d""#, "id"),
+    ] {
+        let send_unfit =
+            || cluster.send("POST", path, &format!(r#"{{{identity}, "{field}": {unfit}}}"#));
+        assert_eq!(send_unfit().problem(400, "invalid"), field);
+        let first = cluster.send("POST", path, &format!("{{{identity}}}")).ok();
+        assert_eq!(send_unfit().ok()[same], first[same], "{identity}");
+    }
+}

@@ -155,8 +155,10 @@ impl HoldTerms {
             (Portion::Legs(legs), _) => self.hold.amounts_of(legs)?,
         };
         let is_rest = *portion == Portion::Whole;
-        let mut ending =
-            HoldEnding { amounts, capture, is_rest, options, ..self.void() }.checked()?;
+        // A retry may have any metadata and date, so those are left to `fitness`.
+        let identity = CaptureOptions { metadata: None, effective_at: None, ..options };
+        let ending = HoldEnding { amounts, capture, is_rest, options: identity, ..self.void() };
+        let mut ending = HoldEnding { options, ..ending.checked()? };
         ending.excess = ending.exceeded().map(|leg| not_within(portion, &leg));
         match &ending.excess {
             Some(excess) if ending.terms.adjusted.is_none() => Err(excess.clone()),
@@ -460,6 +462,7 @@ impl HoldEnding {
     }
 
     fn fitness(&self) -> Result<(), Invalid> {
+        self.options.check(&self.capture, self.is_rest)?;
         self.excess.clone().map_or(Ok(()), Err)
     }
 
