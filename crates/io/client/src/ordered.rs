@@ -117,6 +117,10 @@ impl<'a, C: Cluster> OrderedBatch<'a, C> {
                 self.doubt_below = 0;
                 self.grow();
             }
+            // No decline is recorded, so nothing bars a lost copy.
+            Ok(Sequenced::StoppedAt(..)) if places.len() == 1 && first < self.doubt_below => {
+                self.results[first] = Some(Err(Error::OutcomeUnknown));
+            }
             Ok(Sequenced::StoppedAt(_, decline)) if places.len() == 1 => {
                 let error = decline.and_then(|it| it.require_commit().err());
                 self.results[first] = Some(Err(error.map_or(Error::Unintelligible, Error::from)));

@@ -91,3 +91,9 @@ fn what_a_lost_copy_of_a_sequence_could_commit_is_never_called_unavailable() {
     let codes: Vec<_> = results.into_iter().map(|it| it.unwrap_err().code()).collect();
     assert_eq!(codes, [&["outcome_unknown"; 15][..], &["unavailable"; 5]].concat());
 }
+
+#[test]
+fn a_refusal_that_is_not_recorded_is_in_doubt_behind_a_lost_copy() {
+    let result = block_on(Client::over(Stopping).commit_in_order(&[pay("a")]));
+    assert_eq!(result, Err((0, Error::OutcomeUnknown)));
+}
