@@ -16,7 +16,7 @@ use crate::user_keys::{KeyRange, MAX_KEY_BYTES, TransactionBuilder, commit::is_g
 /// balanced.
 pub fn admit(request: &Request) -> Result<(), Invalid> {
     use DataRequest::{Commit, Read, Scan};
-    use RangeRequest::{Clock, Describe, Resume};
+    use RangeRequest::{Beginning, Clock, Describe, Resume};
     match request {
         Request::Salvage(read) if !read.is_write() => admit(&Request::Data((**read).clone())),
         Request::Data(Commit(transaction)) if is_general(transaction) => {
@@ -45,11 +45,9 @@ pub fn admit(request: &Request) -> Result<(), Invalid> {
             let sound = span.start < span.end && is_short(&span.start) && is_short(&span.end);
             require(sound, "span", "must end after it starts, within the key space")
         }
-        Request::Range(Describe(position) | Clock(position) | Resume(position, _))
-            if is_users_key(position) =>
-        {
-            Ok(())
-        }
+        Request::Range(
+            Beginning(position) | Describe(position) | Clock(position) | Resume(position, _),
+        ) if is_users_key(position) => Ok(()),
         Request::Directory(asked) => match &**asked {
             DirectoryRequest::Order(
                 Order::Split(position),

@@ -210,6 +210,8 @@ fn a_read_in_the_gap_must_name_its_history() {
     let refusal = runtime.block_on(keys.commit(commit)).unwrap_err();
     assert_eq!(refusal.metadata().get("tallydb-field").unwrap(), "snapshot");
 
+    // A new client asks for the history at its key, which may be of the longest.
+    assert_eq!(runtime.block_on(client.get(&[b'k'; 256], When::At(opened))).unwrap().value, None);
     let read = runtime.block_on(client.balance(AccountId(300), When::At(*lost)));
     assert!(matches!(read, Err(Error::HistoryChanged(_))), "{read:?}");
     let naming = client.expecting(Some(Expected::Named(history.as_str().into())));
