@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{AsOf, Error, FoundHold, Posting, Receipt, Tag, Tagged, Transfer, TransferKey};
-use tally_types::{DataRequest, Position, Response, Timestamp, When};
+use tally_types::{DataRequest, Key, Position, Response, Timestamp, When};
 
 use crate::{Client, Cluster, open_holds::size_in_memory, statements::check_limit};
 
@@ -80,12 +80,26 @@ impl<C: Cluster> Client<C> {
             let room = u64::from(limit).saturating_sub(page.items.len() as u64);
             wanted = page.next.and(older).map_or(0, |older| older.min(room) as u32);
         }
-        // A cursor that is a posting's timestamp is of these books, even if it lies in a gap.
+        // A cursor at a posting, or just before one, is of these books, even if it lies in a gap.
         let newest = page.items.first().map(|posting| posting.timestamp);
         if let Some(cursor) = cursor.filter(|_| cursor != newest) {
-            self.check_moment_near(Position::of(key), "cursor", cursor).await?;
+            match self.check_moment_near(Position::of(key.clone()), "cursor", cursor).await {
+                Err(Error::HistoryChanged(doubt))
+                    if doubt.field == "cursor"
+                        && self.has_posting_at(key.clone(), cursor.next()).await? => {}
+                checked => checked?,
+            }
         }
         Ok(page)
+    }
+
+    async fn has_posting_at(&self, key: Key, at: Timestamp) -> Result<bool, Error> {
+        match self.call(DataRequest::History { key, when: When::At(at), limit: 1 }).await? {
+            Response::History { versions, .. } => {
+                Ok(versions.iter().any(|it| it.head.written == at))
+            }
+            _ => Err(Error::Unintelligible),
+        }
     }
 }
 
