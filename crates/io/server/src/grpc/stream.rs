@@ -204,7 +204,7 @@ impl Exchange {
 #[derive(Default)]
 pub struct Unstarted(Bytes);
 
-/// A request, or else the tag of one that is too large to decode, with its answer.
+/// A request, or else the tag of one that is too large to decode or is malformed, with its answer.
 type Decoded = Result<StreamRequest, (u64, Problem)>;
 
 /// A [`StreamRequest`] without its call.
@@ -227,10 +227,28 @@ impl Unstarted {
                 self.0.advance(self.0.len() - rest.len());
                 return Ok(Some(Err((tag, problem))));
             }
-            let (field, wire_type) = decode_key(&mut self.0)?;
-            scratch.merge_field(field, wire_type, &mut self.0, DecodeContext::default())?;
+            let mut rest = &self.0[..];
+            let (field, wire_type) = decode_key(&mut rest)?;
+            if let Err(error) =
+                scratch.merge_field(field, wire_type, &mut rest, DecodeContext::default())
+            {
+                scratch.requests.clear();
+                return self.skip_unreadable(error).map(Some);
+            }
+            self.0.advance(self.0.len() - rest.len());
         }
         Ok(scratch.requests.pop().map(Ok))
+    }
+
+    /// Has a request that does not decode fail alone, if its tag can be read.
+    fn skip_unreadable(&mut self, error: DecodeError) -> Result<Decoded, DecodeError> {
+        let mut rest = &self.0[..];
+        let Some((REQUESTS_FIELD, Some(request))) = census::next_field(&mut rest) else {
+            return Err(error);
+        };
+        let tag = Tag::decode(request)?.tag;
+        self.0.advance(self.0.len() - rest.len());
+        Ok(Err((tag, Problem::invalid("call", error.to_string()))))
     }
 }
 
