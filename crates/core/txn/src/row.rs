@@ -50,13 +50,20 @@ struct Held {
 /// A refusal is true at `at`. An admission stays true at any later timestamp, since time only frees
 /// what is reserved. For that, the caller must raise the row's floor to the last moment before `at`
 /// at which a reservation lapsed.
+///
+/// A stale read comes before every other objection, since the operation was worked out from that read.
 pub(crate) fn judge(
     op: &Op,
     at: Timestamp,
-    row: Option<&Row>,
+    head: &Head,
+    horizon: Timestamp,
     index: Option<&ReservationIndex>,
     escrow: &Escrow,
 ) -> Judgement {
+    if is_stale(op, head, horizon) && !planted(Bug::StaleReadsPass) {
+        return Judgement::Refuse(Refusal::Changed);
+    }
+    let row = head.row.as_ref();
     let mut held = Held { all: Reserved::NOTHING, left: None };
     if let Some(Row { reserved, .. }) = row.filter(|row| !row.reserved.is_empty()) {
         held.all = reserved.at(at, index);
@@ -346,7 +353,7 @@ pub(crate) fn uses_counter(action: &Action) -> bool {
 /// Whether the row has been written since `op`'s author read it. A read below the horizon counts as
 /// stale if the row is collected, since a deletion there may have left no trace. The head and the horizon only rise, so no
 /// intent can make a stale read good again.
-pub(crate) fn is_stale(op: &Op, head: &Head, horizon: Timestamp) -> bool {
+fn is_stale(op: &Op, head: &Head, horizon: Timestamp) -> bool {
     matches!(op.expect, Expect::Unchanged(read) if read < head.written || read < horizon && is_collected(&op.key))
 }
 
@@ -466,13 +473,12 @@ mod tests {
     fn add(delta: i64, total: i64, worst: i128, best: i128) -> Judgement {
         let op = Op { key: Key::default(), expect: Expect::Anything, action: Action::Add(delta) };
         let row = Row::new(Value::default(), total, 0);
-        judge(
-            &op,
-            Timestamp(1),
-            Some(&row),
-            None,
-            &Escrow { worst, best, intents: 1, ..Escrow::NONE },
-        )
+        judge_row(&op, 1, Some(&row), &Escrow { worst, best, intents: 1, ..Escrow::NONE })
+    }
+
+    fn judge_row(op: &Op, at: u64, row: Option<&Row>, escrow: &Escrow) -> Judgement {
+        let head = Head { row: row.cloned(), ..Head::default() };
+        judge(op, Timestamp(at), &head, Timestamp::ZERO, None, escrow)
     }
 
     #[test]
@@ -509,7 +515,7 @@ mod tests {
         row.reserved = Reservations::listing(reserved.iter().map(|each| (*each, 0)).collect());
         pending.iter().for_each(|action| escrow.add_intent(action));
         let op = Op { key: Key::default(), expect: Expect::Anything, action };
-        judge(&op, Timestamp(at), Some(&row), None, &escrow)
+        judge_row(&op, at, Some(&row), &escrow)
     }
 
     #[test]
@@ -544,7 +550,7 @@ mod tests {
         assert_eq!((row.total, row.unreserved(Timestamp(9))), (80, Some(40)));
         let judged = |action| {
             let op = Op { key: Key::default(), expect: Expect::Anything, action };
-            judge(&op, Timestamp(9), Some(&row), None, &Escrow::NONE)
+            judge_row(&op, 9, Some(&row), &Escrow::NONE)
         };
         assert_eq!(judged(take(40)), Judgement::Admit);
         assert_eq!(judged(take(41)), Judgement::Refuse(Refusal::BelowMinimum));
@@ -561,7 +567,7 @@ mod tests {
         let (mut head, mut escrow) = (Head::default(), Escrow::NONE);
         let judged = |amount, head: &Head, escrow: &Escrow| {
             let op = Op { key: Key::default(), expect: Expect::Anything, action: spend(amount) };
-            judge(&op, Timestamp(9), head.row.as_ref(), None, escrow)
+            judge_row(&op, 9, head.row.as_ref(), escrow)
         };
         escrow.add_intent(&spend(60));
         assert_eq!(judged(40, &head, &escrow), Judgement::Admit);

@@ -37,6 +37,8 @@ pub enum Bug {
     ScanLeavesNoFloor,
     /// A commit does not check the spans that were scanned.
     UncheckedScans,
+    /// A row judges an operation that was worked out from a stale read of it.
+    StaleReadsPass,
     /// Rows are read at timestamps whose versions may have been collected.
     ReadBelowHorizon,
     /// The engine leaves records out of a run's filter, and so says that it has never seen their ids.
@@ -63,7 +65,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 27] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -79,6 +81,7 @@ impl Bug {
         Self::OldDiskVotes,
         Self::ScanLeavesNoFloor,
         Self::UncheckedScans,
+        Self::StaleReadsPass,
         Self::ReadBelowHorizon,
         Self::FilterMissesIds,
         Self::AllowanceForgetsUses,

@@ -92,7 +92,7 @@ impl<C: Cluster> Client<C> {
     pub(crate) async fn standing(&self, old: &HoldTerms) -> Result<(HoldTerms, Endings), Error> {
         let TransferKey { payer, id } = old.hold().transfer().key();
         let read = async {
-            let then = When::At(self.read_account(payer, When::Now).await?.timestamp);
+            let then = When::At(self.account_exists(payer, When::Now).await?.timestamp);
             let terms = self.call(HoldTerms::request(payer, &id, then));
             try_join(terms, self.named_captures(payer, &id, then, MAX_CAPTURES)).await
         };
@@ -114,7 +114,7 @@ impl<C: Cluster> Client<C> {
             return Ok(Ok(placed));
         }
         // A decline needs a timestamp at which it is true, and only a read can fix one.
-        let timestamp = self.balance(account, When::Now).await?.timestamp;
+        let timestamp = self.account_exists(account, When::Now).await?.timestamp;
         let status = Status::Declined { account, reason: Reason::UnknownHold };
         Ok(self.placed(account, id).await?.filter(held).ok_or(Receipt {
             payer: account,
@@ -164,25 +164,23 @@ impl<C: Cluster> Client<C> {
         let (earlier, last) = try_join(earlier, self.last_endings(receipt.payer, hold, then))
             .await
             .map_err(Error::after_decline)?;
-        let had_ended = last.iter().any(|(it, end)| {
-            it.is_final() && end.status == Status::Committed && end.timestamp <= then
-        });
-        if had_ended {
+        let had_ended = HoldEnding::explain(then, &last) != Reason::HoldExpired;
+        if had_ended || ending.after(first.terms().clone(), &earlier).taken() != first.taken() {
             return Err(Error::IdConflict(Difference::Capture));
         }
-        ending.after(first.terms().clone(), &earlier).receipt(response)
+        Ok(receipt)
     }
 
-    /// If a capture or a void was declined because its hold was no longer in force, says why that was.
+    /// If a capture or a void was declined because its hold was no longer in force, says why that was. Only what
+    /// had committed by the decline counts, so the answer never changes.
     pub(crate) async fn explain(
         &self,
         hold: &TransferId,
         receipt: &mut Receipt,
     ) -> Result<(), Error> {
         if let Status::Declined { reason: reason @ Reason::HoldExpired, .. } = &mut receipt.status {
-            *reason = HoldEnding::explain(
-                &self.last_endings(receipt.payer, hold, receipt.timestamp).await?,
-            );
+            let endings = self.last_endings(receipt.payer, hold, receipt.timestamp).await?;
+            *reason = HoldEnding::explain(receipt.timestamp, &endings);
         }
         Ok(())
     }
@@ -228,7 +226,10 @@ impl<C: Cluster> Client<C> {
         when: When,
     ) -> Result<AsOf<Option<FoundHold>>, Error> {
         // Once the account is read, no hold that debits it can come at or below the read's timestamp.
-        let timestamp = self.balance(account, when).await?.timestamp;
+        let timestamp = self.account_exists(account, when).await?.timestamp;
+        if let When::At(at) = when {
+            self.check_moment_near(Position::of(keys::account(account)), "at", at).await?;
+        }
         let Some(placed) = self.placed(account, id).await? else {
             return Ok(AsOf { timestamp, value: None });
         };
@@ -249,7 +250,7 @@ impl<C: Cluster> Client<C> {
         // A tenant cannot read an outsider's row. It need not, since a step that passes `read` by has
         // an id, and so is in the count of captures.
         if read != payer && self.reaches(payer) {
-            self.read_account(payer, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
+            self.account_exists(payer, When::At(at)).await.map_err(Error::at_picked_timestamp)?;
         }
         let named = self.named_captures(payer, &id, When::At(at), MAX_CAPTURES);
         let terms = self
@@ -292,22 +293,17 @@ impl<C: Cluster> Client<C> {
         Placed::found(id, self.find_record(account, id).await?.1)
     }
 
-    /// Whatever may have ended a hold, up to `through` at least. Of its named captures, only the last can.
+    /// Whatever may have ended a hold by `through`. Of its named captures, only the last can.
     async fn last_endings(
         &self,
         payer: AccountId,
         id: &TransferId,
         through: Timestamp,
     ) -> Result<Endings, Error> {
-        // A fast clock may have given `through`, and the present is then before it.
-        let counted = self.call(HoldEnding::count_captures(payer, id, When::Now)).await;
-        let Response::Row { at, .. } = counted.map_err(Error::at_picked_timestamp)? else {
-            return Err(Error::Unintelligible);
-        };
         // Every ending writes the payer's row. Once that is read, not even a slow clock can date
         // one before `through`.
-        self.read_account(payer, When::At(through)).await.map_err(Error::at_picked_timestamp)?;
-        let named = self.named_captures(payer, id, When::At(at.max(through)), 1);
+        self.account_exists(payer, When::At(through)).await.map_err(Error::at_picked_timestamp)?;
+        let named = self.named_captures(payer, id, When::At(through), 1);
         let (named, unnamed) = try_join(named, self.unnamed_endings(payer, id)).await?;
         Ok([named, unnamed].concat())
     }

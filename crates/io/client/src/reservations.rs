@@ -1,11 +1,24 @@
 //! Reads of accounts that have too many holds for their rows to list.
 
 use tally_ledger::{Account, AccountId, AsOf, Error, MAX_ENTRIES, keys};
-use tally_types::{Head, Key, Rebuild, ReservationIndex, Response, Timestamp};
+use tally_types::{Head, Key, Rebuild, ReservationIndex, Response, Timestamp, When};
 
 use crate::{Client, Cluster};
 
 impl<C: Cluster> Client<C> {
+    /// Whether an account existed. As after any read, nothing more commits on it at or below the answer's timestamp.
+    /// It does not work out what was available, which can take a read of all the account's holds.
+    pub(crate) async fn account_exists(
+        &self,
+        id: AccountId,
+        when: When,
+    ) -> Result<AsOf<bool>, Error> {
+        match self.call(Account::request(id, when)).await.map_err(|error| error.blaming("at"))? {
+            Response::Row { at, head } => Ok(AsOf { timestamp: at, value: head.row.is_some() }),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
     /// Reads the answer to [`Account::request`].
     pub(crate) async fn account_in(
         &self,

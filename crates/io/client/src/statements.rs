@@ -308,7 +308,7 @@ impl<C: Cluster> Client<C> {
         }
         let exists = seen > 0
             || ((after > Timestamp::ZERO || book.effective_through.is_some())
-                && self.read_account(book.account, When::At(newest)).await?.value.is_some());
+                && self.account_exists(book.account, When::At(newest)).await?.value);
         Ok(exists.then(|| Statement::page(entries, limit as usize)))
     }
 }

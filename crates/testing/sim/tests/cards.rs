@@ -11,39 +11,39 @@ use tally_sim::{Layout, Scene, ms};
 use tally_types::NodeId;
 use tally_workload::recorder::{AccountOp, CardOp, PaymentOp};
 
-const CARD: u64 = 10;
-const SHOP: u64 = 20;
-const OTHER: u64 = 30;
-const HOUR: Duration = Duration::from_secs(3600);
+pub const CARD: u64 = 10;
+pub const SHOP: u64 = 20;
+pub const OTHER: u64 = 30;
+pub const HOUR: Duration = Duration::from_secs(3600);
 
-fn three_nodes() -> Scene {
+pub fn three_nodes() -> Scene {
     Scene::new(&Layout::plain(3), &[(CARD, 1), (SHOP, 2), (OTHER, 3)])
 }
 
-fn id(name: &str) -> TransferId {
+pub fn id(name: &str) -> TransferId {
     TransferId::new(name).unwrap()
 }
 
-fn transfer(name: &str, from: u64, to: u64, amount: i64) -> Transfer {
+pub fn transfer(name: &str, from: u64, to: u64, amount: i64) -> Transfer {
     Transfer::new(id(name), [Leg::new(AccountId(from), -amount), Leg::new(AccountId(to), amount)])
         .unwrap()
 }
 
-fn begin(scene: &Scene, op: AccountOp) -> RemoteHandle<Receipt> {
+pub fn begin(scene: &Scene, op: AccountOp) -> RemoteHandle<Receipt> {
     let client = scene.client.clone();
     scene.client.runtime().spawn(async move { client.run_account_op(&op).await.unwrap().unwrap() })
 }
 
-fn run(scene: &mut Scene, op: AccountOp) -> Receipt {
+pub fn run(scene: &mut Scene, op: AccountOp) -> Receipt {
     let answer = begin(scene, op);
     scene.finish(answer)
 }
 
-fn sending(transfer: Transfer) -> AccountOp {
+pub fn sending(transfer: Transfer) -> AccountOp {
     AccountOp::Payment(PaymentOp::Send(transfer.into()))
 }
 
-fn sweep_of_card() -> AccountOp {
+pub fn sweep_of_card() -> AccountOp {
     sending(transfer("sweep", CARD, SHOP, i64::MAX).up_to().unwrap())
 }
 

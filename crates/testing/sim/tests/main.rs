@@ -12,6 +12,7 @@ mod change_feed;
 mod copies;
 mod crowds;
 mod damage;
+mod declines;
 mod failover;
 mod floods;
 mod founding;

@@ -123,7 +123,7 @@ impl Placed {
         self.capture_as(Capture::Unnamed, portion)
     }
 
-    /// Any capture with no options, within the amounts that were placed. See [`HoldTerms::capture`].
+    /// Any capture with no options, on the terms that were placed. See [`HoldTerms::capture`].
     pub fn capture_as(&self, capture: Capture, portion: &Portion) -> Result<HoldEnding, Invalid> {
         self.terms().capture(capture, portion, CaptureOptions::default())
     }
@@ -194,7 +194,9 @@ fn not_within(portion: &Portion, held: &Leg) -> Invalid {
         Portion::Amount(_) if most == 0 => {
             Invalid::new("amount", "is more than is held, which is nothing")
         }
-        Portion::Amount(_) => Invalid::new("amount", format!("must be 1 to {most}")),
+        Portion::Amount(_) => {
+            Invalid::new("amount", format!("must be 1 to {}", most.unsigned_abs()))
+        }
     }
 }
 
@@ -209,7 +211,7 @@ pub struct HoldEnding {
     /// Whether it was asked for as [`Portion::Whole`], whose amounts depend on the earlier captures.
     is_rest: bool,
     options: CaptureOptions,
-    /// Set if it exceeds a hold that has been adjusted. It can then only be a retry, and must not use up the
+    /// Set if it has no id, and exceeds a hold that has been adjusted. It can then only be a retry, and must not use up the
     /// one capture that needs no id.
     excess: Option<Invalid>,
 }
@@ -242,14 +244,13 @@ impl HoldEnding {
         self.options.check(&self.capture, self.is_rest).map(|()| self)
     }
 
-    /// The first of the hold's legs that it exceeds, unless its rows are to judge that. They do if it has an id and
-    /// the hold has been adjusted: it may have fitted when it was first sent, and so is owed an outcome.
+    /// The first of the hold's legs that it exceeds, unless its rows are to judge that. They do if it has an id,
+    /// which is owed an outcome: a retry must not commit once the hold has been raised.
     fn exceeded(&self) -> Option<Leg> {
         let mut legs = self.terms.legs().into_iter().zip(&self.amounts);
         let (leg, _) =
             legs.find(|(leg, amount)| amount.unsigned_abs() > leg.amount.unsigned_abs())?;
-        let is_for_rows =
-            self.options.over || self.terms.adjusted.is_some() && self.capture.id().is_some();
+        let is_for_rows = self.options.over || self.capture.id().is_some();
         (!is_for_rows).then_some(leg)
     }
 
@@ -467,16 +468,15 @@ impl HoldEnding {
     }
 
     /// Reads the answer to [`Self::request`]. A row knows only that a reservation is gone, so a
-    /// decline for [`Reason::HoldExpired`] must go through [`Self::explain`]. A capture of the rest
-    /// is judged by the amounts that it names, so it must have been worked out [anew](Self::after)
-    /// before it can trust the decline of a capture that was not of the rest.
+    /// decline for [`Reason::HoldExpired`] must go through [`Self::explain`]. A capture of the rest is the retry of
+    /// another such, or of one that names the whole hold. What it was last [worked out](Self::after) to be plays
+    /// no part, since that differs from one try to the next.
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
         retry::refuse_if_new(&response, || self.fitness())?;
         let record = pointer::own_record(self.hold().transfer.payer(), response)?;
         let (first, receipt) = Self::from_record(self.id().clone(), &record)?
             .ok_or(Error::IdConflict(Difference::Kind))?;
-        let is_stale = self.is_rest && self.terms != first.terms;
-        let own = if is_stale { &self.after(first.terms.clone(), &[]) } else { self };
+        let own = if self.is_rest { &self.after(first.terms.clone(), &[]) } else { self };
         let takes_the_same = first.amounts == own.amounts || first.is_rest && self.is_rest;
         // An imported decline quotes the hold as other books had it.
         let is_retry = (first.hold().transfer.id(), &first.capture, first.options.over)
@@ -488,9 +488,9 @@ impl HoldEnding {
         }
     }
 
-    /// Why a hold was no longer in force, given its void and its captures, or at least the last of those.
-    pub fn explain(endings: &[(Self, Receipt)]) -> Reason {
-        match done_by(Timestamp::MAX, endings).find(|(ending, _)| ending.is_final()) {
+    /// Why a hold was no longer in force at `at`, given its void and its captures, or at least the last of those by then.
+    pub fn explain(at: Timestamp, endings: &[(Self, Receipt)]) -> Reason {
+        match done_by(at, endings).find(|(ending, _)| ending.is_final()) {
             None => Reason::HoldExpired,
             Some((ending, _)) if ending.is_void() => Reason::HoldVoided,
             Some(_) => Reason::HoldCaptured,

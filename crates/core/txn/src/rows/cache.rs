@@ -4,15 +4,14 @@ use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
 use tally_types::{
-    FixedState, Head, Key, Op, Refusal, Row, Set, Timestamp, is_collected, prefetch,
-    testhooks::reached,
+    FixedState, Head, Key, Op, Row, Set, Timestamp, is_collected, prefetch, testhooks::reached,
 };
 
 use super::{Waiter, indexes::Indexes, recent::Link};
 use crate::{
     escrow::Escrow,
     outbox::{Effect, Outbox},
-    row::{Judgement, is_stale, judge},
+    row::{Judgement, judge},
     timeline::{ALWAYS, Timeline},
 };
 
@@ -68,10 +67,7 @@ impl Cached {
         indexes: &Indexes,
     ) -> Judgement {
         let head = self.head.as_ref().expect("the row is loaded");
-        if is_stale(op, head, horizon) {
-            return Judgement::Refuse(Refusal::Changed);
-        }
-        judge(op, at, head.row.as_ref(), indexes.get(&op.key, head), self.escrow())
+        judge(op, at, head, horizon, indexes.get(&op.key, head), self.escrow())
     }
 }
 

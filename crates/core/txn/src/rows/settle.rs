@@ -251,13 +251,8 @@ impl Rows {
                 }
                 Work::Queued(age) => {
                     let Some(write) = self.queues.find(key, age) else { continue };
-                    match judge(
-                        &write.op,
-                        at,
-                        head.row.as_ref(),
-                        self.indexes.get(key, head),
-                        &Escrow::NONE,
-                    ) {
+                    let index = self.indexes.get(key, head);
+                    match judge(&write.op, at, head, self.horizon, index, &Escrow::NONE) {
                         Judgement::Refuse(why) => {
                             let write = self.queues.leave(key, age).expect("it was just found");
                             write.writer.answer(at, Some(why), out);
