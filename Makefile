@@ -106,6 +106,7 @@ faults: build outside-tools $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0)
 	@scripts/setup.sh sql
 	clients/tests/install.sh
 	bash -ec '. scripts/toolchain.sh && needs crates/tallydb/tests/ports/sql/requirements.txt'
+	cd crates/io/server/console/test && npm ci --silent
 	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools tests/faults/run'
 
 # The first release, from git's history, for the cases about upgrades.

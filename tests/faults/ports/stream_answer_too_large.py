@@ -25,7 +25,7 @@ with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 1024) as lab:
             )
     link = Connection(lab)
     sizes: list[int] = []
-    for _ in range(10):
+    for _ in range(100):
         stream, ids = (
             link.open("LedgerStream/Exchange"),
             [b"large"] if CONTROL else [b"large", b"small"] * 4,
@@ -37,5 +37,7 @@ with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 1024) as lab:
         if not until(lambda stream=stream: link.pump(0.2) or stream in link.ended, 20):
             undecided("no answers")
         sizes += map(len, link.messages(stream))
+        if max(sizes) > 4 << 20:
+            break
     print("sizes:", sorted({size // 1000 * 1000 for size in sizes}))
     (broken if max(sizes) > 4 << 20 else holds)(f"the largest of {len(sizes)} messages has {max(sizes)} bytes")
