@@ -5,76 +5,47 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## Bugs
 
-40 are fixed, and 66 are open. In each table the worst come first.
+69 are fixed, and 37 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
 
 ### Open
 
 | Bug | What happens | What was tried |
 |---|---|---|
-| 340 | A cluster that was moved by copying its files commits on files that were never synced. A power cut soon afterwards leaves no node able to start | No fix yet |
 | 252 | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | No fix yet |
-| 253 | A planned move with every disk stays shut if keys were being read, and the way out drops acknowledged transfers | No fix yet |
-| 254 | After one `--trust-disk` under 0.1.0, a later `recover` cuts the books back to that day | No fix yet |
-| 255 | A recovery from disks of 0.1.0 opens with a torn transfer: the books do not balance, and a retry pays twice | No fix yet |
-| 256 | A recovery loses what the upgrade's scan wrote: a dated balance becomes 0, and an old id debits again | No fix yet |
-| 241 | A void or capture that races an extension is `hold_expired` for good, and the hold can never be voided | No fix yet |
-| 264 | A stored decline's reason changes later, to one that was false at its timestamp | No fix yet. It lacks a test that is expected to fail |
-| 341 | `import` calls a line declined, and a late copy of that line then moves the money | No fix yet |
-| 273 | After `import`, a client's retry unfreezes a frozen account, moves money that had been declined, or is an `id_conflict` | No fix yet |
 | 274 | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted | No fix yet |
-| 343 | If the archive is mounted late after a blackout, its first slice is published twice, so that readers of its files count it twice, or archiving stops | No fix yet |
-| 275 | A named capture above its hold is `invalid` and not declined, so its retry can take the money | No fix yet |
-| 276 | The retry of a committed capture is `invalid` if its metadata is unfit | No fix yet |
-| 342 | A Rust client that names the old history writes to restored books | No fix yet. It lacks a test that is expected to fail |
-| 281 | A recovery forgets the gap of a restore that 0.1.0 made, so one timestamp has two balances | No fix yet |
 | 282 | A payment whose reference is taken is declined as `insufficient_funds` | No fix yet |
 | 283 | An atomic batch blames a later `period_closed` ahead of the first transfer at fault | No fix yet |
-| 284 | A capture of the rest is an `id_conflict`, and its unchanged retry is `hold_expired` | No fix yet |
 | 285 | A capture of a voided hold says `account_frozen` | No fix yet |
 | 286 | An atomic batch of one transfer takes `force` | No fix yet |
 | 287 | A capture of nothing commits on a frozen account | No fix yet |
-| 347 | A `Commit` with only a transfer is `committed`, and not `duplicate`, though that transfer had committed with other writes | No fix yet |
-| 290 | `account list` stops at 50 accounts, and does not say so | No fix yet |
-| 292 | The console shows a funded account as having no entries, and a frozen one as open | No fix yet. It lacks a test that is expected to fail |
+| 292 | The console shows a funded account as having no entries, and a frozen one as open | No fix yet |
 | 296 | After a blackout, nodes that missed a recommission refuse a voter, and no range serves | No fix yet |
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
-| 298 | `recover inspect` changes a disk of 0.1.0, and neither release then serves it | No fix yet |
 | 300 | The scan after the upgrade never ends, so reads by business date stay `unavailable` | No fix yet |
 | 301 | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail | No fix yet |
 | 302 | A sweep gets no outcome for as long as its payer's holds keep expiring | No fix yet |
-| 344 | After a recovery or a planned move, a listing by tag is refused its own cursor | No fix yet |
-| 240 | A write gives up as `outcome_unknown` at its first overload, long before its deadline | No fix yet |
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
-| 311 | With a bad page on the only survivor, `recover verify` asks to be run again for ever | No fix yet |
 | 312 | An atomic batch within every limit is too large for the routing port, which ends the session | No fix yet |
-| 345 | A new Rust client cannot read a key of 147 to 256 bytes at a timestamp | No fix yet |
 | 346 | A tenant's transaction that scans beyond its prefix can read, but never commit | No fix yet |
-| 348 | One request that does not decode ends its whole stream | No fix yet |
-| 313 | A payer's reference can redraw the statement in an operator's terminal | No fix yet |
-| 314 | The console keeps one token's answers on screen for the next | No fix yet. It lacks a test that is expected to fail |
+| 314 | The console keeps one token's answers on screen for the next | No fix yet |
 | 316 | A revoked token's `Health/Watch` stream stays open | No fix yet |
 | [106](bug-106-all-replicas-damaged.md) | A range whose replicas are all damaged is kept but not repaired, if the damage of every two overlaps in both keys and time. A lost table file counts as all of both | Its entry has what was tried |
 | [54](bug-54-unread-answers.md) | A flood of reads of the largest values can take a node of less than 256 MiB beyond its memory and its spare fifth | Its entry has what was tried |
 | [94](bug-94-flood-in-doubt.md) | A flood on disks that take 400 ms a write can end in `outcome_unknown` rather than `overloaded`, if a failover, a split or a lease transfer uses up the deadline | Its entry has what was tried |
 | 317 | `status` says that all is well while a replaced node has 1 of its 43 replicas | No fix yet |
-| 318 | `status` succeeds on a recovered cluster that is shut | No fix yet |
-| 319 | The console is green while `status` fails | No fix yet. It lacks a test that is expected to fail |
-| 320 | A wrong clock on the console's node blames the others, and then freezes the charts | No fix yet. It lacks a test that is expected to fail |
+| 319 | The console is green while `status` fails | No fix yet |
+| 320 | A wrong clock on the console's node blames the others, and then freezes the charts | No fix yet |
 | 321 | After a restart on clocks that were set back, every node is ready and nothing is served | No fix yet |
 | 322 | A node with no replica stays ready while it is cut off | No fix yet |
 | 323 | Failed items of batches, and requests whose clients hang up, never count towards the alert `RequestsFailing` | No fix yet |
 | 324 | The alert `TwoZonesImpaired` forgets a zone that has been down for a day | No fix yet |
-| 325 | A disk that missed an earlier `recover verify` takes the next recovery back to the earlier one | No fix yet |
-| 326 | After two moves under 0.1.0, the upgrade refuses reads between them | No fix yet |
-| 331 | A stream's message of answers exceeds 4 MiB | No fix yet |
 | 332 | A large batch is answered well after its gRPC deadline | No fix yet |
 | 349 | An HTTP/1.1 head of 100,000 bytes is served, though the limit is 64 KiB | No fix yet |
 | 334 | `token` commands go to the lowest node whatever `--address` says, and fail just after it has left | No fix yet |
-| 242 | Three messages mislead: of a capture above its hold, of a statement from before an account's opening, and of a void after a capture | No fix yet |
 | 336 | The developers' pages give a join that fails, a page's `timestamp` that does not exist, and a command line that can do all that HTTP can | No fix yet |
-| 337 | The console's audit refuses some valid moments, "Transfers" counts declines, and two of the lab's buttons misbehave | No fix yet. It lacks a test that is expected to fail |
+| 337 | The console's audit refuses some valid moments, "Transfers" counts declines, and two of the lab's buttons misbehave | No fix yet |
 | 338 | The documents contradict each other in up to 20 places, such as on what a `monitor` may read and on what three old snapshots do | No fix yet. It lacks a test that is expected to fail |
 | 339 | Three cases of `make faults` can fail for reasons of their own: `power_loss.py`, `crowded_revocation.py`, and `slow_and_far.py` without `nft` | No fix yet. It lacks a test that is expected to fail |
 
@@ -85,7 +56,12 @@ Each entry has the cause, the fix and its test.
 | Bug | What happened |
 |---|---|
 | [250](bug-250-unreadable-backup-passed-over.md) | `restore` takes an older backup in silence if it cannot `stat` the newest: 1 of 100 transfers came back |
+| [340](bug-340-moved-files-unsynced.md) | A cluster that was moved by copying its files commits on files that were never synced. A power cut soon afterwards leaves no node able to start |
 | [251](bug-251-recover-misses-boot-tokens.md) | Under the shipped unit, `recover` never finds the boot tokens. The cluster stays shut, and the way out keeps 0 of 100 transfers of a sound range |
+| [253](bug-253-planned-move-stays-shut.md) | A planned move with every disk stays shut if keys were being read, and the way out drops acknowledged transfers. **Still open, with no test:** A planned move of more than five nodes can stay shut, if they were stopped one by one while users' keys were being read. Start the originals again |
+| [254](bug-254-old-revival-sets-the-cut.md) | After one `--trust-disk` under 0.1.0, a later `recover` cuts the books back to that day |
+| [255](bug-255-opens-on-an-estimate.md) | A recovery from disks of 0.1.0 opens with a torn transfer: the books do not balance, and a retry pays twice. **Still open, with no test:** A recovery from disks of 0.1.0 cannot notice a transaction that was lost whole before its estimated moment |
+| [256](bug-256-recovery-loses-the-backfill.md) | A recovery loses what the upgrade's scan wrote: a dated balance becomes 0, and an old id debits again |
 | [257](bug-257-send-again-by-time-of-sending.md) | "Send again all that they sent from" a recovery's moment leaves out an acknowledged payment |
 | [258](bug-258-import-dropped-fields.md) | `import` drops fields in silence: euros are paid as dollars, and a sale is paid back twice |
 | [259](bug-259-import-repeated-id.md) | `import` drops payments and freezes that repeat an id, and counts them as imported |
@@ -93,37 +69,61 @@ Each entry has the cause, the fix and its test.
 | [261](bug-261-import-expiry-unit.md) | A hold whose `expires_at` is in seconds or milliseconds is imported as expired |
 | [262](bug-262-one-reference-two-namespaces.md) | A tenant and an unconfined token both get one reference, so the order is paid twice. One name gets two accounts |
 | [263](bug-263-tenants-second-debit.md) | A tenant is not shown payments and holds on its own account if a lower account is debited too, and can pay again |
+| [241](bug-241-expired-though-extended.md) | A void or capture that races an extension is `hold_expired` for good, and the hold can never be voided |
+| [264](bug-264-a-reason-that-changed.md) | A stored decline's reason changes later, to one that was false at its timestamp |
 | [265](bug-265-ordered-item-in-doubt.md) | All four libraries call an ordered batch's item `invalid`, and it then moves the money |
 | [266](bug-266-late-ordered-copy.md) | A late copy of an ordered batch commits an item that was `invalid` after those that follow it |
+| [341](bug-341-import-declined-then-paid.md) | `import` calls a line declined, and a late copy of that line then moves the money |
 | [267](bug-267-sql-amount-of-one-leg.md) | SQL's `transfers.amount` leaves out all but the largest of the payer's debits |
 | [268](bug-268-closing-with-a-phantom-amount.md) | A closing with `sweep_to` shows as a declined transfer of 2^63 − 1, even one that was answered `committed` |
 | [269](bug-269-sql-tags-reordered.md) | `tagged_transfers.tags` differs between one transfer's rows, so `DISTINCT` counts it three times |
 | [270](bug-270-tenants-audit-by-date.md) | A tenant's audit by business date has wrong totals on books that 0.1.0 began |
 | [271](bug-271-empty-parameter.md) | An empty `effective_through` gives today's balance |
 | [272](bug-272-python-none.md) | Python sends an amount of `None` as zero: a payment commits with no money, and an adjustment empties a hold |
+| [273](bug-273-retry-after-import.md) | After `import`, a client's retry unfreezes a frozen account, moves money that had been declined, or is an `id_conflict` |
+| [343](bug-343-archive-mounted-late.md) | If the archive is mounted late after a blackout, its first slice is published twice, so that readers of its files count it twice, or archiving stops. **Still open, with no test:** If the archive is mounted late during its first file, and a majority's bare mount points can be written to, archiving stops until that file is moved to `strays/` |
+| [275](bug-275-large-named-capture.md) | A named capture above its hold is `invalid` and not declined, so its retry can take the money |
+| [276](bug-276-unfit-retry-of-a-capture.md) | The retry of a committed capture is `invalid` if its metadata is unfit |
 | [277](bug-277-stream-across-restore.md) | A stream that was open before a restore reads and writes the restored books, though it names another history |
 | [278](bug-278-history-at-start.md) | A node that has just started commits writes that name another history |
+| [342](bug-342-rust-writes-to-another-history.md) | A Rust client that names the old history writes to restored books |
 | [279](bug-279-full-page-cursor.md) | After a restore, the feed accepts a full page's cursor from beyond the restored moment. **Still open, with no test:** After a restore, the feed accepts a cursor from beyond the restored moment, if one millisecond's changes filled that page to 2 MiB |
 | [280](bug-280-name-in-gap.md) | A look-up by name in a restore's gap says that the account did not exist |
+| [281](bug-281-old-restores-gap.md) | A recovery forgets the gap of a restore that 0.1.0 made, so one timestamp has two balances |
+| [284](bug-284-rest-gets-two-answers.md) | A capture of the rest is an `id_conflict`, and its unchanged retry is `hold_expired` |
+| [347](bug-347-bare-transfer-is-no-duplicate.md) | A `Commit` with only a transfer is `committed`, and not `duplicate`, though that transfer had committed with other writes |
 | [288](bug-288-credit-limit-of-zero.md) | Go and Java drop a credit limit of zero, and report success |
 | [289](bug-289-import-prose.md) | `import` changes metadata that is prose |
+| [290](bug-290-account-list-cut.md) | `account list` stops at 50 accounts, and does not say so |
 | [291](bug-291-tenants-audit-unbalanced.md) | `audit` and the console tell a tenant's auditor that sound books do not balance |
 | [293](bug-293-query-not-utf8.md) | A query that is not UTF-8 finds another name, reference or tag |
 | [294](bug-294-declined-hold-expires.md) | A declined hold has an expiry in SQL |
 | [295](bug-295-padded-memo.md) | Any token that may write can store 4 MiB in a memo. Backups then do not restore, and one read takes three times a node's memory |
+| [298](bug-298-inspect-upgrades-a-disk.md) | `recover inspect` changes a disk of 0.1.0, and neither release then serves it |
 | [299](bug-299-step-six-again.md) | Running step 6 of "A lost majority" again takes the recovered cluster's majority away |
 | [303](bug-303-details-of-a-payroll.md) | After one payroll, its account's statements with details never come, and take twice a node's memory |
 | [304](bug-304-long-ordered-batch.md) | A long ordered batch never gets its receipts from a library |
+| [344](bug-344-tag-cursor-in-gap.md) | After a recovery or a planned move, a listing by tag is refused its own cursor. **Still open, with no test:** In a recovery's gap, a tenant's listing by tag can be refused its own cursor, if the page ended among many postings of others. That is known only from reading |
+| [240](bug-240-doubt-at-first-overload.md) | A write gives up as `outcome_unknown` at its first overload, long before its deadline |
 | [308](bug-308-store-errors-not-retried.md) | One broken listing, or one `RequestTimeout`, of S3 ends a backup or a restore |
 | [309](bug-309-follower-ends.md) | `backup --follow` ends if a directory archive is away for some seconds |
 | [310](bug-310-restore-newer-layer.md) | An interrupted restore does not go on if a follower has added a layer |
+| [311](bug-311-verify-loops-on-damage.md) | With a bad page on the only survivor, `recover verify` asks to be run again for ever |
+| [345](bug-345-long-keys-in-the-past.md) | A new Rust client cannot read a key of 147 to 256 bytes at a timestamp |
+| [348](bug-348-one-bad-request.md) | One request that does not decode ends its whole stream |
+| [313](bug-313-text-redraws-the-terminal.md) | A payer's reference can redraw the statement in an operator's terminal |
 | [315](bug-315-tenant-of-account-zero.md) | The tenant whose span has account 0 reads who closed each period |
+| [318](bug-318-status-while-shut.md) | `status` succeeds on a recovered cluster that is shut |
+| [325](bug-325-missed-verification.md) | A disk that missed an earlier `recover verify` takes the next recovery back to the earlier one |
+| [326](bug-326-gap-between-old-moves.md) | After two moves under 0.1.0, the upgrade refuses reads between them |
 | [327](bug-327-keys-after-restore.md) | A restored cluster's backup lacks users' keys for moments well within the retention |
 | [328](bug-328-import-own-feed.md) | `import` declines a cluster's own feed, in two ways |
 | [329](bug-329-import-declined-id.md) | A declined line with an account in two legs uses up its id, so the mended file cannot be imported |
 | [330](bug-330-import-late-check.md) | Some malformed lines are noticed only after part of the file is in |
+| [331](bug-331-stream-message-too-large.md) | A stream's message of answers exceeds 4 MiB |
 | [333](bug-333-statement-through-9999.md) | Python and TypeScript refuse a statement through 9999-12-31 |
 | [335](bug-335-exit-codes.md) | A damaged feed in `digest`, and a missing token, exit with 1 in place of their documented codes. **Still open, with no test:** A command that gives a secure cluster neither `--ca` nor a token exits with 4, as if it were worth trying again |
+| [242](bug-242-misleading-texts.md) | Three messages mislead: of a capture above its hold, of a statement from before an account's opening, and of a void after a capture |
 
 ## Existing tests that were changed
 
@@ -137,10 +137,14 @@ Each such change is to be checked by somebody who did not write it.
 | 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | Not yet |
 | 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | Not yet |
 | 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | Not yet |
+| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | Not yet |
 | 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
 | 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
 | 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
 | 271 | `empty_business_date.py` no longer passes if a document concedes the fault | Not yet |
+| 240 | The mock in the simulator's `captures.rs` now says that a copy was lost, as the router does | Not yet |
+| 279 | The checks of the feed in the simulator and the black-box suite count a page as full if it was cut back to a mark | Not yet |
+| 331 | `stream_answer_too_large.py` tries 100 times, since 10 missed the bug once | Not yet |
 
 ## Costs
 
@@ -151,7 +155,9 @@ Each bug's entry has its own cost. What the fixes cost together has not been mea
 - A node stays down on a damaged `decommissioned`, `drains` or `recovery` file (251), and `backup` fails while the newest folder cannot be read (250).
 - One misspelt name holds up the rest of its ordered batch (266).
 - An archive's file of 05fafd51 that has a needless closing cannot be made again byte for byte. If it is damaged before eviction, its history stays on the nodes (268).
-- A page of the feed can exceed its `limit` (279).
+- A full page of the feed can have fewer changes than its `limit`, or more if all lie within a millisecond (279).
+- Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
+- The first use of a copied store waits until it is on the disk (340).
 
 ## Admitted faults and limits
 
@@ -160,16 +166,16 @@ One that "stays a limit" is a matter of speed, a fault beyond the model, a safe 
 
 | Row | What happens | State |
 |---|---|---|
-| K1 | A void or capture that races a hold's extension is declined for good as `hold_expired` | Bug 241 is open |
-| K2 | Seeds 41024454, 41027643, 41042089 and 41053277 ended in "the history is wrong". 11 of 61,000 failed in all | Bug 241 is open, and bug 274 is open |
+| K1 | A void or capture that races a hold's extension is declined for good as `hold_expired` | Bug 241 is fixed |
+| K2 | Seeds 41024454, 41027643, 41042089 and 41053277 ended in "the history is wrong". 11 of 61,000 failed in all | Bug 241 is fixed, and bug 274 is open |
 | K3 | A range whose replicas are all damaged is never repaired if the damage of every two overlaps. A lost table file overlaps everything | Bug 106 is open |
-| K4 | A write in doubt gives up at its first `overloaded` | Bug 240 is open |
+| K4 | A write in doubt gives up at its first `overloaded` | Bug 240 is fixed |
 | K5 | A flood ends in `outcome_unknown` and not `overloaded`, if a failover, split or lease transfer uses up the deadline. Reads have no bulkhead | Bug 94 is open |
 | K6 | Reads of the largest values take a node of under 256 MiB beyond its memory (209 MiB for 128) | Bug 54 is open |
 | K7 | Seven minutes at 350,000/s stalled for seconds, and 2.5% of transfers failed. Blamed on the disk. No rate is shown to be sustained | Stays a limit |
 | K8 | Under overload on three cores, commits fell by two thirds for seconds, in two runs of three. Cause not found | Not yet tried |
 | K9 | One run with a consumer of the feed had a long lag and committed only 95% of its load. Cause not found | Not yet tried |
-| K10 | A wrong error message | Bug 242 is open |
+| K10 | A wrong error message | Bug 242 is fixed |
 | K11 | A transaction that read before a restore or recovery conflicts with no rival | Stays a limit |
 | K12 | The hostile mix misses the p99 of 50 ms at 37,500/s. 400 machines, 3 TB and a real S3 were never tried | Stays a limit |
 | K13 | A majority of volumes rolled back together (or one beside two empty nodes, or two of three voters) looks like a blackout, and loses commits. So does a restored image of memory. Put outside the fault model | Stays a limit |
@@ -180,8 +186,8 @@ One that "stays a limit" is a matter of speed, a fault beyond the model, a safe 
 | K18 | A replaced machine that starts while its replacement is down takes the id back, and the replacement is refused | Not yet tried |
 | K19 | If the old cluster ran on past a restore or recovery (as nodes named lost but only cut off do), or its clock lied, one timestamp has two answers. A full page's cursor, one of 0.1.0, or one of a sibling restore is accepted | For a full page's cursor, bug 279 is fixed in part. The rest is not yet tried |
 | K20 | A recovery loses commits and action log entries that only lost disks held. The log does not mark the place. A torn cluster goes back to its cut, which can be 225 s earlier | Stays a limit |
-| K21 | A recovery or a plain move that lost nothing stays shut, if transactions read users' keys shortly before (4 runs of 8) | Bug 253 is open |
-| K22 | With a damaged page on the best survivor, `recover verify` exits 4 for ever, and blames the directory | Bug 311 is open |
+| K21 | A recovery or a plain move that lost nothing stays shut, if transactions read users' keys shortly before (4 runs of 8) | Bug 253 is fixed in part |
+| K22 | With a damaged page on the best survivor, `recover verify` exits 4 for ever, and blames the directory | Bug 311 is fixed |
 | K23 | A backup that 0.1.0 took of a torn cluster is still torn, and no check finds a lost key | Not yet tried |
 | K24 | A clock beyond its bound misorders commits, makes strong reads stale, ends holds early or late, changes a closed day, and stalls ranges. Fast clocks under a followed feed hold up writes after a restart | Stays a limit |
 | K25 | A replaced process that still runs could share a timestamp with its lane's next holder | Not yet tried |
