@@ -102,20 +102,20 @@ demo: build
 	target/release/tallydb demo
 
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
-faults: build outside-tools $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0)
+faults: build outside-tools $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51)
 	@scripts/setup.sh sql
 	clients/tests/install.sh
 	bash -ec '. scripts/toolchain.sh && needs crates/tallydb/tests/ports/sql/requirements.txt'
 	cd crates/io/server/console/test && npm ci --silent
 	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools tests/faults/run'
 
-# The first release, from git's history, for the cases about upgrades.
-target/release/tallydb-0.1.0: | build
-	rm -rf target/0.1.0 && mkdir target/0.1.0
-	git archive 1053b3a0 | tar --extract --directory target/0.1.0
-	target/0.1.0/scripts/cargo build --locked --release --package tallydb --target-dir target
-	mv target/0.1.0/target/release/tallydb $@
-	rm -r target/0.1.0
+# An earlier release, from git's history, for the cases about upgrades.
+target/release/tallydb-%: | build
+	rm -rf target/$* && mkdir target/$*
+	git archive $(subst 0.1.0,1053b3a0,$*) | tar --extract --directory target/$*
+	target/$*/scripts/cargo build --locked --release --package tallydb --target-dir target
+	mv target/$*/target/release/tallydb $@
+	rm -r target/$*
 
 ## Runs the black-box suite, which checks the promises under faults.
 ## ARGS='-scenario pause -seed 7' narrows it.

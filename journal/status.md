@@ -5,13 +5,16 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## Bugs
 
-69 are fixed, and 37 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
+69 are fixed, and 42 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
 
 ### Open
 
 | Bug | What happens | What was tried |
 |---|---|---|
 | 252 | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | No fix yet |
+| 351 | If volumes are rolled back to before a change of `runtime_dir`, `recover` believes a stale boot token, and says that no commit is lost when some are | The fix of bug 251 caused it. No fix yet |
+| 350 | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply | No fix yet |
+| 354 | A page of the feed can be shorter than its `limit` though acknowledged changes follow, so a consumer takes itself for caught up | The second version of the fix of bug 279 caused it. No fix yet |
 | 274 | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted | No fix yet |
 | 282 | A payment whose reference is taken is declined as `insufficient_funds` | No fix yet |
 | 283 | An atomic batch blames a later `period_closed` ahead of the first transfer at fault | No fix yet |
@@ -23,10 +26,12 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
 | 300 | The scan after the upgrade never ends, so reads by business date stay `unavailable` | No fix yet |
 | 301 | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail | No fix yet |
+| 353 | On a secure cluster, a payment whose reference exists in another namespace ends as `outcome_unknown` after a failover, though it was answered | The fixes of bugs 240 and 262 caused it together. No fix yet |
 | 302 | A sweep gets no outcome for as long as its payer's holds keep expiring | No fix yet |
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
+| 352 | A restore that 05fafd51 began cannot be finished by the same command after the upgrade | The fix of bug 310 caused it. No fix yet |
 | 312 | An atomic batch within every limit is too large for the routing port, which ends the session | No fix yet |
 | 346 | A tenant's transaction that scans beyond its prefix can read, but never commit | No fix yet |
 | 314 | The console keeps one token's answers on screen for the next | No fix yet |
@@ -80,7 +85,7 @@ Each entry has the cause, the fix and its test.
 | [270](bug-270-tenants-audit-by-date.md) | A tenant's audit by business date has wrong totals on books that 0.1.0 began |
 | [271](bug-271-empty-parameter.md) | An empty `effective_through` gives today's balance |
 | [272](bug-272-python-none.md) | Python sends an amount of `None` as zero: a payment commits with no money, and an adjustment empties a hold |
-| [273](bug-273-retry-after-import.md) | After `import`, a client's retry unfreezes a frozen account, moves money that had been declined, or is an `id_conflict` |
+| [273](bug-273-retry-after-import.md) | After `import`, a client's retry unfreezes a frozen account, moves money that had been declined, or is an `id_conflict`. **Still open:** After the import of a feed that was exported without `--for-import`, a client's retry can unfreeze a frozen account, move money that had been declined, or be an `id_conflict`. With that flag, only the retry of an adjustment that gave its hold under a minute can be an `id_conflict` |
 | [343](bug-343-archive-mounted-late.md) | If the archive is mounted late after a blackout, its first slice is published twice, so that readers of its files count it twice, or archiving stops. **Still open, with no test:** If the archive is mounted late during its first file, and a majority's bare mount points can be written to, archiving stops until that file is moved to `strays/` |
 | [275](bug-275-large-named-capture.md) | A named capture above its hold is `invalid` and not declined, so its retry can take the money |
 | [276](bug-276-unfit-retry-of-a-capture.md) | The retry of a committed capture is `invalid` if its metadata is unfit |
@@ -137,14 +142,16 @@ Each such change is to be checked by somebody who did not write it.
 | 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | Not yet |
 | 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | Not yet |
 | 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | Not yet |
-| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | Not yet |
+| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found `torn-recovery` less strict: nothing there checks the stretch from the cut to the backup's moment |
 | 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
 | 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
 | 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
 | 271 | `empty_business_date.py` no longer passes if a document concedes the fault | Not yet |
 | 240 | The mock in the simulator's `captures.rs` now says that a copy was lost, as the router does | Not yet |
-| 279 | The checks of the feed in the simulator and the black-box suite count a page as full if it was cut back to a mark | Not yet |
+| 279 | The checks of the feed in the simulator and the black-box suite count a page as full if it was cut back to a mark | A tester found them loosened: they excused bug 354 |
 | 331 | `stream_answer_too_large.py` tries 100 times, since 10 missed the bug once | Not yet |
+| 343 | The archive's `tests/memory.rs` published one slice four times, which is now refused. All four now upload before any publishes, under the same limit | Not yet |
+| 273 | `retry_after_import.py` exports with `--for-import` | The keeper of the cases found that less strict, and kept the old form too, as cases that are expected to fail |
 
 ## Costs
 
@@ -219,7 +226,9 @@ One that "stays a limit" is a matter of speed, a fault beyond the model, a safe 
 
 ## The latest testers
 
-Three tested 05fafd51 while the fixes were being made. Each found new bugs, so the list above is not complete. No tester has yet tried the fixes themselves.
+Three tested 05fafd51 while the fixes were being made. Each found new bugs, so the list above is not complete.
+
+Two more then read the fixes, and tried to break them on real nodes. They found bugs 350 to 354, of which the fixes had caused all but the first.
 
 ### Storage under real power cuts
 

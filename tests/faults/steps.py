@@ -16,11 +16,11 @@ CONTROL = "--control" in sys.argv
 PART = next((word for word in sys.argv[1:] if not word.startswith("--")), "")
 
 
-def old_binary() -> str:
-    """Release 0.1.0, which `make faults` leaves beside the release binary."""
-    path = os.path.abspath(os.environ.get("TALLYDB_OLD") or BINARY + "-0.1.0")
+def old_binary(release: str = "0.1.0", variable: str = "TALLYDB_OLD") -> str:
+    """An earlier release, which `make faults` leaves beside the release binary."""
+    path = os.path.abspath(os.environ.get(variable) or f"{BINARY}-{release}")
     if not os.path.exists(path):
-        undecided("set TALLYDB_OLD to a binary of 0.1.0")
+        undecided(f"set {variable} to a binary of {release}")
     return path
 
 
