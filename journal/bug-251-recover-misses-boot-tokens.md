@@ -30,3 +30,8 @@ Putting `runtime_dir` in the shipped settings was rejected. It misses files that
 ## Cost
 
 One small synced write at a node's first start. A node whose `decommissioned`, `drains` or `recovery` is damaged stays down until an operator deletes the file.
+
+## Attempts to break it
+
+A tester of the fix (a model) changed `runtime_dir`, and then rolled the volumes back with no reboot. The old note named the abandoned token, which matched, and the plan claimed every commit with 0 of 20 transfers left.
+A node now deletes the token that it leaves behind, and `recover` believes neither of two that differ. The test is `a_disk_that_is_rolled_back_finds_no_token_in_a_runtime_dir_that_the_node_has_left`.

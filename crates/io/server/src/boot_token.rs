@@ -90,6 +90,12 @@ impl TokenFile {
             opened => opened?,
         };
         if noted.as_ref() != Some(&path) {
+            // An old image of the disk would name the old file, and match it.
+            if let Some(old) = noted.filter(|old| old.file_name() == path.file_name())
+                && let Err(error) = file.supersede(&old)
+            {
+                tracing::warn!(%error, ?old, "cannot delete the last process's boot token");
+            }
             dir.write_token_path(&path).context("cannot write to the data directory")?;
         }
         Ok(Some(file))
@@ -101,14 +107,23 @@ impl TokenFile {
         // Format 10 noted no path.
         let of_unit = by_settings.file_name().map(|name| Path::new(UNITS_RUNTIME_DIR).join(name));
         let last_used = dir.token_path()?.or(of_unit.filter(|_| config.runtime_dir.is_none()));
+        let mut tokens = Vec::new();
         for path in last_used.into_iter().chain([by_settings]) {
             let token = Self::peek(&path)
                 .with_context(|| format!("cannot read the boot token {}", path.display()))?;
-            if token.is_some() {
-                return Ok(token);
-            }
+            tokens.extend(token);
         }
-        Ok(None)
+        // Of two that differ, one is stale, and may match a disk that was rolled back.
+        Ok(tokens.pop().filter(|last| tokens.iter().all(|other| other == last)))
+    }
+
+    /// Deletes the token at `old`, unless that is this very file by another path.
+    fn supersede(&self, old: &Path) -> io::Result<()> {
+        let place = |file: fs::Metadata| (file.dev(), file.ino());
+        if old.try_exists()? && place(fs::metadata(old)?) != place(self.file.metadata()?) {
+            fs::remove_file(old)?;
+        }
+        Ok(())
     }
 
     fn peek(path: &Path) -> anyhow::Result<Option<BootToken>> {
@@ -259,6 +274,23 @@ mod tests {
         assert!(TokenFile::find(&by_another_path, &dir).is_err());
         TokenFile::open(&under_unit, &dir).unwrap();
         assert_eq!(TokenFile::find(&by_another_path, &dir).unwrap(), Some(token()));
+    }
+
+    #[test]
+    fn a_disk_that_is_rolled_back_finds_no_token_in_a_runtime_dir_that_the_node_has_left() {
+        let (runtime, home) = (in_memory(), tempfile::tempdir().unwrap());
+        let dir = DataDir::open(home.path(), "test", 1).unwrap();
+        let [old, new] = ["old", "new"].map(|name| config(&runtime.path().join(name), home.path()));
+        let later =
+            wire::decode(&wire::encode(&((1u64, 1u64), 1u32, 1u64, true, None::<()>))).unwrap();
+        TokenFile::open(&old, &dir).unwrap().unwrap().write(token()).unwrap();
+        TokenFile::open(&new, &dir).unwrap().unwrap().write(later).unwrap();
+        dir.write_token_path(&old.boot_token_path().unwrap()).unwrap();
+        assert_eq!(TokenFile::find(&old, &dir).unwrap(), None);
+        assert_eq!(TokenFile::find(&new, &dir).unwrap(), Some(later));
+        // As if it could not be deleted.
+        open(&old).write(token()).unwrap();
+        assert_eq!(TokenFile::find(&new, &dir).unwrap(), None);
     }
 
     #[test]
