@@ -5,16 +5,16 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## Bugs
 
-69 are fixed, and 42 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
+70 are fixed, and 43 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
 
 ### Open
 
 | Bug | What happens | What was tried |
 |---|---|---|
 | 252 | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | No fix yet |
-| 351 | If volumes are rolled back to before a change of `runtime_dir`, `recover` believes a stale boot token, and says that no commit is lost when some are | The fix of bug 251 caused it. No fix yet |
 | 350 | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply | No fix yet |
 | 354 | A page of the feed can be shorter than its `limit` though acknowledged changes follow, so a consumer takes itself for caught up | The second version of the fix of bug 279 caused it. No fix yet |
+| 355 | `import` declines for good an atomic batch of a cluster's own `feed --for-import`, if the batch spends a payment just before it | The fix of bug 273 caused it. No fix yet |
 | 274 | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted | No fix yet |
 | 282 | A payment whose reference is taken is declined as `insufficient_funds` | No fix yet |
 | 283 | An atomic batch blames a later `period_closed` ahead of the first transfer at fault | No fix yet |
@@ -28,10 +28,11 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 | 301 | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail | No fix yet |
 | 353 | On a secure cluster, a payment whose reference exists in another namespace ends as `outcome_unknown` after a failover, though it was answered | The fixes of bugs 240 and 262 caused it together. No fix yet |
 | 302 | A sweep gets no outcome for as long as its payer's holds keep expiring | No fix yet |
+| 356 | An ordered batch stops, on every try, at the reversal of a voided or declined hold | The fix of bug 266 caused it. No fix yet |
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
-| 352 | A restore that 05fafd51 began cannot be finished by the same command after the upgrade | The fix of bug 310 caused it. No fix yet |
+| 352 | A restore that 05fafd51 began cannot be finished after the upgrade. Begin again with a new cluster | A chain's id depends on the stored format, and the fix of bug 310 changed it too. No fix yet |
 | 312 | An atomic batch within every limit is too large for the routing port, which ends the session | No fix yet |
 | 346 | A tenant's transaction that scans beyond its prefix can read, but never commit | No fix yet |
 | 314 | The console keeps one token's answers on screen for the next | No fix yet |
@@ -67,6 +68,7 @@ Each entry has the cause, the fix and its test.
 | [254](bug-254-old-revival-sets-the-cut.md) | After one `--trust-disk` under 0.1.0, a later `recover` cuts the books back to that day |
 | [255](bug-255-opens-on-an-estimate.md) | A recovery from disks of 0.1.0 opens with a torn transfer: the books do not balance, and a retry pays twice. **Still open, with no test:** A recovery from disks of 0.1.0 cannot notice a transaction that was lost whole before its estimated moment |
 | [256](bug-256-recovery-loses-the-backfill.md) | A recovery loses what the upgrade's scan wrote: a dated balance becomes 0, and an old id debits again |
+| [351](bug-251-recover-misses-boot-tokens.md) | If volumes are rolled back to before a change of `runtime_dir`, `recover` believes a stale boot token, and says that no commit is lost when some are |
 | [257](bug-257-send-again-by-time-of-sending.md) | "Send again all that they sent from" a recovery's moment leaves out an acknowledged payment |
 | [258](bug-258-import-dropped-fields.md) | `import` drops fields in silence: euros are paid as dollars, and a sale is paid back twice |
 | [259](bug-259-import-repeated-id.md) | `import` drops payments and freezes that repeat an id, and counts them as imported |
@@ -136,21 +138,21 @@ Each such change is to be checked by somebody who did not write it.
 
 | Bug | Change | Checked |
 |---|---|---|
-| 271 | `ports/http.rs` no longer expects an empty `at` to work, and `ports/backup/gaps.rs` sends no empty `after` to the action log | Not yet |
-| 279 | `ports/backup/gaps.rs`, the ledger's `tests/feed.rs`, the simulator's `recoveries/readers.rs` and the black-box check of the feed let a full page run on to a marked cursor | Not yet |
-| 266 | The simulator's workload also requires that reversals keep their order | Not yet |
-| 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | Not yet |
-| 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | Not yet |
-| 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | Not yet |
+| 271 | `ports/http.rs` no longer expects an empty `at` to work, and `ports/backup/gaps.rs` sends no empty `after` to the action log | Right, by a tester's reading |
+| 279 | `ports/backup/gaps.rs`, the ledger's `tests/feed.rs`, the simulator's `recoveries/readers.rs` and the black-box check of the feed let a full page run on to a marked cursor | A tester found them weaker on `limit`, by as much as the fix's stated cost, and stricter on marks |
+| 266 | The simulator's workload also requires that reversals keep their order | A tester found it stricter on order, but blind to bug 356 |
+| 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | As strict, by a tester's reading |
+| 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | As strict, by a tester's reading |
+| 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | As strict, by a tester's reading |
 | 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found `torn-recovery` less strict: nothing there checks the stretch from the cut to the backup's moment |
 | 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
 | 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
 | 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
 | 271 | `empty_business_date.py` no longer passes if a document concedes the fault | Not yet |
-| 240 | The mock in the simulator's `captures.rs` now says that a copy was lost, as the router does | Not yet |
+| 240 | The mock in the simulator's `captures.rs` now says that a copy was lost, as the router does | As strict, by a tester's reading |
 | 279 | The checks of the feed in the simulator and the black-box suite count a page as full if it was cut back to a mark | A tester found them loosened: they excused bug 354 |
 | 331 | `stream_answer_too_large.py` tries 100 times, since 10 missed the bug once | Not yet |
-| 343 | The archive's `tests/memory.rs` published one slice four times, which is now refused. All four now upload before any publishes, under the same limit | Not yet |
+| 343 | The archive's `tests/memory.rs` published one slice four times, which is now refused. All four now upload before any publishes, under the same limit | As strict, by a tester's reading |
 | 273 | `retry_after_import.py` exports with `--for-import` | The keeper of the cases found that less strict, and kept the old form too, as cases that are expected to fail |
 
 ## Costs
@@ -228,7 +230,7 @@ One that "stays a limit" is a matter of speed, a fault beyond the model, a safe 
 
 Three tested 05fafd51 while the fixes were being made. Each found new bugs, so the list above is not complete.
 
-Two more then read the fixes, and tried to break them on real nodes. They found bugs 350 to 354, of which the fixes had caused all but the first.
+Two more then read the fixes, and tried to break them on real nodes. They found bugs 350 to 356. All of those but 350 came with the changes since 05fafd51.
 
 ### Storage under real power cuts
 
@@ -273,6 +275,30 @@ Leads, not yet tried:
 
 - A move that keeps every disk still leaves a gap. It covered 1 to 3 s of acknowledged commits, whose timestamps are then `history_changed`.
 - Not reached: the Rust client's own transactions, levels of ids, S3 and lost packets.
+
+### The fixes of imports, backups and recovery
+
+It found bugs 350 to 352 and 355, on debug builds. Sound: 39 random histories that were imported in three ways, 24 more whose every request was retried, 12 planned moves under load, and one torn recovery.
+It only read the fixes of bugs 250, 254 to 256, 298, 308, 309 and 343, and did not read that of 340. It neither killed nor paused a node under load.
+
+Leads, not yet tried:
+
+- Seen once each: `import` counts a freeze as in if an earlier file used its id, and takes metadata that differs in the last digit of a 24-digit number for the same.
+- By reading: a recovery's plan applies one replica's farewell to another's log, whose uncommitted tail may differ.
+- By reading: in a reused directory, the runbook would take an earlier recovery's `backup-at-the-cut`.
+
+### The fixes of wrong answers
+
+It found bugs 353, 354 and 356, on debug builds. Sound: the declines among 4,084 racing writes, tenants' views over 700 random requests, cursors across two restores, and empty or unreadable parameters.
+It ran the check of records again on e27f8d05, which had only the first fixes: 186 promises held, and known bugs broke 16. That check has not been run on the later fixes.
+It only read the changes to the libraries and to SQL, and the fixes of bugs 277 and 278. No tester has tried the fixes of bugs 242, 290, 313, 318, 331 and 347, or any from 350 on.
+
+Leads, not yet tried:
+
+- No build that it ran had both the new way to decide a decline and tenants' guards.
+- A tenant's feed leaves out a partial capture that moves none of its accounts. That may be meant.
+- By reading: in Go, a leg with an empty `Name` goes to account 0. In TypeScript, `legs: []` captures the whole hold, where HTTP says `invalid`.
+- By reading: on a blank cluster, the Rust client can forget an earlier try's doubt. A stream that opens while its node cannot learn the history is held to none.
 
 ## Earlier testers' leads
 
