@@ -20,6 +20,18 @@ pub(crate) struct OneCall<'a, C> {
     is_in_doubt: AtomicBool,
 }
 
+impl<'a, C> OneCall<'a, C> {
+    /// For a gateway that makes several requests in place of one.
+    pub(crate) fn new(cluster: &'a C) -> Self {
+        Self { cluster, is_in_doubt: false.into() }
+    }
+
+    /// What is true of them all, once one has failed.
+    pub(crate) fn failure(&self, last: Failure) -> Failure {
+        if self.is_in_doubt.load(Relaxed) { Failure::OutcomeUnknown } else { last }
+    }
+}
+
 impl<C: Cluster> Client<C> {
     /// A client for the requests of one call, whose result must go through [`Client::conclude`].
     pub(crate) fn begin_call(&self) -> Client<OneCall<'_, C>> {

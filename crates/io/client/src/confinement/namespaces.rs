@@ -13,7 +13,7 @@ use super::{
     FORBIDDEN, call_for,
     unique::{self, Rival},
 };
-use crate::{Cluster, Via};
+use crate::{Cluster, Via, doubt::OneCall};
 
 /// How often one request reads the list, if others keep adding to it.
 const MAX_TRIES: usize = 32;
@@ -68,7 +68,17 @@ impl Mediator {
         sent: &Transaction,
         way: (&impl Cluster, Via),
     ) -> Result<Response, Failure> {
-        let mut list = self.list_with(&(self.holders)(), way).await?;
+        let (list, call) = (self.list_with(&(self.holders)(), way).await?, OneCall::new(way.0));
+        self.commit_by(list, sent, (&call, way.1)).await.map_err(|it| call.failure(it))
+    }
+
+    /// Bets that the `list` is current.
+    async fn commit_by(
+        &self,
+        mut list: Arc<Namespaces>,
+        sent: &Transaction,
+        way: (&impl Cluster, Via),
+    ) -> Result<Response, Failure> {
         for _ in 0..MAX_TRIES {
             let transaction = unique::guarded(sent, [list.unchanged()]);
             let rivals = list.concerned(&transaction).into_iter().filter_map(|(place, tenant)| {

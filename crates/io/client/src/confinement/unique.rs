@@ -13,7 +13,10 @@ use tally_types::{
     testhooks::reached,
 };
 
-use crate::{Cluster, Via};
+use crate::{
+    Cluster, Via,
+    doubt::{OneCall, is_conflict},
+};
 
 /// A row that may stand in the way of the operation at `place`.
 pub(super) struct Rival {
@@ -39,27 +42,33 @@ pub(super) async fn commit<F: Future<Output = Result<bool, Failure>>>(
     mut rivals: Vec<Rival>,
     clashes: impl Fn(Key, Head) -> F,
 ) -> Result<Response, Failure> {
+    let cluster = OneCall::new(cluster);
+    let fail = |failure| cluster.failure(failure);
     loop {
         let bet =
             DataRequest::Commit(Arc::new(guarded(&transaction, rivals.iter().map(Rival::guard))));
-        let response = cluster.call(bet.into(), via).await?;
-        if !matches!(response, Response::Conflict) {
+        let response = cluster.call(bet.into(), via).await.map_err(fail)?;
+        // A sequence is stopped for reasons of its own too, which its sender finds out.
+        let is_stopped = transaction.first_lead().is_some() && response != Response::Conflict;
+        if !is_conflict(&response) || is_stopped {
             return Ok(response);
         }
         let count = rivals.len();
         let read = |i: usize| DataRequest::Read { key: rivals[i].key.clone(), when: When::Now };
         let reads = cluster.call_all((0..count).map(|i| read(i).into())).await;
         for (rival, read) in std::mem::take(&mut rivals).into_iter().zip(reads) {
-            let Response::Row { head, .. } = read? else { return Err(Failure::Unavailable) };
+            let Response::Row { head, .. } = read.map_err(fail)? else {
+                return Err(fail(Failure::Unavailable));
+            };
             if head.row.is_none() {
                 rivals.push(rival);
-            } else if clashes(rival.key.clone(), head).await? {
+            } else if clashes(rival.key.clone(), head).await.map_err(fail)? {
                 reached("a name or a reference was taken in another namespace");
                 transaction.ops[rival.place].key = rival.key;
             }
         }
         if rivals.len() == count {
-            return own_conflict(&transaction);
+            return own_conflict(&transaction).map_err(fail);
         }
     }
 }
@@ -84,4 +93,46 @@ pub(super) fn guarded(
     let mut guarded = transaction.clone();
     guarded.ops.splice(place..place, guards);
     guarded
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use futures::executor::block_on;
+    use tally_ledger::{AccountId, Leg, Transfer, TransferId};
+    use tally_types::{Request, Row, Value};
+
+    use super::*;
+
+    /// Gives these answers, one after another.
+    struct Script(RefCell<Vec<Result<Response, Failure>>>);
+
+    impl Cluster for Script {
+        async fn call(&self, _: Request, _: Via) -> Result<Response, Failure> {
+            self.0.borrow_mut().remove(0)
+        }
+    }
+
+    #[test]
+    fn a_bet_that_is_lost_behind_a_lost_copy_is_made_again_and_stays_in_doubt() {
+        let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
+        let request = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap().request();
+        let Request::Data(DataRequest::Commit(sent)) = request else { panic!("{request:?}") };
+        for (last, wanted) in [
+            (Ok(Response::Done), Ok(Response::Done)),
+            (Err(Failure::Unavailable), Err(Failure::OutcomeUnknown)),
+        ] {
+            let head = Head { written: Timestamp(1), row: Some(Row::new(Value::default(), 0, 0)) };
+            let lost = Response::Stopped { at: None, has_lost_copy: true };
+            let script =
+                Script(vec![Ok(lost), Ok(Response::Row { at: Timestamp(2), head }), last].into());
+            let rivals = vec![Rival { place: 0, key: Key::concat(&[b"rival"]) }];
+            let made =
+                commit((&script, Via::Route), Transaction::clone(&sent), rivals, |_, _| async {
+                    Ok(false)
+                });
+            assert_eq!(block_on(made), wanted);
+        }
+    }
 }
