@@ -23,3 +23,7 @@ Recording such an item as a decline would also keep the order. But the documents
 ## Cost
 
 One misspelt name now holds up the rest of its batch.
+
+## Attempts to break it
+
+A tester (a model) found that the reversal of a voided hold stopped its batch for good. A hold that has ended now stops nothing.

@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, stream};
 use tally_ledger::{
-    Account, AccountId, AsOf, AtomicBatch, Error, Invalid, Receipt, Reference, Status, Transfer,
-    TransferId, TransferKey, keys, pointer,
+    Account, AccountId, AsOf, AtomicBatch, Error, HoldState, Invalid, Receipt, Reference, Status,
+    Transfer, TransferId, TransferKey, keys, pointer,
 };
 use tally_types::{Position, Response, Timestamp, When};
 
@@ -55,10 +55,22 @@ impl<C: Cluster> Client<C> {
             }
             found => {
                 let problem = "must name a transfer that has committed, or a capture by its own id";
-                let is_premature = found.is_none();
+                let is_premature = found.is_none() && self.may_become_transfer(of).await?;
                 Err(Invalid { is_premature, ..Invalid::new("reverses", problem) }.into())
             }
         }
+    }
+
+    /// Whether an id that is no transfer's may yet be. That of a hold which has ended cannot.
+    async fn may_become_transfer(&self, key: &TransferKey) -> Result<bool, Error> {
+        if self.placed(key.payer, &key.id).await?.is_none() {
+            return Ok(true);
+        }
+        let Some(AsOf { value: hold, .. }) = self.find_hold_now(key.payer, &key.id).await? else {
+            return Ok(true);
+        };
+        let is_just_captured = hold.captures.iter().any(|(capture, _)| *capture.id() == key.id);
+        Ok(hold.state == HoldState::Held || is_just_captured)
     }
 
     /// Looks up the transfer that committed with this reference.

@@ -291,6 +291,13 @@ fn an_ordered_batch_stops_at_a_name_or_an_original_that_may_yet_come() {
         assert!(column(&results, "timestamp").is_sorted_by_key(|it| it.as_str().unwrap()));
     }
 
+    let hold = with(transfer("room", 2, 300, 5), json!({"expires_in_ms": 3_600_000}));
+    cluster.post("/v1/holds", hold).ok();
+    let transfers = [refund("unused", 5, "room"), transfer("after", 1, 2, 1)];
+    assert_eq!(column(&settled(&transfers), "status"), [400, 503]);
+    cluster.post("/v1/accounts/2/holds/room/void", json!({})).ok();
+    assert_eq!(column(&settled(&transfers), "status"), [json!(400), json!("committed")]);
+
     // An original that was declined can never commit.
     cluster.post("/v1/transfers", transfer("dear", 2, 300, 1_000_000)).expect(422);
     let results = settled(&[refund("never", 5, "dear"), transfer("next", 1, 2, 1)]);
