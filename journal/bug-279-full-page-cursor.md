@@ -12,7 +12,7 @@ Outside a gap, a full page's cursor was its last change's timestamp, with no mar
 
 ## Fix
 
-A full page goes back to its last marked cursor, and runs on to the next only if it has none. The first version always ran on, which took most pages of a busy cluster over their limit. Marking only where there is room would leave a busy cluster's cursors bare. The two failures:
+Every full page runs on to a marked cursor, as pages in a gap did. Marking only where there is room would leave a busy cluster's cursors bare. A page that is full by size goes back to its last mark instead. The two failures:
 
 - **A restored cluster gave another page than its original.** A cursor now has the mark of the oldest ancestor that shares it.
 - **A restore to a page's last change refused that page's cursor,** which lies up to 1 ms later. The restore now compares the backup's checksums at the two moments. If they agree, it records an empty gap that says that this cursor is shared. Moving the real gap's start would have let reads in at moments that were not restored, and a new field would have changed a stored type.
@@ -23,7 +23,7 @@ A full page goes back to its last marked cursor, and runs on to the next only if
 
 ## Cost
 
-A full page may have fewer changes than `limit`, or more if all lie within a millisecond. No cursor can both lie between two adjacent nanoseconds and have a mark, so the strict limit had to give. A restore with `--at` reads the backup's history once more.
+A page may exceed `limit` by the changes of under a millisecond. No cursor can both lie between two adjacent nanoseconds and have a mark, so the strict limit had to give. A restore with `--at` reads the backup's history once more.
 
 ## What is left
 

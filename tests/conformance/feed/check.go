@@ -129,31 +129,12 @@ func judgePage(op Op, all []history.Change, shown []time.Duration, found *check.
 	if upToDate := op.Via != "stream" && (n == 0 || op.WaitMs == 0 && n < op.Limit); !upToDate {
 		return
 	}
-	if n > 0 && n+op.inFirstMillisecond(all[end:]) > op.Limit {
-		return // The page has ended early, at such a cursor.
-	}
 	for i, last := end, count(math.MaxInt64); i < last; i++ {
 		if shown[i] < op.Call && op.covers(all[i]) {
 			found.AddOfRealTime(check.Feed, "%s is not full, but ends before %v, which was acknowledged at %v", op.brief(), all[i], shown[i])
 			return
 		}
 	}
-}
-
-// inFirstMillisecond counts the changes of the query's span that come within a millisecond of the first.
-func (q Query) inFirstMillisecond(changes []history.Change) (count int) {
-	var first int64
-	for _, change := range changes {
-		if count > 0 && change.Timestamp >= first+int64(time.Millisecond) {
-			break
-		}
-		if q.covers(change) {
-			if count++; count == 1 {
-				first = change.Timestamp
-			}
-		}
-	}
-	return count
 }
 
 func (q Query) covers(change history.Change) bool {

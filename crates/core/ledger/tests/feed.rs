@@ -64,8 +64,6 @@ proptest! {
             prop_assert_eq!(child.doubt_of_cursor(page.through), Some(Timestamp::ZERO));
             let last_wanted = page.events[page.events.len().min(limit as usize) - 1].timestamp;
             prop_assert!(page.events.last().unwrap().timestamp.0 < last_wanted.0 + MILLISECOND);
-            let spread = page.events.last().unwrap().timestamp.0 - page.events[0].timestamp.0;
-            prop_assert!(page.events.len() <= limit as usize || spread < MILLISECOND);
             seen.extend(page.events.iter().map(|event| event.timestamp.0));
             after = page.through;
         }

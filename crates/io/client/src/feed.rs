@@ -195,11 +195,6 @@ impl<C: Detach> Feed<C> {
         self.is_unfinished
     }
 
-    /// How many changes it has read, and not given out yet.
-    pub fn changes_ahead(&self) -> usize {
-        self.reader.as_deref().map_or(0, |it| it.cursor.changes_ahead())
-    }
-
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         self.reader.as_deref().map_or(0, Reader::bytes)

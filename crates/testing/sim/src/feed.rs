@@ -51,9 +51,7 @@ impl Consumer {
         let page = understood(self.feed.next(limit, wait).await)?;
         let count = page.events.len();
         let sizes = Vec::from_iter(page.events.iter().map(Event::bytes));
-        // A page ends early at a marked cursor, if the next one lies beyond its limit.
-        let is_cut_back = count + self.feed.changes_ahead() > limit as usize;
-        let is_short = !is_cut_back && !may_be_full(&sizes, limit, self.feed.budget.bytes);
+        let is_short = !may_be_full(&sizes, limit, self.feed.budget.bytes);
         let recorded = FeedPage {
             after: self.after.replace(page.through).unwrap_or_default().0,
             through: page.through.0,

@@ -73,11 +73,6 @@ impl Cursor {
         self.ahead_bytes
     }
 
-    /// How many changes it has read ahead.
-    pub fn changes_ahead(&self) -> usize {
-        self.ahead.len()
-    }
-
     /// Whether the next page would have a change.
     pub fn has_changes(&self) -> bool {
         !self.ahead.is_empty()
@@ -167,11 +162,11 @@ impl Cursor {
             || (marked > self.after && before_mark.take(wanted).count() == wanted)
     }
 
-    /// Gives out up to `limit` changes, and ends at a cursor with the mark of the `history`, which
+    /// Gives out `limit` changes, and any more up to the next cursor with the mark of the `history`, which
     /// must not doubt [`Self::resolved`].
     ///
-    /// A full page goes back to its last marked cursor. If it has none, it runs on to the next. If it grows too large
-    /// for that, it ends with no mark, but never in a gap, or between changes with one timestamp.
+    /// A page that grows too large goes back to its last marked cursor. If it has none, it ends with no mark, but never
+    /// in a gap, or between changes with one timestamp.
     pub fn page(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
         let mut events = Vec::with_capacity(self.ahead.len().min(limit as usize));
         let (mut through, mut bytes) = (self.after, 0);
@@ -182,9 +177,9 @@ impl Cursor {
             if let Some(passed) = next_mark.take_if(|mark| *mark < oldest) {
                 marked = Some(passed);
                 since_mark.clear();
-            }
-            if events.len() >= limit as usize && marked.is_some() {
-                break;
+                if events.len() >= limit as usize {
+                    break;
+                }
             }
             let can_part = || oldest > through && history.doubt_of_cursor(through).is_none();
             if bytes >= MAX_PAGE_BYTES && (marked.is_some() || can_part()) {
