@@ -140,7 +140,7 @@ impl Cluster for OpeningSpy {
         let start = self.0.runtime().time();
         let result = self.0.runtime().call(request, via).await;
         if let Some(Opening { id, currency, allow_negative, .. }) = opening
-            && result != Ok(Response::Conflict)
+            && !matches!(result, Ok(Response::Conflict | Response::Stopped { .. }))
         {
             let answer = match result.clone().map_err(Error::from).and_then(Opening::created_at) {
                 Ok(Some(at)) => Ok(check::Opened::Created(at.0)),
