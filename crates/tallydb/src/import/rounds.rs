@@ -103,7 +103,11 @@ fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
         Write::Reversal(it, _) | Write::Hold(it, Some(_)) | Write::Sweep(it, ..) => {
             all(it.legs(), Use::Exclusive)
         }
-        Write::Batch(lines) => lines.iter().flat_map(|line| uses(line, now)).collect(),
+        // It is sent beside its round's plain transfers, and not in order with them.
+        Write::Batch(lines) => {
+            let uses = lines.iter().flat_map(|line| uses(line, now));
+            uses.map(|(account, _)| (account, Use::Exclusive)).collect()
+        }
         // Why a capture came too late is read from how its hold had ended by then.
         Write::Decline(decline) => vec![(decline.account(), Use::Checks)],
         Write::Capture(_, Portion::Legs(legs), _) => all(legs, Use::Receives),
@@ -121,4 +125,20 @@ fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
     uses.extend(hold.accounts.reserved().iter().map(|account| (*account, reserved)));
     uses.extend(hold.accounts.all.iter().map(|account| (*account, others)));
     uses
+}
+
+#[test]
+fn an_atomic_batch_keeps_its_place_among_the_transfers_of_its_accounts() {
+    use tally_client::{Transfer, TransferId};
+    let line = |write| Line { number: 1, write, is_dated: false, hold: None };
+    let payment = || {
+        let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
+        line(Write::Transfer(Transfer::new(TransferId::new("a").unwrap(), legs).unwrap()))
+    };
+    let mut rounds = Rounds::default();
+    for line in [payment(), line(Write::Batch(vec![payment(), payment()])), payment()] {
+        rounds.add(line, Timestamp::ZERO);
+    }
+    let sizes = rounds.take().into_iter().map(|it| (it.transfers.len(), it.others.len()));
+    assert_eq!(Vec::from_iter(sizes), [(1, 0), (0, 1), (1, 0)]);
 }
