@@ -5,16 +5,15 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## Bugs
 
-70 are fixed, and 43 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
+75 are fixed, and 39 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
+
+The cases of the fixes up to bug 348 were run again on builds from before the last few fixes, mostly debug ones, and held. That run left out bugs 240 and 331. `make faults` has not been run as a whole.
 
 ### Open
 
 | Bug | What happens | What was tried |
 |---|---|---|
-| 252 | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | No fix yet |
 | 350 | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply | No fix yet |
-| 354 | A page of the feed can be shorter than its `limit` though acknowledged changes follow, so a consumer takes itself for caught up | The second version of the fix of bug 279 caused it. No fix yet |
-| 355 | `import` declines for good an atomic batch of a cluster's own `feed --for-import`, if the batch spends a payment just before it | The fix of bug 273 caused it. No fix yet |
 | 274 | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted | No fix yet |
 | 282 | A payment whose reference is taken is declined as `insufficient_funds` | No fix yet |
 | 283 | An atomic batch blames a later `period_closed` ahead of the first transfer at fault | No fix yet |
@@ -26,9 +25,7 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
 | 300 | The scan after the upgrade never ends, so reads by business date stay `unavailable` | No fix yet |
 | 301 | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail | No fix yet |
-| 353 | On a secure cluster, a payment whose reference exists in another namespace ends as `outcome_unknown` after a failover, though it was answered | The fixes of bugs 240 and 262 caused it together. No fix yet |
 | 302 | A sweep gets no outcome for as long as its payer's holds keep expiring | No fix yet |
-| 356 | An ordered batch stops, on every try, at the reversal of a voided or declined hold | The fix of bug 266 caused it. No fix yet |
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
@@ -47,6 +44,7 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 | 322 | A node with no replica stays ready while it is cut off | No fix yet |
 | 323 | Failed items of batches, and requests whose clients hang up, never count towards the alert `RequestsFailing` | No fix yet |
 | 324 | The alert `TwoZonesImpaired` forgets a zone that has been down for a day | No fix yet |
+| 357 | A page of the feed can exceed its `limit` by up to a millisecond's changes, also outside a gap. A `limit` of 1 has given 729 | The fix of bug 279 caused it. Ending the page early instead caused bug 354, and was undone |
 | 332 | A large batch is answered well after its gRPC deadline | No fix yet |
 | 349 | An HTTP/1.1 head of 100,000 bytes is served, though the limit is 64 KiB | No fix yet |
 | 334 | `token` commands go to the lowest node whatever `--address` says, and fail just after it has left | No fix yet |
@@ -64,6 +62,7 @@ Each entry has the cause, the fix and its test.
 | [250](bug-250-unreadable-backup-passed-over.md) | `restore` takes an older backup in silence if it cannot `stat` the newest: 1 of 100 transfers came back |
 | [340](bug-340-moved-files-unsynced.md) | A cluster that was moved by copying its files commits on files that were never synced. A power cut soon afterwards leaves no node able to start |
 | [251](bug-251-recover-misses-boot-tokens.md) | Under the shipped unit, `recover` never finds the boot tokens. The cluster stays shut, and the way out keeps 0 of 100 transfers of a sound range |
+| [252](bug-252-one-region-commits-alone.md) | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is. **Still open, with no test:** With more than five zones, a new zone can give its region a third vote, until that zone has been measured |
 | [253](bug-253-planned-move-stays-shut.md) | A planned move with every disk stays shut if keys were being read, and the way out drops acknowledged transfers. **Still open, with no test:** A planned move of more than five nodes can stay shut, if they were stopped one by one while users' keys were being read. Start the originals again |
 | [254](bug-254-old-revival-sets-the-cut.md) | After one `--trust-disk` under 0.1.0, a later `recover` cuts the books back to that day |
 | [255](bug-255-opens-on-an-estimate.md) | A recovery from disks of 0.1.0 opens with a torn transfer: the books do not balance, and a retry pays twice. **Still open, with no test:** A recovery from disks of 0.1.0 cannot notice a transaction that was lost whole before its estimated moment |
@@ -78,6 +77,7 @@ Each entry has the cause, the fix and its test.
 | [263](bug-263-tenants-second-debit.md) | A tenant is not shown payments and holds on its own account if a lower account is debited too, and can pay again |
 | [241](bug-241-expired-though-extended.md) | A void or capture that races an extension is `hold_expired` for good, and the hold can never be voided |
 | [264](bug-264-a-reason-that-changed.md) | A stored decline's reason changes later, to one that was false at its timestamp |
+| [354](bug-354-short-page-is-stale.md) | A page of the feed can be shorter than its `limit` though acknowledged changes follow, so a consumer takes itself for caught up |
 | [265](bug-265-ordered-item-in-doubt.md) | All four libraries call an ordered batch's item `invalid`, and it then moves the money |
 | [266](bug-266-late-ordered-copy.md) | A late copy of an ordered batch commits an item that was `invalid` after those that follow it |
 | [341](bug-341-import-declined-then-paid.md) | `import` calls a line declined, and a late copy of that line then moves the money |
@@ -88,6 +88,7 @@ Each entry has the cause, the fix and its test.
 | [271](bug-271-empty-parameter.md) | An empty `effective_through` gives today's balance |
 | [272](bug-272-python-none.md) | Python sends an amount of `None` as zero: a payment commits with no money, and an adjustment empties a hold |
 | [273](bug-273-retry-after-import.md) | After `import`, a client's retry unfreezes a frozen account, moves money that had been declined, or is an `id_conflict`. **Still open:** After the import of a feed that was exported without `--for-import`, a client's retry can unfreeze a frozen account, move money that had been declined, or be an `id_conflict`. With that flag, only the retry of an adjustment that gave its hold under a minute can be an `id_conflict` |
+| [355](bug-355-import-batch-overtakes.md) | `import` declines for good an atomic batch of a cluster's own `feed --for-import`, if the batch spends a payment just before it |
 | [343](bug-343-archive-mounted-late.md) | If the archive is mounted late after a blackout, its first slice is published twice, so that readers of its files count it twice, or archiving stops. **Still open, with no test:** If the archive is mounted late during its first file, and a majority's bare mount points can be written to, archiving stops until that file is moved to `strays/` |
 | [275](bug-275-large-named-capture.md) | A named capture above its hold is `invalid` and not declined, so its retry can take the money |
 | [276](bug-276-unfit-retry-of-a-capture.md) | The retry of a committed capture is `invalid` if its metadata is unfit |
@@ -108,8 +109,10 @@ Each entry has the cause, the fix and its test.
 | [295](bug-295-padded-memo.md) | Any token that may write can store 4 MiB in a memo. Backups then do not restore, and one read takes three times a node's memory |
 | [298](bug-298-inspect-upgrades-a-disk.md) | `recover inspect` changes a disk of 0.1.0, and neither release then serves it |
 | [299](bug-299-step-six-again.md) | Running step 6 of "A lost majority" again takes the recovered cluster's majority away |
+| [353](bug-240-doubt-at-first-overload.md) | On a secure cluster, a payment whose reference exists in another namespace ends as `outcome_unknown` after a failover, though it was answered |
 | [303](bug-303-details-of-a-payroll.md) | After one payroll, its account's statements with details never come, and take twice a node's memory |
 | [304](bug-304-long-ordered-batch.md) | A long ordered batch never gets its receipts from a library |
+| [356](bug-266-late-ordered-copy.md) | An ordered batch stops, on every try, at the reversal of a voided or declined hold |
 | [344](bug-344-tag-cursor-in-gap.md) | After a recovery or a planned move, a listing by tag is refused its own cursor. **Still open, with no test:** In a recovery's gap, a tenant's listing by tag can be refused its own cursor, if the page ended among many postings of others. That is known only from reading |
 | [240](bug-240-doubt-at-first-overload.md) | A write gives up as `outcome_unknown` at its first overload, long before its deadline |
 | [308](bug-308-store-errors-not-retried.md) | One broken listing, or one `RequestTimeout`, of S3 ends a backup or a restore |
@@ -139,18 +142,18 @@ Each such change is to be checked by somebody who did not write it.
 | Bug | Change | Checked |
 |---|---|---|
 | 271 | `ports/http.rs` no longer expects an empty `at` to work, and `ports/backup/gaps.rs` sends no empty `after` to the action log | Right, by a tester's reading |
-| 279 | `ports/backup/gaps.rs`, the ledger's `tests/feed.rs`, the simulator's `recoveries/readers.rs` and the black-box check of the feed let a full page run on to a marked cursor | A tester found them weaker on `limit`, by as much as the fix's stated cost, and stricter on marks |
+| 279 | `ports/backup/gaps.rs`, the ledger's `tests/feed.rs`, the simulator's `recoveries/readers.rs` and the black-box check of the feed let a full page run on to a marked cursor | A tester found them weaker on `limit`, by as much as the fix's stated cost, and stricter on marks. The lead read it too |
 | 266 | The simulator's workload also requires that reversals keep their order | A tester found it stricter on order, but blind to bug 356 |
 | 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | As strict, by a tester's reading |
-| 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | As strict, by a tester's reading |
-| 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | As strict, by a tester's reading |
-| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found `torn-recovery` less strict: nothing there checks the stretch from the cut to the backup's moment |
+| 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | As strict, by a tester's reading. The lead read it too |
+| 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | As strict, by a tester's reading. The lead read it too |
+| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found `torn-recovery` less strict: nothing there checks the stretch from the cut to the backup's moment. It found the other two as strict, and the lead read those too |
 | 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
 | 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
 | 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
 | 271 | `empty_business_date.py` no longer passes if a document concedes the fault | Not yet |
 | 240 | The mock in the simulator's `captures.rs` now says that a copy was lost, as the router does | As strict, by a tester's reading |
-| 279 | The checks of the feed in the simulator and the black-box suite count a page as full if it was cut back to a mark | A tester found them loosened: they excused bug 354 |
+| 279 | The checks of the feed in the simulator and the black-box suite counted a page as full if it was cut back to a mark | A tester found them loosened: they excused bug 354. Undone |
 | 331 | `stream_answer_too_large.py` tries 100 times, since 10 missed the bug once | Not yet |
 | 343 | The archive's `tests/memory.rs` published one slice four times, which is now refused. All four now upload before any publishes, under the same limit | As strict, by a tester's reading |
 | 273 | `retry_after_import.py` exports with `--for-import` | The keeper of the cases found that less strict, and kept the old form too, as cases that are expected to fail |
@@ -164,9 +167,10 @@ Each bug's entry has its own cost. What the fixes cost together has not been mea
 - A node stays down on a damaged `decommissioned`, `drains` or `recovery` file (251), and `backup` fails while the newest folder cannot be read (250).
 - One misspelt name holds up the rest of its ordered batch (266).
 - An archive's file of 05fafd51 that has a needless closing cannot be made again byte for byte. If it is damaged before eviction, its history stays on the nodes (268).
-- A full page of the feed can have fewer changes than its `limit`, or more if all lie within a millisecond (279).
+- A page of the feed can exceed its `limit` (279). That is open, as bug 357.
 - Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
 - The first use of a copied store waits until it is on the disk (340).
+- While a region is away, a range has three or four live voters, where it had up to five (252).
 
 ## Admitted faults and limits
 
