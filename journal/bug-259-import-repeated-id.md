@@ -22,3 +22,8 @@ One difference passes: a stored transfer with no date matches a line whose date 
 ## Cost
 
 Memory grows with the file: an entry of 24 bytes in a hash table for each id, reference and name. A capture takes one more look-up. The time was not measured.
+
+## Attempts to break it
+
+A tester (a model) found two more lines that were called done wrongly. A capture with no legs took all that was left of its hold, and is now refused unless that is nothing (`a_capture_with_no_legs_moves_nothing`).
+An opening with no credit limit matched one that had a limit (`an_opening_with_no_limit_is_not_done_by_one_that_has_a_limit`).

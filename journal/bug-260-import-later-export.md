@@ -22,3 +22,7 @@ The adjustment's id comes from the line's record and the expiry, so an older fil
 ## Cost
 
 One more read for each hold that stays open. A change of expiry by a few seconds is not noticed.
+
+## Still open
+
+If one line's expiry is mended and then mended back, the third import changes nothing, and says that all is in. It cannot tell that file from an older export that is run again.

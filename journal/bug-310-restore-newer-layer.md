@@ -22,3 +22,8 @@ The refusal in that case names the `--at` that finishes it.
 ## Cost
 
 One more request to each range.
+
+## Attempts to break it
+
+The first form of the fix refused to finish a restore that 05fafd51 had begun, whose id is not inverted. Such a restore now goes on if its backup is still the newest.
+The chain's id also changed with the stored format, and no longer does.

@@ -33,7 +33,7 @@ impl Chain {
 
     /// Tells it from any other.
     pub fn id(&self) -> u64 {
-        let hashes = String::from_iter(self.0.iter().map(|layer| sha256(&layer.encode())));
+        let hashes = String::from_iter(self.0.iter().map(|layer| layer.digest()));
         u64::from_str_radix(&sha256(hashes.as_bytes())[..16], 16).expect("it is hexadecimal")
     }
 }

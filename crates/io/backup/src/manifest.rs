@@ -84,10 +84,18 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        self.encode_as(STORED_FORMATS.writes)
+    }
+
+    /// Tells it from any other. Ranges keep this during a restore, so it must not change with the format.
+    pub fn digest(&self) -> String {
+        sha256(&self.encode_as(10))
+    }
+
+    fn encode_as(&self, format: u8) -> Vec<u8> {
         let backup = serde_json::value::to_raw_value(self).expect("it has no maps");
-        let sha256 = checksum(STORED_FORMATS.writes, backup.get());
-        serde_json::to_vec(&Envelope { format: STORED_FORMATS.writes, sha256, backup })
-            .expect("nor this")
+        let sha256 = checksum(format, backup.get());
+        serde_json::to_vec(&Envelope { format, sha256, backup }).expect("nor this")
     }
 
     pub fn decode(timestamp: Timestamp, bytes: &[u8]) -> Result<Self> {

@@ -96,7 +96,7 @@ pub async fn restore(
 /// The backups to restore, and the id by which the ranges know them.
 ///
 /// That id is inverted if the restore began with no moment named. So the same command can go on with it when
-/// newer backups have come, and never takes up one that was begun for some chosen moment.
+/// newer backups have come, and never takes up one that was begun for an older, chosen moment.
 async fn choose(
     client: &Client,
     repository: &Repository,
@@ -120,7 +120,9 @@ async fn choose(
         Some(at) => catalog.covering(at).await?,
         None => catalog.last_saved(progress).await?,
     };
-    let id = if at.is_some() { chain.id() } else { !chain.id() };
+    // One that was begun for a chosen moment may be of the newest backup all the same.
+    let is_begun = matches!(begun, Some(Contents::Loading { chain: id, .. }) if id == chain.id());
+    let id = if at.is_some() || is_begun { chain.id() } else { !chain.id() };
     Ok((chain, id))
 }
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use tally_client::{
-    AccountId, Client, Currency, Error, Hold, HoldTerms, Invalid, Leg, Placed, Receipt, Status,
-    Timestamp, TransferKey, with_retries,
+    AccountId, Client, Currency, Error, Hold, HoldTerms, Invalid, Leg, Placed, Portion, Receipt,
+    Status, Timestamp, TransferId, TransferKey, with_retries,
 };
 use tally_types::Map;
 
@@ -26,6 +26,8 @@ struct Held {
     accounts: Rc<HoldAccounts>,
     terms: HoldTerms,
     original: Option<TransferKey>,
+    /// The [`size`] of each capture so far.
+    captures: Map<TransferId, u128>,
 }
 
 /// The accounts of a hold, which its later lines need not name.
@@ -88,7 +90,10 @@ impl Holds {
             && found.value.placed.receipt.payer == key.payer
         {
             let original = found.value.placed.hold.transfer().reverses().cloned();
-            self.earlier.insert(key.clone(), Held::new(found.value.terms, original));
+            let captures = found.value.captures.iter();
+            let captures = captures.map(|(it, _)| (it.id().clone(), size(it.legs()))).collect();
+            self.earlier
+                .insert(key.clone(), Held { captures, ..Held::new(found.value.terms, original) });
         }
         Ok(self.earlier.get(key).cloned())
     }
@@ -102,7 +107,7 @@ impl Held {
             debits: transfer.debits().len(),
             is_reversal: original.is_some(),
         };
-        Self { accounts: accounts.into(), terms, original }
+        Self { accounts: accounts.into(), terms, original, captures: Map::default() }
     }
 
     fn apply(&mut self, line: &mut Line) -> Result<(), Invalid> {
@@ -118,10 +123,24 @@ impl Held {
                 // A capture has its hold's metadata anyway, and a copy would count against its size.
                 options.metadata.take_if(|own| own == self.terms.hold().transfer().metadata());
                 self.terms.clone().capture(capture.clone(), portion, options.clone())?;
+                let id = capture.id().unwrap_or(&of_hold.key.id);
+                if let Portion::Legs(legs) = portion {
+                    self.captures.insert(id.clone(), size(legs));
+                } else if !self.leaves_nothing_for(id) {
+                    return Err(Invalid::new("legs", "are required while any of the hold is left"));
+                }
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether a capture of all that is left, with this id, moves nothing.
+    fn leaves_nothing_for(&self, id: &TransferId) -> bool {
+        match self.captures.get(id) {
+            Some(moved) => *moved == 0,
+            None => self.captures.values().sum::<u128>() == size(&self.terms.legs()),
+        }
     }
 
     fn check(&self, repeated: &Repeated) -> Result<(), Invalid> {
@@ -142,6 +161,11 @@ impl Held {
         };
         Err(Invalid::new(field, "must be the same as the hold's, or be left out"))
     }
+}
+
+/// The sum of all debits and credits.
+fn size(legs: &[Leg]) -> u128 {
+    legs.iter().map(|leg| u128::from(leg.amount.unsigned_abs())).sum()
 }
 
 /// What legs move on each account, if anything.

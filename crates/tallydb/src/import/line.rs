@@ -79,6 +79,7 @@ impl Line {
             }
             fields.0.metadata = Some(text);
         }
+        tally_ledger::metadata::check(fields.0.metadata())?;
         if fields.0.timestamp != 0 {
             moment(fields.0.timestamp, "timestamp")?;
         }

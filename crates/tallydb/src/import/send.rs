@@ -165,6 +165,10 @@ fn in_use(difference: &str) -> Invalid {
 /// An account that is open already keeps its metadata, so it must have had the line's at some time.
 async fn open(client: &Client, account: AccountId, spec: &AccountSpec) -> Result<(), Error> {
     let (_, opened) = client.open(spec).await?;
+    // A retry with no limit matches any, but a line with none means zero.
+    if !opened.created && spec.credit_limit.is_none() {
+        client.open(&AccountSpec { credit_limit: Some(0), ..spec.clone() }).await?;
+    }
     if opened.created || spec.metadata.is_empty() {
         return Ok(());
     }

@@ -84,11 +84,12 @@ fn a_follower_outlasts_files_that_are_away_for_a_while() {
 fn the_same_command_finishes_a_restore_though_a_newer_backup_has_come() {
     let (source, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let first = source.back_up(&[], place.path());
-    let [of_newest, of_chosen] = [None, Some(first)].map(|at| {
+    let [of_newest, of_chosen, of_both] = [None, Some(first), Some(first)].map(|at| {
         let target = Cluster::empty(1, Options::default());
         interrupt_restore(&target.connect(), place.path(), at);
         target
     });
+    of_both.command(&["restore --from"], place.path()).unwrap();
     source.back_up(&["--incremental"], place.path());
     assert_eq!(timestamp(&of_newest.command(&["restore --from"], place.path()).unwrap()), first);
     assert_eq!(of_newest.balance(2), "1000");

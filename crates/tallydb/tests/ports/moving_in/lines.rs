@@ -257,3 +257,19 @@ fn a_malformed_line_of_any_kind_is_noticed_before_anything_is_written() {
         cluster.refuses_file(&[placing.clone(), with(&line, json!({field: value}))], field);
     }
 }
+
+#[test]
+fn a_capture_with_no_legs_moves_nothing() {
+    let cluster = Cluster::start(1);
+    let (placing, nothing) = (cluster.placing(), with(&capture(), json!({"legs": []})));
+    cluster.refuses_file(&[placing.clone(), nothing.clone()], "legs");
+    let lines = [placing, with(&capture(), json!({"id": "all", "final": false})), nothing];
+    assert_eq!([0, 1, 2].map(|first| cluster.import(&lines[first..]).0), [0; 3]);
+}
+
+#[test]
+fn an_opening_with_no_limit_is_not_done_by_one_that_has_a_limit() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.import(&[with(&opening(7), json!({"credit_limit": 500}))]).0, 0);
+    assert_eq!(cluster.import(&[opening(7)]).0, 2);
+}
