@@ -193,7 +193,8 @@ fn as_of_shows_the_books_at_that_nanosecond() {
         humantime::format_rfc3339_nanos(std::time::UNIX_EPOCH + std::time::Duration::from_nanos(at))
     };
     assert_eq!([as_of(&(paid - 1)), as_of(&date(paid - 1))], ["0\n2\n1"; 2]);
-    assert_eq!([as_of(&paid), as_of(&date(paid)), as_of(&"")], ["7\n4\n2"; 3]);
+    let reset = format!("SET tallydb.as_of = '{}'; RESET tallydb.as_of; {books}", paid - 1);
+    assert_eq!([as_of(&paid), as_of(&date(paid)), cluster.sql(&reset)], ["7\n4\n2"; 3]);
     let count =
         |time: &dyn ToString| format!("SET tallydb.as_of = '{}'; {books}", time.to_string());
     cluster
