@@ -122,7 +122,10 @@ impl Held {
             Write::Capture(capture, portion, options) => {
                 // A capture has its hold's metadata anyway, and a copy would count against its size.
                 options.metadata.take_if(|own| own == self.terms.hold().transfer().metadata());
-                self.terms.clone().capture(capture.clone(), portion, options.clone())?;
+                self.terms
+                    .clone()
+                    .capture(capture.clone(), portion, options.clone())?
+                    .check_options()?;
                 let id = capture.id().unwrap_or(&of_hold.key.id);
                 if let Portion::Legs(legs) = portion {
                     self.captures.insert(id.clone(), size(legs));

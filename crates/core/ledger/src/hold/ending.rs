@@ -462,8 +462,13 @@ impl HoldEnding {
         retry::request(Arc::new(self.transaction()), self.fitness())
     }
 
+    /// Refuses the metadata and the dates that only a retry may have.
+    pub fn check_options(&self) -> Result<(), Invalid> {
+        self.options.check(&self.capture, self.is_rest)
+    }
+
     fn fitness(&self) -> Result<(), Invalid> {
-        self.options.check(&self.capture, self.is_rest)?;
+        self.check_options()?;
         self.excess.clone().map_or(Ok(()), Err)
     }
 
