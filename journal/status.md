@@ -5,7 +5,7 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## Bugs
 
-75 are fixed, and 39 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
+74 are fixed, and 40 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
 
 The cases of the fixes up to bug 348 were run again on builds from before the last few fixes, mostly debug ones, and held. That run left out bugs 240 and 331. `make faults` has not been run as a whole.
 
@@ -13,19 +13,20 @@ The cases of the fixes up to bug 348 were run again on builds from before the la
 
 | Bug | What happens | What was tried |
 |---|---|---|
+| [252](bug-252-one-region-commits-alone.md) | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | A fix was designed and built, but is not in the code yet. Its entry has the design |
 | 350 | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply | No fix yet |
-| 274 | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted | No fix yet |
-| 282 | A payment whose reference is taken is declined as `insufficient_funds` | No fix yet |
-| 283 | An atomic batch blames a later `period_closed` ahead of the first transfer at fault | No fix yet |
-| 285 | A capture of a voided hold says `account_frozen` | No fix yet |
-| 286 | An atomic batch of one transfer takes `force` | No fix yet |
-| 287 | A capture of nothing commits on a frozen account | No fix yet |
+| 274 | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted | A fix was written, but was not ready in time |
+| 282 | A payment whose reference is taken is declined as `insufficient_funds` | A fix was written, but was not ready in time |
+| 283 | An atomic batch blames a later `period_closed` ahead of the first transfer at fault | A fix was written, but was not ready in time |
+| 285 | A capture of a voided hold says `account_frozen` | A fix was written, but was not ready in time |
+| 286 | An atomic batch of one transfer takes `force` | A fix was written, but was not ready in time |
+| 287 | A capture of nothing commits on a frozen account | A fix was written, but was not ready in time |
 | 292 | The console shows a funded account as having no entries, and a frozen one as open | No fix yet |
 | 296 | After a blackout, nodes that missed a recommission refuse a voter, and no range serves | No fix yet |
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
 | 300 | The scan after the upgrade never ends, so reads by business date stay `unavailable` | No fix yet |
-| 301 | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail | No fix yet |
-| 302 | A sweep gets no outcome for as long as its payer's holds keep expiring | No fix yet |
+| 301 | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail | The fix of bug 241 took one cause away. Its case has not been run since |
+| 302 | A sweep gets no outcome for as long as its payer's holds keep expiring | A fix was written, but was not ready in time |
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
@@ -62,7 +63,6 @@ Each entry has the cause, the fix and its test.
 | [250](bug-250-unreadable-backup-passed-over.md) | `restore` takes an older backup in silence if it cannot `stat` the newest: 1 of 100 transfers came back |
 | [340](bug-340-moved-files-unsynced.md) | A cluster that was moved by copying its files commits on files that were never synced. A power cut soon afterwards leaves no node able to start |
 | [251](bug-251-recover-misses-boot-tokens.md) | Under the shipped unit, `recover` never finds the boot tokens. The cluster stays shut, and the way out keeps 0 of 100 transfers of a sound range |
-| [252](bug-252-one-region-commits-alone.md) | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is. **Still open, with no test:** With more than five zones, a new zone can give its region a third vote, until that zone has been measured |
 | [253](bug-253-planned-move-stays-shut.md) | A planned move with every disk stays shut if keys were being read, and the way out drops acknowledged transfers. **Still open, with no test:** A planned move of more than five nodes can stay shut, if they were stopped one by one while users' keys were being read. Start the originals again |
 | [254](bug-254-old-revival-sets-the-cut.md) | After one `--trust-disk` under 0.1.0, a later `recover` cuts the books back to that day |
 | [255](bug-255-opens-on-an-estimate.md) | A recovery from disks of 0.1.0 opens with a torn transfer: the books do not balance, and a retry pays twice. **Still open, with no test:** A recovery from disks of 0.1.0 cannot notice a transaction that was lost whole before its estimated moment |
@@ -170,7 +170,6 @@ Each bug's entry has its own cost. What the fixes cost together has not been mea
 - A page of the feed can exceed its `limit` (279). That is open, as bug 357.
 - Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
 - The first use of a copied store waits until it is on the disk (340).
-- While a region is away, a range has three or four live voters, where it had up to five (252).
 
 ## Admitted faults and limits
 
