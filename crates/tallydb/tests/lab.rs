@@ -367,9 +367,10 @@ fn a_node_whose_clock_steps_stamps_nothing_until_its_peers_agree_with_it() {
 #[test]
 fn what_cannot_be_done_is_refused_before_anything_starts() {
     let lab = Lab::empty();
-    for command in ["lab up --nodes 0", "lab down", "lab heal", "status"] {
+    for command in ["lab up --nodes 0", "lab down", "lab heal"] {
         lab.expect(1, command);
     }
+    lab.expect(2, "status");
     assert_eq!(fs::read_dir(lab.0.path()).unwrap().count(), 0);
 }
 
