@@ -221,13 +221,16 @@ fn a_conflict_says_what_differs_and_a_read_of_the_past_says_that_it_is_one() {
 #[test]
 fn an_export_of_the_feed_that_begins_in_an_outage_waits_for_its_end() {
     let cluster = Cluster::start(3);
-    let funded = cluster.get("/v1/accounts/1/transfers/funding").ok()["timestamp"].take();
+    let before = cluster.get("/v1/clock").ok()["earliest"].take();
+    let since = std::time::Instant::now();
     [2, 3].into_iter().for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
     // Until its lease ends, node 1 may still answer some requests.
     let read = || send_once(&cluster.node(1), "GET", "/v1/accounts/2", "");
     eventually(|| Some(read()).filter(|it| it.text.contains("unavailable")));
+    // A moment in the outage. Node 1 alone may be able to answer for an earlier one.
+    let through = before.as_str().unwrap().parse::<u128>().unwrap() + since.elapsed().as_nanos();
     let mut export = Command::new(env!("CARGO_BIN_EXE_tallydb"));
-    export.args(["feed", "--through", funded.as_str().unwrap(), "--dir"]).arg(cluster.dir.path());
+    export.args(["feed", "--through", &through.to_string(), "--dir"]).arg(cluster.dir.path());
     let mut export = export.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut complaints = BufReader::new(export.stderr.take().unwrap()).lines();
     let first = complaints.next().unwrap().unwrap();
