@@ -64,6 +64,10 @@ func (h *hold) status(t int64) string {
 	return "held"
 }
 
+func (h *hold) hasOnlyDebit(account uint64) bool {
+	return h.totals[account] < 0 && -h.totals[account] == h.totals.size()
+}
+
 // An original is a transfer of two legs, as far as reversals go.
 type original struct {
 	left     int64
@@ -196,7 +200,7 @@ func (b *books) obstacles(f *fate) map[obstacle]bool {
 		a, isDebited := b.account(id), amount < 0 && spent[id] < 0 || f.passesThrough(id)
 		if a.state == "closed" || a.state == "frozen" && !f.Force {
 			isClosedAgain := f.Verb == Close && a.state == "closed"
-			isUntouched := f.Verb == Adjust && debited == 0 && f.Value == 0 || f.Verb == Capture && amount == 0
+			isUntouched := f.Verb == Adjust && debited == 0 && f.Value == 0 || f.Verb == Capture && amount == 0 && (amounts.size() > 0 || !b.holds[f.Hold].hasOnlyDebit(id))
 			reasons[obstacle{"account_" + a.state, id}] = !isClosedAgain && !isUntouched
 		}
 		if isDebited && id != bank && !f.Force && b.available(id, f.Timestamp)+spent[id] < -a.limit {
@@ -252,6 +256,9 @@ func (b *books) decline(f *fate) {
 	_, ofAccount := reasons[obstacle{f.Reason, f.Blamed}]
 	if _, ofNone := reasons[obstacle{reason: f.Reason}]; !ofAccount && !ofNone {
 		b.blame(f, "is not true, where %v would be", reasons)
+	}
+	if h := b.holds[f.Hold]; h != nil && h.status(f.Timestamp) != "held" && f.Reason != "hold_"+h.status(f.Timestamp) {
+		b.blame(f, "hides that its hold had ended")
 	}
 }
 

@@ -38,9 +38,9 @@ func findFates(ops []Op, found *check.Violations) map[string]*fate {
 		if op.Write == nil {
 			continue
 		}
-		// A capture may be larger than a hold that is yet to be raised, and a day may be yet to end.
+		// A day may be yet to end.
 		f := fates[op.Write.ID]
-		mayBeInvalid := op.Write.Verb == Capture && op.Write.Legs != nil && !op.Write.Over || op.Write.Verb == ClosePeriod
+		mayBeInvalid := op.Write.Verb == ClosePeriod
 		switch {
 		case op.InDoubt() || op.Result == history.Answered:
 			if f != nil && op.Call < f.began {

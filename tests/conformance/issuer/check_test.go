@@ -65,6 +65,8 @@ func newStory() *story {
 	s.write("committed", Write{Verb: Pay, ID: "sweep", Legs: between(alice, shop, 99), UpTo: true}).Amount = 20
 	forced := s.write("committed", Write{Verb: Pay, ID: "forced", Legs: between(alice, shop, 5), Force: true})
 	s.write("committed", Write{Verb: Close, ID: "close", Account: shop, SweepTo: bank}).Amount = 105
+	s.write("committed", Write{Verb: Freeze, ID: "freeze", Account: alice})
+	s.write("declined", Write{Verb: Capture, ID: "again", Hold: "hold", Legs: between(alice, shop, 1)}).Reason = "hold_captured"
 	s.read("actions", Read{Subject: OfActions, Limit: 9}, View{Items: []Item{{Timestamp: forced.Timestamp}}})
 	return s
 }
@@ -92,6 +94,8 @@ func TestPlantedAnomalies(t *testing.T) {
 		"a raise that moves the expiry":     {check.Holds, "raise", func(op *Op) { op.Receipt.ExpiresAt++ }},
 		"a hold shown as it was placed":     {check.Holds, "raised", func(op *Op) { op.View.Legs[1].Amount = 40 }},
 		"a raise that holds nothing more":   {check.Snapshots, "account", func(op *Op) { op.View.Available = 60 }},
+		"a freeze that hides an ending":     {check.Holds, "again", func(op *Op) { op.Receipt.Reason, op.Receipt.Blamed = "account_frozen", member(0, 0) }},
+		"a named capture that is invalid":   {check.Interface, "again", func(op *Op) { op.Result, op.Receipt = history.Invalid, nil }},
 		"a tip that overdraws":              {check.Holds, "tip", func(op *Op) { setAmount(op, 101) }},
 		"a tip that was not asked for":      {check.Holds, "tip", func(op *Op) { op.Write.Over = false }},
 		"a refund in a dispute's place":     {check.Reversals, "refund", func(op *Op) { op.Receipt.Status, op.Receipt.Reason = "committed", "" }},

@@ -245,6 +245,21 @@ func (b *books) obstacles(f *fate, earlier []Write) map[obstacle]bool {
 	return reasons
 }
 
+// precedence is below zero for the reasons that an atomic batch gives ahead of all others.
+var precedence = map[string]int{"reference_taken": -2, "exceeds_original": -1}
+
+// judgeCulprit requires that no other transfer of a declined batch should have been blamed.
+func (b *books) judgeCulprit(f *fate) {
+	all, own := f.request.Writes, precedence[f.Reason]
+	for i, w := range all {
+		for o := range b.obstacles(&fate{Write: w, Receipt: f.Receipt}, all[:i]) {
+			if other := precedence[o.reason]; o.reason != "no_original" && (other < own || other == own && i < f.place) {
+				b.found.Add(check.Batches, "%v is blamed, though %v was true of %s", f, o, history.JSON(w))
+			}
+		}
+	}
+}
+
 func (b *books) decline(f *fate) {
 	if f.Verb == Pay || f.Verb == Capture && f.ID != f.Hold {
 		b.transfers[f.Identity] = f
@@ -255,16 +270,12 @@ func (b *books) decline(f *fate) {
 			return
 		}
 		earlier = f.request.Writes[:f.place]
-	}
-	for i, w := range earlier {
-		if b.obstacles(&fate{Write: w, Receipt: f.Receipt}, earlier[:i])[obstacle{f.Reason, f.Blamed}] {
-			b.found.Add(check.Batches, "%v is blamed for what was true of %s before it", f, history.JSON(w))
-		}
+		b.judgeCulprit(f)
 	}
 	if reasons := b.obstacles(f, earlier); !reasons[obstacle{f.Reason, f.Blamed}] && !reasons[obstacle{reason: f.Reason}] {
 		b.blame(f.Reason, "%v is not true, where %v would be", f, reasons)
 	}
-	if owner := b.owners[f.Reference]; owner != nil && owner.shown < f.began && f.Reason == "insufficient_funds" {
+	if owner := b.owners[f.Reference]; owner != nil && owner.shown < f.began && f.Reason != "reference_taken" {
 		b.found.Add(check.References, "%v should name the reference, which %v had taken", f, owner)
 	}
 }

@@ -12,7 +12,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Outcome, Record, Request, Response, Transaction, wire,
+    Action, DataRequest, Expect, Key, Op, Outcome, Record, Request, Response, StepCondition,
+    Transaction, Value, wire,
 };
 
 use crate::{
@@ -249,10 +250,9 @@ fn by_row(transfers: &[Transfer]) -> Vec<Vec<Part>> {
             rows[number].push(Part { op, place: (place, own) });
         }
     }
-    // A transfer's credits to an account come before its debits, and the earliest date answers for the period.
-    let rank = |part: &Part| (part.place.0, part.op.action.delta() < 0);
+    // A transfer's credits to an account come before its debits.
     for row in &mut rows {
-        row.sort_by(|a, b| (a.op.expect.bound(), rank(a)).cmp(&(b.op.expect.bound(), rank(b))));
+        row.sort_by_key(|part| (part.place.0, part.op.action.delta() < 0));
     }
     rows
 }
@@ -289,7 +289,7 @@ fn join(parts: &[Part], ids: &[Key]) -> Result<Op, Invalid> {
         Action::Tally { ref value, .. } => {
             Action::Tally { value: value.clone(), additions: additions.collect() }
         }
-        Action::CheckBefore(_) => return Ok(parts[0].op.clone()),
+        Action::CheckBefore(deadline) => Action::CheckBefore(deadline),
         Action::Spend { allowance, .. } => {
             let amounts = parts.iter().map(|part| part.op.action.delta().unsigned_abs()).collect();
             Action::SpendEach { amounts, allowance }
@@ -297,7 +297,18 @@ fn join(parts: &[Part], ids: &[Key]) -> Result<Op, Invalid> {
         _ if parts.len() > 1 => return Err(invalid("reference", "is in the batch twice")),
         ref action => action.clone(),
     };
-    Ok(Op { action, ..last.op.clone() })
+    // These actions name no causes, and a decline must be able to tell the earliest transfer at fault.
+    let expect = match action {
+        Action::CheckBefore(_) | Action::SpendEach { .. } if ids.len() > 1 => {
+            let condition = |part: &Part| StepCondition {
+                place: part.place.0 as u32,
+                below: part.op.expect.bound().map(Value::new),
+            };
+            Expect::Steps(parts.iter().map(condition).collect())
+        }
+        _ => last.op.expect.clone(),
+    };
+    Ok(Op { key: last.op.key.clone(), expect, action })
 }
 
 #[cfg(test)]

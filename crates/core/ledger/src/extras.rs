@@ -139,7 +139,7 @@ impl Transfer {
     }
 
     /// Checks that it can share a transaction, as in an atomic batch or with users' keys.
-    pub(crate) fn check_shares(&self) -> Result<(), Invalid> {
+    pub fn check_shares(&self) -> Result<(), Invalid> {
         let alone = [("force", self.is_forced()), ("up_to", self.is_sweep())];
         match alone.into_iter().find(|(_, is_set)| *is_set) {
             Some((field, _)) => {

@@ -7,8 +7,8 @@
 
 mod claims;
 mod contention;
+mod decline;
 mod recheck;
-mod refusals;
 mod round;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -23,7 +23,11 @@ use tally_types::{
 };
 
 pub(crate) use self::{claims::IdClaim, recheck::Recheck};
-use self::{contention::Contention, refusals::Refused, round::Round};
+use self::{
+    contention::Contention,
+    decline::Refused,
+    round::{Conclusion, Round},
+};
 use crate::{
     LeaseGuard, Referral, Reveals,
     locks::{LockLog, LockTable},
@@ -279,14 +283,13 @@ impl Coordinator {
         context: &mut CoordinatorContext,
     ) {
         let open = self.open.get_mut(vote_id.open);
-        let open = open.and_then(|(_, open)| Some((open.round.as_mut()?, &open.waiting)));
-        let Some((round, waiting)) = open.filter(|(round, _)| round.attempt == vote_id.attempt)
-        else {
+        let round = open.and_then(|(_, open)| open.round.as_mut());
+        let Some(round) = round.filter(|round| round.attempt == vote_id.attempt) else {
             return self.late_vote(vote_id, vote, context);
         };
         match vote {
             _ if round.ignores(vote_id.op) => {}
-            Ok(Vote::Prepared(_) | Vote::Measured { .. }) if round.is_confirming() => {
+            Ok(Vote::Prepared(_) | Vote::Measured { .. }) if round.is_confirming(vote_id.op) => {
                 reached("refusal no longer true");
                 self.abort_and_retry(&vote_id, context);
             }
@@ -305,26 +308,17 @@ impl Coordinator {
             }
             Ok(Vote::Admitted) => round.go_on_unvoted(context),
             Ok(Vote::Refused(at, Refusal::Changed)) => {
-                let is_claim = round.transaction().ops[vote_id.op as usize].action.is_claim();
+                let op = round.transaction().ops.get(vote_id.op as usize);
+                let is_claim = op.is_some_and(|op| op.action.is_claim());
                 let response =
                     if is_claim { Response::IdTaken(vote_id.row) } else { Response::Conflict };
                 self.conflict(vote_id.open, at, &response, context);
             }
             Ok(Vote::Refused(at, why)) => {
-                let op = vote_id.op;
-                let transaction = first_commit(waiting).map(|(_, transaction)| transaction);
-                if transaction.is_some_and(|it| it.refusal_needs_other_rows()) {
-                    // The refusal may come from stale reads, and must then not use the id up. Keep
-                    // it until the other votes show that the reads were good, and the claims too.
-                    round.refusals.push(Refused { op, at, why });
-                    self.count(&vote_id, at, context);
-                } else if transaction.is_some_and(|it| it.has_claims()) {
-                    round.decline(Refused { op, at, why }, context);
-                    self.count(&vote_id, at, context);
-                } else {
-                    self.record(vote_id.open, at, Outcome::Refused { op, why }, context);
-                }
+                let conclusion = round.count_refusal(Refused { op: vote_id.op, at, why }, context);
+                self.conclude(vote_id.open, conclusion, context);
             }
+            Ok(Vote::Barred(_) | Vote::Unprepared) | Err(_) if round.excuses(vote_id.op) => {}
             Ok(Vote::Barred(bar)) => self.retry_above(vote_id.open, bar, context),
             Ok(Vote::Unprepared) if round.is_recovery() => self.abort(vote_id.open, None, context),
             Ok(Vote::Unprepared) => self.abort_and_retry(&vote_id, context),
@@ -350,16 +344,32 @@ impl Coordinator {
     /// Counts a vote that leaves the attempt under way, and records the outcome if it was the last.
     fn count(&mut self, vote_id: &VoteId, at: Timestamp, context: &mut CoordinatorContext) {
         let round = self.open[vote_id.open].round.as_mut().expect("a voted id has a round");
-        match round.count(vote_id.op, at, context) {
-            Some((at, Outcome::Committed)) if round.is_too_late(at) => {
+        let conclusion = round.count(vote_id.op, at, context);
+        self.conclude(vote_id.open, conclusion, context);
+    }
+
+    /// Ends the attempt, if its votes have come to a conclusion.
+    fn conclude(
+        &mut self,
+        handle: SlabHandle,
+        conclusion: Option<Conclusion>,
+        context: &mut CoordinatorContext,
+    ) {
+        let Some(conclusion) = conclusion else { return };
+        let OpenId { round, contention, .. } = &mut self.open[handle];
+        let round = round.as_ref().expect("a voted id has a round");
+        match conclusion {
+            Conclusion::TooLate(at) => {
                 reached("claim passed a deadline");
-                self.retry_above(vote_id.open, at, context);
+                if round.transaction().is_sweep() {
+                    contention.note_late_sweep(at - round.attempt.began);
+                }
+                self.retry_above(handle, at, context);
             }
-            Some((at, outcome)) => match round.first_lead() {
-                None => self.record(vote_id.open, at, outcome, context),
-                Some(lead) => self.end_sequence(vote_id.open, lead, (at, outcome), context),
+            Conclusion::Outcome(at, outcome) => match round.first_lead() {
+                None => self.record(handle, at, outcome, context),
+                Some(lead) => self.end_sequence(handle, lead, (at, outcome), context),
             },
-            None => {}
         }
     }
 
@@ -381,7 +391,7 @@ impl Coordinator {
         };
         let round = self.open[handle].round.as_ref().expect("a voted id has a round");
         let op = &round.transaction().ops[*op as usize];
-        let lead = refusals::lead_at_fault(op, why).unwrap_or(first);
+        let lead = decline::lead_at_fault(op, why.step().0).unwrap_or(first);
         let obstacle = Obstacle { lead, row: op.key.clone(), why: why.step().1.clone() };
         let response = Response::Stopped { at: Some(obstacle.into()), has_lost_copy: false };
         self.conflict(handle, at, &response, context);
@@ -513,7 +523,8 @@ impl Coordinator {
         }
     }
 
-    /// Aborts an attempt that a range has barred, or that came too late, and starts another above the bar.
+    /// Aborts an attempt that a range has barred, or that came too late, and starts another above the bar
+    /// unless it has done so too often.
     fn retry_above(
         &mut self,
         handle: SlabHandle,
@@ -522,8 +533,10 @@ impl Coordinator {
     ) {
         let (floor, guard) = (bar.max(context.rows.floor()), &mut *context.guard);
         let open = &mut self.open[handle];
+        let floor = floor.max(guard.clock.latest + open.contention.ahead());
         open.stamped = Some(guard.timestamps.stamp(guard.clock.latest, floor));
-        self.abort(handle, None, context);
+        let reason = open.contention.note_restamp();
+        self.abort(handle, reason, context);
     }
 
     /// Aborts an attempt that may not wait at a row (wait-die), and retries unless it has done so

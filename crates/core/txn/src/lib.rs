@@ -14,6 +14,7 @@
 //! | [Parallel commits][crdb] | Atomic commit across ranges | `coordinator/round.rs` |
 //! | Idempotent ids | A retry never pays twice | `coordinator.rs` |
 //! | Claims | One outcome for several ids | `coordinator/claims.rs` |
+//! | Declines | A reason that is true at its timestamp | `coordinator/decline.rs` |
 //! | [Wait-die][wait-die] | No deadlocks | `rows/contention.rs` |
 //! | [Optimistic validation][occ] | Transactions that have read | `coordinator/recheck.rs` |
 //! | Fencing through the log | Atomicity, even if a clock lies | `redo.rs` |

@@ -101,6 +101,8 @@ fn judge_given(
     if escrow.exclusive {
         return Judgement::Wait;
     }
+    let is_below = |value: &Value| row.is_none_or(|row| *row.value < **value);
+    let mismatch = |row: &Row| Refusal::Mismatch { value: row.value.clone(), minimum: row.minimum };
     let is_expected = match &op.expect {
         // `Unchanged` depends on the row's history, and `is_stale` checks it.
         Expect::Anything | Expect::Unchanged(_) => true,
@@ -109,19 +111,25 @@ fn judge_given(
         Expect::Value(value) => row.is_some_and(|row| row.value == *value),
         Expect::OtherThan(value) => row.is_some_and(|row| row.value != *value),
         Expect::Either(values) => row.is_some_and(|row| values.contains(&row.value)),
-        Expect::Below(value) => row.is_none_or(|row| *row.value < **value),
+        Expect::Below(value) => is_below(value),
+        Expect::Steps(steps) => {
+            let unmet = steps.iter().position(|step| !step.below.as_ref().is_none_or(is_below));
+            if let Some((step, row)) = unmet.zip(row) {
+                return Judgement::Refuse(Refusal::AtStep(step as u32, mismatch(row).into()));
+            }
+            true
+        }
     };
     if op.action.deadline().is_some_and(|deadline| deadline <= at) {
         return Judgement::Refuse(Refusal::TooLate);
     }
-    match row.map_or(Judgement::Admit, |_| judge_rest(&op.action, held, escrow)) {
+    match row.map_or(Judgement::Admit, |_| judge_reservation(&op.action, held, escrow)) {
         Judgement::Admit => {}
-        not_the_rest => return not_the_rest,
+        _ if !is_expected && planted(Bug::FreezeHidesEnding) => {}
+        not_as_quoted => return not_as_quoted,
     }
     match (&op.action, row) {
-        (_, Some(row)) if !is_expected => {
-            Judgement::Refuse(Refusal::Mismatch { value: row.value.clone(), minimum: row.minimum })
-        }
+        (_, Some(row)) if !is_expected => Judgement::Refuse(mismatch(row)),
         _ if !is_expected => Judgement::Refuse(Refusal::Absent),
         (action, None) if only_credits(action) => {
             judge_rise(action.delta().into(), &Row::new(Value::default(), 0, 0), escrow)
@@ -156,22 +164,23 @@ fn judge_given(
         }
         (Action::ReserveAllowance { amount, allowance, .. }, row) => judge_room(held, escrow)
             .and(|| judge_spending((*amount).into(), *allowance, held, row, escrow)),
-        (Action::Overrun { reservation, taking, is_forced }, Some(row)) => {
+        (Action::Overrun { taking, is_forced, .. }, Some(row)) => {
             let excess = taking.saturating_sub(held.left.unwrap_or(0));
-            judge_taking(reservation, 0, held, escrow).and(|| match is_forced {
+            match is_forced {
                 true => judge_forced(-i128::from(excess), held, row, escrow),
                 false => judge_addition(-i128::from(excess), held, row, escrow),
-            })
+            }
         }
         // An allowance has no row until its first reservation has settled.
         (action, None) if action.reservation().is_some() => {
             Judgement::of(false, escrow.reserving > 0, Refusal::NotReserved)
         }
         (Action::Revise(revision), Some(row)) => judge_revision(revision, held, row, escrow),
-        (
-            Action::Release { reservation, taking, .. } | Action::Take { reservation, taking, .. },
-            Some(_),
-        ) => judge_taking(reservation, *taking, held, escrow),
+        (Action::Release { taking, .. } | Action::Take { taking, .. }, Some(_))
+            if held.left < Some(*taking) =>
+        {
+            Judgement::Refuse(Refusal::BelowMinimum)
+        }
         (Action::Spend { amount, allowance, .. }, row) => {
             judge_spending((*amount).into(), *allowance, held, row, escrow)
         }
@@ -295,7 +304,7 @@ fn judge_forced(delta: i128, held: Held, row: &Row, escrow: &Escrow) -> Judgemen
     }
 }
 
-/// [`judge_rest`] has found the reservation as it is quoted.
+/// [`judge_reservation`] has found the reservation as it is quoted.
 fn judge_revision(revision: &Revision, held: Held, row: &Row, escrow: &Escrow) -> Judgement {
     if revision.amount < revision.taken {
         return Judgement::Refuse(Refusal::BelowMinimum);
@@ -304,15 +313,19 @@ fn judge_revision(revision: &Revision, held: Held, row: &Row, escrow: &Escrow) -
     judge_addition(-i128::from(increase), held, row, escrow)
 }
 
-/// Checks the read behind an action that [quotes a rest](Action::quoted_rest). This comes before its other
-/// conditions, which may not apply to the true rest.
-fn judge_rest(action: &Action, held: Held, escrow: &Escrow) -> Judgement {
-    let Some((rest, reservation)) = action.quoted_rest().zip(action.reservation()) else {
-        return Judgement::Admit;
-    };
-    match judge_taking(reservation, 0, held, escrow) {
-        Judgement::Admit if held.left != Some(rest) => Judgement::Refuse(Refusal::Changed),
-        judgement => judgement,
+/// Whether the action's reservation, if it has one, is in force, with the rest that it [quotes](Action::quoted_rest).
+/// This comes before its other conditions, which do not apply to a reservation that is gone or has another rest.
+fn judge_reservation(action: &Action, held: Held, escrow: &Escrow) -> Judgement {
+    let Some(reservation) = action.reservation() else { return Judgement::Admit };
+    match held.left {
+        // That intent may also be the revision that made it.
+        _ if escrow.releasing.contains(&reservation.since) => Judgement::Wait,
+        Some(left) if action.quoted_rest().is_some_and(|rest| rest != left) => {
+            Judgement::Refuse(Refusal::Changed)
+        }
+        Some(_) => Judgement::Admit,
+        // A reservation that has only just committed may still be among the intents.
+        None => Judgement::of(false, escrow.reserving > 0, Refusal::NotReserved),
     }
 }
 
@@ -331,17 +344,6 @@ pub(crate) fn measure(
     let unreserved = i128::from(row.total) - row.reserved.at(at, index).sum;
     if unreserved < i128::from(*amount) {
         (*amount, *deadline) = (unreserved.max(0) as i64, row.reserved.next_lapse(at, index));
-    }
-}
-
-fn judge_taking(reservation: &Reservation, taking: u64, held: Held, escrow: &Escrow) -> Judgement {
-    match held.left {
-        // That intent may also be the revision that made it.
-        _ if escrow.releasing.contains(&reservation.since) => Judgement::Wait,
-        Some(left) if taking <= left => Judgement::Admit,
-        Some(_) => Judgement::Refuse(Refusal::BelowMinimum),
-        // A reservation that has only just committed may still be among the intents.
-        None => Judgement::of(false, escrow.reserving > 0, Refusal::NotReserved),
     }
 }
 

@@ -39,6 +39,8 @@ pub enum Bug {
     UncheckedScans,
     /// A row judges an operation that was worked out from a stale read of it.
     StaleReadsPass,
+    /// A row is judged by its value before its reservation.
+    FreezeHidesEnding,
     /// Rows are read at timestamps whose versions may have been collected.
     ReadBelowHorizon,
     /// The engine leaves records out of a run's filter, and so says that it has never seen their ids.
@@ -65,7 +67,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 28] = [
         Self::NoCommitWait,
         Self::ReadSkipsCommitWait,
         Self::ServePastLease,
@@ -82,6 +84,7 @@ impl Bug {
         Self::ScanLeavesNoFloor,
         Self::UncheckedScans,
         Self::StaleReadsPass,
+        Self::FreezeHidesEnding,
         Self::ReadBelowHorizon,
         Self::FilterMissesIds,
         Self::AllowanceForgetsUses,

@@ -22,16 +22,6 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    /// Whether a refusal counts only once the other rows have voted. They must show the reads to be good,
-    /// or which of several ids is the first at fault.
-    pub fn refusal_needs_other_rows(&self) -> bool {
-        let has_steps = |op: &Op| matches!(op.action, Action::AddEach(_));
-        self.snapshot().is_some()
-            || self.first_lead().is_some()
-            || self.ops.iter().any(|op| op.action.quoted_rest().is_some())
-            || self.has_claims() && self.ops.iter().any(has_steps)
-    }
-
     /// Whether it begins with an [`Action::Sweep`].
     pub fn is_sweep(&self) -> bool {
         self.ops[0].action.is_sweep()
@@ -136,6 +126,17 @@ pub enum Expect {
     /// Never holds. As a transaction's first operation, it has this number of an operation and this refusal
     /// recorded in place of its own.
     Never(Box<(u32, Refusal)>),
+    /// The condition of each step, for an operation that several ids share, and whose action does not name them.
+    Steps(Box<[StepCondition]>),
+}
+
+/// One of [`Expect::Steps`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepCondition {
+    /// Whose step it is: zero for the transaction's own id, one for that of its first claim, and so on.
+    pub place: u32,
+    /// As for [`Expect::Below`]. With none, the condition always holds.
+    pub below: Option<Value>,
 }
 
 impl Expect {
@@ -469,7 +470,7 @@ pub enum Refusal {
     /// The row has changed since it was read, or may have, or a claimed id has a record. This refusal
     /// is a conflict, and is never recorded.
     Changed,
-    /// The steps of an [`Action::AddEach`], `SpendEach` or `InTurn` could be done up to this one,
+    /// The steps of an [`Action::AddEach`], `SpendEach`, `InTurn` or [`Expect::Steps`] could be done up to this one,
     /// which could not, for this reason.
     AtStep(u32, Box<Refusal>),
 }

@@ -361,6 +361,20 @@ fn an_atomic_batch_is_declined_whole_and_for_good() {
     cluster.run("transfer batch h,2=-1,300=1 i,300=-1,2=1").unwrap();
 }
 
+/// Bug 286.
+#[test]
+fn an_atomic_batch_of_one_takes_neither_force_nor_a_sweep() {
+    let cluster = Cluster::split();
+    for field in ["force", "up_to"] {
+        let only = [with(transfer(field, 2, 300, 5), json!({field: true}))];
+        let new = cluster.post("/v1/transfers/batch", json!({"mode": "atomic", "transfers": only}));
+        assert_eq!(new.problem(400, "invalid"), format!("transfers[0].{field}"));
+        // Such a batch may be the retry of one that an earlier release committed.
+        let stored = cluster.post("/v1/transfers", only[0].clone()).ok();
+        assert_eq!(cluster.batch("atomic", &only)[0], stored);
+    }
+}
+
 #[test]
 fn the_largest_atomic_batch_commits() {
     let cluster = Cluster::split();

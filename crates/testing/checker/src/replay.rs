@@ -5,6 +5,7 @@ mod dates;
 mod feed;
 mod lifecycle;
 mod links;
+mod ranks;
 
 use std::collections::{HashMap, HashSet};
 
@@ -312,11 +313,19 @@ impl Replay {
         }
         let mut suspects = Legs::from_slice(legs);
         suspects.retain(|leg| decline.blames(leg));
+        let capture = match act {
+            Act::Capture => Some((id, true)),
+            _ => self.links.captures.filter(|_| act == Act::Pay),
+        };
+        let shut = capture.map(|(hold, is_final)| self.shut_against_capture(hold, is_final));
+        let names =
+            |&(account, its)| its == reason && decline.blamed.is_none_or(|it| it == account);
         let may_be_true = match context {
+            _ if legs.is_empty() && shut.iter().flatten().any(names) => true,
             None => self.may_decline(id, act, &suspects, reason),
             Some(context) => self.may_decline_linked(decline, &suspects, context),
         };
-        if !may_be_true || self.links.passes(reason) {
+        if !may_be_true || self.links.passes(reason) || self.is_outranked(decline, context) {
             self.report.add(Violation::WrongDecline { id, at, reason });
         }
     }

@@ -74,6 +74,8 @@ macro_rules! finds {
 
 #[path = "anomalies/cards.rs"]
 mod cards;
+#[path = "anomalies/declines.rs"]
+mod declines;
 
 #[test]
 fn a_read_shows_exactly_the_commits_at_or_before_it() {

@@ -9,6 +9,7 @@ use tally_client::{
 };
 use tally_ledger::keys;
 use tally_sim::{Layout, Scene, SimClient, ms};
+use tally_types::testhooks::{Bug, plant};
 use tally_types::{Failure, NodeId, Position, RangeId, Request, Reshape, Response, When};
 
 const CARD: u64 = 10;
@@ -154,7 +155,10 @@ fn a_capture_of_the_rest_is_no_retry_of_a_capture_that_named_amounts_once_the_ho
         }
         scene.ask(async |it| it.raw.change_account(PAYER, &id("lost"), Change::Freeze).await);
         let all = Portion::Legs(legs(&[(CARD, -10), (WALLET, -90), (SHOP, 100)]));
+        // Only bug 285 gave this reason once a hold was over, but its records remain.
+        plant(ends_first.then_some(Bug::FreezeHidesEnding));
         let first = capture(&mut scene, Capture::Unnamed, all);
+        plant(None);
         assert!(matches!(first.status, Status::Declined { reason: Reason::AccountFrozen, .. }));
         void(&mut scene);
 

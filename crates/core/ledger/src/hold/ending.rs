@@ -399,6 +399,7 @@ impl HoldEnding {
             account: leg.account,
             shortfall: if self.options.over { if_over } else { Reason::ExceedsHold },
         };
+        let captures_nothing = self.is_rest && self.amounts.iter().all(|amount| *amount == 0);
         let mut ops = Vec::new();
         for (place, (leg, &amount)) in legs.iter().zip(&self.amounts).enumerate() {
             let (taking, blame) = (amount.unsigned_abs(), blame(leg, Reason::InsufficientFunds));
@@ -409,11 +410,13 @@ impl HoldEnding {
                 false if taking > 0 => Action::AddBefore { delta: amount, deadline },
                 _ => continue,
             };
-            let op = match taking {
-                // Even a frozen account gets its own money back.
-                0 => Op { expect: Expect::Anything, ..leg.doing(action) },
-                _ if is_forced => leg.forcing(action),
-                _ => leg.doing(action),
+            let op = if taking == 0 && !captures_nothing {
+                // Even a frozen account gets its own money back, in a void or a capture from other accounts.
+                Op { expect: Expect::Anything, ..leg.doing(action) }
+            } else if is_forced {
+                leg.forcing(action)
+            } else {
+                leg.doing(action)
             };
             ops.push((op, blame));
             if amount > 0 && terms.hold.has_several_credits() && !self.options.over {

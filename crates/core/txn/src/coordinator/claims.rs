@@ -13,7 +13,7 @@
 //!
 //! A claimed id stays open, and its commits and look-ups wait as they would for an attempt of its own.
 //! So an id that is not claimed costs nothing extra. A refusal of the transaction is recorded only once
-//! all its claims are prepared, because it too must become the outcome of every id. See `refusals`.
+//! all its claims are prepared, because it too must become the outcome of every id. See `decline`.
 //!
 //! A claim is never refused for being late, since even that refusal must reach its id. So a transaction
 //! that has both claims and a deadline logs no staging record. Its coordinator sees the commit timestamp

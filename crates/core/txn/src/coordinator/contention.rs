@@ -17,6 +17,10 @@ const MAX_WASTED_PREPARES: usize = 32;
 const MIN_RETRIES: usize = 2;
 /// An id does not retry after this long. Its caller must hear something before it gives up.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(1200);
+/// How often an id may begin again because its attempt was barred, or passed a deadline.
+const MAX_RESTAMPS: u8 = 12;
+/// The furthest that a sweep is stamped ahead of the clock. Its accounts' other commits wait for that timestamp too.
+const MAX_AHEAD: Duration = Duration::from_secs(1);
 /// A transaction with more operations than this might never find all its rows free at once. Its
 /// credits wait, rather than abort the attempt.
 const MAX_NARROW_OPS: usize = 8;
@@ -63,6 +67,10 @@ pub(super) struct Contention {
     last_aborted: Option<Attempt>,
     /// How many attempts have done so.
     aborts: u32,
+    /// How many attempts were barred, or passed a deadline.
+    restamps: u8,
+    /// How far ahead of the clock the attempt after such a one is stamped.
+    ahead: Duration,
 }
 
 impl Contention {
@@ -78,6 +86,8 @@ impl Contention {
         // A transfer keeps its age, or it could be turned away for ever. An attempt that may wait
         // with intents does not, since it is the younger that may wait.
         let since = self.since.filter(|_| never_waits_with_intents(ops)).unwrap_or(began);
+        // An attempt that is stamped ahead is as old as if it were not, or it could close no queue until then.
+        let since = since.min(began - self.ahead);
         let backdated_millis = u16::try_from((began - since).as_millis()).unwrap_or(u16::MAX);
         Plan { first_op, backdated_millis }
     }
@@ -91,6 +101,25 @@ impl Contention {
         self.since.get_or_insert(blocked.attempt.began);
         self.last_aborted = Some(blocked.attempt);
         self.aborts += 1;
+    }
+
+    /// Notes that a reservation lapsed between a sweep's measuring and its last vote, which was stamped this `late` after
+    /// the attempt began. A busy row votes its own present, so where reservations keep lapsing, every attempt would end
+    /// so. From the second on, the next is therefore stamped far enough ahead for all its rows to keep that timestamp.
+    pub fn note_late_sweep(&mut self, late: Duration) {
+        if self.restamps > 0 {
+            self.ahead = MAX_AHEAD.min((self.ahead + late) * 3 / 2);
+        }
+    }
+
+    pub fn ahead(&self) -> Duration {
+        self.ahead
+    }
+
+    /// Notes that an attempt was barred, or passed a deadline. Returns why to stop retrying, if it is time to.
+    pub fn note_restamp(&mut self) -> Option<Rejection> {
+        self.restamps = self.restamps.saturating_add(1);
+        (self.restamps > MAX_RESTAMPS).then_some(Rejection::Contended)
     }
 
     /// Two transactions that each begin with the row that the other needs could swap rows for ever,

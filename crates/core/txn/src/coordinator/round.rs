@@ -5,14 +5,14 @@
 //! ```text
 //! First ─▶ Local ─┬─▶ (record)                  every row is in this range
 //!                 ├─▶ Remote ─▶ (record)        parallel commit
-//!                 ├─▶ Declining ─▶ (record)     a row has refused, and the claims are still to vote
-//!                 ├─▶ ... ─▶ Confirming ─▶ Rechecking ─▶ (record)     a claim lies above the refusal
 //!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, has a deadline to keep, or is a sequence
+//! (a row refuses) ─▶ Declining ─▶ Rechecking ─▶ (record)
 //! Recovery ─▶ (record)
 //! ```
 
 use std::{mem, sync::Arc};
 
+use smallvec::{SmallVec, smallvec};
 use tally_types::{
     Attempt, Decision, Key, Lead, Op, Outcome, ProtocolRequest, RankedOp, SlabHandle, Span,
     Timestamp, Transaction, Uptime, Value, testhooks::reached,
@@ -21,7 +21,7 @@ use tally_types::{
 use super::{
     CoordinatorContext, Recheck,
     contention::{Contention, Plan},
-    refusals::{self, Refused},
+    decline::{Decline, Next, Progress, Refused},
 };
 use crate::{
     locks::{LockLog, LockNumber, StagingRecord},
@@ -29,7 +29,18 @@ use crate::{
     rows::Writer,
 };
 
-/// Each phase begins when every vote that the phase before asked for is in.
+/// Stands for an operation's number in the vote of a scanned span.
+const SCAN: u32 = u32::MAX;
+
+/// What an attempt's votes come to.
+#[derive(Debug)]
+pub(super) enum Conclusion {
+    Outcome(Timestamp, Outcome),
+    /// The outcome would have this timestamp, which is past the transaction's deadline.
+    TooLate(Timestamp),
+}
+
+/// Each phase but `Declining` begins when every vote that the phase before needs is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     /// Preparing the first row, alone. The attempt has no intents yet, so it can wait there without
@@ -42,12 +53,10 @@ enum Phase {
     /// The rows of other ranges have been asked, with no staging record, since intents alone cannot
     /// commit a transaction that scanned, one whose rows may pass its deadline, or a sequence, which is stamped last.
     Unstaged,
-    /// Every row has voted, and the scanned spans are being read again.
+    /// The rows have voted, and the scanned spans are being read again.
     Rechecking,
-    /// One row's refusal is to be the outcome, once the claims are prepared. The other rows do not matter.
+    /// A row has refused, and `decline` says which others to ask.
     Declining,
-    /// Every vote is in, and the row that refused is being asked again, above the claims.
-    Confirming,
     /// An earlier tenure logged the staging record, and may have told the client that the attempt
     /// committed. Or a row may have confirmed it, and does not answer.
     Recovery,
@@ -59,6 +68,15 @@ enum Subject {
     Transaction(Arc<Transaction>),
     /// A recovery has only the staging record.
     Recovered(Box<StagingRecord>),
+}
+
+impl Subject {
+    fn transaction(&self) -> &Transaction {
+        match self {
+            Self::Transaction(transaction) => transaction,
+            Self::Recovered(_) => unreachable!("a recovery only queries intents"),
+        }
+    }
 }
 
 /// The coordinator's state for one attempt.
@@ -82,16 +100,12 @@ pub(super) struct Round {
     is_committing: bool,
     /// How many votes have been asked for and are still to come.
     missing: usize,
-    /// How many claims are prepared.
-    prepared_claims: usize,
-    /// The operation whose refusal has made the other rows' votes needless, if any.
-    decisive: Option<u32>,
+    /// The prepare timestamp of each operation, or zero if it has none yet.
+    prepared: SmallVec<[Timestamp; 3]>,
     /// The highest prepare timestamp so far.
     highest: Timestamp,
-    /// The highest prepare timestamp of a claim.
-    claimed: Timestamp,
-    /// Refusals that count only if the other votes show that the reads and the claims were good.
-    pub refusals: Vec<Refused>,
+    /// Counts the rows' votes from the first refusal on.
+    decline: Option<Box<Decline>>,
     began: Uptime,
     /// When this range's rows were prepared, once they are.
     locked: Uptime,
@@ -116,6 +130,7 @@ impl Round {
         let mut round = Self {
             attempt,
             open,
+            prepared: smallvec![Timestamp::ZERO; transaction.ops.len()],
             subject: Subject::Transaction(transaction),
             lock: None,
             phase: Phase::First,
@@ -125,16 +140,13 @@ impl Round {
             revocable: Vec::new(),
             is_committing: false,
             missing: usize::from(plan.first_op.is_some()),
-            prepared_claims: 0,
-            decisive: None,
             highest: began,
-            claimed: Timestamp::ZERO,
-            refusals: Vec::new(),
+            decline: None,
             began: guard.uptime,
             locked: Uptime::MAX,
         };
         match plan.first_op {
-            Some(first_op) => round.ask(first_op, true, context),
+            Some(first_op) => round.ask(first_op, Timestamp::ZERO, context),
             None => round.advance(context),
         }
         round
@@ -165,11 +177,9 @@ impl Round {
             revocable: Vec::new(),
             is_committing: false,
             missing,
-            prepared_claims: 0,
-            decisive: None,
+            prepared: SmallVec::new(),
             highest,
-            claimed: Timestamp::ZERO,
-            refusals: Vec::new(),
+            decline: None,
             began: now,
             locked: now,
         }
@@ -221,44 +231,107 @@ impl Round {
         self.phase == Phase::First
     }
 
-    /// Whether the one vote that is still to come is from a row that has refused before.
-    pub fn is_confirming(&self) -> bool {
-        self.phase == Phase::Confirming
+    /// Whether this operation's row has refused, and is being asked again.
+    pub fn is_confirming(&self, op: u32) -> bool {
+        self.decline.as_ref().is_some_and(|decline| decline.is_confirming(op))
     }
 
-    /// Counts the vote on the operation `number`, and returns the outcome if it was the last.
+    /// Counts a vote for the operation `number`, and returns the conclusion if it was the last.
     pub fn count(
         &mut self,
         number: u32,
         prepared: Timestamp,
         context: &mut CoordinatorContext,
-    ) -> Option<(Timestamp, Outcome)> {
-        self.highest = self.highest.max(prepared);
-        if let Subject::Transaction(transaction) = &self.subject
-            && transaction.ops[number as usize].action.is_claim()
-        {
-            self.claimed = self.claimed.max(prepared);
-            self.prepared_claims += 1;
+    ) -> Option<Conclusion> {
+        if let Some(decline) = &mut self.decline {
+            match number {
+                SCAN => self.missing -= 1,
+                op => {
+                    decline.note(&self.subject.transaction().ops, op, Progress::Prepared(prepared))
+                }
+            }
+            return self.go_on_declining(context);
         }
+        if let Some(own) = self.prepared.get_mut(number as usize) {
+            *own = prepared;
+        }
+        self.highest = self.highest.max(prepared);
         self.missing -= 1;
         self.advance(context);
-        if self.missing > 0 {
-            return None;
-        }
-        if self.refusals.is_empty() {
+        if self.missing == 0 {
             self.secure_votes(context.out);
-            return (self.missing == 0).then_some((self.highest, Outcome::Committed));
         }
-        let all = mem::take(&mut self.refusals);
-        let Refused { op, at, why } =
-            refusals::choose(all, &self.transaction().ops).expect("there is one");
-        if at >= self.claimed || self.first_lead().is_some() {
-            return Some((at, Outcome::Refused { op, why }));
+        match self.missing {
+            1.. => None,
+            0 if self.is_too_late() => Some(Conclusion::TooLate(self.highest)),
+            0 => Some(Conclusion::Outcome(self.highest, Outcome::Committed)),
         }
-        reached("refusal confirmed");
-        (self.phase, self.missing) = (Phase::Confirming, 1);
-        self.ask(op, false, context);
-        None
+    }
+
+    /// As [`Self::count`], for a vote against an operation.
+    #[cold]
+    pub fn count_refusal(
+        &mut self,
+        refused: Refused,
+        context: &mut CoordinatorContext,
+    ) -> Option<Conclusion> {
+        let ops = &self.subject.transaction().ops;
+        match &mut self.decline {
+            Some(decline) => decline.note_refusal(ops, refused),
+            None => {
+                let decline = Decline::new(ops, refused, |op| self.progress(op, context.span));
+                (self.phase, self.decline) = (Phase::Declining, Some(decline.into()));
+            }
+        }
+        self.go_on_declining(context)
+    }
+
+    /// Takes a row's failure to vote, and returns whether the attempt can do without that row.
+    pub fn excuses(&mut self, op: u32) -> bool {
+        let Some(decline) = self.decline.as_mut().filter(|_| op != SCAN) else { return false };
+        let ops = &self.subject.transaction().ops;
+        decline.note(ops, op, Progress::Unasked);
+        !decline.needs(ops, op)
+    }
+
+    /// Whether a row's vote comes after the decline was chosen. The row hears the decision as any other does.
+    pub fn ignores(&self, op: u32) -> bool {
+        self.decline.is_some() && self.phase == Phase::Rechecking && op != SCAN
+    }
+
+    /// How far an operation has got, while no row has refused.
+    fn progress(&self, op: u32, span: &Span) -> Progress {
+        let is_asked = match self.phase {
+            Phase::First => false,
+            Phase::Local => is_local(&self.transaction().ops[op as usize], span),
+            _ => true,
+        };
+        match self.prepared[op as usize] {
+            Timestamp::ZERO if is_asked || self.voted_first == Some(op) => Progress::Asked,
+            Timestamp::ZERO => Progress::Unasked,
+            at => Progress::Prepared(at),
+        }
+    }
+
+    #[cold]
+    fn go_on_declining(&mut self, context: &mut CoordinatorContext) -> Option<Conclusion> {
+        let Refused { op, at, why } = loop {
+            let decline = self.decline.as_mut().expect("a row has refused");
+            match decline.next(self.subject.transaction()) {
+                Next::Ask(op) => self.ask(op, Timestamp::ZERO, context),
+                Next::Confirm(op, above) => {
+                    reached("refusal confirmed");
+                    self.ask(op, above, context);
+                }
+                Next::Wait => return None,
+                Next::Retry(at) => return Some(Conclusion::TooLate(at)),
+                Next::Record(refused) => break refused,
+            }
+        };
+        if self.phase == Phase::Declining {
+            (self.phase, self.missing) = (Phase::Rechecking, self.recheck(at, context));
+        }
+        (self.missing == 0).then_some(Conclusion::Outcome(at, Outcome::Refused { op, why }))
     }
 
     /// Every row is prepared. Asks those whose votes are revocable to stand by them. Only the last to be asked
@@ -295,34 +368,14 @@ impl Round {
         }
     }
 
-    /// Makes this refusal the outcome, whatever the other rows say. Its vote is still to be counted, and so
-    /// are those of the claims, since their ids must get the outcome too. A row that has not been asked by
-    /// now never is, so a transfer that is bound to be declined ties up no more of anybody's money.
-    #[cold]
-    pub fn decline(&mut self, refused: Refused, context: &mut CoordinatorContext) {
-        let ops = &self.transaction().ops;
-        let claims = ops.partition_point(|op| !op.action.is_claim()) as u32..ops.len() as u32;
-        if matches!(self.phase, Phase::First | Phase::Local) {
-            for claim in claims.clone().filter(|claim| Some(*claim) != self.voted_first) {
-                self.ask(claim, false, context);
-            }
-        }
-        (self.phase, self.missing) = (Phase::Declining, 1 + claims.len() - self.prepared_claims);
-        (self.decisive, self.refusals) = (Some(refused.op), vec![refused]);
-    }
-
-    /// Whether the vote on this operation has become needless. Its row hears the decision as any other does.
-    pub fn ignores(&self, op: u32) -> bool {
-        self.decisive.is_some_and(|decisive| {
-            op != decisive && !self.transaction().ops[op as usize].action.is_claim()
-        })
-    }
-
-    /// Whether a commit at `at` would miss the transaction's deadline. Only an attempt with no staging
+    /// Whether the commit would miss the transaction's deadline. Only an attempt with no staging
     /// record can find that, and it is still free to abort.
-    pub fn is_too_late(&self, at: Timestamp) -> bool {
+    fn is_too_late(&self) -> bool {
         self.phase == Phase::Rechecking
-            && self.transaction().coordinators_deadline().is_some_and(|deadline| at >= deadline)
+            && self
+                .transaction()
+                .coordinators_deadline()
+                .is_some_and(|deadline| self.highest >= deadline)
     }
 
     /// The first row, in another range, has admitted its operation. The attempt goes on without
@@ -343,10 +396,7 @@ impl Round {
     }
 
     pub fn transaction(&self) -> &Transaction {
-        match &self.subject {
-            Subject::Transaction(transaction) => transaction,
-            Subject::Recovered(_) => unreachable!("a recovery only queries intents"),
-        }
+        self.subject.transaction()
     }
 
     /// Goes through the phases, up to one that has to wait for a vote.
@@ -357,9 +407,8 @@ impl Round {
         if (self.phase, self.missing) == (Phase::Local, 0) {
             self.ask_others(context);
         }
-        // A refusal that is confirmed has a later timestamp, at which the scans must still hold.
-        if matches!((self.phase, self.missing), (Phase::Unstaged | Phase::Confirming, 0)) {
-            (self.phase, self.missing) = (Phase::Rechecking, self.recheck(context));
+        if (self.phase, self.missing) == (Phase::Unstaged, 0) {
+            (self.phase, self.missing) = (Phase::Rechecking, self.recheck(self.highest, context));
         }
     }
 
@@ -396,24 +445,25 @@ impl Round {
         let mut asked = 0;
         for (op, number) in self.transaction().ops.iter().zip(0..) {
             if Some(number) != self.voted_first && is_local(op, context.span) == local {
-                self.ask(number, false, context);
+                self.ask(number, Timestamp::ZERO, context);
                 asked += 1;
             }
         }
         asked
     }
 
+    /// Asks a row to judge its operation, at a timestamp `above` this one.
     fn ask(
         &self,
         number: u32,
-        is_alone: bool,
+        above: Timestamp,
         CoordinatorContext { span, rows, guard, out }: &mut CoordinatorContext,
     ) {
         let (Transaction { id, ops, .. }, attempt) = (self.transaction(), self.attempt);
         let op = &ops[number as usize];
         let vote_id = VoteId { open: self.open, attempt, op: number, row: op.key.clone() };
+        let is_alone = self.phase == Phase::First && self.plan.first_op == Some(number);
         let priority = self.plan.priority(ops, number, is_alone);
-        let above = if self.is_confirming() { self.claimed } else { Timestamp::ZERO };
         if is_local(op, span) {
             if above > Timestamp::ZERO {
                 rows.raise_floor(&op.key, above, out);
@@ -428,14 +478,14 @@ impl Round {
         }
     }
 
-    /// Reads the scanned spans at the commit timestamp, which is now known. Returns how many spans
+    /// Reads the scanned spans at the timestamp of the outcome. Returns how many spans
     /// there are.
-    fn recheck(&self, context: &mut CoordinatorContext) -> usize {
+    fn recheck(&self, at: Timestamp, context: &mut CoordinatorContext) -> usize {
         let Some(scanned) = &self.transaction().scanned else { return 0 };
         for Span { start, end } in scanned.spans.iter().cloned() {
             let (open, attempt) = (self.open, self.attempt);
-            let vote_id = VoteId { open, attempt, op: 0, row: start.key.clone() };
-            Recheck { vote_id, read: scanned.at, at: self.highest, end }.ask(start, context.out);
+            let vote_id = VoteId { open, attempt, op: SCAN, row: start.key.clone() };
+            Recheck { vote_id, read: scanned.at, at, end }.ask(start, context.out);
         }
         scanned.spans.len()
     }
@@ -448,8 +498,7 @@ impl Round {
             | Phase::Local
             | Phase::Unstaged
             | Phase::Rechecking
-            | Phase::Declining
-            | Phase::Confirming => None,
+            | Phase::Declining => None,
             Phase::Remote(index) => Some(index),
             Phase::Recovery => Some(0),
         }
@@ -502,14 +551,18 @@ impl Round {
         decision: Decision,
         CoordinatorContext { span, rows, guard, out }: &mut CoordinatorContext,
     ) {
-        let (asked, attempt) = (!matches!(self.phase, Phase::First | Phase::Local), self.attempt);
+        let attempt = self.attempt;
+        let was_asked = |op| match &self.decline {
+            Some(decline) => !decline.is_unasked(&self.transaction().ops, op),
+            None => !matches!(self.phase, Phase::First | Phase::Local),
+        };
         if let Some(lock) = self.lock {
             out.redo.locks.remove(lock);
         }
         for (key, number) in self.rows().zip(0..) {
             if span.contains_key(key) {
                 rows.resolve(guard, key, attempt, decision, out);
-            } else if asked || self.plan.first_op == Some(number) {
+            } else if was_asked(number) || self.plan.first_op == Some(number) {
                 let key = key.clone();
                 let resolve = Effect::Tell(ProtocolRequest::Resolve { key, attempt, decision });
                 if self.lock.is_none() && decision == Decision::Abort {

@@ -153,6 +153,12 @@ impl Api {
         let receipts = match &transfers[..] {
             [] => Vec::new(),
             [only] => {
+                // A refusal would not be true of a retry, and earlier releases took such a batch.
+                if let Err(invalid) = only.check_shares()
+                    && client.find_transfer(only.payer(), only.id()).await?.is_none()
+                {
+                    return Err(Problem::from(invalid).within("transfers[0]"));
+                }
                 let receipt = caller.transfer(client, only).await;
                 self.slow.note(only, receipt.as_ref(), start, RequestContext::current);
                 vec![receipt.map_err(|error| Problem::from(error).within("transfers[0]"))?]

@@ -131,7 +131,7 @@ impl Replay {
         };
         match reason {
             Reason::ExceedsHold => is_adjustment && self.below_captured(hold, suspects).is_some(),
-            Reason::ExceedsOriginal => self.exceeds_original(&more, &[]),
+            Reason::ExceedsOriginal => self.exceeds_original(self.original(), &more, &[]),
             _ if self.may_decline(hold, Act::Hold { lasts: 0 }, &more, reason) => true,
             _ if is_adjustment => self.may_decline(hold, Act::Void, suspects, reason),
             _ => self.may_decline(hold, Act::Capture, suspects, reason),

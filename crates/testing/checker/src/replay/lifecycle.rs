@@ -213,6 +213,11 @@ impl Replay {
         }
         if let Some((transfer, legs)) = capture {
             self.lifecycles.holds.entry(id).and_modify(|hold| hold.captures += 1);
+            for (account, reason) in self.shut_against_capture(id, is_final) {
+                if legs.is_empty() && !self.links.passes(reason) {
+                    self.report.add(Violation::WrongCommit { id: transfer, at, account, reason });
+                }
+            }
             for leg in legs {
                 let mut held = *leg;
                 if self.links.is_over {
@@ -232,6 +237,23 @@ impl Replay {
             let accounts = self.lifecycles.end(id, stage);
             self.touch(accounts, at);
         }
+    }
+
+    /// The frozen and closed accounts that a capture of nothing from the hold `id` touches: its payer, and
+    /// every debited account if it is final.
+    pub(super) fn shut_against_capture(
+        &self,
+        id: TransferId,
+        is_final: bool,
+    ) -> Vec<(u64, Reason)> {
+        let debited = self.lifecycles.holds.get(&id).into_iter().flat_map(Hold::held);
+        let touched = debited.filter(|(account, _)| is_final || *account == id.payer);
+        let shut = touched.filter_map(|(account, _)| match self.lifecycles.of(account).state {
+            State::Open => None,
+            State::Frozen => Some((account, Reason::AccountFrozen)),
+            State::Closed => Some((account, Reason::AccountClosed)),
+        });
+        shut.collect()
     }
 
     /// What stands in the way of a change to an account.

@@ -56,7 +56,7 @@ impl Replay {
     }
 
     /// What the present write reverses, by itself or through its hold.
-    fn original(&self) -> Option<TransferId> {
+    pub(super) fn original(&self) -> Option<TransferId> {
         self.links.reverses.or_else(|| self.lifecycles.holds.get(&self.links.captures?.0)?.reverses)
     }
 
@@ -115,11 +115,7 @@ impl Replay {
             }
             (_, Some((hold, _))) => self.may_decline(hold, Act::Capture, suspects, reason),
             (Reason::ExceedsOriginal, _) => {
-                let rivals = earlier.iter().filter(|it| it.links.reverses == links.reverses);
-                self.exceeds_original(
-                    suspects,
-                    &Vec::from_iter(rivals.flat_map(|it| it.legs.clone())),
-                )
+                self.exceeds_original(links.reverses, suspects, earlier)
             }
             _ if links.sweeps.is_some() => self.may_decline_sweep(decline, suspects),
             _ if !batch.is_empty() => {
@@ -129,18 +125,25 @@ impl Replay {
         }
     }
 
-    /// Whether these `legs` would reverse too much of the present write's original, after the `earlier` ones.
-    pub(super) fn exceeds_original(&self, legs: &[Leg], earlier: &[Leg]) -> bool {
-        let Some(original) = self.original() else { return false };
+    /// Whether these `legs` would reverse too much of an `original`, after the `earlier` transfers of their batch.
+    pub(super) fn exceeds_original(
+        &self,
+        original: Option<TransferId>,
+        legs: &[Leg],
+        earlier: &[Request],
+    ) -> bool {
+        let Some(original) = original else { return false };
+        let rivals = earlier.iter().filter(|it| it.links.reverses == Some(original));
         legs.iter().any(|leg| {
-            let alike = legs.iter().chain(earlier).filter(|it| side(it) == side(leg));
+            let all = legs.iter().chain(rivals.clone().flat_map(|it| &it.legs));
+            let alike = all.filter(|it| side(it) == side(leg));
             alike.map(size).sum::<i128>() > self.left_to_reverse(original, leg)
         })
     }
 }
 
 /// What these requests add to an account.
-fn sum<'a>(requests: impl Iterator<Item = &'a Request>, account: u64) -> i128 {
+pub(super) fn sum<'a>(requests: impl Iterator<Item = &'a Request>, account: u64) -> i128 {
     let legs = requests.flat_map(|request| &request.legs).filter(|leg| leg.account == account);
     legs.map(|leg| i128::from(leg.amount)).sum()
 }

@@ -5,7 +5,7 @@ use super::*;
 const HOLD: TransferId = TransferId { payer: 1, id: 30 };
 
 /// A request whose id is the timestamp `at`, at which it commits unless there is a `reason`.
-fn write(at: u64, act: Act, legs: Legs, links: Links, reason: Option<Reason>) -> Event {
+pub fn write(at: u64, act: Act, legs: Legs, links: Links, reason: Option<Reason>) -> Event {
     let request = Request { id: TransferId { payer: legs[0].account, id: at }, act, legs, links };
     let outcome = Outcome { timestamp: at, declined: reason, blamed: None };
     event([at - 1, at + 1], Op::Send { requests: vec![request], answer: Ok(vec![outcome]) })
@@ -16,11 +16,11 @@ fn fact(timestamp: u64, fact: Fact) -> Event {
 }
 
 /// Account 1 has 60 held from timestamp 30 until 130.
-fn held() -> Event {
+pub fn held() -> Event {
     write(30, Act::Hold { lasts: 100 }, legs(1, 2, 60), Links::default(), None)
 }
 
-fn of_hold(is_final: bool) -> Links {
+pub fn of_hold(is_final: bool) -> Links {
     Links { captures: Some((HOLD, is_final)), ..Links::default() }
 }
 

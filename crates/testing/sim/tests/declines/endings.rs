@@ -1,13 +1,15 @@
 //! The declines of captures and voids.
 
-use tally_client::{AccountId, Capture, Change, Error, Hold, Placed, Portion, Reason, Status};
+use tally_client::{
+    AccountId, Capture, CaptureOptions, Change, Error, Hold, Placed, Portion, Reason, Status,
+};
 use tally_sim::{RecordingClient, Scene, ms};
 use tally_types::{
     NodeId, When,
     testhooks::{Bug, plant},
 };
 
-use super::reason;
+use super::{freeze, reason};
 use crate::cards::{CARD, HOUR, SHOP, id, three_nodes, transfer};
 
 const PAYER: AccountId = AccountId(CARD);
@@ -104,4 +106,43 @@ fn a_capture_of_the_rest_gets_one_answer_whether_or_not_it_was_worked_out_again(
             Ok(())
         });
     }
+}
+
+/// Bug 285.
+#[test]
+fn that_a_hold_has_ended_comes_before_a_freeze() {
+    for frozen in [CARD, SHOP] {
+        let mut scene = three_nodes();
+        scene.ask(async |client| client.raw.end_hold(&place(&client, 60_000).await?.void()).await);
+        freeze(&mut scene, frozen);
+        for (capture, over) in [
+            (Capture::Unnamed, false),
+            (Capture::Partial(id("part")), false),
+            (Capture::Final(id("tip")), true),
+        ] {
+            let options = CaptureOptions { over, ..Default::default() };
+            let late = scene.ask(async move |client| {
+                let (bill, portion) = (&id("bill"), &Portion::Amount(10));
+                client.raw.capture_with(PAYER, bill, capture, portion, options).await
+            });
+            assert_eq!(reason(late), Some(Reason::HoldVoided));
+        }
+    }
+}
+
+/// Bug 287.
+#[test]
+fn a_capture_of_nothing_passes_a_freeze_only_by_force() {
+    let mut scene = three_nodes();
+    let placed = scene.ask(async |client| place(&client, 60_000).await);
+    let capture_rest = |scene: &mut Scene, name, force| {
+        let options = CaptureOptions { force, ..Default::default() };
+        let rest = placed.terms().capture(Capture::Partial(id(name)), &Portion::Whole, options);
+        reason(scene.ask(async move |client| client.raw.end_hold(&rest?).await))
+    };
+    assert_eq!(capture_rest(&mut scene, "all", false), None);
+    freeze(&mut scene, CARD);
+    assert_eq!(capture_rest(&mut scene, "nothing", false), Some(Reason::AccountFrozen));
+    assert_eq!(capture_rest(&mut scene, "forced", true), None);
+    assert_eq!(reason(scene.ask(async |client| client.raw.void(PAYER, &id("bill")).await)), None);
 }
