@@ -146,7 +146,25 @@ func tornRecovery(r *run) {
 	if saved.Timestamp >= at {
 		r.found.Add(check.Backups, "a torn cluster gave a backup as of %d, and the torn transfer is of %d", saved.Timestamp, at)
 	}
+	if verdict.Cut <= 0 || verdict.Cut > saved.Timestamp {
+		r.found.Add(check.Backups, "a torn cluster gave a backup as of %d, and its cut is %d", saved.Timestamp, verdict.Cut)
+	}
 	r.wantRestored(backup{Timestamp: verdict.Cut}, "a torn cluster has the true books up to its cut", "--at", verdict.Cut)
+
+	// Beyond the cut it may lack whole transactions, but no part of one.
+	target := r.newTarget()
+	defer target.Run("down")
+	err := target.Tool(toolTimeout, new(any), "restore", "--from", r.backups())
+	for _, verb := range []string{"audit", "range verify --transactions"} {
+		if err == nil {
+			err = target.Tool(toolTimeout, new(any), verb)
+		}
+	}
+	if err != nil {
+		r.found.Add(check.Backups, "all of a torn cluster's backup has to be whole, but: %v", err)
+	} else if found := target.Node(1).HTTP.Get(fmt.Sprintf("/v1/accounts/%d/transfers/%s", spender, torn.Identity().ID)); found.OK() {
+		r.found.Add(check.Backups, "a torn cluster's backup has the torn transfer")
+	}
 }
 
 // restartAll is killAll for a cluster that may lead no range.
