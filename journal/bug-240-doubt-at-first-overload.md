@@ -26,4 +26,4 @@ A call that is in doubt keeps trying under overload, where it used to give up.
 
 ## Attempts to break it
 
-A tester (a model) found that a gateway's bet on a name or a reference knew only the plain conflict. Behind a lost copy, such a payment ended as "the cluster's answer could not be understood". Those loops now use the same type (`a_bet_that_is_lost_behind_a_lost_copy_is_made_again_and_stays_in_doubt`).
+A tester (a model) found [bug 353](bug-353-reference-after-lost-copy.md).

@@ -26,4 +26,4 @@ One misspelt name now holds up the rest of its batch.
 
 ## Attempts to break it
 
-A tester (a model) found that the reversal of a voided hold stopped its batch for good. A hold that has ended now stops nothing.
+A tester (a model) found [bug 356](bug-356-reversal-of-a-void.md).

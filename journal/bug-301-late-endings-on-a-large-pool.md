@@ -18,7 +18,7 @@ To name a decline's reason, the gateway read the payer only to fix a timestamp. 
 
 ## Test
 
-`tests/faults/stress/late_voids.py`.
+`tests/faults/ledger/late_voids.py`.
 
 ## Cost
 

@@ -5,9 +5,10 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## Bugs
 
-74 are fixed, and 40 are open. In each table the worst come first. Bugs 311, 344 and 348 have only their fault cases as tests.
+82 are fixed, and 32 are open. In each table the worst come first. Bugs 301, 311, 344 and 348 have only their fault cases as tests.
 
-The cases of the fixes up to bug 348 were run again on builds from before the last few fixes, mostly debug ones, and held. That run left out bugs 240 and 331. `make faults` has not been run as a whole.
+The fixed bugs' cases were run again, and held, but on builds from before the last few fixes, and mostly debug ones. That run left out bugs 274, 282, 283, 285 to 287, 301, 302, 331, 355 and 356.
+`make faults` has not been run as a whole.
 
 ### Open
 
@@ -15,18 +16,10 @@ The cases of the fixes up to bug 348 were run again on builds from before the la
 |---|---|---|
 | [252](bug-252-one-region-commits-alone.md) | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | A fix was designed and built, but is not in the code yet. Its entry has the design |
 | 350 | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply | No fix yet |
-| 274 | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted | A fix was written, but was not ready in time |
-| 282 | A payment whose reference is taken is declined as `insufficient_funds` | A fix was written, but was not ready in time |
-| 283 | An atomic batch blames a later `period_closed` ahead of the first transfer at fault | A fix was written, but was not ready in time |
-| 285 | A capture of a voided hold says `account_frozen` | A fix was written, but was not ready in time |
-| 286 | An atomic batch of one transfer takes `force` | A fix was written, but was not ready in time |
-| 287 | A capture of nothing commits on a frozen account | A fix was written, but was not ready in time |
 | 292 | The console shows a funded account as having no entries, and a frozen one as open | No fix yet |
 | 296 | After a blackout, nodes that missed a recommission refuse a voter, and no range serves | No fix yet |
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
 | 300 | The scan after the upgrade never ends, so reads by business date stay `unavailable` | No fix yet |
-| 301 | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail | The fix of bug 241 took one cause away. Its case has not been run since |
-| 302 | A sweep gets no outcome for as long as its payer's holds keep expiring | A fix was written, but was not ready in time |
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
@@ -89,6 +82,7 @@ Each entry has the cause, the fix and its test.
 | [272](bug-272-python-none.md) | Python sends an amount of `None` as zero: a payment commits with no money, and an adjustment empties a hold |
 | [273](bug-273-retry-after-import.md) | After `import`, a client's retry unfreezes a frozen account, moves money that had been declined, or is an `id_conflict`. **Still open:** After the import of a feed that was exported without `--for-import`, a client's retry can unfreeze a frozen account, move money that had been declined, or be an `id_conflict`. With that flag, only the retry of an adjustment that gave its hold under a minute can be an `id_conflict` |
 | [355](bug-355-import-batch-overtakes.md) | `import` declines for good an atomic batch of a cluster's own `feed --for-import`, if the batch spends a payment just before it |
+| [274](bug-274-sweep-declined-too-early.md) | A sweep is declined as `exceeds_original` or `overflow` at a timestamp at which it fitted |
 | [343](bug-343-archive-mounted-late.md) | If the archive is mounted late after a blackout, its first slice is published twice, so that readers of its files count it twice, or archiving stops. **Still open, with no test:** If the archive is mounted late during its first file, and a majority's bare mount points can be written to, archiving stops until that file is moved to `strays/` |
 | [275](bug-275-large-named-capture.md) | A named capture above its hold is `invalid` and not declined, so its retry can take the money |
 | [276](bug-276-unfit-retry-of-a-capture.md) | The retry of a committed capture is `invalid` if its metadata is unfit |
@@ -98,7 +92,12 @@ Each entry has the cause, the fix and its test.
 | [279](bug-279-full-page-cursor.md) | After a restore, the feed accepts a full page's cursor from beyond the restored moment. **Still open, with no test:** After a restore, the feed accepts a cursor from beyond the restored moment, if one millisecond's changes filled that page to 2 MiB |
 | [280](bug-280-name-in-gap.md) | A look-up by name in a restore's gap says that the account did not exist |
 | [281](bug-281-old-restores-gap.md) | A recovery forgets the gap of a restore that 0.1.0 made, so one timestamp has two balances |
+| [282](bug-282-taken-reference-hidden.md) | A payment whose reference is taken is declined as `insufficient_funds` |
+| [283](bug-283-batch-blames-later-transfer.md) | An atomic batch blames a later `period_closed` ahead of the first transfer at fault |
 | [284](bug-284-rest-gets-two-answers.md) | A capture of the rest is an `id_conflict`, and its unchanged retry is `hold_expired` |
+| [285](bug-285-freeze-hides-ending.md) | A capture of a voided hold says `account_frozen` |
+| [286](bug-286-forced-batch-of-one.md) | An atomic batch of one transfer takes `force` |
+| [287](bug-287-frozen-capture-of-nothing.md) | A capture of nothing commits on a frozen account |
 | [347](bug-347-bare-transfer-is-no-duplicate.md) | A `Commit` with only a transfer is `committed`, and not `duplicate`, though that transfer had committed with other writes |
 | [288](bug-288-credit-limit-of-zero.md) | Go and Java drop a credit limit of zero, and report success |
 | [289](bug-289-import-prose.md) | `import` changes metadata that is prose |
@@ -109,10 +108,12 @@ Each entry has the cause, the fix and its test.
 | [295](bug-295-padded-memo.md) | Any token that may write can store 4 MiB in a memo. Backups then do not restore, and one read takes three times a node's memory |
 | [298](bug-298-inspect-upgrades-a-disk.md) | `recover inspect` changes a disk of 0.1.0, and neither release then serves it |
 | [299](bug-299-step-six-again.md) | Running step 6 of "A lost majority" again takes the recovered cluster's majority away |
-| [353](bug-240-doubt-at-first-overload.md) | On a secure cluster, a payment whose reference exists in another namespace ends as `outcome_unknown` after a failover, though it was answered |
+| [301](bug-301-late-endings-on-a-large-pool.md) | Endings of expired holds on a large pool stay `outcome_unknown`, and its lists fail. **Still open, with no test:** Many lists at once of the holds of one large pool time out |
+| [353](bug-353-reference-after-lost-copy.md) | On a secure cluster, a payment whose reference exists in another namespace ends as `outcome_unknown` after a failover, though it was answered |
+| [302](bug-302-sweep-starved-by-expiries.md) | A sweep gets no outcome for as long as its payer's holds keep expiring |
 | [303](bug-303-details-of-a-payroll.md) | After one payroll, its account's statements with details never come, and take twice a node's memory |
 | [304](bug-304-long-ordered-batch.md) | A long ordered batch never gets its receipts from a library |
-| [356](bug-266-late-ordered-copy.md) | An ordered batch stops, on every try, at the reversal of a voided or declined hold |
+| [356](bug-356-reversal-of-a-void.md) | An ordered batch stops, on every try, at the reversal of a voided or declined hold |
 | [344](bug-344-tag-cursor-in-gap.md) | After a recovery or a planned move, a listing by tag is refused its own cursor. **Still open, with no test:** In a recovery's gap, a tenant's listing by tag can be refused its own cursor, if the page ended among many postings of others. That is known only from reading |
 | [240](bug-240-doubt-at-first-overload.md) | A write gives up as `outcome_unknown` at its first overload, long before its deadline |
 | [308](bug-308-store-errors-not-retried.md) | One broken listing, or one `RequestTimeout`, of S3 ends a backup or a restore |
@@ -147,7 +148,7 @@ Each such change is to be checked by somebody who did not write it.
 | 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | As strict, by a tester's reading |
 | 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | As strict, by a tester's reading. The lead read it too |
 | 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | As strict, by a tester's reading. The lead read it too |
-| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found `torn-recovery` less strict: nothing there checks the stretch from the cut to the backup's moment. It found the other two as strict, and the lead read those too |
+| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found the last two as strict, and the lead read those too. The tester found that `torn-recovery` no longer checked the backup beyond the cut. It now restores all of it too, which nobody else has checked |
 | 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
 | 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
 | 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
@@ -157,6 +158,9 @@ Each such change is to be checked by somebody who did not write it.
 | 331 | `stream_answer_too_large.py` tries 100 times, since 10 missed the bug once | Not yet |
 | 343 | The archive's `tests/memory.rs` published one slice four times, which is now refused. All four now upload before any publishes, under the same limit | As strict, by a tester's reading |
 | 273 | `retry_after_import.py` exports with `--for-import` | The keeper of the cases found that less strict, and kept the old form too, as cases that are expected to fail |
+| 285 | The simulator's `captures.rs` plants this bug to get an old record. The checkers require the documented order of reasons | A tester found a draft of the Rust changes as strict or stricter. The black-box suite's are not yet checked |
+| 335 | `tests/lab.rs` expects exit code 2, and not 1, from a `status` that names no lab | Not yet |
+| None | The test of an export in an outage, in `ports/outages.rs`, asks for a moment within the outage. On a busy machine, the lone survivor could answer for the earlier one | Not yet |
 
 ## Costs
 
@@ -170,6 +174,8 @@ Each bug's entry has its own cost. What the fixes cost together has not been mea
 - A page of the feed can exceed its `limit` (279). That is open, as bug 357.
 - Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
 - The first use of a copied store waits until it is on the disk (340).
+- The decline of a transfer with a reference or an original can take one more round trip (282).
+- A sweep that keeps meeting expiries is stamped up to a second ahead, and the next commits on its accounts wait for that (302).
 
 ## Admitted faults and limits
 
@@ -179,7 +185,7 @@ One that "stays a limit" is a matter of speed, a fault beyond the model, a safe 
 | Row | What happens | State |
 |---|---|---|
 | K1 | A void or capture that races a hold's extension is declined for good as `hold_expired` | Bug 241 is fixed |
-| K2 | Seeds 41024454, 41027643, 41042089 and 41053277 ended in "the history is wrong". 11 of 61,000 failed in all | Bug 241 is fixed, and bug 274 is open |
+| K2 | Seeds 41024454, 41027643, 41042089 and 41053277 ended in "the history is wrong". 11 of 61,000 failed in all | Bug 241 is fixed, and bug 274 is fixed |
 | K3 | A range whose replicas are all damaged is never repaired if the damage of every two overlaps. A lost table file overlaps everything | Bug 106 is open |
 | K4 | A write in doubt gives up at its first `overloaded` | Bug 240 is fixed |
 | K5 | A flood ends in `outcome_unknown` and not `overloaded`, if a failover, split or lease transfer uses up the deadline. Reads have no bulkhead | Bug 94 is open |
@@ -298,6 +304,7 @@ It only read the changes to the libraries and to SQL, and the fixes of bugs 277 
 
 Leads, not yet tried:
 
+- [Deciding a decline](deciding-a-decline.md#what-is-left) has leads of its own.
 - No build that it ran had both the new way to decide a decline and tenants' guards.
 - A tenant's feed leaves out a partial capture that moves none of its accounts. That may be meant.
 - By reading: in Go, a leg with an empty `Name` goes to account 0. In TypeScript, `legs: []` captures the whole hold, where HTTP says `invalid`.
