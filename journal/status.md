@@ -15,7 +15,7 @@ The fixed bugs' cases were run again, and held, but on builds from before the la
 | Bug | What happens | What was tried |
 |---|---|---|
 | [252](bug-252-one-region-commits-alone.md) | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | A fix was designed and built, but is not in the code yet. Its entry has the design |
-| 350 | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply | No fix yet |
+| 350 | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply | A fix for the capture and the opening was written, and is not merged. For the expiry, `import` cannot tell a file that was mended back from an older export |
 | 292 | The console shows a funded account as having no entries, and a frozen one as open | No fix yet |
 | 296 | After a blackout, nodes that missed a recommission refuse a voter, and no range serves | No fix yet |
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
@@ -23,7 +23,7 @@ The fixed bugs' cases were run again, and held, but on builds from before the la
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
-| 352 | A restore that 05fafd51 began cannot be finished after the upgrade. Begin again with a new cluster | A chain's id depends on the stored format, and the fix of bug 310 changed it too. No fix yet |
+| 352 | A restore that 05fafd51 began cannot be finished after the upgrade. Begin again with a new cluster | A chain's id depends on the stored format, and the fix of bug 310 changed it too. A fix was written, and is not merged |
 | 312 | An atomic batch within every limit is too large for the routing port, which ends the session | No fix yet |
 | 346 | A tenant's transaction that scans beyond its prefix can read, but never commit | No fix yet |
 | 314 | The console keeps one token's answers on screen for the next | No fix yet |
