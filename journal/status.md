@@ -5,9 +5,9 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## Bugs
 
-82 are fixed, and 32 are open. In each table the worst come first. Bugs 301, 311, 344 and 348 have only their fault cases as tests.
+84 are fixed, and 30 are open. In each table the worst come first. Bugs 301, 311, 344 and 348 have only their fault cases as tests.
 
-The fixed bugs' cases were run again, and held, but on builds from before the last few fixes, and mostly debug ones. That run left out bugs 274, 282, 283, 285 to 287, 301, 302, 331, 355 and 356.
+The fixed bugs' cases were run again, and held, but on builds from before the last few fixes, and mostly debug ones. That run left out bugs 274, 282, 283, 285 to 287, 301, 302, 331, 350, 352, 353, 355 and 356.
 `make faults` has not been run as a whole.
 
 ### Open
@@ -15,7 +15,6 @@ The fixed bugs' cases were run again, and held, but on builds from before the la
 | Bug | What happens | What was tried |
 |---|---|---|
 | [252](bug-252-one-region-commits-alone.md) | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | A fix was designed and built, but is not in the code yet. Its entry has the design |
-| 350 | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply | A fix for the capture and the opening was written, and is not merged. For the expiry, `import` cannot tell a file that was mended back from an older export |
 | 292 | The console shows a funded account as having no entries, and a frozen one as open | No fix yet |
 | 296 | After a blackout, nodes that missed a recommission refuse a voter, and no range serves | No fix yet |
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
@@ -23,7 +22,6 @@ The fixed bugs' cases were run again, and held, but on builds from before the la
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
-| 352 | A restore that 05fafd51 began cannot be finished after the upgrade. Begin again with a new cluster | A chain's id depends on the stored format, and the fix of bug 310 changed it too. A fix was written, and is not merged |
 | 312 | An atomic batch within every limit is too large for the routing port, which ends the session | No fix yet |
 | 346 | A tenant's transaction that scans beyond its prefix can read, but never commit | No fix yet |
 | 314 | The console keeps one token's answers on screen for the next | No fix yet |
@@ -66,6 +64,7 @@ Each entry has the cause, the fix and its test.
 | [259](bug-259-import-repeated-id.md) | `import` drops payments and freezes that repeat an id, and counts them as imported |
 | [260](bug-260-import-later-export.md) | Importing a later export drops a hold's extension |
 | [261](bug-261-import-expiry-unit.md) | A hold whose `expires_at` is in seconds or milliseconds is imported as expired |
+| [350](bug-350-import-leftovers.md) | `import` pays all that is left of a hold for a capture with no legs. It also reports success for a mended opening or expiry that it did not apply. **Still open:** If a hold's expiry is mended in a file and then mended back, the third `import` says that all is in, and changes nothing |
 | [262](bug-262-one-reference-two-namespaces.md) | A tenant and an unconfined token both get one reference, so the order is paid twice. One name gets two accounts |
 | [263](bug-263-tenants-second-debit.md) | A tenant is not shown payments and holds on its own account if a lower account is debited too, and can pay again |
 | [241](bug-241-expired-though-extended.md) | A void or capture that races an extension is `hold_expired` for good, and the hold can never be voided |
@@ -119,6 +118,7 @@ Each entry has the cause, the fix and its test.
 | [308](bug-308-store-errors-not-retried.md) | One broken listing, or one `RequestTimeout`, of S3 ends a backup or a restore |
 | [309](bug-309-follower-ends.md) | `backup --follow` ends if a directory archive is away for some seconds |
 | [310](bug-310-restore-newer-layer.md) | An interrupted restore does not go on if a follower has added a layer |
+| [352](bug-352-restore-across-upgrade.md) | A restore that 05fafd51 began cannot be finished after the upgrade |
 | [311](bug-311-verify-loops-on-damage.md) | With a bad page on the only survivor, `recover verify` asks to be run again for ever |
 | [345](bug-345-long-keys-in-the-past.md) | A new Rust client cannot read a key of 147 to 256 bytes at a timestamp |
 | [348](bug-348-one-bad-request.md) | One request that does not decode ends its whole stream |
@@ -161,6 +161,7 @@ Each such change is to be checked by somebody who did not write it.
 | 285 | The simulator's `captures.rs` plants this bug to get an old record. The checkers require the documented order of reasons | A tester found a draft of the Rust changes as strict or stricter. The black-box suite's are not yet checked |
 | 335 | `tests/lab.rs` expects exit code 2, and not 1, from a `status` that names no lab | Not yet |
 | None | The test of an export in an outage, in `ports/outages.rs`, asks for a moment within the outage. On a busy machine, the lone survivor could answer for the earlier one | Not yet |
+| 352 | `ports/backup/stores.rs` was changed with the fix | Not yet |
 
 ## Costs
 
