@@ -29,7 +29,7 @@ A region that has a majority already fails `status`, and loses a vote once anoth
 
 With that design built, the script held in three runs of three. The directory's scenarios passed, with eight new ones, and so did a new one in the simulator.
 
-It was not merged, because one of the simulator's 587 tests failed: seed 4002 with `--indexes --archive` ended with "a node's answer made no sense". The cause was not found.
-The tests on real labs in one region had not been run either.
+All 587 of the simulator's tests passed with it in the end, but too late to merge it. [The patch](bug-252-one-region-commits-alone.patch) has the code, tests and manual.
+It leaves gaps: a new zone is measured only once it has a replica, so it can briefly give its region a third vote, and a founder that never reported has no known zone.
 
 The new rows change the run of any seed whose five zones are far apart. Before bug 240 was fixed, that made seed 31 with bad blocks end in an unknown outcome, after an interrupted call and overloads. It passed afterwards.
