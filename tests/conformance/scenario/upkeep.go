@@ -38,8 +38,9 @@ func (r *run) backUp(flags ...any) (taken backup, err error) {
 
 // newTarget starts an empty cluster, which has to be brought down.
 func (r *run) newTarget() *lab.Lab {
-	target := &lab.Lab{Binary: r.lab.Binary, Dir: filepath.Join(r.lab.Dir, "restored-3")}
-	lab.Must(os.Mkdir(target.Dir, 0o755))
+	dir, err := os.MkdirTemp(r.lab.Dir, "restored-3-")
+	lab.Must(err)
+	target := &lab.Lab{Binary: r.lab.Binary, Dir: dir}
 	if err := lab.Catch(func() { target.Up(3) }); err != nil {
 		lab.Fail("%v; lab down: %v", err, target.Try("down"))
 	}
