@@ -84,6 +84,11 @@ impl Caller {
         Client::over(OnBehalf { caller: self.clone(), gateway })
     }
 
+    /// Whether its role allows what needs a treasurer, such as forcing a transfer.
+    pub fn is_treasurer(&self) -> bool {
+        self.role.may(Permission::GrantCredit)
+    }
+
     /// Sends a transfer through `gateway`, by way of the action log if it is forced.
     pub async fn transfer(&self, gateway: &Client, transfer: &Transfer) -> Result<Receipt, Error> {
         if transfer.is_forced() {
@@ -105,7 +110,7 @@ impl Caller {
         gateway: &Client,
     ) -> Result<(), Failure> {
         let Some(operation) = Operation::of(request) else { return Ok(()) };
-        let lacks_role = operation.needs_treasurer() && !self.role.may(Permission::GrantCredit);
+        let lacks_role = operation.needs_treasurer() && !self.is_treasurer();
         if lacks_role || self.access(request) == Access::Forbidden {
             return Err(Failure::Denied(Denial::Forbidden));
         }

@@ -152,6 +152,9 @@ impl Api {
         let transfers = try_join_all(resolving.collect::<Vec<_>>()).await?;
         let receipts = match &transfers[..] {
             [] => Vec::new(),
+            [only] if only.is_forced() && !caller.is_treasurer() => {
+                return Err(tally_client::Error::Denied(tally_client::Denial::Forbidden).into());
+            }
             [only] => {
                 // A refusal would not be true of a retry, and earlier releases took such a batch.
                 if let Err(invalid) = only.check_shares()
