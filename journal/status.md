@@ -14,7 +14,7 @@ The fixed bugs' cases were run again, and held, but on builds from before the la
 
 | Bug | What happens | What was tried |
 |---|---|---|
-| [252](bug-252-one-region-commits-alone.md) | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | A fix was designed and built, but is not in the code yet. Its entry has the design |
+| [252](bug-252-one-region-commits-alone.md) | Repair can give one region a majority. It then acknowledges commits alone, and they are lost if it is | [A fix](bug-252-one-region-commits-alone.patch) passed its case and the simulator's suite, too late for the other tests. It has known gaps: a zone that is not yet measured, a founder that never reported, and three zones that are slow together |
 | 292 | The console shows a funded account as having no entries, and a frozen one as open | No fix yet |
 | 296 | After a blackout, nodes that missed a recommission refuse a voter, and no range serves | No fix yet |
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
@@ -161,11 +161,25 @@ Each such change is to be checked by somebody who did not write it.
 | 285 | The simulator's `captures.rs` plants this bug to get an old record. The checkers require the documented order of reasons | A tester found a draft of the Rust changes as strict or stricter. The black-box suite's are not yet checked |
 | 335 | `tests/lab.rs` expects exit code 2, and not 1, from a `status` that names no lab | Not yet |
 | None | The test of an export in an outage, in `ports/outages.rs`, asks for a moment within the outage. On a busy machine, the lone survivor could answer for the earlier one | Not yet |
+| 271 | SQL's test of `tallydb.as_of` goes back to the present with `RESET`, and expects `''` to be refused | Not yet |
 | 352 | `ports/backup/stores.rs` was changed with the fix | Not yet |
 
 ## Costs
 
-Each bug's entry has its own cost. What the fixes cost together has not been measured. These matter most:
+The standard mix ran at 200,000 transfers a second, alternately on 05fafd51 and on 8bd56e6c, in release builds without SQL. Five nodes and the generator shared 32 EPYC cores and one disk.
+The command was `SEED=1 DURATION=20 PATIENCE=130 DETAIL=timeline benchmarks/run.sh standard:200000`. Every run was verified, and no request failed.
+
+| Runs 1, 2 and 3 | 05fafd51 | 8bd56e6c |
+|---|---|---|
+| Commit p50, ms | 20.0, 16.4, 19.7 | 18.5, 20.2, 21.3 |
+| Commit p99, ms | 75.6, 436.7, 263.2 | 77.6, 420.9, 434.2 |
+| Read p50, ms | 8.1, 8.6, 10.3 | 8.7, 11.0, 11.2 |
+| Nodes' CPU for a transfer, µs | 62.4, 66.5, 73.2 | 66.3, 74.9, 71.3 |
+| The cores' wait for their host, s | 0.6, 0.7, 6.8 | 1.2, 16.7, 11.1 |
+
+The median CPU is 7% higher. But the ranges overlap, and the host was busier in the new build's runs, so these neither show a cost nor rule one out.
+
+Each bug's entry has its own cost. These matter most:
 
 - Disks are of format 11 and messages of format 12, so the upgrade stops every node.
 - Bug 262, in one run of a debug build on a busy machine: a batch of 10,000 unconfined transfers on a secure cluster took 0.31 s without references and 0.64 s with them. There is no figure from before. An ordered batch of 200 whose references were all taken in the other namespace took 12 s.
@@ -174,6 +188,7 @@ Each bug's entry has its own cost. What the fixes cost together has not been mea
 - An archive's file of 05fafd51 that has a needless closing cannot be made again byte for byte. If it is damaged before eviction, its history stays on the nodes (268).
 - A page of the feed can exceed its `limit` (279). That is open, as bug 357.
 - Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
+- Beyond 3 MiB on a statement's page, a transfer's further entries do not repeat its metadata (303).
 - The first use of a copied store waits until it is on the disk (340).
 - The decline of a transfer with a reference or an original can take one more round trip (282).
 - A sweep that keeps meeting expiries is stamped up to a second ahead, and the next commits on its accounts wait for that (302).
@@ -310,6 +325,17 @@ Leads, not yet tried:
 - A tenant's feed leaves out a partial capture that moves none of its accounts. That may be meant.
 - By reading: in Go, a leg with an empty `Name` goes to account 0. In TypeScript, `legs: []` captures the whole hold, where HTTP says `invalid`.
 - By reading: on a blank cluster, the Rust client can forget an earlier try's doubt. A stream that opens while its node cannot learn the history is held to none.
+
+## The fixers' leads
+
+All are from reading, and none has a test.
+
+- A cluster that 05fafd51 has already recovered under bug 254 keeps its long gap. A revival by 0.1.0 leaves no gap, even if it lost commits.
+- A transfer's retry with over 16 KiB of metadata is still `invalid` (276). Another writer can still make an import use up the id of a forced transfer (329).
+- Folders of an archive or of backups that were moved by copying are not synced (340).
+- A correction of a date could outlive a transfer that a recovery lost whole (256).
+- The simulator never sends the two writes that only an import makes (273).
+- The new tests of these bugs were never run without their fixes: 240, 242, 288, 290, 313, 318, 331, 333, 341, 343, 345, 347, 353, 355 and 356. So were some of those of 251, 269, 273, 278, 294, 340, 342 and 350. The fault cases are what failed on the old code.
 
 ## Earlier testers' leads
 
