@@ -5,9 +5,9 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## Bugs
 
-84 are fixed, and 30 are open. In each table the worst come first. Bugs 301, 311, 344 and 348 have only their fault cases as tests.
+84 are fixed, nine of them only in part, and 31 are open. In each table the worst come first. Bugs 301, 311, 344 and 348 have only their fault cases as tests.
 
-The fixed bugs' cases were run again, and held, but on builds from before the last few fixes, and mostly debug ones. That run left out bugs 274, 282, 283, 285 to 287, 301, 302, 331, 350, 352, 353, 355 and 356.
+The fixed bugs' cases were run again, and held, but on builds from before the last few fixes, and mostly debug ones. On a debug build of 8bd56e6c, the cases of bugs 241, 258 to 263, 274 to 276, 282 to 287, 301, 302, 328 to 331 and 350 to 356 held, but for the open part of 350.
 `make faults` has not been run as a whole.
 
 ### Open
@@ -19,6 +19,7 @@ The fixed bugs' cases were run again, and held, but on builds from before the la
 | 296 | After a blackout, nodes that missed a recommission refuse a voter, and no range serves | No fix yet |
 | 297 | After a blackout with a stand-in, one bad bit in the directory's leader stops the whole cluster | No fix yet |
 | 300 | The scan after the upgrade never ends, so reads by business date stay `unavailable` | No fix yet |
+| [358](bug-358-copy-with-a-dangling-link.md) | A node on a copy of its files does not start if its data directory has a symbolic link that leads nowhere | The fix of bug 340 caused it. No fix yet |
 | 305 | After a power cut behind a merge, a node that restarts often never purges its log, and fills its volume | No fix yet |
 | 306 | With an archive, a node of 256 MiB grows far beyond its memory under a light load | No fix yet |
 | 307 | A node of 256 MiB grows beyond its memory if transfers have a few KB of metadata | No fix yet |
@@ -148,7 +149,7 @@ Each such change is to be checked by somebody who did not write it.
 | 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | As strict, by a tester's reading |
 | 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | As strict, by a tester's reading. The lead read it too |
 | 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | As strict, by a tester's reading. The lead read it too |
-| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found the last two as strict, and the lead read those too. The tester found that `torn-recovery` no longer checked the backup beyond the cut. It now restores all of it too, which nobody else has checked |
+| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found the last two as strict, and the lead read those too. The tester found that `torn-recovery` no longer checked the backup beyond the cut. It now restores all of it too, and another tester found that this only adds checks. Any failed look-up passes there for "no torn transfer", where it should be a 404 |
 | 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
 | 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
 | 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
@@ -158,11 +159,11 @@ Each such change is to be checked by somebody who did not write it.
 | 331 | `stream_answer_too_large.py` tries 100 times, since 10 missed the bug once | Not yet |
 | 343 | The archive's `tests/memory.rs` published one slice four times, which is now refused. All four now upload before any publishes, under the same limit | As strict, by a tester's reading |
 | 273 | `retry_after_import.py` exports with `--for-import` | The keeper of the cases found that less strict, and kept the old form too, as cases that are expected to fail |
-| 285 | The simulator's `captures.rs` plants this bug to get an old record. The checkers require the documented order of reasons | A tester found a draft of the Rust changes as strict or stricter. The black-box suite's are not yet checked |
-| 335 | `tests/lab.rs` expects exit code 2, and not 1, from a `status` that names no lab | Not yet |
-| None | The test of an export in an outage, in `ports/outages.rs`, asks for a moment within the outage. On a busy machine, the lone survivor could answer for the earlier one | Not yet |
-| 271 | SQL's test of `tallydb.as_of` goes back to the present with `RESET`, and expects `''` to be refused | Not yet |
-| 352 | `ports/backup/stores.rs` was changed with the fix | Not yet |
+| 285 | The simulator's `captures.rs` plants this bug to get an old record. The checkers require the documented order of reasons | A tester found a draft of the Rust changes as strict or stricter. Another found the black-box suite's stricter |
+| 335 | `tests/lab.rs` expects exit code 2, and not 1, from a `status` that names no lab | As strict or stricter, by a tester's reading |
+| None | The test of an export in an outage, in `ports/outages.rs`, asks for a moment within the outage. On a busy machine, the lone survivor could answer for the earlier one | As strict or stricter, by a tester's reading |
+| 271 | SQL's test of `tallydb.as_of` goes back to the present with `RESET`, and expects `''` to be refused | As strict or stricter, by a tester's reading |
+| 352 | `ports/backup/stores.rs` was changed with the fix | As strict or stricter, by a tester's reading |
 
 ## Costs
 
@@ -316,15 +317,25 @@ Leads, not yet tried:
 
 It found bugs 353, 354 and 356, on debug builds. Sound: the declines among 4,084 racing writes, tenants' views over 700 random requests, cursors across two restores, and empty or unreadable parameters.
 It ran the check of records again on e27f8d05, which had only the first fixes: 186 promises held, and known bugs broke 16. That check has not been run on the later fixes.
-It only read the changes to the libraries and to SQL, and the fixes of bugs 277 and 278. No tester has tried the fixes of bugs 242, 290, 313, 318, 331 and 347, or any from 350 on.
+It only read the changes to the libraries and to SQL, and the fixes of bugs 277 and 278.
 
 Leads, not yet tried:
 
 - [Deciding a decline](deciding-a-decline.md#what-is-left) has leads of its own.
-- No build that it ran had both the new way to decide a decline and tenants' guards.
 - A tenant's feed leaves out a partial capture that moves none of its accounts. That may be meant.
 - By reading: in Go, a leg with an empty `Name` goes to account 0. In TypeScript, `legs: []` captures the whole hold, where HTTP says `invalid`.
 - By reading: on a blank cluster, the Rust client can forget an earlier try's doubt. A stream that opens while its node cannot learn the history is held to none.
+
+### The last fixes
+
+A sixth tester found bug 358, on a debug build of 8bd56e6c. Sound: declines together with tenants' names and references, in 1,006 payments under nine kills and pauses and 1,070 racing writes, and the fixes of bugs 290, 302, 313, 340, 347, 353 and 355.
+For bugs 301, 318 and 331 it only ran their cases. No tester has tried the fixes of bugs 242, 350 to 352, 354 and 356.
+
+Leads, not yet tried:
+
+- `feed` prints U+009B, U+202E and DEL as they are.
+- A bare transfer after a commit that only read keys is `committed`, and in the other order it is `duplicate`.
+- Eight sweeps at once of one pool whose holds kept expiring took up to 3.4 s. More may pass the deadline. Stale reads beside such a sweep were not tried.
 
 ## The fixers' leads
 
