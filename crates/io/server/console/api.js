@@ -22,13 +22,27 @@ export async function call(method, path, { body, patience = 8000 } = {}) {
       const message = `${detail.charAt(0).toUpperCase()}${detail.slice(1).replace(/\.$/, "")}.`;
       throw Object.assign(new Error(message), { status: answer.status });
     }
+    if (token) {
+      sessionStorage.setItem("refused", "yes");
+      await (signingIn ?? signOut());
+    }
     // Another call may have got a new token meanwhile.
-    if (token === sessionStorage.getItem("token")) await (signingIn ??= signIn(token !== null));
+    if (!sessionStorage.getItem("token")) await (signingIn ??= signIn());
   }
 }
 
-function signIn(wasRefused) {
+/** Drops the token, and with the page all that it was shown. The promise never settles. */
+function signOut() {
+  sessionStorage.removeItem("token");
+  document.body.hidden = true;
+  location.reload();
+  return (signingIn = new Promise(() => {}));
+}
+
+function signIn() {
   const [form, problem] = [$("form", dialog), $(".problem", dialog)];
+  const wasRefused = sessionStorage.getItem("refused");
+  sessionStorage.removeItem("refused");
   Object.assign(problem, { hidden: !wasRefused, textContent: "That token is unknown, or has been revoked." });
   form.reset();
   dialog.showModal();
@@ -46,7 +60,7 @@ function signIn(wasRefused) {
 // There is nothing to see without a token, so Escape does not close it.
 dialog.onclose = () => signingIn && !dialog.open && dialog.showModal();
 
-$("#sign-out").onclick = () => {
-  sessionStorage.removeItem("token");
-  location.reload();
-};
+$("#sign-out").onclick = signOut;
+
+// The Back button can revive a page from before the token changed.
+addEventListener("pageshow", event => event.persisted && location.reload());

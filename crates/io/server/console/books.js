@@ -1,7 +1,7 @@
 // An account's statement, and an audit. Both use the public API, so the token's role applies.
 
 import { call } from "./api.js";
-import { $, accountLink, el, figures, table } from "./dom.js";
+import { $, accountLink, el, figures, spelledOut, table } from "./dom.js";
 import { count, millis, moment, money, parseMoment } from "./format.js";
 
 const PAGE = 25;
@@ -30,17 +30,20 @@ function view(name, field, answer) {
 
 export const openStatement = view("statement", "account", async id => {
   const path = `v1/accounts/${encodeURIComponent(id)}`;
-  const { balance, available, currency, timestamp } = await call("GET", path);
+  const { balance, available, currency, state, timestamp } = await call("GET", path);
+  const isOpen = state === "open";
   const summary = figures([
     ["Currency", currency],
     ["Balance, in minor units", money(balance)],
-    ["Available", money(available)],
+    [isOpen ? "Available" : "Available if it were open", money(available)],
     ["As of, in UTC", moment(timestamp).slice(0, 23)],
   ]);
   const card = el("div.card.scrolls");
   const rows = [];
   async function load(cursor) {
     const { entries, next } = await call("GET", `${path}/entries?limit=${PAGE}&cursor=${cursor}`);
+    // A page that met only holds is empty, though older entries follow.
+    if (!entries.length && next) return load(next);
     rows.push(...entries.map(entryRow));
     const onclick = () => {
       older.disabled = true;
@@ -52,14 +55,14 @@ export const openStatement = view("statement", "account", async id => {
   }
   // Starting at the balance's timestamp makes the first entry agree with it.
   await load(timestamp);
-  return [el("div.card", summary), card];
+  return [el("div.card", !isOpen && el("header", el("span.pill.bad", `This account is ${state}`)), summary), card];
 });
 
 function entryRow({ timestamp, id, payer, amount, balance }) {
   const shown = money(amount);
   return [
     el("a", { href: `#audit/${timestamp}`, title: "Audit the books at this moment" }, moment(timestamp)),
-    el("span.transfer-id", { title: id }, id),
+    el("span.transfer-id", spelledOut(id)),
     accountLink(payer),
     amount.startsWith("-") ? shown : el("span.credit", `+${shown}`),
     money(balance),

@@ -29,6 +29,15 @@ export const figures = pairs =>
 
 export const accountLink = id => el("a", { href: `#statement/${id}` }, id);
 
+/** Characters that cannot be seen or told apart, or that reorder their neighbours. One space between words is plain. */
+const UNSEEN = /((?!(?<=\S) \S)[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}])/u;
+
+/** A user's text, with each such character as its code point. */
+export function spelledOut(text) {
+  const code = character => `U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}`;
+  return text.split(UNSEEN).map((part, i) => (i % 2 ? el("span.code-point", code(part)) : part));
+}
+
 /** A colour from the style sheet, for canvases. */
 export const colour = name =>
   getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();

@@ -126,6 +126,53 @@ visit("a statement and an audit show any currency in minor units", async ({ page
   await see("#view-audit td", "USDC");
 });
 
+visit("a statement finds the entries behind many holds, and tells states and ids apart", async ({ page, see, signIn }) => {
+  const [mint, wallet, spare] = ["9007199254741007", "9007199254741008", "9007199254741009"];
+  const post = (path, data) => postAsTreasurer(page, path, data);
+  await post("v1/accounts/batch", { accounts: [{ id: mint, allow_negative: true }, { id: wallet }, { id: spare }] });
+  const long = "6f1c2a9e-7b3d-4e58-9a41-0c5d8e2f7b63/parcel-1";
+  for (const id of [long, "a\u202ebc", "a b", "a  b"]) {
+    await post("v1/transfers", { id, legs: [{ account: mint, amount: -5 }, { account: wallet, amount: 5 }] });
+  }
+  await post(`v1/accounts/${wallet}/freeze`, { id: "fraud" });
+  await post(`v1/accounts/${spare}/close`, { id: "unused" });
+  // Each of these is what the API answers for a run of some 32,000 holds.
+  let emptyPages = 2;
+  await page.route("**/entries?*", route => {
+    const next = new URL(route.request().url()).searchParams.get("cursor");
+    return emptyPages-- > 0 ? route.fulfill({ json: { entries: [], next } }) : route.continue();
+  });
+
+  await page.goto(`${home}#statement/${wallet}`);
+  await signIn(tokens.auditor);
+  await see("#view-statement dd", /^20$/);
+  const ids = page.locator(".transfer-id");
+  assert.deepEqual(await ids.allInnerTexts(), ["aU+0020U+0020b", "a b", "aU+202Ebc", long]);
+  assert.equal(await ids.last().evaluate(id => id.scrollWidth - id.clientWidth), 0, "an id is cut off");
+  await see("#view-statement .pill", "This account is frozen");
+  await page.goto(`${home}#statement/${spare}`);
+  await see("#view-statement .pill", "This account is closed");
+  await page.goto(`${home}#statement/${mint}`);
+  await see("#view-statement dt", /^Available$/);
+  assert.equal(await page.locator("#view-statement .pill").count(), 0);
+});
+
+visit("a token's answers go when it does", async ({ page, see, signIn }) => {
+  const create = (name, role) => JSON.parse(tallydb("token", "create", name, "--role", role, "--json")).token;
+  await postAsTreasurer(page, "v1/accounts", { id: "9007199254741010" });
+  await page.goto(`${home}#audit/now`);
+  await signIn(create("leaver", "auditor"));
+  await see("#view-audit .pill", "The books balance");
+  await page.goto(`${home}#statement/9007199254741010`);
+  await see("#view-statement dd", "USD");
+  tallydb("token", "revoke", "leaver");
+  await see("dialog[open]", "revoked");
+  assert.equal(await page.locator(".answer dd, .zone").count(), 0);
+  await signIn(create("watcher", "monitor"));
+  await see("#view-statement .problem", /role/);
+  assert.equal(await page.locator(".answer dd").count(), 0);
+});
+
 visit("a tenant's audit has no verdict", async ({ page, see, signIn }) => {
   const [mint, wallet] = ["9007199254741005", "9007199254741006"];
   await postAsTreasurer(page, "v1/accounts/batch", { accounts: [{ id: mint, allow_negative: true }, { id: wallet }] });
