@@ -18,6 +18,7 @@ use crate::{
     Policy,
     absences::Absences,
     change_queue::ChangeQueue,
+    distances::Distances,
     done_orders::DoneOrders,
     ids::Ids,
     node_table::{NodeTable, REPORT_TTL},
@@ -109,6 +110,7 @@ pub struct DirectoryLeader<C> {
     round: Option<Box<PlacementRound>>,
     queue: ChangeQueue,
     absences: Absences,
+    distances: Distances,
     /// See [`View::anchor_zone`](crate::placement::View::anchor_zone).
     anchor_zone: Option<u16>,
     planned_at: Uptime,
@@ -156,6 +158,7 @@ impl<C: Copy> DirectoryLeader<C> {
             round: None,
             queue: ChangeQueue::default(),
             absences: Absences::new(now),
+            distances: Distances::default(),
             anchor_zone: None,
             planned_at: now,
             active_at: now,
@@ -219,6 +222,9 @@ impl<C: Copy> DirectoryLeader<C> {
     /// Lets time pass. Call it every 10 ms or so.
     pub fn tick(&mut self, now: Uptime) {
         self.expire(now);
+        if self.loader.is_done() {
+            self.distances.review(now, &self.node_table, &mut self.store);
+        }
         self.run_orders(now);
         self.release_saved_answers();
         self.review_leavers(now);
@@ -283,6 +289,7 @@ impl<C: Copy> DirectoryLeader<C> {
             Fact::ManualPlacement(range) => self.mark_manual(now, range),
             Fact::AnchorZone(zone) => self.anchor_zone = Some(zone),
             Fact::DoneOrder(done) => self.done_orders.restore(done),
+            Fact::Distance(a, b, round_trip) => self.distances.restore((a, b), round_trip),
             Fact::Lost(node) => self.absences.restore_lost(node),
             Fact::Outage(zone, length) => self.absences.restore_outage(now, zone, length),
             Fact::Member(member) => {

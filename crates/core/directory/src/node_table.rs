@@ -61,6 +61,10 @@ impl NodeTable {
         self.nodes.get(&id)
     }
 
+    pub fn zone_of(&self, id: NodeId) -> Option<u16> {
+        Some(self.get(id)?.member.as_ref()?.zone)
+    }
+
     /// Whether a node is working, and is not leaving.
     pub fn takes_replicas(&self, now: Uptime, id: NodeId) -> bool {
         self.get(id).is_some_and(|it| it.duty == Duty::Serve && it.health_if_working(now).is_some())

@@ -12,6 +12,7 @@ use tally_types::{
 };
 
 use crate::{
+    Regions,
     node_table::NodeTable,
     placement::{ChangeKind, PlannedChange},
     range_table::{RangeEntry, RangeTable},
@@ -103,10 +104,11 @@ impl<C> Orders<C> {
         now: Uptime,
         range_table: &RangeTable,
         node_table: &NodeTable,
+        regions: Option<&Regions>,
     ) -> Vec<(Order, PlannedChange)> {
         let mut queues = BTreeMap::<RangeId, Vec<(&Order, ChangeKind)>>::new();
         for open in self.open.iter_mut().filter(|open| open.is_due(now)) {
-            match check(now, open, range_table, node_table) {
+            match check(now, open, range_table, node_table, regions) {
                 Ok(Some(PlannedChange { range, kind })) => {
                     queues.entry(range).or_default().push((&open.order, kind));
                 }
@@ -266,6 +268,7 @@ fn check<C>(
     Open { order, given, .. }: &Open<C>,
     range_table: &RangeTable,
     node_table: &NodeTable,
+    regions: Option<&Regions>,
 ) -> Result<Option<PlannedChange>, String> {
     let voters = |range: RangeId| match range_table.get(range) {
         Some(entry) => Ok(&entry.descriptor().voters),
@@ -301,7 +304,8 @@ fn check<C>(
                 }
                 _ => Ok(Some(PlannedChange {
                     range,
-                    kind: ChangeKind::Move { from: Some(from), to: Some(to) },
+                    kind: checked_move(voters, Some(from), to, node_table, regions)
+                        .map_err(|reason| format!("to: {reason}"))?,
                 })),
             }
         }
@@ -315,7 +319,7 @@ fn check<C>(
             Some(entry)
                 if entry.descriptor().span.start > Span::of_prefix(DIRECTORY_PREFIX).end =>
             {
-                let kind = step_to_merge(now, *given, entry, range_table, node_table)?;
+                let kind = step_to_merge(now, *given, entry, range_table, node_table, regions)?;
                 Ok(kind.map(|kind| PlannedChange { range, kind }))
             }
             Some(_) => Err(format!("range: no range of data comes before range {range}")),
@@ -323,6 +327,25 @@ fn check<C>(
         },
         Order::Assign(node, _) => duty("node", node).map(|_| None),
     }
+}
+
+/// A move, unless it would give a region half of the votes.
+fn checked_move(
+    voters: &[NodeId],
+    from: Option<NodeId>,
+    to: NodeId,
+    node_table: &NodeTable,
+    regions: Option<&Regions>,
+) -> Result<ChangeKind, String> {
+    let zone = |node: NodeId| node_table.zone_of(node);
+    let zones = voters.iter().copied().map(zone);
+    if let Some(regions) = regions.filter(|_| !voters.contains(&to))
+        && let Some(region) = regions.overfilled_by(zones, from.and_then(zone), zone(to))
+    {
+        let region = regions.describe(region);
+        return Err(format!("node {to} would give {region} half of the range's votes or more"));
+    }
+    Ok(ChangeKind::Move { from, to: Some(to) })
 }
 
 /// The next change for a range that is to merge. Like placement's merges, it first moves to the nodes
@@ -333,12 +356,16 @@ fn step_to_merge(
     right: &RangeEntry,
     range_table: &RangeTable,
     node_table: &NodeTable,
+    regions: Option<&Regions>,
 ) -> Result<Option<ChangeKind>, String> {
     let Some(left) = range_table.ending_at(&right.descriptor().span.start) else { return Ok(None) };
     let [own, others] = [right, left].map(|entry| &entry.descriptor().voters);
-    let zone = |node: NodeId| Some(node_table.get(node)?.member.as_ref()?.zone);
+    let zone = |node: NodeId| node_table.zone_of(node);
+    let region = |node: NodeId| regions?.of(zone(node));
     let sources = own.iter().copied().filter(|node| !others.contains(node));
-    let source_for = |to| sources.clone().min_by_key(|&from| zone(from) != zone(to));
+    let source_for = |to| {
+        sources.clone().min_by_key(|&from| (zone(from) != zone(to), region(from) != region(to)))
+    };
     let missing = others.iter().copied().filter(|node| !own.contains(node));
     let targets = missing.clone().filter(|to| node_table.takes_replicas(now, *to));
     let Some(to) = targets.min_by_key(|&to| source_for(to).map(zone) != Some(zone(to))) else {
@@ -349,7 +376,7 @@ fn step_to_merge(
     match &right.status.size {
         Some(size) if size.bytes > MERGE_LIMIT => Err("the range is too large to merge".into()),
         Some(_) if has_reported => {
-            Ok(Some(ChangeKind::Move { from: source_for(to), to: Some(to) }))
+            checked_move(own, source_for(to), to, node_table, regions).map(Some)
         }
         _ => Ok(None),
     }

@@ -45,6 +45,7 @@ mod replicas;
 mod usage;
 mod view;
 
+pub(crate) use projection::VOTERS;
 pub use replicas::voters_for;
 pub use usage::Usage;
 pub use view::*;
@@ -68,6 +69,7 @@ pub fn plan(policy: &Policy, view: &View) -> Plan {
 
     replicas::finish_moves(&mut cluster, &cells);
     replicas::repair(&mut cluster, &mut cells);
+    replicas::spread_over_regions(&mut cluster, &mut cells);
     leases::evacuate(&mut cluster);
     bounds::split(&mut cluster, &cells);
     bounds::gather(&mut cluster, &cells);

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tally_types::{RangeId, RangeStatus, Route, Uptime};
 
 use crate::{
-    Policy,
+    Policy, Regions,
     change_queue::Proposal,
     node_table::REPORT_TTL,
     placement::{self, ChangeKind, Freedom, NodeView, RangeView, View},
@@ -39,6 +39,7 @@ pub struct PlacementRound {
     pub(crate) news: Vec<(Uptime, News)>,
     /// `None` while the directory leader warms up. The round then only takes in the news.
     pub(crate) nodes: Option<Vec<NodeView>>,
+    pub(crate) regions: Regions,
     pub(crate) anchor_zone: Option<u16>,
     /// The changes under way.
     pub(crate) pending: BTreeMap<RangeId, ChangeKind>,
@@ -71,7 +72,12 @@ impl PlacementRound {
         let (mut anchor_zone, mut proposals) = (None, Vec::new());
         if let Some(nodes) = self.nodes.take() {
             let ranges = self.ranges.iter().map(|entry| self.view_of(entry)).collect();
-            let view = View { nodes, ranges, anchor_zone: self.anchor_zone };
+            let view = View {
+                nodes,
+                ranges,
+                regions: self.regions.clone(),
+                anchor_zone: self.anchor_zone,
+            };
             let plan = placement::plan(&self.policy, &view);
             anchor_zone = plan.anchor_zone;
             proposals.extend(plan.changes.into_iter().map(|change| {

@@ -35,6 +35,7 @@ pub enum Slot {
     Lost(NodeId),
     Outage(u16),
     DoneOrder(u64),
+    Distance(u16, u16),
 }
 
 impl Slot {
@@ -49,6 +50,7 @@ impl Slot {
             Self::Lost(node) => (b'l', node.0.into()),
             Self::Outage(zone) => (b'o', zone.into()),
             Self::DoneOrder(place) => (b'p', place),
+            Self::Distance(a, b) => (b'g', u64::from(a) << 16 | u64::from(b)),
         };
         Self::key_of(kind, number)
     }
@@ -75,6 +77,8 @@ pub enum Fact {
     /// The zone has been out for at least this long.
     Outage(u16, Duration),
     DoneOrder(DoneOrder),
+    /// The least round trip between two zones, the lower first.
+    Distance(u16, u16, Duration),
 }
 
 impl Fact {
@@ -88,6 +92,7 @@ impl Fact {
             Self::Lost(node) => Slot::Lost(*node),
             Self::Outage(zone, _) => Slot::Outage(*zone),
             Self::DoneOrder(done) => done.slot(),
+            Self::Distance(a, b, _) => Slot::Distance(*a, *b),
         }
     }
 }

@@ -244,3 +244,42 @@ fn an_operator_can_still_give_a_far_node_a_lease() {
     scene.run_for(ms(800));
     assert_eq!(scene.leaseholder(10), Some(VICTIM));
 }
+
+/// Regions A, B and C, with two nodes in each zone of A and B.
+fn regions_with_spares(c: &[u16]) -> (Scene, [Vec<NodeId>; 3]) {
+    let (a, b) = ([1, 2, 6, 7], [3, 4, 8, 9]);
+    let mut layout = Layout { spares: 3 + c.len() as u16, ..Layout::plain(5) };
+    (layout.policy.automatic, layout.policy.hold) = (true, ms(1000));
+    (layout.policy.repair_after, layout.policy.zone_repair_after) = (ms(5000), ms(15_000));
+    let mut scene = Scene::new(&layout, &[(10, 1), (20, 2)]);
+    scene.run_for(ms(3000));
+    set_distance(&mut scene, &a, &b, 12);
+    set_distance(&mut scene, &[a, b].concat(), c, 60);
+    scene.run_for(ms(5000));
+    (scene, [nodes(&a), nodes(&b), nodes(c)])
+}
+
+/// Bug 252.
+#[test]
+fn two_regions_serve_without_the_third_however_long_one_of_them_was_away() {
+    for (c, away, lost) in [(&[5, 10][..], 1, 0), (&[5, 10], 0, 1), (&[5], 2, 0), (&[5], 2, 1)] {
+        let (mut scene, regions) = regions_with_spares(c);
+        let rest = scene.nodes().into_iter().filter(|it| !regions[away].contains(it));
+        scene.network.cut(&regions[away], &Vec::from_iter(rest));
+        scene.run_for(ms(30_000));
+        for account in [10, 20] {
+            let (_, replica) = scene.serving(account).expect("two regions serve");
+            let voters = &replica.descriptor().voters;
+            let votes =
+                regions.each_ref().map(|it| voters.iter().filter(|id| it.contains(id)).count());
+            assert!(voters.len() == 5 && votes.iter().all(|it| *it <= 2), "{votes:?}");
+        }
+
+        regions[lost].iter().for_each(|node| scene.kill(*node));
+        scene.network.heal();
+        scene.run_for(ms(10_000));
+        scene.pay(10, 20, 5).result.unwrap();
+        regions[lost].iter().for_each(|node| scene.start(*node));
+        scene.verify();
+    }
+}

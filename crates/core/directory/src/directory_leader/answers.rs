@@ -167,7 +167,9 @@ impl<C: Copy> DirectoryLeader<C> {
         }));
         let mut reporting = nodes.iter_mut().filter_map(|node| node.health.as_mut());
         if let Some(health) = reporting.find(|health| health.hazard.is_none()) {
-            health.hazard = self.hazard(now);
+            health.hazard = self
+                .hazard(now)
+                .or_else(|| self.distances.advice(&self.node_table, &self.range_table));
         }
         nodes
     }

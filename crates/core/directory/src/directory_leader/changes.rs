@@ -14,7 +14,10 @@ impl<C: Copy> DirectoryLeader<C> {
             return;
         }
         if self.is_informed(now) {
-            for (order, change) in self.orders.due(now, &self.range_table, &self.node_table) {
+            let regions = self.distances.lasting_regions();
+            for (order, change) in
+                self.orders.due(now, &self.range_table, &self.node_table, regions)
+            {
                 self.start(now, change, Some(order));
             }
             self.record_duties(now);

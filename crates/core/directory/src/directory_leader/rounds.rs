@@ -74,6 +74,7 @@ impl<C: Copy> DirectoryLeader<C> {
             ranges,
             news: mem::take(&mut self.news),
             nodes,
+            regions: self.distances.regions().clone(),
             anchor_zone: self.anchor_zone,
             pending: self.jobs.iter().map(|(range, job)| (*range, job.kind.clone())).collect(),
             restricted: manual.chain(failed).collect(),

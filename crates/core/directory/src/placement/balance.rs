@@ -36,7 +36,7 @@ pub fn seek_larger_nodes(cluster: &mut Projection, cells: &Cells) {
             if load <= fair * cores || !can_move(cluster, cells, index) {
                 continue;
             }
-            let open = cells.all.iter().filter(|to| can_enter(cluster, to, index));
+            let open = cells.all.iter().filter(|to| can_enter(cluster, cell, to, index));
             let nodes = open.flat_map(|to| to.members.iter().map(move |&node| (to, node)));
             let best = nodes
                 .map(|(to, node)| (to, &cluster.nodes[node]))
@@ -221,7 +221,7 @@ impl CellShares {
                 ) <= 0.0;
             let is_good = gains[measure] > 0.0 && total > 0.0 && !would_outgrow && !backfires;
             let is_possible =
-                || can_move(cluster, cells, index) && can_enter(cluster, target, index);
+                || can_move(cluster, cells, index) && can_enter(cluster, source, target, index);
             let range = &cluster.ranges[index];
             let cost = range.bytes
                 * if range.view.age < FRESH_SPLIT_DISCOUNT.0 {
@@ -274,8 +274,9 @@ fn can_move(cluster: &Projection, cells: &Cells, index: RangeIndex) -> bool {
         && cells.absent(cluster, index).next().is_none()
 }
 
-fn can_enter(cluster: &Projection, cell: &Cell, range: RangeIndex) -> bool {
+fn can_enter(cluster: &Projection, from: &Cell, cell: &Cell, range: RangeIndex) -> bool {
     cluster.can_receive(cell.anchor())
+        && cluster.region_has_room(range, Some(from.anchor()), cell.anchor())
         && !cluster.ranges[range].voters.contains(&cell.anchor())
         && cell.members.iter().all(|&node| cluster.nodes[node].state == NodeState::Fit)
 }

@@ -95,7 +95,11 @@ impl Cells {
     ) -> impl Iterator<Item = NodeIndex> {
         let members = self.home(range).map_or(&[][..], |cell| &cell.members);
         members.iter().copied().filter(move |member| {
-            !cluster.ranges[range].voters.contains(member) && cluster.nodes[*member].is_serving()
+            // Of more than five zones, a cell may have three in one region.
+            let mut sources = self.guests(cluster, range).map(Some).chain([None]);
+            !cluster.ranges[range].voters.contains(member)
+                && cluster.nodes[*member].is_serving()
+                && sources.any(|from| cluster.region_has_room(range, from, *member))
         })
     }
 

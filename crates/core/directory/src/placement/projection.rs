@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tally_types::{Descriptor, NodeId, RangeId, Suitability};
 
 use super::{ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View, voters_for};
-use crate::Policy;
+use crate::{Policy, Regions};
 
 /// The most voters that a range has, and so the most zones that matter to it.
 pub const VOTERS: usize = 5;
@@ -95,6 +95,7 @@ impl<'a> Range<'a> {
 #[derive(Debug)]
 pub struct Projection<'a> {
     pub policy: &'a Policy,
+    pub regions: &'a Regions,
     pub nodes: Vec<Node>,
     pub ranges: Vec<Range<'a>>,
     /// The serving nodes of each zone, emptiest first.
@@ -124,6 +125,7 @@ impl<'a> Projection<'a> {
         let noise = NOISE * (smooth * view.nodes.len() as f64).sqrt() / (smooth + idle);
         let mut cluster = Self {
             policy,
+            regions: &view.regions,
             nodes: nodes(view),
             ranges: Vec::with_capacity(view.ranges.len()),
             zones: Default::default(),
@@ -229,14 +231,49 @@ impl<'a> Projection<'a> {
         voters_for(self.zones.iter().map(Vec::len))
     }
 
+    /// The zone of each of a range's voters.
+    pub fn zones_of(&self, range: RangeIndex) -> impl ExactSizeIterator<Item = Option<u16>> {
+        self.ranges[range].voters.iter().map(|&voter| self.nodes[voter].zone_number)
+    }
+
+    /// The region that has more than half of a range's votes, or would have once it is down to five.
+    pub fn dominant_region(&self, range: RangeIndex) -> Option<u16> {
+        let (region, votes) = self.regions.fullest(self.zones_of(range))?;
+        (2 * votes > self.ranges[range].voters.len().min(VOTERS)).then_some(region)
+    }
+
+    /// Whether the region of `to` may have the vote of `from`, or a new one.
+    ///
+    /// A zone is measured only once it has a replica, and until then may be in any region. So no vote
+    /// leaves such a zone, or enters it, while one of the range's voters is silent.
+    pub fn region_has_room(
+        &self,
+        range: RangeIndex,
+        from: Option<NodeIndex>,
+        to: NodeIndex,
+    ) -> bool {
+        let (from, to) =
+            (from.and_then(|it| self.nodes[it].zone_number), self.nodes[to].zone_number);
+        let regions = self.regions;
+        let is_a_guess =
+            regions.is_unmeasured(from) || (regions.exist() && regions.is_unmeasured(to));
+        if is_a_guess && from != to && !self.is_healthy(range) {
+            return false;
+        }
+        regions.overfilled_by(self.zones_of(range), from, to).is_none()
+    }
+
     /// Whether the zone of `to` may have one more of a range's votes: that of `from`, or a new one.
     ///
     /// A leaving node can wait, so its vote goes to no zone that would then have more than its own
     /// had. A lost node's may. But of three zones or more, none gets half of the votes, since
-    /// commits would then rest on that zone alone.
+    /// commits would then rest on that zone alone. Nor does a region.
     pub fn has_room(&self, range: RangeIndex, from: Option<NodeIndex>, to: NodeIndex) -> bool {
+        if !self.region_has_room(range, from, to) {
+            return false;
+        }
         let voters = &self.ranges[range].voters;
-        let zones = || voters.iter().map(|&voter| self.nodes[voter].zone_number);
+        let zones = || self.zones_of(range);
         let votes = |zone| zones().filter(|other| *other == zone).count();
         let (from, to) = (from.map(|from| &self.nodes[from]), &self.nodes[to]);
         let gained = votes(to.zone_number) + 1;
@@ -274,12 +311,17 @@ impl<'a> Projection<'a> {
         from.into_iter().chain(to).for_each(|node| self.sort(self.nodes[node].zone));
     }
 
-    /// Whether a fourth voter on `to` would share a zone with one of three that are all apart. That zone
-    /// would have half of the votes until the fifth came.
+    /// Whether a fourth voter on `to` would share a zone or a region with one of three that are all apart.
+    /// The two would have half of the votes until the fifth came.
     pub fn needs_fifth_at_once(&self, range: RangeIndex, to: NodeIndex) -> bool {
         let voters = &self.ranges[range].voters;
-        let zones = BTreeSet::from_iter(voters.iter().map(|&it| self.nodes[it].zone_number));
-        voters.len() == 3 && zones.len() == 3 && zones.contains(&self.nodes[to].zone_number)
+        let zone = self.nodes[to].zone_number;
+        let zones = BTreeSet::from_iter(self.zones_of(range));
+        let regions = BTreeSet::from_iter(zones.iter().filter_map(|it| self.regions.of(*it)));
+        let shares_region = self.regions.of(zone).is_some_and(|it| regions.contains(&it));
+        voters.len() == 3
+            && ((zones.len() == 3 && zones.contains(&zone))
+                || (regions.len() == 3 && shares_region))
     }
 
     pub fn propose_growth(&mut self, range: RangeIndex, to: [NodeIndex; 2]) {

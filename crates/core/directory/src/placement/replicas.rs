@@ -116,6 +116,34 @@ pub fn follow_anchors(cluster: &mut Projection, cells: &Cells) {
     }
 }
 
+/// Moves a vote out of a region that has a majority, as one may from before its zones were measured.
+pub fn spread_over_regions(cluster: &mut Projection, cells: &mut Cells) {
+    for index in 0..cluster.ranges.len() {
+        let Some(region) = cluster.dominant_region(index) else { continue };
+        let range = &cluster.ranges[index];
+        if !range.allows(Freedom::Manual) || !cluster.can_send(index) {
+            continue;
+        }
+        let voters_by_zone = cluster.voters_by_zone(index, None);
+        let beside = |node: NodeIndex| voters_by_zone[cluster.nodes[node].zone];
+        let is_inside =
+            |node: &NodeIndex| cluster.regions.of(cluster.nodes[*node].zone_number) == Some(region);
+        let is_guest = |node| cells.guests(cluster, index).any(|guest| guest == node);
+        let inside = range.voters.iter().copied().filter(is_inside);
+        let from = inside.max_by_key(|&voter| (beside(voter), is_guest(voter)));
+        let hosts = cluster.zones.iter().flatten().copied().filter(|node| {
+            !is_inside(node)
+                && !range.voters.contains(node)
+                && cluster.can_receive(*node)
+                && cluster.has_room(index, from, *node)
+        });
+        if let Some(to) = hosts.min_by_key(|&node| beside(node)) {
+            cluster.propose_move(index, from, Some(to));
+            cells.add_host(index, to);
+        }
+    }
+}
+
 /// Moves a replica out of a zone that has two more than another.
 pub fn spread(cluster: &mut Projection, cells: &mut Cells) {
     for index in 0..cluster.ranges.len() {
@@ -155,7 +183,12 @@ fn least_needed(
         let is_guest = cells.guests(cluster, range).any(|guest| guest == voter);
         let is_doubled = voters_by_zone[node.zone] > 1;
         let must_go = cluster.must_go(range, voter);
-        (must_go, is_doubled, is_guest, voters_by_zone[node.zone], Reverse(voter))
+        let suits_regions = if voters.contains(&to) {
+            cluster.dominant_region(range) == cluster.regions.of(node.zone_number)
+        } else {
+            cluster.region_has_room(range, Some(voter), to)
+        };
+        (suits_regions, must_go, is_doubled, is_guest, voters_by_zone[node.zone], Reverse(voter))
     })
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tally_types::{Key, NodeId, Position, RangeId, RangeStatus, Suitability};
 
 use super::Usage;
+use crate::Regions;
 
 /// The cluster, as far as the directory leader knows it.
 #[derive(Debug)]
@@ -13,6 +14,8 @@ pub struct View<'a> {
     pub nodes: Vec<NodeView>,
     /// In order of key.
     pub ranges: Vec<RangeView<'a>>,
+    /// Which zones share a region.
+    pub regions: Regions,
     /// The zone whose nodes have anchored the cells so far.
     pub anchor_zone: Option<u16>,
 }

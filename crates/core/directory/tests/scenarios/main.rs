@@ -6,6 +6,7 @@ mod late_orders;
 mod outages;
 mod placement;
 mod queues;
+mod regions;
 mod rest;
 mod splits;
 mod toy;

@@ -54,8 +54,12 @@ fn a_large_range_that_is_stuck_between_two_cells_does_not_chase_the_others_back_
             let freedom = if is_stuck { Freedom::Stuck } else { Freedom::LeaseJustMoved };
             RangeView { status, usage, hot_key: None, pending: None, freedom, age: Duration::MAX }
         });
-        let view =
-            View { nodes: (1..=7).map(node).collect(), ranges: views.collect(), anchor_zone: None };
+        let view = View {
+            nodes: (1..=7).map(node).collect(),
+            ranges: views.collect(),
+            regions: Default::default(),
+            anchor_zone: None,
+        };
         let mut moves = 0;
         for change in plan(&Policy::default(), &view).changes {
             let ChangeKind::Move { from, to } = change.kind else { continue };

@@ -6,14 +6,15 @@ mod rows;
 mod traffic;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
 use tally_directory::{DirectoryLeader, Placed, Policy, Task};
 use tally_types::{
-    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, Position, RangeId,
-    RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp, Uptime,
+    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, PeerTiming, Position,
+    RangeId, RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp,
+    Uptime,
 };
 
 pub use ranges::{Range, Ranges};
@@ -66,6 +67,8 @@ pub struct Toy {
     pub rows: Rows,
     pub traffic: Traffic,
     pub writes: Writes,
+    /// The round trip between two zones, in milliseconds. Without it, nodes report none.
+    pub distance: Option<fn(u16, u16) -> u64>,
     pub delayed: Vec<Request>,
     /// Every change that the directory leader has asked for.
     pub asked: Vec<Reshape>,
@@ -104,6 +107,7 @@ impl Toy {
             rows: Rows::default(),
             traffic: Traffic::default(),
             writes: Writes::Work,
+            distance: None,
             delayed: Vec::new(),
             asked: Vec::new(),
             directory_leader: DirectoryLeader::new(
@@ -310,6 +314,7 @@ impl Toy {
             if !(tick + u64::from(id.0) * 37).is_multiple_of(100) && !changed.contains(id) {
                 continue;
             }
+            let peers = self.timings_of(node);
             let status = |range: &Range| {
                 let span = &range.route.descriptor.span;
                 let is_watched = self.now >= range.since + seconds(1);
@@ -329,6 +334,7 @@ impl Toy {
                     epsilon: Duration::from_millis(4),
                     fit: node.fit,
                     broken_links: node.broken_links.clone(),
+                    peers,
                     ..Health::default()
                 },
                 leases: self.ranges.led_by(*id).map(status).collect(),
@@ -344,6 +350,20 @@ impl Toy {
                 self.directory_leader.take_report(self.now, NOBODY, report, Default::default())
             });
         }
+    }
+
+    /// What a node measures of those that share a range with it.
+    fn timings_of(&self, node: &Node) -> Vec<PeerTiming> {
+        let Some(distance) = self.distance else { return Vec::new() };
+        let sets = self.ranges.iter().map(|range| &range.descriptor().voters);
+        let peers = BTreeSet::from_iter(sets.filter(|it| it.contains(&node.member.id)).flatten());
+        let timing = |&peer: &NodeId| {
+            let (own, other) = (node.member.zone, self.nodes[&peer].member.zone);
+            let round_trip = Duration::from_millis(distance(own.min(other), own.max(other)));
+            let round_trip = self.nodes[&peer].up.then_some(round_trip);
+            PeerTiming { peer, round_trip, added_delay: Duration::ZERO, stalls: Duration::ZERO }
+        };
+        peers.into_iter().filter(|peer| **peer != node.member.id).map(timing).collect()
     }
 
     pub fn range(&self, id: RangeId) -> &Range {
