@@ -27,6 +27,14 @@ These designs were rejected by reasoning, and not built:
 
 So round trips rise only while the stored ones show no regions and the latest ones do.
 
+The first version left three gaps:
+
+| Gap | What closed it |
+|---|---|
+| Heartbeats measure a zone only once it has a replica, so a sixth zone could give its region a third vote. Two zones with no range in common were never measured against each other | A node pings one node of each zone that its heartbeats do not reach (`crates/core/node/src/health/zone_timer.rs`), and an unmeasured zone gets no vote. Empty heartbeats would have needed no new message, but they make two nodes each other's witnesses |
+| A founder that never reported had no zone, so five zones counted as four | It counts as a zone of its own that was never measured |
+| Slow zones looked like regions: three of five in one place, or one of three in a region | Round trips do not rise if each has grown by just the sum of its two ends' delays |
+
 ## Test
 
 `two_regions_serve_without_the_third_however_long_one_of_them_was_away`, in `crates/testing/sim/tests/slow_and_far.rs`. `crates/core/directory/tests/scenarios/regions.rs` has new directory leaders,
@@ -36,9 +44,9 @@ slow and unmeasured zones, decommissioning, orders, nine zones, and equal distan
 
 While a region is away, a range has three or four live voters where it had up to five. A region's last node cannot be decommissioned until it has a successor.
 A cluster of five zones or more that are not all close has one more directory row for each pair of zones, which is a new variant in stored format 11.
+In a cluster of five zones or more, a node sends ten pings a second to each zone in which it shares no range.
 
 ## What is left
 
-- A zone is measured only once it has a replica. With more than five zones, a new zone can therefore give its region a third vote until it has been measured and that vote has moved again.
-- A founder that never reported has no known zone, and does not count as one.
-- Three zones of five whose links are all slow for 10 s look like three regions, until one of them is quick again.
+- `init` and `recover` know no distances. If they give a region a majority, `status` fails until placement has moved a vote.
+- A running cluster that is spread out so that its round trips grow exactly as slow zones' would, as over links that all pass through one hub, is still taken for one place.

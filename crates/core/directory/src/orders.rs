@@ -302,11 +302,10 @@ fn check<C>(
                 (true, false) if duty == Duty::Decommission => {
                     Err(format!("to: node {to} is being decommissioned"))
                 }
-                _ => Ok(Some(PlannedChange {
-                    range,
-                    kind: checked_move(voters, Some(from), to, node_table, regions)
-                        .map_err(|reason| format!("to: {reason}"))?,
-                })),
+                _ => match checked_move(voters, Some(from), to, node_table, regions) {
+                    Ok(kind) => Ok(kind.map(|kind| PlannedChange { range, kind })),
+                    Err(reason) => Err(format!("to: {reason}")),
+                },
             }
         }
         Order::Lease { range, to } => match (voters(range)?, duty("to", to)?) {
@@ -329,23 +328,27 @@ fn check<C>(
     }
 }
 
-/// A move, unless it would give a region half of the votes.
+/// A move, unless it would give a region half of the votes. `None` until the zone of `to` has been measured.
 fn checked_move(
     voters: &[NodeId],
     from: Option<NodeId>,
     to: NodeId,
     node_table: &NodeTable,
     regions: Option<&Regions>,
-) -> Result<ChangeKind, String> {
+) -> Result<Option<ChangeKind>, String> {
     let zone = |node: NodeId| node_table.zone_of(node);
-    let zones = voters.iter().copied().map(zone);
-    if let Some(regions) = regions.filter(|_| !voters.contains(&to))
-        && let Some(region) = regions.overfilled_by(zones, from.and_then(zone), zone(to))
-    {
-        let region = regions.describe(region);
-        return Err(format!("node {to} would give {region} half of the range's votes or more"));
+    let changes_zones = !voters.contains(&to) && from.map(zone) != Some(zone(to));
+    if let Some(regions) = regions.filter(|_| changes_zones) {
+        if regions.cannot_place(zone(to)) {
+            return Ok(None);
+        }
+        let zones = voters.iter().copied().map(zone);
+        if let Some(region) = regions.overfilled_by(zones, from.map(zone), zone(to)) {
+            let region = regions.describe(region);
+            return Err(format!("node {to} would give {region} half of the range's votes or more"));
+        }
     }
-    Ok(ChangeKind::Move { from, to: Some(to) })
+    Ok(Some(ChangeKind::Move { from, to: Some(to) }))
 }
 
 /// The next change for a range that is to merge. Like placement's merges, it first moves to the nodes
@@ -375,9 +378,7 @@ fn step_to_merge(
     let has_reported = node_table.get(to).is_some_and(|it| it.worked_at > Some(given));
     match &right.status.size {
         Some(size) if size.bytes > MERGE_LIMIT => Err("the range is too large to merge".into()),
-        Some(_) if has_reported => {
-            checked_move(own, source_for(to), to, node_table, regions).map(Some)
-        }
+        Some(_) if has_reported => checked_move(own, source_for(to), to, node_table, regions),
         _ => Ok(None),
     }
 }

@@ -30,37 +30,57 @@ pub type RoundTrips = BTreeMap<(u16, u16), Duration>;
 /// The group of each zone, which is named after its lowest zone.
 type Groups = BTreeMap<u16, u16>;
 
+/// A node's zone. That of a founder that has never reported is unknown.
+type Zone = Option<u16>;
+
+/// The zones of a cluster.
+#[derive(Debug, Default)]
+pub struct Zones {
+    pub known: BTreeSet<u16>,
+    /// How many nodes are in unknown zones, which may all differ.
+    pub unknown: usize,
+}
+
+impl Zones {
+    pub fn count(&self) -> usize {
+        self.known.len() + self.unknown
+    }
+}
+
 /// The regions of a cluster. The default has none, and allows everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Regions {
     /// Empty if there are no regions to keep apart.
     groups: Groups,
     /// The zones that were never measured, unless it cannot matter where they are.
-    unmeasured: BTreeSet<u16>,
+    unmeasured: BTreeSet<Zone>,
 }
 
 impl Regions {
+    /// Of fewer zones than this, any two are half, so there are no regions to keep apart.
+    pub const MIN_ZONES: usize = VOTERS;
+
     /// Groups `zones`, which include all that `round_trips` names.
-    pub(crate) fn find(zones: &BTreeSet<u16>, round_trips: &RoundTrips) -> Self {
-        // Of fewer zones, any two are half.
-        if zones.len() < VOTERS || round_trips.is_empty() {
+    pub(crate) fn find(zones: &Zones, round_trips: &RoundTrips) -> Self {
+        if zones.count() < Self::MIN_ZONES || round_trips.is_empty() {
             return Self::default();
         }
         let mut at_gaps = Vec::new();
         let linked = join(round_trips, Duration::MAX, |groups| at_gaps.push(groups.clone()));
-        let unmeasured = zones.iter().copied().filter(|zone| !linked.contains_key(zone));
-        let unmeasured = BTreeSet::from_iter(unmeasured);
-        // Cells that have no zone in common never measure each other, which does not make them distant.
+        let unmeasured = zones.known.iter().copied().filter(|zone| !linked.contains_key(zone));
+        let unmeasured =
+            BTreeSet::from_iter(unmeasured.map(Some).chain((zones.unknown > 0).then_some(None)));
+        // Zones that have yet to measure each other are not thereby distant.
         let linked_sizes = sizes(&linked);
         let is_minority = |(group, size): (u16, usize)| {
-            2 * size < linked_sizes[&linked[&group]] + unmeasured.len()
+            2 * size < linked_sizes[&linked[&group]] + zones.count() - linked.len()
         };
         if let Some(groups) = at_gaps.into_iter().rfind(|it| sizes(it).into_iter().all(is_minority))
         {
             return Self { groups, unmeasured };
         }
         let nearby = sizes(&join(round_trips, NEARBY, |_| {}));
-        if nearby.values().any(|size| 2 * size >= zones.len()) {
+        if nearby.values().any(|size| 2 * size >= zones.count()) {
             return Self::default();
         }
         Self { groups: Groups::new(), unmeasured }
@@ -77,34 +97,37 @@ impl Regions {
     }
 
     /// The region of a zone, named after its lowest zone.
-    pub(crate) fn of(&self, zone: Option<u16>) -> Option<u16> {
+    pub(crate) fn of(&self, zone: Zone) -> Option<u16> {
         self.groups.get(&zone?).copied()
     }
 
-    pub(crate) fn is_unmeasured(&self, zone: Option<u16>) -> bool {
-        zone.is_some_and(|zone| self.unmeasured.contains(&zone))
+    pub(crate) fn is_unmeasured(&self, zone: Zone) -> bool {
+        self.unmeasured.contains(&zone)
+    }
+
+    /// Whether there are regions, and nothing shows yet which of them a zone is in.
+    pub(crate) fn cannot_place(&self, zone: Zone) -> bool {
+        self.exist() && self.of(zone).is_none()
     }
 
     /// The region that would have half of a range's votes, if zone `to` got the vote of zone `from`, or
     /// a new one. `voters` are the zones of its voters. An unmeasured voter may be in any region.
     pub(crate) fn overfilled_by(
         &self,
-        voters: impl ExactSizeIterator<Item = Option<u16>>,
-        from: Option<u16>,
-        to: Option<u16>,
+        voters: impl ExactSizeIterator<Item = Zone>,
+        from: Option<Zone>,
+        to: Zone,
     ) -> Option<u16> {
-        let region = self.of(to).filter(|region| Some(*region) != self.of(from))?;
+        let region = self.of(to).filter(|region| Some(*region) != self.of(from.flatten()))?;
         let all = if from.is_some() { voters.len() } else { VOTERS };
         let may_be_inside = |zone: &_| self.of(*zone) == Some(region) || self.is_unmeasured(*zone);
-        let votes = voters.filter(may_be_inside).count() + 1 - usize::from(may_be_inside(&from));
+        let votes = voters.filter(may_be_inside).count() + 1
+            - usize::from(from.as_ref().is_some_and(may_be_inside));
         (2 * votes >= all).then_some(region)
     }
 
     /// The region with most of these voters, and how many it has.
-    pub(crate) fn fullest(
-        &self,
-        voters: impl Iterator<Item = Option<u16>>,
-    ) -> Option<(u16, usize)> {
+    pub(crate) fn fullest(&self, voters: impl Iterator<Item = Zone>) -> Option<(u16, usize)> {
         count(voters.filter_map(|zone| self.of(zone))).into_iter().max_by_key(|(_, votes)| *votes)
     }
 

@@ -8,6 +8,7 @@
 pub(crate) mod engine_watch;
 pub(crate) mod peer_timer;
 pub(crate) mod quarantine;
+pub(crate) mod zone_timer;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -56,6 +57,7 @@ pub(crate) struct HealthMonitor {
     hung: bool,
     pub engine: engine_watch::EngineWatch,
     pub peer_timer: peer_timer::PeerTimer,
+    pub zone_timer: zone_timer::ZoneTimer,
     worse_since: Option<Uptime>,
     unfit_until: Uptime,
     slow_until: Uptime,
@@ -78,6 +80,7 @@ impl HealthMonitor {
             hung,
             engine: Default::default(),
             peer_timer: Default::default(),
+            zone_timer: Default::default(),
             worse_since,
             unfit_until,
             slow_until,

@@ -37,6 +37,7 @@ pub struct Arrival {
 
 /// Something that happened.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most inputs are frames")]
 pub enum Input {
     /// A frame from another node. Frames may be lost, repeated, delayed and reordered.
     Frame(Frame),

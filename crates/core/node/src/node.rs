@@ -459,6 +459,7 @@ impl Node {
                     self.outbox.to(from).checks.push(answer);
                 }
             }
+            frame.pings.into_iter().for_each(|ping| self.receive_ping(from, ping));
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
         self.take_in_groups(&mut frame.calls, Self::prefetch_calls, |node, call| {

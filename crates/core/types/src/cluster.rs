@@ -95,6 +95,8 @@ pub struct Health {
     pub free_lanes: Option<u16>,
     /// How the nodes that share its ranges answer its heartbeats.
     pub peers: Vec<PeerTiming>,
+    /// How one node answers its pings, of each zone that has none of those.
+    pub other_zones: Vec<PeerTiming>,
     /// What the directory last told it of itself.
     pub suitability: Suitability,
 }

@@ -50,6 +50,8 @@ pub(crate) struct Invariants {
     entries: Map<(RangeId, u64), (u64, usize)>,
     descriptors: Map<(RangeId, u64), Arc<Descriptor>>,
     lanes: LaneInvariants,
+    /// Sets of nodes of which none may have half of a range's votes.
+    regions: Vec<Vec<NodeId>>,
 }
 
 impl World {
@@ -58,6 +60,11 @@ impl World {
         self.invariants.lanes = LaneInvariants::default();
         self.invariants.entries.clear();
         self.invariants.descriptors.clear();
+    }
+
+    /// Checks from now on that none of these regions has half of any range's votes.
+    pub fn watch_regions(&mut self, regions: &[Vec<NodeId>]) {
+        self.invariants.regions = regions.to_vec();
     }
 
     /// Checks nothing inside the nodes from now on, so that a known issue fails in its own words.
@@ -125,6 +132,11 @@ impl Invariants {
             descriptor.clone()
         });
         assert_eq!(first, descriptor, "a range has two descriptors of one generation");
+        for region in &self.regions {
+            let votes = descriptor.voters.iter().filter(|it| region.contains(it)).count();
+            let is_minority = 2 * votes < descriptor.voters.len();
+            assert!(is_minority, "{region:?} have half of the votes of {}", describe(descriptor));
+        }
     }
 
     /// A recovery rests on this, so it must hold whatever the clocks say.

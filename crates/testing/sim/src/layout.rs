@@ -18,6 +18,8 @@ pub struct Layout {
     pub voters: u16,
     /// Nodes that can join later.
     pub spares: u16,
+    /// Zones that have only spares.
+    pub new_zones: u16,
     /// The uncertainty of a healthy clock.
     pub epsilon: Duration,
     /// The least time from one node to another.
@@ -53,6 +55,7 @@ impl Layout {
         Self {
             voters,
             spares: 0,
+            new_zones: 0,
             epsilon: ms(4),
             latency: ms(1),
             jitter: ms(1) / 10,
@@ -116,6 +119,7 @@ impl Layout {
         let mut layout = Self {
             voters: rng.pick(&[1, 3, 3, 3, 5, 5, 5, 5]),
             spares: rng.pick(&[0, 0, 1, 2, 3]),
+            new_zones: 0,
             epsilon: rng.pick(&[Duration::from_micros(50), ms(4), ms(4), ms(30)]),
             latency: rng.pick(&[Duration::from_micros(50), ms(1), ms(1), ms(10)]),
             jitter: rng.pick(&[Duration::ZERO, ms(1) / 10, ms(3)]),
@@ -149,7 +153,7 @@ impl Layout {
     }
 
     fn zone(&self, id: NodeId) -> u16 {
-        (id.0 - 1) % self.voters + 1
+        (id.0 - 1) % (self.voters + self.new_zones) + 1
     }
 
     fn relay_above(&self) -> usize {

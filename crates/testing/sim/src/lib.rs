@@ -23,7 +23,7 @@
 //! - After every step of a node: no reply shows a commit whose timestamp has yet to pass (commit
 //!   wait); no two leases of a key overlap; and replicas that have applied as much of a log agree.
 //!   No log entry or frame is over its limit, which half of the seeds scale down to a few hundred
-//!   or thousand bytes.
+//!   or thousand bytes. If a scenario names regions, none has half of a range's votes.
 //! - Once the faults stop (liveness): every node gets ready, the ranges tile the key space, and no
 //!   lock, stray replica, snapshot or half-made move is left. Every request is then answered.
 //! - At the end: [`tally_checker`] finds the clients' history strictly serializable, and replicas

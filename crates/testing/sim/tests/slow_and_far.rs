@@ -264,15 +264,13 @@ fn regions_with_spares(c: &[u16]) -> (Scene, [Vec<NodeId>; 3]) {
 fn two_regions_serve_without_the_third_however_long_one_of_them_was_away() {
     for (c, away, lost) in [(&[5, 10][..], 1, 0), (&[5, 10], 0, 1), (&[5], 2, 0), (&[5], 2, 1)] {
         let (mut scene, regions) = regions_with_spares(c);
+        scene.watch_regions(&regions);
         let rest = scene.nodes().into_iter().filter(|it| !regions[away].contains(it));
         scene.network.cut(&regions[away], &Vec::from_iter(rest));
         scene.run_for(ms(30_000));
         for account in [10, 20] {
             let (_, replica) = scene.serving(account).expect("two regions serve");
-            let voters = &replica.descriptor().voters;
-            let votes =
-                regions.each_ref().map(|it| voters.iter().filter(|id| it.contains(id)).count());
-            assert!(voters.len() == 5 && votes.iter().all(|it| *it <= 2), "{votes:?}");
+            assert_eq!(replica.descriptor().voters.len(), 5);
         }
 
         regions[lost].iter().for_each(|node| scene.kill(*node));
@@ -282,4 +280,30 @@ fn two_regions_serve_without_the_third_however_long_one_of_them_was_away() {
         regions[lost].iter().for_each(|node| scene.start(*node));
         scene.verify();
     }
+}
+
+/// Nodes 6 to 9 each bring a zone of their own, to regions that have two votes already.
+#[test]
+fn a_new_zone_is_measured_before_it_gets_a_vote() {
+    let (a, b, c, new) = ([1, 2, 8, 9], [3, 4, 6, 7], [5], nodes(&[6, 7, 8, 9]));
+    let mut layout = Layout { spares: 4, new_zones: 4, ..Layout::plain(5) };
+    (layout.policy.automatic, layout.policy.hold) = (true, ms(1000));
+    (layout.policy.repair_after, layout.policy.merge_bytes) = (ms(5000), 0);
+    let accounts = Vec::from_iter((1..=ACCOUNTS).map(|it| (it * 10, 1)));
+    let mut scene = Scene::without(&layout, &accounts, &new);
+    set_distance(&mut scene, &a, &b, 12);
+    set_distance(&mut scene, &[a, b].concat(), &c, 60);
+    scene.run_for(ms(5000));
+    scene.watch_regions(&[nodes(&a), nodes(&b)]);
+    new.iter().for_each(|node| scene.start(*node));
+    scene.run_for(ms(20_000));
+
+    scene.kill(NodeId(2));
+    scene.run_for(ms(20_000));
+    for (account, _) in accounts {
+        let (_, replica) = scene.serving(account).expect("four voters serve");
+        assert!(!replica.descriptor().voters.contains(&NodeId(2)), "{account} is not repaired");
+    }
+    scene.start(NodeId(2));
+    scene.verify();
 }

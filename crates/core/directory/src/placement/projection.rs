@@ -244,20 +244,18 @@ impl<'a> Projection<'a> {
 
     /// Whether the region of `to` may have the vote of `from`, or a new one.
     ///
-    /// A zone is measured only once it has a replica, and until then may be in any region. So no vote
-    /// leaves such a zone, or enters it, while one of the range's voters is silent.
+    /// A zone that was never measured may be in any region. So no vote enters it, and none leaves it while
+    /// one of the range's voters is silent.
     pub fn region_has_room(
         &self,
         range: RangeIndex,
         from: Option<NodeIndex>,
         to: NodeIndex,
     ) -> bool {
-        let (from, to) =
-            (from.and_then(|it| self.nodes[it].zone_number), self.nodes[to].zone_number);
+        let (from, to) = (from.map(|it| self.nodes[it].zone_number), self.nodes[to].zone_number);
         let regions = self.regions;
-        let is_a_guess =
-            regions.is_unmeasured(from) || (regions.exist() && regions.is_unmeasured(to));
-        if is_a_guess && from != to && !self.is_healthy(range) {
+        let must_stay = from.is_some_and(|it| regions.is_unmeasured(it)) && !self.is_healthy(range);
+        if from != Some(to) && (must_stay || regions.cannot_place(to)) {
             return false;
         }
         regions.overfilled_by(self.zones_of(range), from, to).is_none()

@@ -153,3 +153,36 @@ fn a_lost_zone_is_rebuilt_elsewhere_if_there_are_no_regions_to_keep_apart() {
         assert_eq!((hazard(&mut toy), most_votes(&toy, &[5])), (None, 0));
     }
 }
+
+#[test]
+fn slow_zones_do_not_become_regions() {
+    fn two_regions(a: u16, b: u16) -> u64 {
+        if (a <= 3) == (b <= 3) { 2 } else { 30 }
+    }
+    let three_are_slow = |a, b| 2 + 40 * (u64::from(a >= 3) + u64::from(b >= 3));
+    let one_is_slow = |a, b| two_regions(a, b) + 40 * u64::from(a == 3 || b == 3);
+    for [usual, slow] in [[|_, _| 2, three_are_slow], [two_regions, one_is_slow]] {
+        let mut toy = cluster(7, usual);
+        toy.distance = Some(slow);
+        toy.run(seconds(30));
+        set_zones(&mut toy, &[3], false);
+        toy.run(seconds(120));
+        assert_eq!((hazard(&mut toy), most_votes(&toy, &[3])), (None, 0));
+    }
+}
+
+#[test]
+fn a_cluster_that_is_spread_out_just_before_an_outage_keeps_its_regions_apart() {
+    let mut toy = cluster(7, |_, _| 2);
+    toy.distance = Some(|_, b| if b == 2 { 2 } else { 30 });
+    toy.run(seconds(3));
+    set_zones(&mut toy, &[5], false);
+    stays_spread(&mut toy);
+}
+
+#[test]
+fn a_founder_that_never_reported_keeps_its_votes() {
+    let mut toy = unstarted(9, 5, three_regions);
+    set_zones(&mut toy, &[5], false);
+    stays_spread(&mut toy);
+}

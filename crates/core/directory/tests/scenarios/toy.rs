@@ -314,7 +314,7 @@ impl Toy {
             if !(tick + u64::from(id.0) * 37).is_multiple_of(100) && !changed.contains(id) {
                 continue;
             }
-            let peers = self.timings_of(node);
+            let (peers, other_zones) = self.timings_of(node);
             let status = |range: &Range| {
                 let span = &range.route.descriptor.span;
                 let is_watched = self.now >= range.since + seconds(1);
@@ -335,6 +335,7 @@ impl Toy {
                     fit: node.fit,
                     broken_links: node.broken_links.clone(),
                     peers,
+                    other_zones,
                     ..Health::default()
                 },
                 leases: self.ranges.led_by(*id).map(status).collect(),
@@ -352,9 +353,9 @@ impl Toy {
         }
     }
 
-    /// What a node measures of those that share a range with it.
-    fn timings_of(&self, node: &Node) -> Vec<PeerTiming> {
-        let Some(distance) = self.distance else { return Vec::new() };
+    /// What a node measures of those that share a range with it, and of the others.
+    fn timings_of(&self, node: &Node) -> (Vec<PeerTiming>, Vec<PeerTiming>) {
+        let Some(distance) = self.distance else { return Default::default() };
         let sets = self.ranges.iter().map(|range| &range.descriptor().voters);
         let peers = BTreeSet::from_iter(sets.filter(|it| it.contains(&node.member.id)).flatten());
         let timing = |&peer: &NodeId| {
@@ -363,7 +364,8 @@ impl Toy {
             let round_trip = self.nodes[&peer].up.then_some(round_trip);
             PeerTiming { peer, round_trip, added_delay: Duration::ZERO, stalls: Duration::ZERO }
         };
-        peers.into_iter().filter(|peer| **peer != node.member.id).map(timing).collect()
+        let others = self.nodes.keys().filter(|peer| **peer != node.member.id);
+        others.map(timing).partition(|it| peers.contains(&it.peer))
     }
 
     pub fn range(&self, id: RangeId) -> &Range {

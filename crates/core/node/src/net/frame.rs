@@ -12,6 +12,7 @@ use tally_types::{
 };
 
 use crate::{
+    health::zone_timer::Ping,
     net::{
         delta_list::{DeltaExchange, DeltaList},
         links::{BrokenLink, Detour},
@@ -47,6 +48,7 @@ pub struct Frame {
     pub(crate) credentials: Option<Box<Credentials>>,
     /// Where the directory is, for a node that does not report to it.
     pub(crate) greeting: Vec<Route>,
+    pub(crate) pings: Vec<Ping>,
     #[serde(skip)]
     pub(crate) bytes_read: usize,
 }
@@ -71,6 +73,7 @@ impl Frame {
             fragment: None,
             credentials: None,
             greeting: Vec::new(),
+            pings: Vec::new(),
             bytes_read,
         }
     }
@@ -135,8 +138,9 @@ impl Frame {
             snapshots.len(),
             calls.len(),
             replies.len(),
+            self.pings.len(),
         ];
-        items == [0; 6] && fragment.is_none() && self.checks.is_empty() && self.greeting.is_empty()
+        items == [0; 7] && fragment.is_none() && self.checks.is_empty() && self.greeting.is_empty()
     }
 
     /// About how many bytes of rows and records its replies have, on the side that sends it.

@@ -54,6 +54,7 @@ impl Node {
                 is_denied_lane: self.guard.is_denied_lane(&self.replicas, self.host.uptime),
                 free_lanes: self.guard.lanes.free(),
                 peers: self.monitor.peer_timer.timings(),
+                other_zones: self.monitor.zone_timer.timings(),
                 suitability: self.host.suitability,
             },
             leases,
@@ -108,6 +109,7 @@ impl Node {
             let zones = members.iter().map(|member| (member.id, member.zone));
             let Config { member, relay_above, .. } = &self.config;
             self.router.set_relays(Relays::new(member.zone, zones, *relay_above));
+            self.monitor.zone_timer.set_members(member, &membership);
             self.outbox.pacer.set_large(members.len() > *relay_above);
             self.start_route_prefetch(members);
             self.reporter.members = Some(membership);
