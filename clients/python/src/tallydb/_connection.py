@@ -234,8 +234,10 @@ class Connection:
             for message in rpc:
                 with self._lock:
                     _hand_out(stream, message)
-        except grpc.RpcError:
-            pass  # The call's status says why.
+        except grpc.RpcError as failure:
+            # The call raises itself, so its traceback is a cycle that keeps it until a collection.
+            # If that is the last one, its finalizer can wait for ever for a lock of a stopped thread.
+            failure.__traceback__ = None
         ending = _from_status(rpc)
         with self._lock:
             stream.ending = stream.ending or ending

@@ -1,7 +1,11 @@
 //! Types the commands of the tutorial, and of the tour of HTTP, into a shell, as their reader
 //! would, and compares what comes back.
 
-use std::{env, fs, path::Path, process::Command};
+use std::{
+    env, fs,
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use tempfile::{NamedTempFile, TempDir};
 
@@ -11,6 +15,8 @@ const HTTP_TOUR: &str = include_str!("../../../../docs/developers/http.md");
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// Printed after each command, with its exit status.
 const END: &str = "\n#ended ";
+/// Far more than a page takes. It is there so that a command that never ends is named.
+const DEADLINE: &str = "20m";
 
 #[derive(Debug, Default)]
 struct Exchange {
@@ -64,7 +70,7 @@ impl Drop for Scratch {
 fn the_tour_of_http_shows_what_its_commands_print() {
     let exchanges = exchanges(HTTP_TOUR);
     assert!(exchanges.iter().any(|each| each.command.starts_with("psql")), "{exchanges:?}");
-    type_and_compare(Command::new("bash").env_clear(), &exchanges);
+    type_and_compare(shell().env_clear(), &exchanges);
 }
 
 /// Where the reader starts `python`, doctest types the `pycon` blocks, and prints any difference.
@@ -83,9 +89,16 @@ fn the_tutorial_shows_what_its_commands_print() {
     let pins =
         ["crates/tallydb/tests/ports/sql/requirements.txt", "clients/tests/requirements.txt"];
     // The environment stays, since it may tell pip where its packages are.
-    let mut shell = Command::new("bash");
+    let mut shell = shell();
     shell.current_dir(ROOT).env("PIP_CONSTRAINT", pins.join(" "));
     type_and_compare(&mut shell, &exchanges);
+}
+
+/// At the deadline, its whole process group gets the signal at which Python prints its stacks.
+fn shell() -> Command {
+    let mut shell = Command::new("timeout");
+    shell.args(["--signal=ABRT", "--kill-after=10s", DEADLINE, "bash"]);
+    shell
 }
 
 fn type_and_compare(shell: &mut Command, exchanges: &[Exchange]) {
@@ -93,15 +106,23 @@ fn type_and_compare(shell: &mut Command, exchanges: &[Exchange]) {
     let script = exchanges.iter().map(|each| format!("{}printf '{END}%s:' $?\n", each.command));
     let path =
         format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), env::var("PATH").unwrap());
-    let output = shell
+    // A pipe would stay open for as long as any process that a command has left behind.
+    let screen = NamedTempFile::new().unwrap();
+    let ending = shell
         .args(["-c", &format!("exec 2>&1\n{}", script.collect::<String>())])
         .envs([("PATH", Path::new(&path)), ("TMPDIR", scratch.0.path())])
-        .output()
+        .env("PYTHONFAULTHANDLER", "1")
+        .stdin(Stdio::null())
+        .stdout(screen.reopen().unwrap())
+        .status()
         .unwrap();
 
-    let mut rest = str::from_utf8(&output.stdout).unwrap();
+    let output = fs::read_to_string(screen).unwrap();
+    let mut rest = output.as_str();
     for Exchange { command, shown } in exchanges {
-        let (printed, after) = rest.split_once(END).expect("the shell ran every command");
+        let Some((printed, after)) = rest.split_once(END) else {
+            panic!("$ {command}never ended. The shell did, with {ending}, after\n{rest}");
+        };
         let (status, after) = after.split_once(':').unwrap();
         assert!(
             status == "0" && agrees(shown, printed),
