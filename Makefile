@@ -104,10 +104,11 @@ demo: build
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
 faults: build outside-tools $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51)
 	@scripts/setup.sh sql
+	@scripts/setup.sh faults
 	clients/tests/install.sh
 	bash -ec '. scripts/toolchain.sh && needs crates/tallydb/tests/ports/sql/requirements.txt'
 	cd crates/io/server/console/test && npm ci --silent
-	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools tests/faults/run'
+	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools:/usr/sbin tests/faults/run'
 
 # An earlier release, from git's history, for the cases about upgrades.
 target/release/tallydb-%: | build

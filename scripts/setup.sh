@@ -6,6 +6,7 @@
 # With `sql`, it includes the clients that the SQL port and the tutorial are tested with, and the
 # PostgreSQL that the SQL port is compared with.
 # With `deny`, it includes cargo-deny, which Debian lacks: scripts/cargo-deny.txt pins it.
+# With `faults`, it includes the system's tools that tests/faults stages faults with.
 # With `pgo`, it includes what scripts/pgo.sh needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -65,6 +66,11 @@ fi
 if [ "${1:-}" = pgo ]; then
     has jq || packages+=(jq)
     ! find_rust || has "llvm-profdata-$(llvm_version)" || packages+=("llvm-$(llvm_version)")
+fi
+if [ "${1:-}" = faults ]; then
+    for need in ip:iproute2 mkfs.ext4:e2fsprogs nft:nftables; do
+        has "${need%:*}" || packages+=("${need#*:}")
+    done
 fi
 lacks_promtool=
 if [ "${1:-}" = outside ]; then

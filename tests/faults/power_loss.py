@@ -124,6 +124,9 @@ with Rig(3 if args.long_log else 5, args.fs, 2560 if args.long_log else 1024, ar
             if node.set_aside or node not in emptied and node.log.count(TAKEN_FOR_A_COPY) > doubts[node]:
                 broken(f"after {what}, node {node.id} distrusts its store: {re.findall('.*(?:aside|a copy).*', node.log)[-2:]}")
 
+    # A node that keeps restarting counts as slow for a while, and `range verify` then fails for that.
+    if not until(lambda: rig.cli("status")[0] == 0, 120):
+        broken(f"two minutes after the last cut: {rig.cli('status')[1][-400:]}")
     backup = [("backup", "--to", f"{rig.dir}/backup", "--self-contained")] if args.archive else []
     for command in [("range", "verify"), ("audit",), *backup]:
         code, said = rig.cli(*command)
