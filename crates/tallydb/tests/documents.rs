@@ -1,5 +1,5 @@
-//! The documents must not point at what is not there. Journals tell of the past, so only their
-//! links are checked.
+//! The documents must not point at what is not there, nor leave out of a list what is. Journals
+//! tell of the past, so only their links are checked.
 
 use std::{
     fs,
@@ -75,4 +75,15 @@ fn every_source_file_and_test_that_is_named_exists() {
         }
     }
     assert!(missing.is_empty(), "{missing:#?}");
+}
+
+#[test]
+fn the_feeds_guide_names_every_field_of_a_change() {
+    let guide = include_str!("../../../docs/developers/change-feed.md");
+    let messages = include_str!("../../../proto/tallydb/v1/changes.proto");
+    let (change, _) = messages.split_once("message Change {").unwrap().1.split_once("\n}").unwrap();
+    let names = change.lines().filter_map(|line| line.split_once(" = ")?.0.rsplit(' ').next());
+    let (named, missing): (Vec<_>, Vec<_>) =
+        names.partition(|it| guide.contains(&format!("`{it}`")));
+    assert!(missing.is_empty() && named.contains(&"legs"), "{missing:?}");
 }

@@ -78,9 +78,25 @@ fn an_order_shows_with_its_captures_and_its_refund() {
     assert_eq!(cluster.sql(holds), "order-9|captured|600|401|f");
 }
 
+const GUIDE: &str = include_str!("../../../../docs/developers/sql.md");
+
+#[test]
+fn every_query_of_the_guide_is_answered() {
+    let cluster = Cluster::start(1);
+    cluster.sell();
+    let blocks = GUIDE.split("```sql\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let spans = GUIDE.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
+    let inline = spans.filter(|span| span.starts_with("SELECT ") && span.contains(" FROM "));
+    let examples = Vec::from_iter(blocks.chain(inline));
+    assert!(examples.iter().any(|example| example.contains("hold_legs")), "{examples:?}");
+    let moment = cluster.sql("SELECT max(timestamp) FROM transfers");
+    for example in examples {
+        cluster.sql(&example.replace("2027-01-04T09:30:00Z", &moment));
+    }
+}
+
 /// The line of the SQL guide that has this in it.
 fn guides_line(part: &str) -> &'static str {
-    const GUIDE: &str = include_str!("../../../../docs/developers/sql.md");
     GUIDE.lines().find(|line| line.contains(part)).expect("the guide has it")
 }
 

@@ -285,6 +285,7 @@ fn a_tenants_auditor_sees_its_span_and_a_monitor_sees_no_money() {
     let auditor = it.token("auditor", "2000-2999");
     assert_eq!(it.post(&auditor, "audits", json!({})).ok()["totals"]["USD"], "50");
     assert_eq!(it.post(&auditor, "audits", json!({"prefix": "till"})).ok()["totals"]["USD"], "10");
+    it.post(&auditor, "audits", json!({"digest": true})).problem(403, "forbidden");
     assert_eq!(it.get(&auditor, "actions").ok()["actions"], json!([]));
     let audit = it.lab.command("audit").env("TALLYDB_TOKEN", &auditor).output().unwrap();
     let text = String::from_utf8_lossy(&audit.stdout);
