@@ -262,7 +262,7 @@ type Audit struct {
 // An AuditQuery says what to sum.
 type AuditQuery struct {
 	At time.Time
-	// If it is given, only the accounts whose names begin with this.
+	// Only the accounts whose names begin with this. Empty means every account, with a name or without.
 	Prefix string
 	// As in an AccountQuery.
 	EffectiveThrough Day

@@ -44,6 +44,18 @@ func TestAnEmptyDayIsNotToday(t *testing.T) {
 	}
 }
 
+func TestAccountZeroIsSentOnlyIfItIsMeant(t *testing.T) {
+	for isMeant, wanted := range map[bool]error{false: tallydb.ErrInvalid, true: tallydb.ErrUnavailable} {
+		ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+		legs := []tallydb.Leg{{Account: 1, Amount: -5}, {AccountZero: isMeant, Amount: 5}}
+		_, err := connectToNobody(t).Transfer(ctx, tallydb.Transfer{ID: "a", Legs: legs})
+		cancel()
+		if !errors.Is(err, wanted) {
+			t.Fatal(isMeant, err)
+		}
+	}
+}
+
 func TestAnErrorAlsoMatchesThatOfItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
 	defer cancel()

@@ -37,7 +37,7 @@ type Adjustment struct {
 	Hold  string
 	// The adjustment happens once for this ID.
 	ID string
-	// The new totals, with what has been captured so far. With none, they stay.
+	// The new totals, with what has been captured so far. With nil, they stay. An empty slice is ErrInvalid.
 	Legs []Leg
 	// How long the hold is to last from now. With zero, its expiry stays.
 	Lifetime time.Duration
@@ -45,11 +45,15 @@ type Adjustment struct {
 
 // AdjustHold raises, lowers or extends a hold.
 func (c *Client) AdjustHold(ctx context.Context, adjustment Adjustment) (Receipt, error) {
+	legs, err := toOptionalLegs(adjustment.Legs)
+	if err != nil {
+		return Receipt{}, err
+	}
 	request := &pb.AdjustHoldRequest{
 		Payer:        adjustment.Payer,
 		Id:           adjustment.Hold,
 		AdjustmentId: adjustment.ID,
-		Legs:         toLegs(adjustment.Legs),
+		Legs:         legs,
 	}
 	if adjustment.Lifetime != 0 {
 		milliseconds := uint64(adjustment.Lifetime.Milliseconds())
@@ -66,7 +70,8 @@ type Capture struct {
 	Hold  string
 	// If it is given, it makes the capture a transfer of the payer's.
 	ID string
-	// What to move. With none, all that is left of the hold.
+	// What to move. With nil, all that is left of the hold. An empty slice is ErrInvalid, so begin a list
+	// that may stay empty as []Leg{}.
 	Legs []Leg
 	// Keeps the rest held for later captures, and needs an ID. Otherwise the rest is given back.
 	NotFinal bool
@@ -80,7 +85,11 @@ type Capture struct {
 
 // CaptureHold moves money that a hold set aside.
 func (c *Client) CaptureHold(ctx context.Context, capture Capture) (Receipt, error) {
-	own, err := toTransfer(Transfer{Legs: capture.Legs, Metadata: capture.Metadata, EffectiveAt: capture.EffectiveAt})
+	legs, err := toOptionalLegs(capture.Legs)
+	if err != nil {
+		return Receipt{}, err
+	}
+	own, err := toTransfer(Transfer{Metadata: capture.Metadata, EffectiveAt: capture.EffectiveAt})
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -89,7 +98,7 @@ func (c *Client) CaptureHold(ctx context.Context, capture Capture) (Receipt, err
 		Payer:       capture.Payer,
 		Id:          capture.Hold,
 		CaptureId:   optional(capture.ID),
-		Legs:        own.Legs,
+		Legs:        legs,
 		Final:       &isFinal,
 		Over:        optional(capture.Over),
 		Force:       optional(capture.Force),

@@ -2,6 +2,7 @@ package tallydb
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"tallydb.example/tallydb/internal/pb"
@@ -45,6 +46,9 @@ type Leg struct {
 	Currency string
 	// In a request, the account's name in place of its number.
 	Name string
+	// It must be true for account 0. Without it, such a leg cannot be told from one whose Name is empty
+	// by mistake, and is ErrInvalid.
+	AccountZero bool
 }
 
 // A Receipt is the first and only outcome of a write.
@@ -228,9 +232,13 @@ func fromReceipt(message outcome, err error) (Receipt, error) {
 }
 
 func toTransfer(transfer Transfer) (*pb.Transfer, error) {
+	legs, err := toLegs(transfer.Legs)
+	if err != nil {
+		return nil, err
+	}
 	message := &pb.Transfer{
 		Id:          transfer.ID,
-		Legs:        toLegs(transfer.Legs),
+		Legs:        legs,
 		Metadata:    optional(transfer.Metadata),
 		Reference:   optional(transfer.Reference),
 		EffectiveAt: toTimestamp(transfer.EffectiveAt),
@@ -254,18 +262,30 @@ func fromKey(message *pb.TransferKey) *TransferKey {
 	return &TransferKey{Payer: message.Payer, ID: message.Id}
 }
 
-func toLegs(legs []Leg) []*pb.Leg {
+func toLegs(legs []Leg) ([]*pb.Leg, error) {
 	messages := make([]*pb.Leg, len(legs))
 	for i, leg := range legs {
+		if leg.Account == 0 && leg.Name == "" && !leg.AccountZero {
+			detail := "the leg has neither an account nor a name; for account 0, set AccountZero"
+			return nil, &Error{Code: ErrInvalid.Code, Detail: detail, Field: fmt.Sprintf("legs[%d].name", i)}
+		}
 		messages[i] = &pb.Leg{Account: leg.Account, Amount: leg.Amount, Currency: optional(leg.Currency), Name: optional(leg.Name)}
 	}
-	return messages
+	return messages, nil
+}
+
+// toOptionalLegs refuses an empty slice, which in protobuf would pass for legs that were left out.
+func toOptionalLegs(legs []Leg) ([]*pb.Leg, error) {
+	if legs != nil && len(legs) == 0 {
+		return nil, &Error{Code: ErrInvalid.Code, Detail: "legs: must not be empty; give some, or nil", Field: "legs"}
+	}
+	return toLegs(legs)
 }
 
 func fromLegs(messages []*pb.Leg) []Leg {
 	legs := make([]Leg, len(messages))
 	for i, message := range messages {
-		legs[i] = Leg{Account: message.Account, Amount: message.Amount, Currency: message.GetCurrency()}
+		legs[i] = Leg{Account: message.Account, Amount: message.Amount, Currency: message.GetCurrency(), AccountZero: message.Account == 0}
 	}
 	return legs
 }

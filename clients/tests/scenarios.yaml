@@ -82,6 +82,23 @@
     - account: {account: $alice}
       gives: {balance: 55, available: 55}
 
+- name: what is empty is not taken for what was left out
+  accounts: *bank-and-alice
+  steps:
+    - openAccount: {account: 0}
+    - transfer: {transfer: {id: nameless, legs: [{account: $bank, amount: -5}, {name: "", amount: 5}]}}
+      fails: {code: invalid, field: "legs[1].name"}
+    - placeHold: {transfer: {id: basket, legs: {$bank: -60, $alice: 60}}, lifetimeMs: 3600000}
+    - captureHold: {payer: $bank, hold: basket, legs: []}
+      fails: {code: invalid, field: legs}
+    - adjustHold: {payer: $bank, hold: basket, id: emptied, legs: [], lifetimeMs: 7200000}
+      fails: {code: invalid, field: legs}
+    - adjustHold: {payer: $bank, hold: basket, id: extended, lifetimeMs: 7200000}
+      gives: {decline: null}
+    - captureHold: {payer: $bank, hold: basket}
+    - account: {account: $alice}
+      gives: {balance: 60}
+
 - name: a hold is not extended, and is known under each account that it debits
   accounts: {pool: {allowNegative: true}, other: {allowNegative: true}, ben: {allowNegative: true}, shop: {}}
   steps:

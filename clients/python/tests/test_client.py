@@ -118,12 +118,11 @@ class Test(unittest.TestCase):
             with self.subTest(number), self.assertRaises(Invalid):
                 call()
 
-    def test_nothing_else_that_is_empty_passes_for_no_legs(self):
-        for legs in (bytearray(), memoryview(b""), range(0), array("q"), UserString(""), set(), None):
+    def test_nothing_that_is_empty_passes_for_no_legs(self):
+        for legs in ([], (), bytearray(), memoryview(b""), range(0), array("q"), UserString(""), set(), None):
             with self.subTest(legs), self.assertRaises(Invalid):
                 self.client.capture_hold(1, "id", legs=legs)
-        for legs in ([], (), deque([Leg(1, -5), Leg(2, 5)])):
-            _calls.capture_hold(1, "id", None, legs, True)
+        _calls.capture_hold(1, "id", None, deque([Leg(1, -5), Leg(2, 5)]), True)
 
     def test_an_iterator_is_no_list_of_legs_since_a_retry_would_find_it_empty(self):
         with self.assertRaises(Invalid):

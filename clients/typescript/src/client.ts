@@ -19,9 +19,9 @@ import {
   timestamped,
   toExactTimestamp,
   toHold,
-  toLegs,
   toLifetime,
   toNewAccount,
+  toOptionalLegs,
   toTimestamp,
   toTransfer,
 } from "./messages.js";
@@ -337,7 +337,7 @@ export class Client {
       payer,
       id: text(hold, "hold"),
       adjustmentId: text(id, "id"),
-      legs: toLegs(options?.legs ?? []),
+      legs: toOptionalLegs(options?.legs),
       expiresInMs: lifetimeMs === undefined ? undefined : toLifetime(lifetimeMs),
     };
     return fromHoldReceipt(
@@ -351,8 +351,7 @@ export class Client {
       payer,
       id: text(hold, "id"),
       captureId: optional(text, options?.id, "options.id"),
-      // With no legs all of the hold is captured, so null must not pass for none.
-      legs: options?.legs === undefined ? [] : toLegs(options.legs),
+      legs: toOptionalLegs(options?.legs),
       final: optional(flag, options?.final, "final"),
       over: optional(flag, options?.over, "over"),
       force: optional(flag, options?.force, "force"),

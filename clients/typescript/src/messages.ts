@@ -79,7 +79,7 @@ function toBusinessDate(timestamp: bigint | undefined): Date | undefined {
   return timestamp === undefined ? undefined : new Date(Number(timestamp / NANOS_PER_MS));
 }
 
-export function toLegs(legs: readonly LegByNumberOrName[]): pb.Leg[] {
+function toLegs(legs: readonly LegByNumberOrName[]): pb.Leg[] {
   return Array.from(list(legs, "legs"), (leg) => {
     const { account, name, amount, currency } = only(LEG_FIELDS, leg as Leg & { name?: string }, "legs");
     const named = optional(text, name, "name");
@@ -90,6 +90,14 @@ export function toLegs(legs: readonly LegByNumberOrName[]): pb.Leg[] {
       currency: optional(text, currency, "currency"),
     };
   });
+}
+
+/** In protobuf an empty list would pass for legs that were left out, and a capture would take all of its hold. */
+export function toOptionalLegs(legs: readonly LegByNumberOrName[] | undefined): pb.Leg[] {
+  if (legs === undefined) return [];
+  const given = toLegs(legs);
+  if (given.length > 0) return given;
+  throw new TallyError("invalid", "legs: must not be empty; give some, or leave them out", "legs");
 }
 
 export function toNewAccount(account: Partial<NewAccount>): pb.NewAccount {

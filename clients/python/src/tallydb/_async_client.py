@@ -11,6 +11,7 @@ from typing import Any, Self, TypeVar
 from . import _calls as calls
 from ._base import BaseClient
 from ._errors import Error
+from ._messages import LEFT_OUT
 from ._retries import Retries
 from ._types import (
     Account,
@@ -160,7 +161,13 @@ class AsyncClient(BaseClient):
         return await self._run(calls.place_hold(hold, lifetime))
 
     async def adjust_hold(
-        self, payer: int, hold: str, id: str, *, legs: Sequence[Leg] = (), lifetime: timedelta | None = None
+        self,
+        payer: int,
+        hold: str,
+        id: str,
+        *,
+        legs: Sequence[Leg] = LEFT_OUT,
+        lifetime: timedelta | None = None,
     ) -> Receipt:
         return await self._run(calls.adjust_hold(payer, hold, id, legs, lifetime))
 
@@ -170,7 +177,7 @@ class AsyncClient(BaseClient):
         hold: str,
         *,
         id: str | None = None,
-        legs: Sequence[Leg] = (),
+        legs: Sequence[Leg] = LEFT_OUT,
         final: bool = True,
         over: bool = False,
         force: bool = False,

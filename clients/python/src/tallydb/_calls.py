@@ -17,7 +17,7 @@ from ._messages import (
     to_text,
     check_texts,
     to_flag,
-    to_legs,
+    to_optional_legs,
     optional,
     to_transfer,
     from_entry,
@@ -338,7 +338,7 @@ def adjust_hold(
         payer=to_integer(payer),
         id=to_text(hold),
         adjustment_id=to_text(id),
-        legs=to_legs(legs),
+        legs=to_optional_legs(legs),
         expires_in_ms=expires_in_ms,
     )
     return _write(lambda answer: from_hold_receipt(answer.hold_receipt), adjust_hold=request)
@@ -360,7 +360,7 @@ def capture_hold(
         id=to_text(hold),
         capture_id=id,
         final=to_flag(final),
-        legs=to_legs(legs),
+        legs=to_optional_legs(legs),
         metadata=metadata,
         effective_at=to_exact_timestamp(effective_at),
         **{name: to_flag(value) for name, value in flags.items()},

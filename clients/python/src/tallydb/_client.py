@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 from . import _calls as calls
 from ._base import BaseClient
 from ._errors import Error
+from ._messages import LEFT_OUT
 from ._retries import Retries
 from ._types import (
     Account,
@@ -224,7 +225,13 @@ class Client(BaseClient):
         return self._run(calls.place_hold(hold, lifetime))
 
     def adjust_hold(
-        self, payer: int, hold: str, id: str, *, legs: Sequence[Leg] = (), lifetime: timedelta | None = None
+        self,
+        payer: int,
+        hold: str,
+        id: str,
+        *,
+        legs: Sequence[Leg] = LEFT_OUT,
+        lifetime: timedelta | None = None,
     ) -> Receipt:
         """Gives a hold new totals, or a new lifetime from now, or both. It happens once for its `id`."""
         return self._run(calls.adjust_hold(payer, hold, id, legs, lifetime))
@@ -235,7 +242,7 @@ class Client(BaseClient):
         hold: str,
         *,
         id: str | None = None,
-        legs: Sequence[Leg] = (),
+        legs: Sequence[Leg] = LEFT_OUT,
         final: bool = True,
         over: bool = False,
         force: bool = False,

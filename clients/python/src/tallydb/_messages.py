@@ -100,7 +100,6 @@ def to_flag(value: bool) -> bool:
 
 
 def to_legs(legs: Sequence[Leg]) -> list[dict[str, Any]]:
-    # A capture with no legs takes all of the hold, so only an empty list or tuple may stand for none.
     if not (isinstance(legs, list | tuple) or (isinstance(legs, Sequence) and len(legs) > 0)):
         raise TypeError(f"{legs!r} is no list of legs")
     return [
@@ -112,6 +111,23 @@ def to_legs(legs: Sequence[Leg]) -> list[dict[str, Any]]:
         }
         for leg in legs
     ]
+
+
+class _LeftOut(tuple[Leg, ...]):
+    def __repr__(self) -> str:
+        return "LEFT_OUT"
+
+
+LEFT_OUT = _LeftOut()
+"""The default of optional legs. A caller's mistake can give None or an empty list, but not this."""
+
+
+def to_optional_legs(legs: Sequence[Leg]) -> list[dict[str, Any]]:
+    """In protobuf an empty list would pass for none, and a capture would take all of its hold."""
+    given = to_legs(legs)
+    if not given and legs is not LEFT_OUT:
+        raise Invalid("legs: must not be empty; give some, or leave them out", "legs")
+    return given
 
 
 def _from_legs(messages: Any) -> list[Leg]:

@@ -29,6 +29,10 @@ def legs(values):
     return [Leg.named(**value) if "name" in value else Leg(**value) for value in values]
 
 
+def legs_if_given(request: dict) -> dict[str, list[Leg]]:
+    return {"legs": legs(request["legs"])} if "legs" in request else {}
+
+
 def transfer(value):
     return Transfer(
         value["id"],
@@ -137,13 +141,11 @@ def start(r):
             return client.place_hold(transfer(r["transfer"]), timedelta(milliseconds=r["lifetimeMs"]))
         case "adjustHold":
             lifetime = timedelta(milliseconds=r["lifetimeMs"]) if "lifetimeMs" in r else None
-            return client.adjust_hold(
-                r["payer"], r["hold"], r["id"], legs=legs(r.get("legs", [])), lifetime=lifetime
-            )
+            return client.adjust_hold(r["payer"], r["hold"], r["id"], lifetime=lifetime, **legs_if_given(r))
         case "captureHold":
             options = {key: r[key] for key in ("id", "final", "over", "force", "metadata") if key in r}
             options["effective_at"] = moment(r.get("effectiveAt"))
-            return client.capture_hold(r["payer"], r["hold"], legs=legs(r.get("legs", [])), **options)
+            return client.capture_hold(r["payer"], r["hold"], **legs_if_given(r), **options)
         case "voidHold":
             return client.void_hold(r["payer"], r["hold"])
         case "findHold":

@@ -7,7 +7,7 @@ import java.util.List;
  * A request to move some or all of what a hold set aside.
  *
  * @param id unless it is null, this makes the capture a transfer of the payer's
- * @param legs what to move, or none for all that is left of the hold
+ * @param legs what to move. An empty list is invalid: {@link #of(long, String)} takes all.
  * @param isFinal whether the rest is given back. Otherwise it stays held, and the capture needs an
  *     id.
  * @param over whether a final capture may exceed the hold, as for a tip
@@ -24,7 +24,7 @@ public record Capture(
     String metadata,
     Instant effectiveAt) {
   public Capture {
-    legs = List.copyOf(legs);
+    legs = OptionalLegs.copyOf(legs);
   }
 
   /** A capture within the hold, with the hold's metadata. */
@@ -32,7 +32,12 @@ public record Capture(
     this(payer, hold, id, legs, isFinal, false, false, null, null);
   }
 
-  /** A final capture. */
+  /** A final capture of all that is left of the hold. */
+  public static Capture of(long payer, String hold) {
+    return new Capture(payer, hold, null, OptionalLegs.LEFT_OUT, true);
+  }
+
+  /** A final capture of these legs. */
   public static Capture of(long payer, String hold, Leg... legs) {
     return new Capture(payer, hold, null, List.of(legs), true);
   }

@@ -368,7 +368,11 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<Receipt> adjustHold(Adjustment adjustment) {
     var message = AdjustHoldRequest.newBuilder().setPayer(adjustment.payer());
     message.setId(adjustment.hold()).setAdjustmentId(adjustment.id());
-    message.addAllLegs(Messages.toLegs(adjustment.legs()));
+    try {
+      message.addAllLegs(OptionalLegs.toMessages(adjustment.legs()));
+    } catch (TallyException invalid) {
+      return CompletableFuture.failedFuture(invalid);
+    }
     set(it -> message.setExpiresInMs(TimeUnit.MILLISECONDS.convert(it)), adjustment.lifetime());
     return ask(WRITE, request().setAdjustHold(message))
         .thenApply(answer -> Messages.fromHoldReceipt(answer.getHoldReceipt()));
@@ -377,11 +381,12 @@ public final class Client implements AutoCloseable {
   /** Moves some or all of what a hold set aside. */
   public CompletableFuture<Receipt> captureHold(Capture capture) {
     var message = CaptureHoldRequest.newBuilder().setPayer(capture.payer()).setId(capture.hold());
-    message.addAllLegs(Messages.toLegs(capture.legs())).setFinal(capture.isFinal());
+    message.setFinal(capture.isFinal());
     set(message::setCaptureId, capture.id());
     message.setOver(capture.over()).setForce(capture.force());
     set(message::setMetadata, capture.metadata());
     try {
+      message.addAllLegs(OptionalLegs.toMessages(capture.legs()));
       Messages.setDate(message::setEffectiveAt, capture.effectiveAt());
     } catch (TallyException invalid) {
       return CompletableFuture.failedFuture(invalid);

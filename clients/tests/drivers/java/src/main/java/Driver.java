@@ -96,7 +96,7 @@ public class Driver {
     var client = current == null ? null : current.withTimeout(Duration.ofMillis(r.timeoutMs));
     var account = new NewAccount(r.account, r.currency, r.allowNegative, r.creditLimit, r.metadata);
     var day = r.day == null ? null : LocalDate.parse(r.day);
-    var legs = r.legs == null ? new Leg[0] : r.legs.toArray(Leg[]::new);
+    var legs = r.legs == null ? null : r.legs.toArray(Leg[]::new);
     return switch (r.call) {
       case "connect" -> {
         var config =
@@ -155,10 +155,15 @@ public class Driver {
       case "placeHold" -> client.placeHold(r.transfer, Duration.ofMillis(r.lifetimeMs));
       case "adjustHold" -> {
         var lifetime = r.lifetimeMs == 0 ? null : Duration.ofMillis(r.lifetimeMs);
-        yield client.adjustHold(Adjustment.of(r.payer, r.hold, r.id, legs).withLifetime(lifetime));
+        var adjustment =
+            legs == null
+                ? Adjustment.of(r.payer, r.hold, r.id)
+                : Adjustment.of(r.payer, r.hold, r.id, legs);
+        yield client.adjustHold(adjustment.withLifetime(lifetime));
       }
       case "captureHold" -> {
-        var capture = Capture.of(r.payer, r.hold, legs).withId(r.id).withOver(r.over);
+        var capture = legs == null ? Capture.of(r.payer, r.hold) : Capture.of(r.payer, r.hold, legs);
+        capture = capture.withId(r.id).withOver(r.over);
         capture = capture.withForce(r.force).withMetadata(r.metadata).withEffectiveAt(r.effectiveAt);
         yield client.captureHold(r.isFinal == null ? capture : capture.withFinal(r.isFinal));
       }
