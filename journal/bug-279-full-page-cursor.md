@@ -25,6 +25,6 @@ Every full page runs on to a marked cursor, as pages in a gap did. Marking only 
 
 A page may exceed `limit` by the changes of under a millisecond. No cursor can both lie between two adjacent nanoseconds and have a mark, so the strict limit had to give. A restore with `--at` reads the backup's history once more.
 
-## What is left
+## Since then
 
-A page that one millisecond's changes fill to 2 MiB ends with no mark. Running on could take it past the 4 MiB that gRPC's clients accept, and stop a consumer for good.
+The overrun was [bug 357](bug-357-page-over-its-limit.md). Its fix gives full pages another mark, also those that are full by size, and says what is left.

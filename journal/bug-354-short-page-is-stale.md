@@ -13,7 +13,7 @@ A consumer cannot tell such a page from one that has everything. The simulator's
 
 ## Fix
 
-That version is undone, and both checks are as they were. A page that is too long loses nothing, and one that is too short misleads. The long page is open, as bug 357.
+That version is undone, and both checks are as they were. A page that is too long loses nothing, and one that is too short misleads. The long page became [bug 357](bug-357-page-over-its-limit.md).
 
 ## Test
 

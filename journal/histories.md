@@ -46,7 +46,7 @@ The mark also answers a question that a gap cannot. The usual order is to restor
 We did not refuse every unmarked timestamp after a fork, which would be airtight: a restored cluster could then never again take `at` from a plain program.
 
 We first marked full pages too, wherever there was room. Two tests of the archive then found that a restored cluster gave another page than its original, and a restore to a page's last change would have refused that page's cursor.
-So outside a gap a full page still ended with its last change, until [bug 279](bug-279-full-page-cursor.md) solved both.
+So outside a gap a full page still ended with its last change, until [bug 279](bug-279-full-page-cursor.md) solved both. [Bug 357](bug-357-page-over-its-limit.md) then gave full pages a denser mark.
 
 Six digits: a chance of one in a million that a stranger's timestamp passes, against 1 ms of rounding. Marks are not checked on `at`, where a busy reader would meet that chance daily.
 A statement's or the action log's cursor is an entry's own timestamp, and has no digits to spare. It passes in a gap if that entry exists, since an account's history survives as a prefix.

@@ -42,6 +42,7 @@ type Op struct {
 	Page
 	Final    bool  `json:",omitempty"` // whether it is part of the last reading, from the beginning
 	Restored int64 `json:",omitempty"` // the moment that the cluster was restored to, if it is not the first one
+	HasGap   bool  `json:",omitempty"` // whether the cluster has been recovered
 }
 
 func (op Op) String() string { return history.JSON(op) }
@@ -109,6 +110,7 @@ func (f *Feed) poll(node lab.Node, op Op) Op {
 		}
 		return node.HTTP.GetAs(f.token, "/v1/changes?"+query.Encode())
 	})
+	op.HasGap = f.load.History.HasGap()
 	return f.Log.Add(op)
 }
 
@@ -140,6 +142,7 @@ func (f *Feed) follow(r *rand.Rand, q Query) {
 		for open := stream.Send(q.fields()) == nil; open; {
 			op := Op{Via: "stream", Query: q}
 			op.Attempt = f.load.History.Try(node.ID, &op.Page, stream.Receive)
+			op.HasGap = f.load.History.HasGap()
 			if open = f.Log.Add(op).Result == history.Answered; open {
 				q.After = op.Through
 			}

@@ -7,9 +7,12 @@ use tally_ledger::{
 };
 use tally_types::{
     Committed, CommittedBody, CursorMark, DataRequest, Gap, History, Request, ScanKind, Timestamp,
+    TimestampLane,
 };
 
 const MILLISECOND: u64 = 1_000_000;
+/// One node's timestamps are at least this far apart.
+const SLOT: u64 = TimestampLane::COUNT as u64;
 
 fn commit(number: usize, timestamp: u64, metadata: &str) -> Committed {
     let payer = AccountId(number as u64 % 7 + 1);
@@ -59,11 +62,14 @@ proptest! {
             scan(&mut cursor, &stored, end, usize::MAX);
             let page = cursor.page(limit, &history).unwrap();
             prop_assert_eq!(history.doubt_of_cursor(page.through), None);
-            let fork = Gap { intact_through: Timestamp::ZERO, resumed: Timestamp(1), parent: history.mark() };
-            let child = History { cluster: "child".into(), gaps: fork.after(&history.gaps), ..history.clone() };
-            prop_assert_eq!(child.doubt_of_cursor(page.through), Some(Timestamp::ZERO));
+            let last = page.events.last().unwrap().timestamp.0;
+            if moments.range(last + 1..last + SLOT).next().is_none() {
+                let fork = Gap { intact_through: Timestamp::ZERO, resumed: Timestamp(1), parent: history.mark() };
+                let child = History { cluster: "child".into(), gaps: fork.after(&history.gaps), ..history.clone() };
+                prop_assert_eq!(child.doubt_of_cursor(page.through), Some(Timestamp::ZERO));
+            }
             let last_wanted = page.events[page.events.len().min(limit as usize) - 1].timestamp;
-            prop_assert!(page.events.last().unwrap().timestamp.0 < last_wanted.0 + MILLISECOND);
+            prop_assert!(page.events.last().unwrap().timestamp <= history.mark().round_up(last_wanted));
             seen.extend(page.events.iter().map(|event| event.timestamp.0));
             after = page.through;
         }
@@ -97,7 +103,7 @@ proptest! {
             let due = wanted.iter().filter(|it| after < it.timestamp && it.timestamp <= page.through);
             prop_assert!(page.through > after && due.eq(&page.events));
             let beyond_limit = page.events.get(limit as usize - 1..).unwrap_or_default();
-            prop_assert!(beyond_limit.iter().all(|it| it.timestamp <= CursorMark::of("new").round_up(beyond_limit[0].timestamp)));
+            prop_assert!(beyond_limit.iter().all(|it| it.timestamp == beyond_limit[0].timestamp));
             seen.extend(page.events);
             if restarts {
                 cursor = Cursor::new(page.through);
@@ -110,27 +116,67 @@ proptest! {
 #[test]
 fn a_page_of_large_transfers_ends_early() {
     let metadata = "x".repeat(16 << 10);
-    let stored: Vec<_> = (1..=300).map(|number| commit(number, number as u64, &metadata)).collect();
+    let stored: Vec<_> =
+        (1..=300).map(|number| commit(number, number as u64 * SLOT, &metadata)).collect();
     let mut cursor = Cursor::new(Timestamp::ZERO);
-    scan(&mut cursor, &stored, Timestamp(1000), usize::MAX);
+    scan(&mut cursor, &stored, Timestamp(1000 * SLOT), usize::MAX);
     let page = cursor.page(MAX_CHANGES, &history(Vec::new())).unwrap();
-    assert_eq!((page.events.len(), page.through), (127, Timestamp(127)));
+    assert_eq!((page.events.len(), page.through.0 / SLOT), (127, 127));
+}
+
+/// Reads changes at these moments, and gives each page's length. A cluster that was restored to before
+/// them, and has long been open, must refuse each page's cursor.
+fn lengths_of_marked_pages(
+    moments: &[u64],
+    metadata: &str,
+    limit: u32,
+    max_bytes: usize,
+) -> Vec<usize> {
+    let stored = Vec::from_iter(moments.iter().map(|at| commit(*at as usize, *at, metadata)));
+    let parent = history(Vec::new());
+    let fork =
+        Gap { intact_through: Timestamp::ZERO, resumed: Timestamp(1), parent: parent.mark() };
+    let child = History { cluster: "child".into(), ..history(vec![fork]) };
+    let (mut cursor, mut lengths) = (Cursor::new(Timestamp::ZERO), Vec::new());
+    let end = Timestamp(10 * MILLISECOND);
+    while lengths.iter().sum::<usize>() < moments.len() {
+        while cursor.resolved() < end
+            && !(cursor.has_page(limit, usize::MAX) && cursor.can_end_page(limit, &parent))
+        {
+            scan(&mut cursor, &stored, end, max_bytes);
+        }
+        let page = cursor.page(limit, &parent).unwrap();
+        assert!(!page.events.is_empty() && parent.doubt_of_cursor(page.through).is_none());
+        assert!(
+            child.doubt_of_cursor(page.through).is_some(),
+            "the restored cluster takes the cursor"
+        );
+        lengths.push(page.events.len());
+    }
+    lengths
 }
 
 #[test]
-fn a_page_that_grows_too_large_goes_back_to_a_marked_cursor() {
-    let (metadata, history) = ("x".repeat(16 << 10), history(Vec::new()));
-    let moments = Vec::from_iter((1..=300).map(|number| number * MILLISECOND / 50));
-    let stored: Vec<_> = moments.iter().map(|at| commit(*at as usize, *at, &metadata)).collect();
-    let (mut cursor, mut seen) = (Cursor::new(Timestamp::ZERO), Vec::new());
-    scan(&mut cursor, &stored, Timestamp(10 * MILLISECOND), usize::MAX);
-    while cursor.has_changes() {
-        let page = cursor.page(MAX_CHANGES, &history).unwrap();
-        assert!(page.events.len() <= 127 && history.mark().is_on(page.through));
-        seen.extend(page.events.iter().map(|event| event.timestamp.0));
-        assert_eq!(seen.len(), moments.partition_point(|at| *at <= page.through.0));
+fn a_page_amid_one_nodes_closest_changes_has_its_limit_and_a_mark() {
+    for lane in 0..SLOT {
+        let moments = Vec::from_iter((1000..1025).map(|slot| slot * SLOT + lane));
+        for max_bytes in [0, 2000, usize::MAX] {
+            assert_eq!(lengths_of_marked_pages(&moments, "", 10, max_bytes), [10, 10, 5]);
+        }
     }
-    assert_eq!((seen, cursor.bytes()), (moments, 0));
+}
+
+#[test]
+fn a_page_that_is_full_by_size_has_a_mark_though_five_nodes_stamp_at_once() {
+    let moments = Vec::from_iter((0..300).map(|number| number / 5 * SLOT + number % 5 + 1));
+    let lengths = lengths_of_marked_pages(&moments, &"x".repeat(16 << 10), MAX_CHANGES, usize::MAX);
+    assert_eq!(lengths, [130, 130, 40]);
+}
+
+#[test]
+#[should_panic(expected = "the restored cluster takes the cursor")]
+fn known_issue_279_a_page_that_ends_between_adjacent_nanoseconds_has_a_mark() {
+    assert_eq!(lengths_of_marked_pages(&[SLOT + 1, SLOT + 2], "", 1, usize::MAX), [1, 1]);
 }
 
 #[test]

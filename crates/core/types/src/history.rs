@@ -11,11 +11,13 @@
 //!
 //! The parent gave out timestamps in the gap, for a state that this history may lack. So a read there
 //! must name the history that it means. A consumer of the change feed keeps nothing but its cursor,
-//! so a cursor names its history by itself, with a [`CursorMark`].
+//! so a cursor names its history by itself, with a [`CursorMark`] or, on a full page, a [`DenseMark`].
+
+use std::iter;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Timestamp, stable_hash};
+use crate::{Timestamp, TimestampLane, stable_hash};
 
 /// The time between the last moment that a history shares with its parent, and its own opening.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,6 +80,53 @@ impl CursorMark {
     /// The last timestamp with this mark that is not above `moment`.
     pub fn round_down(self, moment: Timestamp) -> Timestamp {
         self.round_up(Timestamp(moment.0.saturating_sub(Self::PERIOD - 1)))
+    }
+}
+
+/// The ten low bits of the cursors of one cluster's full pages.
+///
+/// A full page must end between two given changes, where a [`CursorMark`] seldom fits. This mark is a
+/// [lane](TimestampLane), so it fits between any two timestamps of one node. It has too few bits to be
+/// drawn by chance, and counts the cluster's ancestors instead. One timestamp in 1,024 has it, so it
+/// never vouches for a cursor in a gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DenseMark(u64);
+
+impl DenseMark {
+    /// Every mark lies halfway between two multiples of this many nanoseconds. Whole microseconds and
+    /// the readings of a node's clock are such multiples, so they have no mark.
+    pub const CLOCK_STEP: u64 = 8;
+    const PERIOD: u64 = TimestampLane::COUNT as u64;
+    /// That of a cluster with no ancestor. Stores are granted the highest lanes last.
+    const FIRST: Self = Self(Self::PERIOD - Self::CLOCK_STEP / 2);
+
+    /// The mark of a cluster whose history has these gaps.
+    pub fn of(gaps: &[Gap]) -> Self {
+        Self::of_ancestors(gaps).last().map_or(Self::FIRST, |(mark, _)| mark.of_child())
+    }
+
+    /// The first timestamp with this mark that is not below `moment`.
+    pub fn round_up(self, moment: Timestamp) -> Timestamp {
+        Timestamp(moment.0.saturating_add(self.0.wrapping_sub(moment.0) % Self::PERIOD))
+    }
+
+    fn is_on(self, moment: Timestamp) -> bool {
+        moment.0 % Self::PERIOD == self.0
+    }
+
+    fn of_child(self) -> Self {
+        // Consumers store marks, so this can never change.
+        Self(self.0.wrapping_sub(Self::CLOCK_STEP) % Self::PERIOD)
+    }
+
+    /// Each ancestor's mark, and the last cursor that is shared with it, oldest first.
+    fn of_ancestors(gaps: &[Gap]) -> impl Iterator<Item = (Self, Timestamp)> {
+        // Release 0.1.0 marked nothing, and not every range need know of its gaps.
+        let unnamed = CursorMark::of("");
+        let ancestors = gaps.chunk_by(|a, b| a.parent == b.parent).map(|gaps| &gaps[0]);
+        let named = ancestors.filter(move |gap| gap.parent != unnamed);
+        iter::successors(Some(Self::FIRST), |mark| Some(mark.of_child()))
+            .zip(named.map(|gap| gap.intact_through))
     }
 }
 
@@ -144,12 +193,24 @@ impl History {
         if is_restored_since && self.blank_mark().is_on(cursor) {
             return Some(self.began.previous());
         }
-        self.gap_at(cursor).map(|gap| gap.intact_through)
+        let in_gap = self.gap_at(cursor).map(|gap| gap.intact_through);
+        match DenseMark::of_ancestors(&self.gaps).find(|(mark, _)| mark.is_on(cursor)) {
+            Some((_, shared)) if cursor == shared => None,
+            Some((_, shared)) if cursor > shared => Some(shared.min(in_gap.unwrap_or(shared))),
+            _ => in_gap,
+        }
     }
 
-    /// The first marked cursor from `first` on. It has the mark of the oldest ancestor that shares
-    /// it, so a page ends alike in every history that has the page.
+    /// The marked cursor of a full page whose last change is at `first`. It has the mark of the oldest
+    /// ancestor that shares it, so a page ends alike in every history that has the page.
     pub fn cursor_from(&self, first: Timestamp) -> Timestamp {
+        let dense = DenseMark::of_ancestors(&self.gaps)
+            .find(|(mark, shared)| mark.round_up(first) <= *shared)
+            .map_or_else(|| DenseMark::of(&self.gaps), |(mark, _)| mark)
+            .round_up(first);
+        if self.doubt_of_cursor(dense).is_none() {
+            return dense;
+        }
         let shared =
             |gap: &Gap| Some(gap.parent.round_up(first)).filter(|it| *it <= gap.intact_through);
         self.gaps.iter().find_map(shared).unwrap_or_else(|| self.mark().round_up(first))
@@ -206,6 +267,26 @@ mod tests {
         let unmarked = moments.map(|at| third.doubt_of_cursor(ms(at)));
         assert_eq!(unmarked, [None, first, None, second, None]);
         assert_eq!([10, 20].map(|at| third.doubt_of_cursor(ms(at))), [None; 2]);
+    }
+
+    #[test]
+    fn a_full_pages_cursor_is_doubted_by_each_descendant_that_lacks_it() {
+        let first = history("a", vec![]);
+        let second = history("b", vec![gap("a", 10, 20)]);
+        let third = history("c", gap("b", 50, 60).after(&second.gaps));
+        let all = [&first, &second, &third];
+        assert_eq!(all.map(|it| it.cursor_from(ms(70)).0 % 1024), [1020, 1012, 1004]);
+        let doubts = |at| all.map(|it| third.doubt_of_cursor(it.cursor_from(ms(at))));
+        assert_eq!(doubts(5), [None; 3]);
+        assert_eq!([15, 30].map(doubts), [[Some(ms(10)), None, None]; 2]);
+        assert_eq!([55, 70].map(doubts), [[Some(ms(10)), Some(ms(50)), None]; 2]);
+    }
+
+    #[test]
+    fn outside_a_gap_no_whole_microsecond_is_doubted() {
+        let third = history("c", gap("b", 50, 60).after(&[gap("a", 10, 20)]));
+        let mut moments = (ms(60).0..ms(80).0).step_by(1000);
+        assert!(moments.all(|at| third.doubt_of_cursor(Timestamp(at)).is_none()));
     }
 
     #[test]

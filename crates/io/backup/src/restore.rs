@@ -3,7 +3,9 @@
 use std::{cell::RefCell, collections::BTreeSet, time::Instant};
 
 use tally_client::{Client, refuse_before, with_retries};
-use tally_types::{BLANK_FOR, Contents, CursorMark, Gap, MAX_BACKUP_LEAD, ScanKind, Timestamp};
+use tally_types::{
+    BLANK_FOR, Contents, CursorMark, DenseMark, Gap, MAX_BACKUP_LEAD, ScanKind, Timestamp,
+};
 
 use crate::{
     Error, Progress, Repository, Result, Summary, TaskCounts,
@@ -60,7 +62,7 @@ pub async fn restore(
     let mut scheduler = job.scheduler(&nodes);
     let verified = verify(&mut scheduler, &chain, at).await?;
     let parent = CursorMark::of(top.cluster.as_deref().unwrap_or_default());
-    let cursor = parent.round_up(at);
+    let cursor = DenseMark::of(&top.gaps).round_up(at);
     let shares_cursor = cursor > at && is_quiet(&mut scheduler, &chain, &verified, cursor).await?;
     let mut tasks = scheduler.counts;
     drop(scheduler);
@@ -192,7 +194,7 @@ impl Restore<'_> {
         let resumed = with_retries(|| client.clock()).await?.earliest.max(at.next());
         let mut gaps = Gap { intact_through: at, resumed, parent }.after(&top.gaps);
         // A page of the parent's feed that ended with the last restored change has this cursor.
-        let cursor = parent.round_up(at);
+        let cursor = DenseMark::of(&top.gaps).round_up(at);
         if shares_cursor && cursor < resumed {
             gaps.insert(top.gaps.len(), Gap { intact_through: cursor, resumed: cursor, parent });
         }

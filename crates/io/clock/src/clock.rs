@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::RwLock;
 use tally_security::Identity;
-use tally_types::{Interval, NodeId, Now};
+use tally_types::{DenseMark, Interval, NodeId, Now, Timestamp};
 
 use crate::{
     Drift, Reference, Sample, Step, Tracker,
@@ -103,7 +103,7 @@ impl Clock {
         // Uptime is read under the lock, so that the next bound starts above this reading.
         let tracker = self.tracker.read();
         let uptime = uptime();
-        (Now { uptime, interval: tracker.interval(uptime) }, tracker.steps())
+        (Now { uptime, interval: tracker.interval(uptime).map(unmarked) }, tracker.steps())
     }
 
     /// Blocks until there is an interval, or for `timeout`. Returns the last reading either way.
@@ -229,6 +229,15 @@ impl Link {
         socket.connect(server)?;
         socket.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
         Ok(socket)
+    }
+}
+
+/// Widens an interval by a few nanoseconds, so that no read's timestamp passes for a cursor of the feed.
+fn unmarked(Interval { earliest, latest }: Interval) -> Interval {
+    let step = DenseMark::CLOCK_STEP;
+    Interval {
+        earliest: Timestamp(earliest.0 / step * step),
+        latest: latest.0.checked_next_multiple_of(step).map_or(latest, Timestamp),
     }
 }
 

@@ -11,6 +11,8 @@ use crate::Error;
 pub const MAX_CHANGES: u32 = 10_000;
 /// A page ends once its changes take this much. gRPC libraries accept twice as much by default.
 const MAX_PAGE_BYTES: usize = 2 << 20;
+/// A page that is full by size grows by about this much, at most, to reach a marked cursor.
+const MAX_EXTRA_BYTES: usize = 256 << 10;
 /// A page that ends early for want of memory still has this many changes.
 const MIN_EARLY_PAGE: usize = 16;
 /// The length of the first window.
@@ -153,66 +155,66 @@ impl Cursor {
         true
     }
 
-    /// Whether enough is resolved for a page of `limit` changes to end at a marked cursor, or to be full by size.
+    /// Whether enough is resolved for a page of `limit` changes to end at a marked cursor.
     pub fn can_end_page(&self, limit: u32, history: &History) -> bool {
-        let (marked, wanted) =
-            (history.mark().round_down(self.resolved), self.ahead.len().min(limit as usize));
-        let before_mark = self.ahead.iter().filter(|OldestFirst(it)| it.timestamp <= marked);
-        self.ahead_bytes >= MAX_PAGE_BYTES
-            || (marked > self.after && before_mark.take(wanted).count() == wanted)
+        let marked = history.mark().round_down(self.resolved);
+        if self.ahead.is_empty() {
+            return marked > self.after;
+        }
+        let has_cursor = |at| at <= marked || history.cursor_from(at) <= self.resolved;
+        let ready = self.ahead.iter().filter(|OldestFirst(it)| has_cursor(it.timestamp));
+        let wanted = self.ahead.len().min(limit as usize);
+        ready.take(wanted).count() == wanted
     }
 
-    /// Gives out `limit` changes, and any more up to the next cursor with the mark of the `history`, which
-    /// must not doubt [`Self::resolved`].
+    /// Gives out up to `limit` changes, or more if that keeps those with one timestamp together,
+    /// since `through` cannot point between them. In a gap of the `history`, the same goes for those
+    /// with no marked cursor between them, and the history must not doubt [`Self::resolved`].
     ///
-    /// A page that grows too large goes back to its last marked cursor. If it has none, it ends with no mark, but never
-    /// in a gap, or between changes with one timestamp.
+    /// If [`Self::can_end_page`], the cursor has a mark, unless the page has to end between two changes
+    /// that are too close for one. Those are of different nodes, and less than 1,024 ns apart.
     pub fn page(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
-        let mut events = Vec::with_capacity(self.ahead.len().min(limit as usize));
-        let (mut through, mut bytes) = (self.after, 0);
-        // The last marked cursor that the page has passed, and the commits that it has taken since.
-        let (mut marked, mut since_mark) = (None, Vec::new());
-        let mut next_mark = None;
-        while let Some(oldest) = self.oldest() {
-            if let Some(passed) = next_mark.take_if(|mark| *mark < oldest) {
-                marked = Some(passed);
-                since_mark.clear();
-                if events.len() >= limit as usize {
-                    break;
+        let limit = limit as usize;
+        let mut events = Vec::with_capacity(self.ahead.len().min(limit));
+        let (mut last, mut bytes) = (self.after, 0);
+        let through = loop {
+            let is_full = events.len() >= limit || bytes >= MAX_PAGE_BYTES;
+            let Some(oldest) = self.oldest() else {
+                self.ahead = BinaryHeap::new();
+                break self.cursor_after_all(last, is_full, history);
+            };
+            if is_full && oldest > last {
+                let marked = history.cursor_from(last);
+                if marked < oldest {
+                    break marked;
                 }
-            }
-            let can_part = || oldest > through && history.doubt_of_cursor(through).is_none();
-            if bytes >= MAX_PAGE_BYTES && (marked.is_some() || can_part()) {
-                break;
+                let must_end = events.len() >= limit || bytes >= MAX_PAGE_BYTES + MAX_EXTRA_BYTES;
+                if must_end
+                    && history.gap_at(oldest).is_none()
+                    && history.doubt_of_cursor(last).is_none()
+                {
+                    break last;
+                }
             }
             let commit = self.pop().expect("it was just seen");
             // Start afresh, so that asking again cannot pass over what was taken for this page.
             let event = Event::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
-            (through, bytes) = (oldest, bytes + event.bytes());
-            next_mark.get_or_insert_with(|| history.cursor_from(oldest));
+            (last, bytes) = (oldest, bytes + event.bytes());
             events.push(event);
-            since_mark.push(commit);
-        }
-        if self.ahead.is_empty() {
-            let of_full_page =
-                next_mark.filter(|it| events.len() >= limit as usize && *it <= self.resolved);
-            let last = of_full_page.unwrap_or_else(|| history.mark().round_down(self.resolved));
-            if (through..=self.resolved).contains(&last) && last > self.after {
-                marked = Some(last);
-                since_mark.clear();
-            }
-            (through, self.ahead) = (self.resolved, BinaryHeap::new());
-        }
-        if let Some(marked) = marked {
-            through = marked;
-            events.truncate(events.len() - since_mark.len());
-            self.ahead_bytes += since_mark.iter().map(Committed::bytes).sum::<usize>();
-            self.ahead.extend(since_mark.into_iter().map(OldestFirst));
-        }
+        };
         // The transfers of an atomic batch share a timestamp, and go in the batch's order.
         events.sort_by_key(|event| (event.timestamp, event.place_in_batch()));
         self.after = through;
         Ok(Page { events, through })
+    }
+
+    /// The cursor of a page that has every change that is resolved, of which the latest is at `last`.
+    fn cursor_after_all(&self, last: Timestamp, is_full: bool, history: &History) -> Timestamp {
+        let (near, far) = (history.cursor_from(last), history.mark().round_down(self.resolved));
+        // A full page ends alike however far its node has read.
+        let marked = if is_full { [near, far] } else { [far, near] };
+        let fits = |it: &Timestamp| (last..=self.resolved).contains(it) && *it > self.after;
+        marked.into_iter().find(fits).unwrap_or(self.resolved)
     }
 
     fn shorten_stride(&mut self) {

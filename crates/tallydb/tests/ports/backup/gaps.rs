@@ -67,11 +67,8 @@ impl Cluster {
         loop {
             let page = self.get(&format!("/v1/changes?limit=1&after={cursor}")).ok();
             cursor = page["through"].as_str().unwrap().into();
-            let changes = page["changes"].as_array().unwrap();
-            if changes.is_empty() {
-                return (ids, cursor);
-            }
-            ids.extend(changes.iter().filter_map(|it| it["id"].as_str().map(String::from)));
+            let [change] = &page["changes"].as_array().unwrap()[..] else { return (ids, cursor) };
+            ids.extend(change["id"].as_str().map(String::from));
         }
     }
 
@@ -136,12 +133,14 @@ fn a_full_pages_cursor_is_taken_only_if_the_restored_books_have_all_of_the_page(
     assert_eq!(new.get("/v1/changes?limit=1").ok(), first);
     assert_eq!(page_after(&new, &kept).ok()["changes"], json!([]));
 
-    // These are later than the new cluster's opening, and too close together for a mark between each two.
+    // These are later than the new cluster's opening, and as close together as one node's changes can be.
     let transfers = Vec::from_iter((0..200).map(|it| transfer(&format!("lost-{it}"), 1, 2, 1)));
     old.post("/v1/transfers/batch", json!({"mode": "ordered", "transfers": transfers})).ok();
     let mut page = kept;
-    while page["changes"] != json!([]) {
+    // The funding comes first.
+    for number in 0..=201 {
         page = page_after(&old, &page).ok();
+        assert_eq!(page["changes"].as_array().unwrap().len(), usize::from(number <= 200));
         assert_eq!(page_after(&new, &page).problem(410, "history_changed"), "after");
     }
 }
