@@ -22,6 +22,10 @@ A cursor just before a posting passes too, as for a statement.
 
 One more read for a page that begins in a gap.
 
-## What is left
+## A tenant's listing
 
-By reading: a tenant's page that ends among many postings of others has a cursor beside one that the tenant cannot see. In a gap it is still refused, unless the history is named.
+That was first left open. A tenant's page that ends among many postings of others had a cursor beside one that the tenant cannot see, so nothing vouched for it.
+In a gap such a page now ends a little sooner, at a timestamp with the cluster's six digits or just after its own last item. If that would make no progress, it reads on through the millisecond.
+Letting the tenant see that another's posting is there would have been simpler, and a leak.
+
+`tests/faults/recoveries/tenants_tag_cursor_in_gap.py` failed without this. The next page reads up to a millisecond's postings again, and one foreign cursor in a million passes by chance.

@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{AsOf, Error, FoundHold, Posting, Receipt, Tag, Tagged, Transfer, TransferKey};
 use tally_types::{DataRequest, Key, Position, Response, Timestamp, When};
 
-use crate::{Client, Cluster, open_holds::size_in_memory, statements::check_limit};
+use crate::{Client, Cluster, Via, open_holds::size_in_memory, statements::check_limit};
 
 /// A page ends once its items take this much memory.
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -79,21 +79,52 @@ impl<C: Cluster> Client<C> {
             page.next = next.filter(|_| older != Some(0));
             let room = u64::from(limit).saturating_sub(page.items.len() as u64);
             wanted = page.next.and(older).map_or(0, |older| older.min(room) as u32);
+            if wanted == 0 && !self.end_tenants_page(&key, cursor, &mut page).await? {
+                wanted = 1;
+            }
         }
-        // A cursor at a posting, or just before one, is of these books, even if it lies in a gap.
+        // A cursor at a posting, just before one, or with the history's mark is of these books, even if it lies in a gap.
         let newest = page.items.first().map(|posting| posting.timestamp);
         if let Some(cursor) = cursor.filter(|_| cursor != newest) {
             match self.check_moment_near(Position::of(key.clone()), "cursor", cursor).await {
                 Err(Error::HistoryChanged(doubt))
                     if doubt.field == "cursor"
-                        && self.has_posting_at(key.clone(), cursor.next()).await? => {}
+                        && self.is_own_cursor(key.clone(), cursor).await? => {}
                 checked => checked?,
             }
         }
         Ok(page)
     }
 
-    async fn has_posting_at(&self, key: Key, at: Timestamp) -> Result<bool, Error> {
+    /// A tenant's page may end beside a posting that it cannot see, which vouches for no cursor in a gap.
+    /// So there it ends a little sooner: at a marked timestamp, or after its last item. Returns false if the
+    /// page would then not get beyond the `cursor` at which it began.
+    async fn end_tenants_page(
+        &self,
+        key: &Key,
+        cursor: Option<Timestamp>,
+        page: &mut TagPage<Posting>,
+    ) -> Result<bool, Error> {
+        let Some(next) = page.next.filter(|_| self.cluster.tenant().is_some()) else {
+            return Ok(true);
+        };
+        let history = self.history_from(Position::of(key.clone()), Via::Route).await?;
+        if history.gap_at(next).is_some() {
+            let after_last = page.items.last().map_or(Timestamp::MAX, |it| it.timestamp.previous());
+            let sooner = history.mark().round_up(next).min(after_last);
+            if cursor.is_some_and(|cursor| sooner >= cursor) {
+                return Ok(false);
+            }
+            page.next = Some(sooner);
+        }
+        Ok(true)
+    }
+
+    async fn is_own_cursor(&self, key: Key, cursor: Timestamp) -> Result<bool, Error> {
+        if self.history_from(Position::of(key.clone()), Via::Route).await?.mark().is_on(cursor) {
+            return Ok(true);
+        }
+        let at = cursor.next();
         match self.call(DataRequest::History { key, when: When::At(at), limit: 1 }).await? {
             Response::History { versions, .. } => {
                 Ok(versions.iter().any(|it| it.head.written == at))
