@@ -115,6 +115,12 @@ impl Tenant {
         own.within(span)
     }
 
+    /// The same for a range of users' keys. A scan shows nothing of the rest, so no commit depends on that.
+    pub fn clip_keys(self, range: &KeyRange) -> Result<KeyRange, Invalid> {
+        let own = range.span()?.and_then(|span| KeyRange::from_span(&self.clip(&span)?));
+        Ok(own.unwrap_or_else(|| KeyRange::between("", "")))
+    }
+
     /// Whether the record with this key is an outsider's, and could debit one of its accounts too. A payer is the
     /// lowest of the debited accounts.
     pub fn may_share(self, record: &[u8]) -> bool {

@@ -115,6 +115,14 @@ impl<C: Cluster> Client<C> {
         Ok(Page { items, rest: next.and_then(|next| range.from(next)) })
     }
 
+    /// The part of a range that this client's scans read: all of it, unless it is a tenant's client.
+    pub fn visible_part(&self, range: KeyRange) -> Result<KeyRange, Invalid> {
+        match self.cluster.tenant() {
+            Some(tenant) => tenant.clip_keys(&range),
+            None => Ok(range),
+        }
+    }
+
     /// Sends a commit. Idempotent: sending it again is how an unknown outcome is found out.
     pub async fn commit(&self, commit: &Commit) -> Result<Ending, Error> {
         let response = self.call(commit.request()).await.map_err(Error::at_picked_timestamp)?;

@@ -182,7 +182,7 @@ impl<C: Cluster> Transaction<C> {
                     None => items.remove(key),
                 };
             }
-            draft.scanned(seen)?;
+            draft.scanned(self.client.visible_part(seen)?)?;
             rest = page.rest;
         }
         Ok(items.into_iter().take(limit).collect())

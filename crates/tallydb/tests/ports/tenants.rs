@@ -1,6 +1,7 @@
 //! Tokens that are confined to a span of accounts, and the role `monitor`.
 
 mod excerpts;
+mod transactions;
 
 use tally_client::{
     AccountId, AccountSpec, Cluster as _, Denial, Error, KeyRange, Leg, Reason, Reference, Status,
@@ -238,6 +239,13 @@ async fn a_tenant_is_confined_on_a_session_and_on_a_stream() {
 
     let referring = pay(1000, 1001).with_reference(Reference::new("fund-2000-0").unwrap());
     assert_eq!(client.transfer(&referring).await.unwrap().status, Status::Committed);
+    for reference in ["r", "fund-2000-0"] {
+        let legs = [Leg::new(AccountId(1000), -1), Leg::new(AccountId(1001), 1)];
+        let second = Transfer::new(TransferId::new("second").unwrap(), legs).unwrap();
+        let second = second.with_reference(Reference::new(reference).unwrap());
+        let (_, error) = client.commit_in_order(&[second]).await.unwrap_err();
+        assert!(error.to_string().contains("reference_taken"), "{error}");
+    }
     assert!((1002..2000).contains(&client.open(&squatter).await.unwrap().0.0));
     let listed = client.accounts_by_prefix("", None, 10, None).await.unwrap().value.accounts;
     assert!(listed.iter().map(|it| it.0.as_str()).eq(["given/1000", "squat", "till"]));

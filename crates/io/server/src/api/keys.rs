@@ -99,7 +99,7 @@ async fn build_commit(client: &client::Client, request: CommitRequest) -> Result
         draft.transfer = Some(transfer.resolve(client).await?);
     }
     reads.iter().try_for_each(|key| draft.read(key))?;
-    scans.into_iter().try_for_each(|range| draft.scanned(range.into()))?;
+    scans.into_iter().try_for_each(|range| draft.scanned(client.visible_part(range.into())?))?;
     writes.iter().try_for_each(|write| draft.write(&write.key, write.value.as_deref()))?;
     let commit = draft.finish(id.unwrap_or_default().as_bytes())?;
     commit.ok_or_else(|| Problem::invalid("writes", "must not be empty: reads need no commit"))
