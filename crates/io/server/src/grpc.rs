@@ -2,6 +2,7 @@
 
 mod census;
 mod changes;
+mod lapse;
 mod limits;
 mod routing;
 mod session_body;
@@ -10,7 +11,7 @@ mod write_validator;
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Router, routing::post};
+use axum::{Router, middleware::from_fn, routing::post};
 use tally_backup::MAX_CALL_BYTES;
 use tally_client::grpc::proto::{backups_server::BackupsServer, routing_server::RoutingServer};
 use tonic::{Request, Response, Status, service::Routes};
@@ -46,20 +47,22 @@ pub async fn router(
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let streams = stream::LedgerStream { api: api.clone(), stop: routing.stop.clone() };
-    let routes = Routes::default()
-        .add_service(
-            LedgerServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
-        )
-        .add_service(changes_server::ChangesServer::new(changes::Changes(api.clone())))
-        .add_service(KeysServer::from_arc(api.clone()))
-        .add_service(ClusterServer::from_arc(api.clone()))
-        .add_service(ActionsServer::from_arc(api.clone()))
-        .add_service(TokensServer::from_arc(api.clone()))
-        .add_service(RoutingServer::new(routing))
-        .add_service(BackupsServer::new(backups).max_decoding_message_size(MAX_CALL_BYTES))
+    let standard = Routes::default()
         .add_service(health)
         .add_service(reflection().build_v1()?.max_decoding_message_size(SMALL_BODY))
         .add_service(reflection().build_v1alpha()?.max_decoding_message_size(SMALL_BODY));
+    let routes =
+        Routes::from(standard.into_axum_router().route_layer(from_fn(lapse::end_with_token)))
+            .add_service(
+                LedgerServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
+            )
+            .add_service(changes_server::ChangesServer::new(changes::Changes(api.clone())))
+            .add_service(KeysServer::from_arc(api.clone()))
+            .add_service(ClusterServer::from_arc(api.clone()))
+            .add_service(ActionsServer::from_arc(api.clone()))
+            .add_service(TokensServer::from_arc(api.clone()))
+            .add_service(RoutingServer::new(routing))
+            .add_service(BackupsServer::new(backups).max_decoding_message_size(MAX_CALL_BYTES));
     let exchange = post(move |request| streams.serve(request));
     let router = routes.into_axum_router().route(stream::PATH, exchange);
     let router = limits::layer(router, config.client_timeout);

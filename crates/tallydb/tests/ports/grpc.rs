@@ -6,11 +6,12 @@ use std::{
     time::Duration,
 };
 
-use futures::stream;
+use futures::{TryStreamExt, future::join, stream};
 use tally_client::{
     AccountId, Client, When,
     grpc::proto::{Batch, routing_client::RoutingClient},
 };
+use tally_security::Role;
 use tally_server::proto::{cluster_client::ClusterClient, ledger_client::LedgerClient, *};
 use tally_types::{
     Action, Call, CallId, DataRequest, Expect, Op, Rejection, Reply, Request, Response, wire,
@@ -22,7 +23,7 @@ use tonic_reflection::pb::v1::{
     server_reflection_request::MessageRequest,
 };
 
-use crate::Cluster;
+use crate::{Cluster, security::Secure};
 
 pub async fn connect(cluster: &Cluster) -> Channel {
     let address = format!("http://{}", cluster.node(1).grpc);
@@ -82,6 +83,25 @@ async fn grpc_offers_what_http_does() {
     settle(async || admin.split(SplitRequest { account: 200, id: None }).await).await.unwrap();
     let ranges = settle(async || admin.list_ranges(ListRangesRequest::default()).await).await;
     assert!(ranges.unwrap().ranges.iter().any(|range| range.start == Some(200)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_streams_of_health_and_reflection_end_when_their_token_is_revoked() {
+    let secure = Secure::start(1);
+    let credentials = secure.credentials(&secure.create("former", Role::App));
+    let address = secure.0.node(1).grpc.to_string();
+    let channel = tally_client::grpc::channel(&address, Some(&credentials)).await.unwrap();
+    let mut health = HealthClient::new(channel.clone());
+    let changes = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();
+    let mut reflection = ServerReflectionClient::new(channel);
+    let answers = reflection.server_reflection_info(stream::pending()).await.unwrap().into_inner();
+    secure.revoke("former");
+    let endings = join(changes.try_collect::<Vec<_>>(), answers.try_collect::<Vec<_>>());
+    let (changes, answers) = tokio::time::timeout(Duration::from_secs(60), endings).await.unwrap();
+    assert_eq!(
+        [changes.unwrap_err().code(), answers.unwrap_err().code()],
+        [Code::Unauthenticated; 2]
+    );
 }
 
 #[tokio::test]
