@@ -25,9 +25,9 @@ impl Quota {
         Self { bytes_per_second, spent_until: Uptime::ZERO }
     }
 
-    /// Charges for the users' rows among `ops`, which come last. False if the quota is used up.
+    /// Charges for the users' rows among `ops`. False if the quota is used up.
     pub fn spend(&mut self, ops: &[Op], now: Uptime) -> bool {
-        let users = ops.iter().rev().take_while(|op| is_collected(&op.key));
+        let users = ops.iter().filter(|op| is_collected(&op.key));
         let sizes = users.map(|op| match &op.action {
             Action::Put { value, .. } => op.key.len() + value.len(),
             _ => op.key.len(),
@@ -47,4 +47,14 @@ impl Quota {
             }
         }
     }
+}
+
+#[test]
+fn a_value_is_charged_for_though_other_operations_follow_it() {
+    use tally_types::{COLLECTED_PREFIX, Expect, Key, Value};
+    let op = |key: &[u8], action| Op { key: Key::new(key), expect: Expect::Anything, action };
+    let put = Action::Put { value: Value::new(&[0; 1000]), minimum: 0 };
+    let ops = [op(&[COLLECTED_PREFIX, 1], put), op(&[1], Action::ClaimId(Value::default()))];
+    let mut quota = Quota::new(1000);
+    assert_eq!([(); 2].map(|()| quota.spend(&ops, Uptime::ZERO)), [true, false]);
 }
