@@ -205,11 +205,7 @@ impl<T> Router<T> {
                     if matches!(response, Response::Stopped { .. } | Response::Conflict) {
                         pending.doubts.note_rejected(reply.id.copy(), &Rejection::Unavailable);
                         if pending.may_have_written() {
-                            let at = match response {
-                                Response::Stopped { at, .. } => at,
-                                _ => None,
-                            };
-                            response = Response::Stopped { at, has_lost_copy: true };
+                            response = response.with_lost_copy();
                         }
                     }
                     if let RequestState::Sent { to, at, number, .. } = pending.state {

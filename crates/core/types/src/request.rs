@@ -88,6 +88,16 @@ impl Reply {
 }
 
 impl Response {
+    /// The same answer, for a request of which another copy may yet commit. A conflict or a stop speaks only
+    /// for the copy that met it.
+    pub fn with_lost_copy(self) -> Self {
+        match self {
+            Self::Stopped { at, .. } => Self::Stopped { at, has_lost_copy: true },
+            Self::Conflict => Self::Stopped { at: None, has_lost_copy: true },
+            other => other,
+        }
+    }
+
     /// See [`Reply::bytes_read`].
     pub fn bytes_read(&self) -> usize {
         match self {

@@ -61,7 +61,7 @@ impl Session {
         let ((key, at), deadline) = (request.target(), self.deadline_by(via));
         let position = Position { key: Key::concat(&[key]), at };
         let unconfined = Self { tenant: None, ..self.clone() };
-        let mut doubt = None;
+        let mut is_in_doubt = false;
         loop {
             let blank_until = Instant::now() + BLANK_FOR;
             let (result, is_last) = match history_of(&unconfined, position.clone(), Via::Route)
@@ -76,9 +76,11 @@ impl Session {
                 }
             };
             match result {
-                Err(Failure::OutcomeUnknown) if !is_last => doubt = Some(Failure::OutcomeUnknown),
+                Err(Failure::OutcomeUnknown) if !is_last => is_in_doubt = true,
                 Err(Failure::Unavailable | Failure::ClockUncertain) if !is_last => {}
-                result => return result.map_err(|failure| doubt.unwrap_or(failure)),
+                Ok(response) if is_in_doubt => return Ok(response.with_lost_copy()),
+                Err(_) if is_in_doubt => return Err(Failure::OutcomeUnknown),
+                result => return result,
             }
             sleep(PAUSE).await;
         }

@@ -174,3 +174,38 @@ async fn a_transport_waits_while_the_pool_is_behind_with_large_replies() {
     assert_eq!(std::iter::from_fn(|| mebibyte().now_or_never()).take(10).count(), 4);
     mebibyte().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_try_that_was_lost_on_a_blank_cluster_keeps_its_call_in_doubt() {
+    use tally_types::{BLANK_FOR, History, RangeRequest, Request};
+
+    /// Loses commits until this moment, and then has them conflict.
+    struct Blank(Inbox, History, Instant);
+
+    impl Transport for Blank {
+        fn send(&mut self, node: NodeId, calls: Vec<Call>) {
+            for call in calls {
+                let result = match call.request {
+                    Request::Range(RangeRequest::Beginning(_)) => {
+                        Ok(Response::Beginning(self.1.clone().into()))
+                    }
+                    Request::Data(_) if Instant::now() <= self.2 => continue,
+                    Request::Data(_) => Ok(Response::Conflict),
+                    _ => Nodes::new().answer(node, vec![call.clone()]).remove(0).result,
+                };
+                self.0.replies(node, vec![Reply { id: call.id, result }]);
+            }
+        }
+    }
+
+    let history =
+        History { cluster: "new".into(), began: Timestamp(1), gaps: Vec::new(), is_blank: true };
+    let expected = Expected::Seen(history.id().into());
+    let settings = Settings { seeds: vec![NodeId(1)], ..Settings::default() };
+    let client = Client::start(settings, |inbox| Blank(inbox, history, Instant::now() + BLANK_FOR));
+    let mut builder = TransactionBuilder::default();
+    builder.write(b"key", None).unwrap();
+    let request = builder.finish(b"id").unwrap().unwrap().request();
+    let answer = client.expecting(Some(expected)).cluster().call(request, Via::Route).await;
+    assert_eq!(answer, Ok(Response::Stopped { at: None, has_lost_copy: true }));
+}
