@@ -129,14 +129,23 @@ impl KnownHistory {
     }
 
     /// A library learns its history from the reply that opens its first stream, and cannot send it back on that stream.
-    async fn hold_to_present(&self, headers: &mut HeaderMap) {
+    async fn hold_to_present(&self, headers: &mut HeaderMap) -> Result<(), Problem> {
         let id = match self.id_or_ask().await {
-            None => self.ask(&self.gateway, Via::RouteBriefly).await,
+            None => self.ask(&self.gateway, Via::Route).await,
             id => id,
         };
-        if let Some(id) = id {
-            headers.append(SEEN, id);
+        let mut expected = headers.get_all(SEEN).into_iter().chain(headers.get_all(HISTORY));
+        match id {
+            Some(id) => _ = headers.append(SEEN, id),
+            None if expected.any(|id| *id != self.start_of_id) => {}
+            None => {
+                return Err(Problem::because(
+                    Error::Unavailable,
+                    "the node does not know its history yet",
+                ));
+            }
         }
+        Ok(())
     }
 
     /// Whether a request expects nothing that could be refused, or that its gateway must keep to.
@@ -163,8 +172,11 @@ impl<S: Site> Site for WithHistory<S> {
         let Self { site, known, is_grpc } = self;
         // Checks of health must not wait for the node's thread.
         let is_api = ["/v1/", "/tallydb."].iter().any(|it| request.uri().path().starts_with(it));
-        if request.uri().path() == STREAM_PATH && known.for_good.get().is_none() {
-            Box::pin(known.hold_to_present(request.headers_mut())).await;
+        if request.uri().path() == STREAM_PATH
+            && known.for_good.get().is_none()
+            && let Err(problem) = Box::pin(known.hold_to_present(request.headers_mut())).await
+        {
+            return problem.into_grpc_response();
         }
         let mut response = if known.is_plain(request.headers()) {
             site.answer(request, from).await

@@ -258,6 +258,29 @@ async fn a_node_that_is_told_to_stop_answers_every_transfer_that_it_started() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_stream_opens_on_a_node_that_cannot_learn_its_history() {
+    let cluster = Cluster::empty(3, Default::default());
+    for node in [2, 3] {
+        cluster.lab.kill(NodeId(node)).unwrap();
+    }
+    let channel = grpc::channel(&cluster.node(1).grpc.to_string(), None).await.unwrap();
+    let mut client = LedgerStreamClient::new(channel);
+    // Only a leaseholder can say that a cluster is blank, and the last lease soon ends.
+    let refusal = tokio::time::timeout(Duration::from_secs(120), async {
+        loop {
+            let opened = match client.exchange(stream::empty()).await {
+                Ok(opened) => opened,
+                Err(refusal) => return refusal,
+            };
+            let history = opened.metadata().get("tallydb-history").unwrap();
+            assert!(!history.to_str().unwrap().ends_with('@'), "the stream has no history");
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    assert_eq!(refusal.await.unwrap().metadata().get("tallydb-code").unwrap(), "unavailable");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_a_stream_too_many_until_another_ends() {
     let cluster = Cluster::start(1);
     let channel = grpc::channel(&cluster.node(1).grpc.to_string(), None).await.unwrap();
