@@ -21,3 +21,8 @@ A capture leaves them to `HoldEnding::fitness`, and so goes as a look-up of its 
 ## Cost
 
 Such a request is refused after a read, and not at once.
+
+## Metadata of over 16 KiB
+
+The retry of a transfer or a hold with such metadata was still `invalid`, since its length was checked as the request was built. That check is now part of `Transfer::fitness` too, and gateways and the command line leave it to that.
+`a_retry_gets_its_outcome_though_its_metadata_is_too_long` failed without this. The limits on a whole request or batch still come first.

@@ -79,7 +79,8 @@ pub struct TransferArgs {
 
 impl TransferArgs {
     pub async fn build(self, client: &Client) -> anyhow::Result<Transfer> {
-        let made = Transfer::new(id_or_random(self.id), self.legs)?.with_metadata(self.metadata)?;
+        let made =
+            Transfer::new(id_or_random(self.id), self.legs)?.with_unchecked_metadata(self.metadata);
         let made =
             self.reference.into_iter().fold(made.with_tags(self.tags)?, Transfer::with_reference);
         match self.reverses {

@@ -172,7 +172,12 @@ impl Transfer {
     pub fn with_metadata(self, metadata: impl Into<String>) -> Result<Self, Invalid> {
         let metadata = metadata.into();
         check_metadata(&metadata)?;
-        Ok(Self { metadata, ..self })
+        Ok(self.with_unchecked_metadata(metadata))
+    }
+
+    /// The same for a request that may be a retry. Text that is too long only makes it [unfit](Self::fitness).
+    pub fn with_unchecked_metadata(self, metadata: String) -> Self {
+        Self { metadata, ..self }
     }
 
     /// Its id.
@@ -348,6 +353,7 @@ impl Transfer {
     /// Why it would be refused unless it is the retry of a stored transfer, if that is so.
     pub fn fitness(&self) -> Result<(), Invalid> {
         self.check_new()?;
+        check_metadata(&self.metadata)?;
         metadata::check(&self.metadata)
     }
 

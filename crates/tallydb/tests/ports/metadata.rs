@@ -321,3 +321,31 @@ fn the_retry_of_a_capture_or_an_opening_gets_its_outcome_whatever_its_metadata_a
         assert_eq!(send_unfit().ok()[same], first[same], "{identity}");
     }
 }
+
+#[test]
+fn a_retry_gets_its_outcome_though_its_metadata_is_too_long() {
+    let cluster = Cluster::start(1);
+    let (mut hold, mut refund) = (transfer("card", 2, 300, 9), transfer("refund", 300, 2, 1));
+    hold["expires_in_ms"] = 600_000.into();
+    refund["reverses"] = json!({"payer": 2, "id": "sale"});
+    for (path, mut body) in [
+        ("/v1/transfers", transfer("sale", 2, 300, 5)),
+        ("/v1/transfers", refund),
+        ("/v1/holds", hold),
+        ("/v1/accounts/2/holds/card/capture", json!({})),
+    ] {
+        let fit = body.clone();
+        body["metadata"] = "x".repeat(70_000).into();
+        assert_eq!(cluster.post(path, body.clone()).problem(400, "invalid"), "metadata");
+        let first = cluster.post(path, fit).ok();
+        assert_eq!(cluster.post(path, body).ok(), first);
+    }
+
+    let batch = |metadata: String| {
+        let mut transfers = [transfer("one", 2, 300, 1), transfer("two", 2, 300, 1)];
+        transfers[1]["metadata"] = metadata.into();
+        cluster.post("/v1/transfers/batch", json!({"mode": "atomic", "transfers": transfers}))
+    };
+    assert_eq!(batch("x".repeat(70_000)).problem(400, "invalid"), "transfers[1].metadata");
+    assert_eq!(batch("x".into()).ok(), batch("x".repeat(70_000)).ok());
+}

@@ -19,7 +19,7 @@ impl TryFrom<Transfer> for client::Transfer {
             transfer;
         assert!(reverses.is_none(), "a reversal would be sent as a plain transfer");
         let mut made = Self::new(TransferId::new(&id)?, parse_legs(legs)?)?
-            .with_metadata(metadata.unwrap_or_default())?
+            .with_unchecked_metadata(metadata.unwrap_or_default())
             .with_tags(parse_tags(tags)?)?;
         if let Some(reference) = reference {
             made = made.with_reference(Reference::try_from(reference)?);
