@@ -28,4 +28,17 @@ and a transfer's pointers different timestamps, which a recovery's cross-check t
 ## Cost
 
 An export scans all records once more, looks up each capture, and has the declines of several records in memory. Batches and sweeps that share an account are imported one at a time. None of that was measured. Messages gain a variant.
-An adjustment's short life is in force for a moment during the import, so one under a minute is not replayed while its hold has later lines.
+
+## An adjustment with a life of under a minute
+
+Replaying it could end the hold before its later lines were in, so it was sent without its life, and its retry was an `id_conflict`. Now its record is written as a decline's is, with an outcome that no real adjustment can have
+(`Adjustment::SUPERSEDED`), and that a retry reads as success. Any legs are set by an adjustment of the import's own. No stored type changes, and a further export carries the record.
+Replaying it and extending the hold at once would lose the hold if the import paused in between.
+
+`an_adjustment_with_a_short_life_keeps_its_outcome_and_does_not_end_its_hold` failed without this.
+
+## A plain feed
+
+No fix is possible for a file without the flag. A request that did nothing leaves no line, so the file is the same whether or not it was ever sent, and the new cluster must run it if it was not.
+Refusing such files would break the documented way to move books out of 05fafd51 and 0.1.0, which have no flag. So an export now ends with a line of its own, and `import` says what is missing from a feed that lacks it,
+as one that was cut short does too (`an_import_says_if_a_feed_lacks_its_declines`). That is a notice, and no fix. The fault case now always uses the flag.

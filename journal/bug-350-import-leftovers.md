@@ -14,11 +14,12 @@ No legs meant the whole rest, and no limit matched any limit. The import takes i
 
 Such a capture is refused unless nothing is left, and such an opening no longer matches.
 
-**Still open:** the expiry. The import cannot tell that file from an older export that is run again.
+The expiry was first left open, since the import could not tell that file from an older export that is run again. It now reads which adjustments have followed the line.
+If all are imports' settings of the expiry, it sets the expiry again, under a new id. If the hold has ended meanwhile, it says so.
 
 ## Test
 
-`a_capture_with_no_legs_moves_nothing` and `an_opening_with_no_limit_is_not_done_by_one_that_has_a_limit`. `tests/faults/imports/import_leftovers.py` failed in all three forms without the fix, and its `expiry` is expected to fail.
+`a_capture_with_no_legs_moves_nothing` and `an_opening_with_no_limit_is_not_done_by_one_that_has_a_limit`. `tests/faults/imports/import_leftovers.py` failed in all three forms without the fix. So did `an_expiry_can_be_mended_back_unless_the_hold_has_ended`.
 
 ## Cost
 

@@ -12,6 +12,7 @@ pub mod metadata;
 mod rounds;
 mod send;
 mod survey;
+mod sweeps;
 mod transfers;
 
 use std::{path::PathBuf, time::Duration};
@@ -58,6 +59,13 @@ impl Verb for Import {
         let (clock, mut holds) = (Clock::read(client).await?, Holds::default());
         let Survey { writes, changes, expiries } =
             survey(client, clock, &mut file, &mut holds).await?;
+        if file.is_plain_feed() {
+            eprintln!(
+                "tallydb: this is a plain feed, or an export that was cut short. If the old books declined a \
+                 request, or it changed nothing there, its retry will run here as a new one. To prevent \
+                 that, import a whole `tallydb feed --for-import`"
+            );
+        }
         holds.rewind();
         file.rewind()?;
 

@@ -78,6 +78,13 @@ impl Decline {
         Ok(Self { outcome, records })
     }
 
+    /// Has the retries of an adjustment succeed, and leaves its hold as it is. This is for one that committed in
+    /// other books, but whose short life would end the hold before the rest of it is imported.
+    pub fn superseded(adjustment: &Adjustment) -> Self {
+        let Transaction { id, memo, .. } = adjustment.transaction();
+        Self { outcome: Adjustment::SUPERSEDED, records: vec![(id, memo)] }
+    }
+
     /// The keys of the records that it takes.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.records.iter().map(|(key, _)| key)

@@ -38,6 +38,8 @@ pub enum Added {
         #[serde(with = "hex")]
         memo: Vec<u8>,
     },
+    /// The last line of a whole export.
+    End,
 }
 
 /// What a request had, and its change does not show.
@@ -142,7 +144,7 @@ async fn sent(client: &Client, event: &Event) -> Result<Sent, Error> {
     Ok(sent)
 }
 
-/// Writes the records of all requests that changed nothing, between two timestamps.
+/// Writes the records of all requests that changed nothing, between two timestamps, and ends the export.
 pub async fn write_declines(
     client: &Client,
     (after, through): (Timestamp, Timestamp),
@@ -176,5 +178,8 @@ pub async fn write_declines(
             }
         }
     }
-    Ok(shared.values().try_for_each(|records| write(records))?)
+    shared.values().try_for_each(|records| write(records))?;
+    let mut line = Vec::new();
+    Added::End.write_line(&mut line);
+    Ok(out.write_all(&line)?)
 }

@@ -14,8 +14,8 @@ use tally_client::{
     AccountId, Change, Client, Cluster, Error, FoundHold, HoldState, Invalid, Leg, Receipt,
     Timestamp, TransferId, TransferKey, Via, When, with_retries,
 };
-use tally_ledger::MAX_HOLD_DURATION;
-use tally_types::{Map, Response};
+use tally_ledger::{Adjustment, HoldTerms, MAX_HOLD_DURATION, imported::Decline, keys};
+use tally_types::{DataRequest, Key, Map, Response};
 
 use super::{
     holds::HoldAccounts,
@@ -146,10 +146,11 @@ pub async fn adjust(
     let key @ (payer, hold_id) = (hold.key.payer, &hold.key.id);
     let is_needed = !matches!(hold.expiry, Expiry::Final(_));
     let is_below = |limit| is_needed && hold.expires_in.is_some_and(|life| life < limit);
-    let mut forms = [(Some(legs).filter(|_| !hold.no_legs), hold.expires_in), (Some(legs), None)];
+    let sent_legs = Some(legs).filter(|_| !hold.no_legs);
     if is_below(SAFE_LIFE) {
-        forms.reverse();
+        supersede(client, &hold.key, id, sent_legs, hold.expires_in).await?;
     }
+    let forms = [(sent_legs, hold.expires_in), (Some(legs), None)];
     let [first, second] = forms.map(|(legs, life)| client.adjust(key, id, legs, life));
     let receipt = match first.await {
         // An import of an earlier file may have chosen the other.
@@ -167,18 +168,48 @@ pub async fn adjust(
     Ok(receipt)
 }
 
-/// Sees that the line which committed at `written` has left its hold with the `wanted` expiry. It changes
-/// the hold at most once for each line and expiry.
+/// Takes the id of an adjustment, unless that is in use, without giving the hold its life. Any legs are
+/// set under another id.
+async fn supersede(
+    client: &Client,
+    TransferKey { payer, id: hold }: &TransferKey,
+    id: &TransferId,
+    legs: Option<&[Leg]>,
+    life: Option<Duration>,
+) -> Result<(), Error> {
+    let found = client.find_hold_now(*payer, hold).await?.ok_or(Error::Unintelligible)?;
+    let sent = found.value.terms.adjust(id.clone(), legs, life)?;
+    if client.cluster().call(sent.find_request(), Via::Route).await? != Response::Record(None) {
+        return Ok(());
+    }
+    if legs.is_some() {
+        // Its own id may be too long to add to, but its record's key has a digest.
+        let record = sent.find_request();
+        let (_, digest, _) = keys::split_record(record.target().0).ok_or(Error::Unintelligible)?;
+        let own_id = TransferId::new(&format!("import-legs-{digest}"))?;
+        client
+            .adjust((*payer, hold), &own_id, legs, None)
+            .await?
+            .receipt
+            .status
+            .require_commit()?;
+    }
+    client.cluster().call(Decline::superseded(&sent).request(), Via::Route).await?;
+    Ok(())
+}
+
+/// Sees that the line which committed at `written` has left its hold with the `wanted` expiry. It undoes
+/// what imports have done to the expiry since, but no other adjustment.
 pub async fn settle(
     client: &Client,
     clock: Clock,
-    TransferKey { payer, id }: &TransferKey,
+    key @ TransferKey { payer, id }: &TransferKey,
     written: Timestamp,
     wanted: Timestamp,
 ) -> Result<(), Error> {
     let find =
         async |when| client.find_hold(*payer, id, when).await?.value.ok_or(Error::Unintelligible);
-    let own_id = TransferId::new(&format!("import-{wanted}-{written}"))?;
+    let mut own_id = TransferId::new(&format!("import-{wanted}-{written}"))?;
     let hold = find(When::Now).await?;
     let has_passed = wanted <= clock.now();
     let is_right = match hold.state {
@@ -190,15 +221,22 @@ pub async fn settle(
         return Ok(());
     }
     let life = Expiry::Final(wanted).life(clock);
-    if hold.terms.adjusted_at() > Some(written) && !is_near(&hold, wanted) {
-        let own = hold.terms.adjust(own_id, None, Some(life))?.find_request();
-        let was_set =
-            matches!(client.cluster().call(own, Via::Route).await?, Response::Record(Some(_)));
+    let own = hold.terms.adjust(own_id.clone(), None, Some(life))?.find_request();
+    let was_set = client.cluster().call(own, Via::Route).await? != Response::Record(None);
+    let adjusted_at = hold.terms.adjusted_at().unwrap_or(written);
+    if adjusted_at > written
+        && !is_near(&hold, wanted)
+        && !has_only_own_expiries(client, key, written).await?
+    {
         if was_set || is_near(&find(When::At(written)).await?, wanted) {
             return Ok(());
         }
         let problem = "is not the expiry of the hold, which has been adjusted since this line";
         return Err(Invalid::new("expires_at", problem).into());
+    }
+    // The file was mended, and then mended back.
+    if was_set {
+        own_id = TransferId::new(&format!("{own_id}-{adjusted_at}"))?;
     }
     match client.adjust((*payer, id), &own_id, None, Some(life)).await {
         // An earlier try was made when more of the life was left.
@@ -212,10 +250,43 @@ pub async fn settle(
     match hold.state {
         // A frozen account declines an adjustment, but not a void.
         HoldState::Held if has_passed => client.void(*payer, id).await.map(drop),
-        _ if has_passed || hold.terms.adjusted_at() > Some(written) => Ok(()),
+        _ if has_passed || hold.terms.adjusted_at() > Some(adjusted_at) => Ok(()),
         _ => {
             let problem = "cannot be set: the hold has ended, or an account is frozen or closed";
             Err(Invalid::new("expires_at", problem).into())
+        }
+    }
+}
+
+/// Whether each adjustment of a hold after this moment is one by which an import set its expiry.
+async fn has_only_own_expiries(
+    client: &Client,
+    hold: &TransferKey,
+    after: Timestamp,
+) -> Result<bool, Error> {
+    let call = |request: DataRequest| client.cluster().call(request.into(), Via::Route);
+    let mut when = When::Now;
+    let key = Key::new(HoldTerms::request(hold.payer, &hold.id, when).target().0);
+    loop {
+        let read = call(DataRequest::History { key: key.clone(), when, limit: 1 }).await?;
+        let Response::History { versions, next, .. } = read else {
+            return Err(Error::Unintelligible);
+        };
+        for version in versions.iter().filter(|it| it.head.written > after) {
+            let cause =
+                version.writes().find_map(|(_, cause)| cause).ok_or(Error::Unintelligible)?;
+            let Response::Record(Some(record)) = call(DataRequest::Find(cause.clone())).await?
+            else {
+                return Err(Error::Unintelligible);
+            };
+            let (adjustment, _) = Adjustment::from_record(&record)?.ok_or(Error::Unintelligible)?;
+            if adjustment.has_legs() || !adjustment.id().to_string().starts_with("import-") {
+                return Ok(false);
+            }
+        }
+        match next.filter(|next| *next > after) {
+            Some(next) => when = When::At(next),
+            None => return Ok(true),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::{
     io::{self, BufRead, BufReader, Read, Seek},
 };
 
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use tally_client::{AtomicBatch, Invalid};
 use tally_ledger::{MAX_LEGS, imported::Decline};
 use tally_types::{Key, Outcome, Value, wire};
@@ -26,6 +26,8 @@ pub struct ChangeFile {
     /// The lines and the bytes that have been read.
     number: u64,
     offset: u64,
+    /// Whether a change with a timestamp has been read since the last [`Added::End`].
+    is_plain_feed: bool,
 }
 
 impl ChangeFile {
@@ -37,7 +39,13 @@ impl ChangeFile {
             copy.rewind()?;
             file = copy;
         }
-        Ok(Self { reader: BufReader::new(file), text: Vec::new(), number: 0, offset: 0 })
+        Ok(Self {
+            reader: BufReader::new(file),
+            text: Vec::new(),
+            number: 0,
+            offset: 0,
+            is_plain_feed: false,
+        })
     }
 
     pub fn rewind(&mut self) -> io::Result<()> {
@@ -54,6 +62,11 @@ impl ChangeFile {
         self.offset
     }
 
+    /// Whether the lines so far are of other books, but lack those books' declines.
+    pub fn is_plain_feed(&self) -> bool {
+        self.is_plain_feed
+    }
+
     /// The next change, batch or decline, or what is wrong with the line that was last read.
     pub fn next_line(&mut self) -> io::Result<Option<Result<Line, String>>> {
         let (mut parts, mut count, mut sent) = (Parts::default(), None, None);
@@ -65,7 +78,9 @@ impl ChangeFile {
                 Some(Err(problem)) => return Ok(Some(Err(problem.into()))),
                 Some(Ok(text)) => text,
             };
-            let read = added(&text).and_then(|added| match added {
+            let head = serde_json::from_str::<Head>(&text).unwrap_or_default();
+            self.is_plain_feed |= head.timestamp.is_some();
+            let read = added(head.kind, &text).and_then(|added| match added {
                 None => parts.add_change(self.number, &text, sent.take().unwrap_or_default()),
                 Some(_) if sent.is_some() => Err("must be the change of the request above".into()),
                 Some(Added::Request(request)) => {
@@ -77,6 +92,10 @@ impl ChangeFile {
                     Ok(())
                 }
                 Some(Added::Together { .. }) => Err("count: cannot be so here".into()),
+                Some(Added::End) => {
+                    self.is_plain_feed = false;
+                    Ok(())
+                }
                 Some(Added::Record { key, outcome, memo }) => {
                     parts.add_record(&key, &outcome, &memo)
                 }
@@ -118,14 +137,16 @@ impl ChangeFile {
     }
 }
 
+#[derive(Default, Deserialize)]
+struct Head<'a> {
+    kind: &'a str,
+    timestamp: Option<IgnoredAny>,
+}
+
 /// Reads a line, if it is of a kind that `feed --for-import` adds.
-fn added(text: &str) -> Result<Option<Added>, String> {
-    #[derive(Deserialize)]
-    struct Head<'a> {
-        kind: &'a str,
-    }
-    match serde_json::from_str(text) {
-        Ok(Head { kind: "request" | "together" | "record" }) => {
+fn added(kind: &str, text: &str) -> Result<Option<Added>, String> {
+    match kind {
+        "request" | "together" | "record" | "end" => {
             serde_json::from_str(text).map(Some).map_err(|error| error.to_string())
         }
         _ => Ok(None),
@@ -178,6 +199,6 @@ impl Parts {
             (Some(outcome), 0) => Write::Decline(Decline::new(outcome, self.records)?),
             (Some(_), _) => return Err(Invalid::new("kind", "must be that of the lines above")),
         };
-        Ok(Line { number, write, is_dated: false, hold: None })
+        Ok(Line { number, write, is_dated: false, is_sweep: false, hold: None })
     }
 }

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use tally_client::{
-    AccountId, Client, Currency, Error, Hold, HoldTerms, Invalid, Leg, Placed, Portion, Receipt,
-    Status, Timestamp, TransferId, TransferKey, with_retries,
+    AccountId, Change, Client, Currency, Error, Hold, HoldTerms, Invalid, Leg, Placed, Portion,
+    Receipt, Status, Timestamp, TransferId, TransferKey, with_retries,
 };
-use tally_types::Map;
+use tally_types::{Map, Set};
 
 use super::{
     expiry::Expiry,
@@ -19,6 +19,8 @@ pub struct Holds {
     open: Map<TransferKey, Held>,
     /// Those that the file does not place, as the cluster had them before the import.
     earlier: Map<TransferKey, Held>,
+    /// The accounts that the lines so far have left frozen.
+    frozen: Set<AccountId>,
 }
 
 #[derive(Clone)]
@@ -28,6 +30,8 @@ struct Held {
     original: Option<TransferKey>,
     /// The [`size`] of each capture so far.
     captures: Map<TransferId, u128>,
+    /// What they have moved together.
+    captured: Sums,
 }
 
 /// The accounts of a hold, which its later lines need not name.
@@ -54,6 +58,7 @@ impl Holds {
     /// Goes back to the start of the file.
     pub fn rewind(&mut self) {
         self.open.clear();
+        self.frozen.clear();
     }
 
     /// Takes the next line, and gives it its hold. The inner error says what is wrong with the line.
@@ -62,6 +67,11 @@ impl Holds {
         client: &Client,
         line: &mut Line,
     ) -> Result<Result<(), Invalid>, Error> {
+        match line.write {
+            Write::Change(account, _, Change::Freeze) => _ = self.frozen.insert(account),
+            Write::Change(account, _, Change::Unfreeze) => _ = self.frozen.remove(&account),
+            _ => {}
+        }
         let Some(key) = line.hold.as_ref().map(|hold| hold.key.clone()) else { return Ok(Ok(())) };
         let held = match (&line.write, self.open.remove(&key)) {
             (Write::Hold(transfer, original), _) => {
@@ -77,6 +87,11 @@ impl Holds {
             let problem = format!("account {payer} is the payer of no open hold {id:?}");
             return Ok(Err(Invalid::new("unknown_hold", problem)));
         };
+        // Release 05fafd51 let a capture of nothing pass a freeze. Any other with no legs is refused below.
+        let checked = if line.ends_hold() { held.accounts.debited() } else { &[key.payer] };
+        if let Write::Capture(_, Portion::Whole, options) = &mut line.write {
+            options.force |= checked.iter().any(|it| self.frozen.contains(it));
+        }
         let result = held.apply(line);
         if !line.ends_hold() {
             self.open.insert(key, held);
@@ -90,10 +105,11 @@ impl Holds {
             && found.value.placed.receipt.payer == key.payer
         {
             let original = found.value.placed.hold.transfer().reverses().cloned();
-            let captures = found.value.captures.iter();
-            let captures = captures.map(|(it, _)| (it.id().clone(), size(it.legs()))).collect();
-            self.earlier
-                .insert(key.clone(), Held { captures, ..Held::new(found.value.terms, original) });
+            let mut held = Held::new(found.value.terms, original);
+            for (capture, _) in &found.value.captures {
+                held.count(capture.id(), capture.legs());
+            }
+            self.earlier.insert(key.clone(), held);
         }
         Ok(self.earlier.get(key).cloned())
     }
@@ -107,7 +123,13 @@ impl Held {
             debits: transfer.debits().len(),
             is_reversal: original.is_some(),
         };
-        Self { accounts: accounts.into(), terms, original, captures: Map::default() }
+        Self {
+            accounts: accounts.into(),
+            terms,
+            original,
+            captures: Map::default(),
+            captured: Sums::new(),
+        }
     }
 
     fn apply(&mut self, line: &mut Line) -> Result<(), Invalid> {
@@ -128,7 +150,10 @@ impl Held {
                     .check_options()?;
                 let id = capture.id().unwrap_or(&of_hold.key.id);
                 if let Portion::Legs(legs) = portion {
-                    self.captures.insert(id.clone(), size(legs));
+                    if !options.over && !self.captures.contains_key(id) && !self.has_left(legs) {
+                        return Err(Invalid::new("legs", "exceed what is left of the hold"));
+                    }
+                    self.count(id, legs);
                 } else if !self.leaves_nothing_for(id) {
                     return Err(Invalid::new("legs", "are required while any of the hold is left"));
                 }
@@ -136,6 +161,23 @@ impl Held {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Counts a capture, once for each id.
+    fn count(&mut self, id: &TransferId, legs: &[Leg]) {
+        if self.captures.insert(id.clone(), size(legs)).is_none() {
+            for (account, sum) in sums(legs) {
+                *self.captured.entry(account).or_default() += sum;
+            }
+        }
+    }
+
+    fn has_left(&self, legs: &[Leg]) -> bool {
+        let held = sums(&self.terms.legs());
+        sums(legs).iter().all(|(account, sum)| {
+            let [held, captured] = [&held, &self.captured].map(|it| it.get(account).unwrap_or(&0));
+            (captured + sum).abs() <= held.abs()
+        })
     }
 
     /// Whether a capture of all that is left, with this id, moves nothing.
@@ -172,7 +214,9 @@ fn size(legs: &[Leg]) -> u128 {
 }
 
 /// What legs move on each account, if anything.
-fn sums(legs: &[Leg]) -> BTreeMap<(AccountId, Currency), i128> {
+type Sums = BTreeMap<(AccountId, Currency), i128>;
+
+fn sums(legs: &[Leg]) -> Sums {
     let mut sums = BTreeMap::new();
     for leg in legs {
         *sums.entry((leg.account, leg.currency)).or_default() += i128::from(leg.amount);

@@ -23,6 +23,8 @@ pub struct Line {
     pub write: Write,
     /// Whether it has an `effective_at`. Otherwise its old timestamp stands in for that.
     pub is_dated: bool,
+    /// Whether it says what a sweep moved.
+    pub is_sweep: bool,
     /// The hold that it places, adjusts, captures or voids.
     pub hold: Option<Box<OfHold>>,
 }
@@ -84,10 +86,11 @@ impl Line {
             moment(fields.0.timestamp, "timestamp")?;
         }
         let is_dated = fields.0.effective_at.is_some();
+        let is_sweep = fields.0.up_to == Some(true);
         let hold = fields.hold()?;
         let write = fields.write(hold.as_deref())?;
         fields.refuse_the_rest()?;
-        Ok(Self { number, write, is_dated, hold })
+        Ok(Self { number, write, is_dated, is_sweep, hold })
     }
 
     /// Whether nothing is left of its hold afterwards.

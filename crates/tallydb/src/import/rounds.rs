@@ -82,6 +82,7 @@ impl Rounds {
                 number: line.number,
                 transfer,
                 is_dated: line.is_dated,
+                is_sweep: line.is_sweep,
             });
         } else {
             self.rounds[place].others.push(line);
@@ -130,7 +131,7 @@ fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
 #[test]
 fn an_atomic_batch_keeps_its_place_among_the_transfers_of_its_accounts() {
     use tally_client::{Transfer, TransferId};
-    let line = |write| Line { number: 1, write, is_dated: false, hold: None };
+    let line = |write| Line { number: 1, write, is_dated: false, is_sweep: false, hold: None };
     let payment = || {
         let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
         line(Write::Transfer(Transfer::new(TransferId::new("a").unwrap(), legs).unwrap()))

@@ -10,7 +10,7 @@ use tally_types::Response;
 use super::{
     expiry::{self, Clock, Expiry},
     line::{Line, Write},
-    metadata,
+    metadata, sweeps,
 };
 
 /// Makes the line's change, unless it has been made. A decline is an error.
@@ -30,6 +30,12 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
     Ok(Some(match &line.write {
         Write::Transfer(transfer) => pay(client, transfer, line.is_dated).await?,
         Write::Reversal(transfer, original) => {
+            let find = || client.find_transfer(transfer.payer(), transfer.id());
+            if sweeps::first_on_credit(client, &[(transfer, line.is_sweep)]).await?.is_some()
+                && find().await?.is_none()
+            {
+                return Err(sweeps::refusal().into());
+            }
             pay(client, &client.reversal(transfer.clone(), original).await?, line.is_dated).await?
         }
         Write::Hold(transfer, original) => {

@@ -11,7 +11,7 @@ use tally_client::{
 use tally_ledger::{MAX_BATCH_TRANSFERS, Sequence, Sequenced};
 use tally_types::{Map, Response};
 
-use super::send;
+use super::{send, sweeps};
 
 /// After a success, the next sequence may be this many times as long.
 const GROWTH: usize = 4;
@@ -21,6 +21,7 @@ pub struct Plain {
     pub number: u64,
     pub transfer: Transfer,
     pub is_dated: bool,
+    pub is_sweep: bool,
 }
 
 /// What has come of one try at the transfers that are left.
@@ -71,6 +72,15 @@ async fn step(
         return Ok(Step::Done(1));
     };
     let lines = &lines[..sequence.transfers().len()];
+    let transfers = Vec::from_iter(lines.iter().map(|line| (&line.transfer, line.is_sweep)));
+    if let Some(place) = sweeps::first_on_credit(client, &transfers).await? {
+        return match already_in(client, lines).await? {
+            0 if place > 0 => Ok(Step::Shorten(place)),
+            0 if is_in_doubt.get() => Ok(Step::InDoubt),
+            0 => Err(sweeps::refusal().into()),
+            count => Ok(Step::Done(count)),
+        };
+    }
     let answer = client.cluster().call(sequence.request(), Via::Route).await.map_err(Error::from);
     is_in_doubt.set(is_in_doubt.get() || Sequence::is_in_doubt(&answer));
     let response = match answer {
@@ -182,7 +192,7 @@ async fn a_line_is_not_called_declined_while_a_lost_copy_may_commit_it() {
     let lines = [1, 2].map(|number: u64| {
         let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
         let transfer = Transfer::new(TransferId::new(&number.to_string()).unwrap(), legs).unwrap();
-        Plain { number, transfer, is_dated: false }
+        Plain { number, transfer, is_dated: false, is_sweep: false }
     });
     let import = async |lines| commit_in_order(&Client::over(Poor), lines, drop).await;
     assert_eq!(import(&lines[..]).await, Err((1, Error::OutcomeUnknown)));

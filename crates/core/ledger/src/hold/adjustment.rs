@@ -7,8 +7,8 @@
 use std::{sync::Arc, time::Duration};
 
 use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Record, Request, Response, Revision, Timestamp,
-    Transaction, wire,
+    Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Response, Revision,
+    Timestamp, Transaction, wire,
 };
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     terms::{Expiry, NewTerms},
 };
 use crate::{
-    Difference, Error, Invalid, Leg, Reason, Receipt, TransferId,
+    Difference, Error, Invalid, Leg, Reason, Receipt, Status, TransferId,
     keys::{self, Step},
     memo::{self, AdjustmentMemo, Special},
     receipt::Blame,
@@ -51,6 +51,10 @@ impl HoldTerms {
 }
 
 impl Adjustment {
+    /// The outcome of an adjustment that committed in other books, and that an import
+    /// [only records](crate::imported::Decline::superseded). No adjustment is ever refused for this reason.
+    pub(crate) const SUPERSEDED: Outcome = Outcome::Refused { op: 0, why: Refusal::NotEmpty };
+
     fn checked(self) -> Result<Self, Invalid> {
         if self.amounts.is_none() && self.lasts.is_none() {
             return Err(Invalid::new("legs", "are required unless `expires_in_ms` is given"));
@@ -214,15 +218,19 @@ impl Adjustment {
         DataRequest::Find(self.key()).into()
     }
 
-    /// Reads any record: `None` unless it is that of an adjustment.
+    /// Reads any record: `None` unless it is that of an adjustment. It has changed its hold only if the
+    /// record's own outcome is [`Outcome::Committed`].
     pub fn from_record(record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
         let Some(Special::Adjustment(memo)) = Special::decode(&record.memo) else {
             return Ok(None);
         };
         let adjustment = Self::from_memo(memo).or(Err(Error::Unintelligible))?;
         let blames = adjustment.ops().into_iter().map(|(_, blame)| blame);
-        let receipt =
-            Receipt::from_record(record, adjustment.before.hold.transfer.payer(), blames)?;
+        let payer = adjustment.before.hold.transfer.payer();
+        let receipt = match record.outcome == Self::SUPERSEDED {
+            true => Receipt::new(payer, record.timestamp, Status::Committed),
+            false => Receipt::from_record(record, payer, blames)?,
+        };
         Ok(Some((adjustment, receipt)))
     }
 }

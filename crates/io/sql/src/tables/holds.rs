@@ -7,7 +7,7 @@ use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext
 use tally_ledger::{
     Adjustment, Error, FoundHold, HoldEnding, HoldTerms, Leg, Placed, Status, TransferKey, keys,
 };
-use tally_types::{Key, Record, Response, ScanKind, Scanned, Timestamp};
+use tally_types::{Key, Outcome, Record, Response, ScanKind, Scanned, Timestamp};
 
 use super::{reason, records};
 use crate::table::{
@@ -142,7 +142,7 @@ fn steps(page: Scanned, at: Timestamp) -> Result<Vec<Step>, Error> {
 
 /// The adjustment that committed with this record, if one did.
 fn adjustment(record: &Record) -> Result<Option<Adjustment>, Error> {
-    let made = Adjustment::from_record(record)?.filter(|(_, it)| it.status == Status::Committed);
+    let made = Adjustment::from_record(record)?.filter(|_| record.outcome == Outcome::Committed);
     Ok(made.map(|(adjustment, _)| adjustment))
 }
 

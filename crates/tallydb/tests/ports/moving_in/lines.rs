@@ -273,3 +273,82 @@ fn an_opening_with_no_limit_is_not_done_by_one_that_has_a_limit() {
     assert_eq!(cluster.import(&[with(&opening(7), json!({"credit_limit": 500}))]).0, 0);
     assert_eq!(cluster.import(&[opening(7)]).0, 2);
 }
+
+#[test]
+fn an_expiry_can_be_mended_back_unless_the_hold_has_ended() {
+    let cluster = Cluster::start(1);
+    let (placing, [long, short]) = (cluster.placing(), [14, 2].map(|it| cluster.in_days(it)));
+    let import = |expiry: u64| cluster.import(&[with(&placing, json!({"expires_at": expiry}))]);
+    for expiry in [long, short, long, short, long] {
+        assert_eq!(import(expiry).0, 0);
+        assert!(cluster.expiry("h").abs_diff(expiry) < (long - short) / 100);
+    }
+    assert_eq!(import(short - (long - short)).0, 0);
+    let (code, printed) = import(long);
+    assert!(code == 2 && printed.contains("expires_at: cannot be set"), "{printed}");
+}
+
+#[test]
+fn a_capture_of_more_than_is_left_refuses_the_file() {
+    let cluster = Cluster::start(1);
+    let part =
+        |id, amount| with(&with(&capture(), transfer(id, 1, 2, amount)), json!({"final": false}));
+    let (placing, cause) = (cluster.placing(), "legs: exceed what is left");
+    cluster.refuses_file(&[placing.clone(), part("a", 6)], cause);
+    cluster.refuses_file(&[placing.clone(), part("a", 3), part("b", 3)], cause);
+    assert_eq!(cluster.import(&[placing, part("a", 3)]).0, 0);
+    cluster.refuses_file(&[part("b", 3)], cause);
+    assert_eq!(cluster.import(&[part("a", 3), part("b", 2)]).0, 0);
+}
+
+#[test]
+fn a_capture_of_nothing_that_passed_a_freeze_in_the_old_books_is_imported() {
+    let cluster = Cluster::start(1);
+    let (code, printed) = cluster.import(&[
+        cluster.placing(),
+        with(&capture(), json!({"id": "all", "final": false})),
+        with(&change("account_frozen", "f"), json!({"account": 1})),
+        with(&capture(), json!({"legs": []})),
+    ]);
+    assert_eq!(code, 0, "{printed}");
+    assert_eq!(cluster.get("/v1/accounts/1/holds/h").ok()["status"], "captured");
+}
+
+#[test]
+fn metadata_is_the_same_however_it_is_spaced_but_not_if_a_last_digit_differs() {
+    let cluster = Cluster::start(1);
+    let line = with(&payment("t"), json!({"metadata": null})).to_string();
+    for (metadata, code) in [
+        (r#"{"card":[123456789012345678901234],"by":"A"}"#, 0),
+        (r#"{ "by": "\u0041", "card": [ 123456789012345678901234 ] }"#, 0),
+        (r#"{"card":[123456789012345678901235],"by":"A"}"#, 2),
+    ] {
+        let (got, printed) = cluster.run_on(&["import"], line.replace("null", metadata).as_bytes());
+        assert_eq!(got, code, "{metadata}: {printed}");
+    }
+}
+
+#[test]
+fn a_change_to_an_account_is_not_done_by_another_kind_under_its_id() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.import(&[change("account_unfrozen", "x")]).0, 0);
+    let (code, printed) = cluster.import(&[change("account_frozen", "x")]);
+    assert!(code != 0 && printed.contains("line 1"), "{printed}");
+}
+
+#[test]
+fn a_sweep_draws_on_no_credit() {
+    let cluster = Cluster::start(1);
+    let line = |id, from, to, amount| with(&payment(id), transfer(id, from, to, amount));
+    let import = |amount| {
+        cluster.import(&[
+            with(&opening(7), json!({"credit_limit": 500})),
+            line("wage", 1, 7, 30),
+            with(&line("sweep", 7, 2, amount), json!({"up_to": true})),
+        ])
+    };
+    let (code, printed) = import(100);
+    assert!(code == 2 && printed.contains("line 3") && printed.contains("up_to"), "{printed}");
+    assert_eq!([30, 30].map(|amount| import(amount).0), [0, 0]);
+    assert_eq!(cluster.balance(7), "0");
+}

@@ -88,3 +88,44 @@ fn every_retry_gets_its_first_outcome_after_an_import_and_changes_nothing() {
     assert_eq!([1, 2, 300].map(|id| new.balance(id)), [1, 2, 300].map(|id| old.balance(id)));
     assert_eq!(stored_metadata(&new, "some"), "\"quoted\"");
 }
+
+#[test]
+fn an_adjustment_with_a_short_life_keeps_its_outcome_and_does_not_end_its_hold() {
+    let of_hold =
+        |kind, id, amount| with(&transfer(id, 1, 2, amount), json!({"kind": kind, "payer": 1}));
+    let expiry = json!({"expires_at": "2020-01-01T00:00:00Z"});
+    let lines = [
+        with(&of_hold("hold", "h", 5), expiry.clone()),
+        json!({"kind": "request", "expires_in": Duration::from_millis(1)}),
+        with(&with(&of_hold("hold_adjusted", "brief", 9), expiry), json!({"hold": "h"})),
+        with(&of_hold("transfer", "most", 8), json!({"hold": "h", "final": false})),
+    ];
+    let mut export = String::from_iter(lines.map(|line| format!("{line}\n"))).into_bytes();
+    for cluster in [Cluster::start(1), Cluster::empty(1, Options::default())] {
+        for _ in 0..2 {
+            let (code, printed) = cluster.run_on(&["import"], &export);
+            assert_eq!(code, 0, "{printed}");
+        }
+        let retry = |lasts_ms| {
+            cluster
+                .post("/v1/accounts/1/holds/h/adjust", hold("brief", &[(1, -9), (2, 9)], lasts_ms))
+        };
+        assert_eq!(retry(1).ok()["status"], "adjusted");
+        retry(2).problem(409, "id_conflict");
+        assert_eq!(cluster.balance(2), "1008");
+        export = cluster.output_of(&["feed", "--for-import"]).stdout;
+    }
+}
+
+#[test]
+fn an_import_says_if_a_feed_lacks_its_declines() {
+    let cluster = Cluster::start(1);
+    let [plain, whole] =
+        ["--once", "--for-import"].map(|it| cluster.output_of(&["feed", it]).stdout);
+    let cut = whole.strip_suffix(b"{\"kind\":\"end\"}\n").unwrap_or(&whole);
+    let by_hand = br#"{"kind": "account_opened", "account": 7}"#;
+    for (file, is_lacking) in [(&plain[..], true), (cut, true), (&whole, false), (by_hand, false)] {
+        let (code, printed) = cluster.run_on(&["import"], file);
+        assert_eq!((code, printed.contains("--for-import")), (0, is_lacking), "{printed}");
+    }
+}
