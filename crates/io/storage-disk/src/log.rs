@@ -49,9 +49,12 @@ const FORMAT: &str = "tallydb log 1";
 const TRAILER_GROUP: u64 = u64::MAX;
 /// The key under which a group keeps its metadata, or the trailer.
 const KEY: &[u8] = b"o";
-/// raft-engine copies even a long log forward once it has been in the way of ten purges. Spacing
-/// them this far apart lets a range keep about 40 files' worth for a lagging replica first.
+/// raft-engine copies 32 or more of a range's entries forward only once they have been in the way of
+/// this many purges in a row. It counts those in memory, so each start begins again.
+const PURGES_BEFORE_COPY: u64 = 10;
 const FILES_PER_PURGE: u64 = 4;
+/// Ranges may hold this many files back for a lagging replica. Then their entries are copied forward.
+const MAX_FILES: u64 = (PURGES_BEFORE_COPY - 1) * FILES_PER_PURGE;
 /// Transfers are packed already, and LZ4 at its usual pace saves only a tenth of them. At this one it
 /// skips over them, and still shrinks large values that repeat themselves.
 const LZ4_ACCELERATION: usize = 128;
@@ -88,6 +91,7 @@ type Engine = raft_engine::Engine<Files>;
 struct Store {
     engine: Engine,
     files: Arc<Files>,
+    file_bytes: u64,
     /// Held throughout a purge.
     purging: Mutex<()>,
 }
@@ -233,13 +237,31 @@ impl Store {
                 }
                 error => log_error(error),
             })?;
-        Ok(Self { engine, files, purging: Mutex::new(()) })
+        Ok(Self { engine, files, file_bytes: options.file_bytes, purging: Mutex::new(()) })
     }
 
     fn purge(&self) -> Result<()> {
         let _purging = self.purging.lock();
-        // This names the ranges that hold old files back, but the node truncates when it can.
-        self.engine.purge_expired_files().map(drop).map_err(log_error)
+        let purge = || self.engine.purge_expired_files().map_err(log_error);
+        let in_the_way = purge()?;
+        let is_full = self.engine.get_used_size() as u64 > MAX_FILES * self.file_bytes;
+        if !in_the_way.is_empty() && (is_full || self.are_cheap_to_copy(&in_the_way)) {
+            (1..PURGES_BEFORE_COPY).try_for_each(|_| purge().map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// Whether all these ranges' entries can be read, and fit in an eighth of a file.
+    fn are_cheap_to_copy(&self, groups: &[u64]) -> bool {
+        let engine = &self.engine;
+        let take = |room: usize, &group: &u64| {
+            let (from, to) = (engine.first_index(group)?, engine.last_index(group)? + 1);
+            let mut entries = Vec::new();
+            engine.fetch_entries_to::<Entries>(group, from, to, Some(room), &mut entries).ok()?;
+            let bytes = entries.iter().map(|entry| entry.data.len()).sum();
+            room.checked_sub(bytes).filter(|_| entries.len() as u64 == to - from)
+        };
+        groups.iter().try_fold(self.file_bytes as usize / 8, take).is_some()
     }
 }
 

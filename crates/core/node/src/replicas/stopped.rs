@@ -129,6 +129,8 @@ impl StoppedReplicas {
             if let Some(log) = self.logs.get_mut(&range) {
                 *log = log.emptied();
                 host.out.log.writes.push((range, LogWrite::Reset(log.base)));
+                // After a crash, nothing would tell that this log has no future.
+                host.out.log.sync = true;
             }
         }
         opened

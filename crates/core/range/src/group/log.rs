@@ -15,6 +15,9 @@ use crate::{Host, RangeState};
 
 /// What an entry costs beyond its data: headers on disk, and an index in memory.
 const ENTRY_OVERHEAD: u64 = 256;
+/// The size of a stored log is judged by one entry in this many.
+const ENTRIES_PER_SAMPLE: u64 = 16;
+const MAX_SAMPLES: u64 = 128;
 
 pub(crate) struct RangeLog {
     range: RangeId,
@@ -57,8 +60,8 @@ impl RangeLog {
         if *hard != on_disk {
             host.out.log.writes.push((range, LogWrite::HardState(hard.clone())));
         }
-        let bytes = (stored.last_index - stored.base.index) * 4 * ENTRY_OVERHEAD;
         let (members, disk) = (state.members(), host.stores.log.clone());
+        let bytes = estimate_bytes(range, &stored, &*disk);
         Self {
             range,
             stored,
@@ -202,6 +205,20 @@ impl RangeLog {
         self.stored.base = base;
         host.out.log.writes.push((self.range, LogWrite::Truncate(base)));
     }
+}
+
+/// About how much disk space a stored log takes. An entry has from a few bytes to 256 KiB, so their
+/// number alone says little.
+fn estimate_bytes(range: RangeId, stored: &StoredLog, disk: &dyn Log) -> u64 {
+    let count = stored.last_index - stored.base.index;
+    let samples = count.div_ceil(ENTRIES_PER_SAMPLE).min(MAX_SAMPLES);
+    // Multiples of the golden ratio spread evenly, and keep step with no pattern in the log.
+    let offset = |sample: u64| ((sample as f64 * 0.618_033_988_75).fract() * count as f64) as u64;
+    let indexes = (1..=samples).map(|sample| stored.base.index + 1 + offset(sample));
+    // Damage is dealt with when an entry is needed.
+    let entries = indexes.flat_map(|index| disk.read(range, index, index + 1, 0).unwrap_or_default());
+    let sampled: u64 = entries.map(|entry| entry.data.len() as u64).sum();
+    count * (sampled / samples.max(1) + ENTRY_OVERHEAD)
 }
 
 impl raft::Storage for RangeLog {

@@ -188,3 +188,37 @@ fn files_that_were_kept_for_reuse_before_a_gap_are_deleted_at_a_start() {
     assert!(!name(1).exists() && name(3).exists());
     assert_eq!(log.recover().unwrap()[0].1.last_index, 200);
 }
+
+/// The most files' worth that a log takes, if range 1 keeps these entries for good, while range 2 logs
+/// six files between restarts and keeps none.
+fn most_files_beside(kept: Vec<Entry>) -> u64 {
+    let (dir, end) = (TempDir::new().unwrap(), kept.len() as u64 + 1);
+    let run = |number: u64| {
+        let log = DiskLog::open_with(&dir, OPTIONS).unwrap();
+        if number == 0 {
+            log.write(&[(RangeId(1), LogWrite::Append(kept.clone()))], true).unwrap();
+        }
+        for last in (1..=6).map(|batch| (number * 6 + batch) * 64) {
+            let append = LogWrite::Append((last - 63..=last).map(entry).collect());
+            let truncate = LogWrite::Truncate(LogPoint { index: last, term: 1 });
+            log.write(&[(RangeId(2), append), (RangeId(2), truncate)], true).unwrap();
+        }
+        assert_eq!(log.read(RangeId(1), 1, end, usize::MAX).unwrap(), kept);
+        log.store.engine.get_used_size() as u64 / OPTIONS.file_bytes
+    };
+    let run = |number| thread::scope(|scope| scope.spawn(|| run(number)).join().unwrap());
+    (0..12).map(run).max().unwrap()
+}
+
+#[test]
+fn a_short_log_that_is_never_truncated_holds_no_files_back_across_restarts() {
+    let small = |index| Entry { index, term: 1, data: vec![0; 10].into(), ..Entry::default() };
+    let files = most_files_beside((1..=40).map(small).collect());
+    assert!(files <= 16, "{files} files");
+}
+
+#[test]
+fn a_long_log_that_is_never_truncated_holds_only_so_many_files_back_across_restarts() {
+    let files = most_files_beside((1..=60).map(entry).collect());
+    assert!((30..=MAX_FILES + 8).contains(&files), "{files} files");
+}
