@@ -15,7 +15,7 @@ use axum::{
     Router,
     body::Body,
     extract::{ConnectInfo, Request},
-    http::header::CONTENT_TYPE,
+    http::{Version, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use futures::FutureExt;
@@ -233,12 +233,25 @@ impl ConnectionSettings {
         connection: &Arc<Connection>,
         authorizer: &Authorizer,
     ) -> Result<OpenRequest, Problem> {
+        // Hyper looks at its limit for HTTP/1 only between reads, and one read can bring a longer head whole.
+        if request.version() < Version::HTTP_2 && head_bytes(request) > MAX_HEAD_BYTES as usize {
+            return Err(Problem::head_too_large(MAX_HEAD_BYTES));
+        }
         if let Some(hosts) = &self.hosts {
             hosts.check(request, is_grpc(request))?;
         }
         make_room(request, connection, authorizer)
             .ok_or_else(|| Problem::overloaded(Overload::OpenRequests))
     }
+}
+
+/// What a request's head takes in HTTP/1.
+fn head_bytes(request: &Request) -> usize {
+    let (uri, headers) = (request.uri(), request.headers().iter());
+    let target = uri.authority().map_or(0, |it| it.as_str().len())
+        + uri.path_and_query().map_or(0, |it| it.as_str().len());
+    let fields = headers.map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+    request.method().as_str().len() + target + "  HTTP/1.1\r\n\r\n".len() + fields.sum::<usize>()
 }
 
 fn is_grpc(request: &Request) -> bool {

@@ -29,6 +29,11 @@ impl Problem {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail)
     }
 
+    pub(crate) fn head_too_large(limit: u32) -> Self {
+        let detail = format!("a request's head has at most {limit} bytes");
+        Self::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "too_large", detail)
+    }
+
     /// Refuses a request that neither the gateway nor a node has seen, and counts the refusal.
     pub(crate) fn overloaded(reason: Overload) -> Self {
         overloads::count(reason);
