@@ -70,8 +70,21 @@ impl RequestContext {
 
 /// `deadline`, or that of the current request's client if it is sooner.
 pub fn within_clients(deadline: Instant) -> Instant {
-    let clients = CURRENT.try_with(|context| context.deadline).ok().flatten();
-    clients.map_or(deadline, |clients| clients.min(deadline))
+    clients_deadline().map_or(deadline, |clients| clients.min(deadline))
+}
+
+/// When the node gives up on the current request for its client's sake, if it does.
+fn clients_deadline() -> Option<Instant> {
+    CURRENT.try_with(|context| context.deadline).ok().flatten()
+}
+
+/// Has `work` give up this much sooner for the client's sake, since the answer takes so long to make. It keeps
+/// at least two thirds of the time that is left.
+pub async fn leaving_time_to_answer<T>(time: Duration, work: impl Future<Output = T>) -> T {
+    let Some(deadline) = clients_deadline() else { return work.await };
+    let left = deadline.saturating_duration_since(Instant::now());
+    let deadline = Some(deadline - time.min(left / 3));
+    CURRENT.scope(RequestContext { deadline, ..CURRENT.get() }, work).await
 }
 
 fn is_fit_id(id: &str) -> bool {

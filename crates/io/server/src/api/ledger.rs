@@ -48,15 +48,14 @@ impl Api {
         use open_account_result::Opening::{Opened, Problem};
         let batch = async {
             limit("accounts", accounts.len(), MAX_BATCH)?;
-            let client = &caller.acting_through(self.client());
             let accounts = accounts.map(|account| {
                 let account = account?;
                 let weight = account.weight();
                 Ok((account, weight))
             });
-            let run = |account, _| async move {
+            let run = |account, deadline| async move {
                 self.may_go_on(caller)?;
-                open(client, account).await
+                open(&caller.acting_through(self.client_until(deadline)), account).await
             };
             Ok(batch::each(accounts, &self.batches, self.timeout, run).await)
         };

@@ -10,7 +10,7 @@
 
 use std::{
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -25,6 +25,7 @@ use tokio::{
 use crate::{
     budget::{Budget, Permit},
     overloads,
+    request_context::within_clients,
 };
 
 /// A request may always gather this much, so that large reads cannot crowd out small ones.
@@ -110,7 +111,8 @@ impl<C: Cluster> Metered<C> {
         let bytes = self.first_value.get().map_or(0, |first| first * self.more_keys);
         let wait = async || {
             let permit = self.meter.budget.expected.clone().acquire_many_owned(bytes as u32);
-            timeout(MAX_WAIT, permit).await.ok()?.ok()
+            let now = Instant::now();
+            timeout(within_clients(now + MAX_WAIT) - now, permit).await.ok()?.ok()
         };
         bytes <= FREE_BYTES || self.turn.get_or_init(wait).await.is_some()
     }
