@@ -77,7 +77,8 @@ def commit(batch: list[Json]) -> bytes:
             for leg in it["legs"]
         ]
         if place == 0:  # All share the check of the period, which is operation 5.
-            step(blob(b"\x09") + b"\x06" + blob(day) + b"\x0f" + var(MAX))
+            conditions = listed([var(each) + b"\x01" + blob(day) for each in range(len(batch))])
+            step(blob(b"\x09") + b"\x08" + conditions + b"\x0f" + var(MAX))
         steps.append(var(5) + var(place))
         steps += [
             step(

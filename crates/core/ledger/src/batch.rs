@@ -13,17 +13,31 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Key, Op, Outcome, Record, Request, Response, StepCondition,
-    Transaction, Value, wire,
+    Transaction, Value, limits, wire,
 };
 
 use crate::{
-    Difference, Error, Invalid, Leg, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo, tag,
+    Difference, Error, Invalid, Leg, MAX_ID_BYTES, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo, tag,
 };
 
 /// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.
 pub const MAX_BATCH_TRANSFERS: usize = 1000;
 /// The most metadata that they may have together, in bytes.
 pub const MAX_BATCH_METADATA_BYTES: usize = 512 << 10;
+
+/// The most that a batch's transaction takes when it is encoded. No other transaction is as large.
+pub const MAX_BATCH_TRANSACTION_BYTES: usize = {
+    /// An id, a reference or a tag, with the rest of a key or of an operation.
+    const TEXT: usize = MAX_ID_BYTES + 48;
+    // A leg's entry, its tally, its allowance and its pointer each have an id, and the memo its numbers.
+    let legs = MAX_LEGS * (4 * TEXT + 64);
+    // A tag is in the memo and in a key, beside an id.
+    let tags = MAX_LEGS * 3 * TEXT;
+    // So is a reference. Besides, there are the transfer's own id, and its original's.
+    let transfers = MAX_BATCH_TRANSFERS * (5 * TEXT + 64);
+    legs + tags + transfers + MAX_BATCH_METADATA_BYTES
+};
+const _: () = assert!(MAX_BATCH_TRANSACTION_BYTES <= limits::MAX_REQUEST_BYTES);
 
 /// What a transfer's record says of its batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,9 +20,13 @@ use crate::{
 
 /// The largest message that a node reads from a peer, or a client from a node.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
-/// The largest message that a node reads from a routing client. A restore must be able to send any record,
-/// and format 10 could store one of a little over 4 MiB.
-pub const MAX_CALLS_BYTES: usize = 8 << 20;
+/// The largest request of a routing client. The ledger checks, as it compiles, that its largest transaction
+/// fits. A restore must be able to send any record too, and format 10 could store one of a little over 4 MiB.
+pub const MAX_REQUEST_BYTES: usize = (7 << 20) - MAX_HEADER_BYTES;
+/// The largest message that a node reads from a routing client: a batch that ends with such a request.
+pub const MAX_CALLS_BYTES: usize = MAX_BATCH_BYTES + MAX_REQUEST_BYTES + MAX_HEADER_BYTES;
+/// The most operations in a transaction, or items in any other list of a client's, that a node decodes.
+pub const MAX_LIST_ITEMS: usize = 1 << 16;
 /// A session's calls or replies are sent in batches of this size. A larger item goes alone.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The largest reply. No page or record comes near it.

@@ -122,21 +122,21 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
 pub(crate) fn bounded_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
 ) -> Result<Vec<T>, D::Error> {
-    const MAX_ITEMS: usize = 1 << 16;
+    use crate::limits::MAX_LIST_ITEMS;
     struct List<T>(PhantomData<T>);
 
     impl<'de, T: Deserialize<'de>> de::Visitor<'de> for List<T> {
         type Value = Vec<T>;
 
         fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-            write!(formatter, "at most {MAX_ITEMS} items")
+            write!(formatter, "at most {MAX_LIST_ITEMS} items")
         }
 
         fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
-            let mut list = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MAX_ITEMS));
+            let mut list = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MAX_LIST_ITEMS));
             while let Some(item) = items.next_element()? {
-                if list.len() == MAX_ITEMS {
-                    return Err(de::Error::invalid_length(MAX_ITEMS + 1, &self));
+                if list.len() == MAX_LIST_ITEMS {
+                    return Err(de::Error::invalid_length(MAX_LIST_ITEMS + 1, &self));
                 }
                 list.push(item);
             }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tally_routing::{Counters, RELAY_ABOVE, Relays, Router};
 use tally_types::{
-    Call, Failure, History, Map, NodeId, Reply, Request, Response, Uptime, prefetch,
+    Call, DataRequest, Failure, History, Map, NodeId, Reply, Request, Response, Uptime, limits, prefetch, wire,
 };
 use tokio::{
     runtime::Handle,
@@ -30,9 +30,14 @@ const TICK: Duration = Duration::from_millis(10);
 const PREFETCH_GROUP: usize = 16;
 /// What [`Inbox::deliver`] lets wait for the pool's task, in bytes of rows and records.
 const MAX_DELIVERED_BYTES: usize = 4 << 20;
+/// A request of this weight is far too small to meet a limit on size.
+const MAX_UNMEASURED_WEIGHT: u32 = 256;
 
 /// Carries calls to nodes. Their replies go to the [`Inbox`] that it was made with.
 pub trait Transport: Send + 'static {
+    /// The largest commit that the nodes take from it.
+    const MAX_REQUEST_BYTES: usize = limits::MAX_REQUEST_BYTES;
+
     /// Sends calls, without blocking. Delivery must be at most once: the router reports a definite
     /// failure when each copy that it sent has been rejected, and a duplicate could still take
     /// effect.
@@ -158,6 +163,7 @@ struct Shared {
     /// For [`Inbox::deliver`].
     room: Arc<Semaphore>,
     max_in_flight: usize,
+    max_request_bytes: usize,
     on_overload: fn(),
     history: OnceLock<Arc<History>>,
     backfill: OnceLock<Backfill>,
@@ -240,6 +246,10 @@ impl Lane {
     #[inline]
     pub fn submit(&self, Submission { request, via, timeout, deadline, completion }: Submission) {
         let weight = request.weight().try_into().unwrap_or(u32::MAX);
+        if weight > MAX_UNMEASURED_WEIGHT && !self.can_send(&request) {
+            let problem = "the transaction is too large to send; divide it";
+            return completion.complete(Err(Failure::Invalid(problem.into())), None);
+        }
         let timeout_nanos = timeout.as_nanos().try_into().unwrap_or(u64::MAX);
         let deadline = deadline.map_or(Uptime::MAX, |at| self.shared.uptime(at));
         let mut queue = self.shared.queue.lock();
@@ -258,6 +268,14 @@ impl Lane {
             (self.shared.on_overload)();
         }
         completion.complete(Err(failure), None);
+    }
+
+    /// A node ends the session of a call that it cannot read, and every other call with it.
+    #[cold]
+    fn can_send(&self, request: &Request) -> bool {
+        let Request::Data(DataRequest::Commit(transaction)) = request else { return true };
+        transaction.ops.len() <= limits::MAX_LIST_ITEMS
+            && wire::size(request) <= self.shared.max_request_bytes
     }
 
     pub async fn counters(&self) -> Counters {
@@ -288,6 +306,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         started: Instant::now(),
         room: Arc::new(Semaphore::new(MAX_DELIVERED_BYTES)),
         max_in_flight,
+        max_request_bytes: T::MAX_REQUEST_BYTES,
         on_overload: settings.on_overload,
         history: OnceLock::new(),
         names: OnceLock::new(),

@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 
 use futures::{Stream, StreamExt};
 use tally_client::{Client, Settings, Transport};
-use tally_types::{Call, Map, NodeId, Overload, limits::MAX_BATCH_BYTES, wire};
+use tally_types::{Call, Map, NodeId, Overload, limits::{MAX_BATCH_BYTES, MAX_HEADER_BYTES, MAX_MESSAGE_BYTES}, wire};
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
@@ -54,6 +54,9 @@ struct Links {
 }
 
 impl Transport for Links {
+    /// This has room for the checks that a gateway adds to a client's largest transaction.
+    const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - MAX_HEADER_BYTES;
+
     fn send(&mut self, node: NodeId, calls: Vec<Call>) {
         let queue = self.queues.entry(node).or_insert_with(|| {
             let (sender, queue) = mpsc::channel(MAX_QUEUED_BATCHES);

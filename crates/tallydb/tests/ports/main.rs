@@ -19,6 +19,7 @@ mod http;
 mod keys;
 mod leavers;
 mod leg_order;
+mod limits;
 mod metadata;
 mod moments;
 mod moving_in;

@@ -5,7 +5,7 @@ use tally_client::{self as client, Ending, Timestamp, TransactionBuilder, When};
 use super::{Api, DEFAULT_PAGE, Result};
 use crate::{access::Caller, proto::*};
 
-/// The most keys in one `Get`, whose answer then fits in the largest message.
+/// The most keys in one `Get`, whose answer then has less than 17 MiB. Each stage of a read has room for that.
 const MAX_GET: usize = 256;
 
 impl Api {
