@@ -14,12 +14,17 @@ To name a decline's reason, the gateway read the payer only to fix a timestamp. 
 
 `Client::account_exists` fixes the timestamp, and no more.
 
-**Still open:** listings share no rebuild, so many at once still time out.
+The readers of one account with over 500 holds now share one index in their gateway (`crates/io/client/src/reservations/shared.rs`). Sharing by version would not have done, since on a busy pool each listing sees another.
+So the index follows the account's history, and a listing may be answered as of a later strong read than its own. Readers of the past share an index if they saw the same version. A reader that runs out of time leaves its pages to the next.
+
+Sixteen rebuilds at once had also taken a node of 256 MiB to 323. The indexes now share a budget of bytes that follows `memory_mib`, and one that finds no room within a second is `overloaded`.
+
+An index lasts only while it has readers, so one client that pages through a pool still rebuilds it for each page. Keeping it would take up to 37 MB for each pool.
 
 ## Test
 
-`tests/faults/ledger/late_voids.py`.
+`tests/faults/ledger/late_voids.py` and `crates/io/client/tests/client/many_holds.rs`. `summaries_and_rebuilt_indexes_agree_with_a_plain_list` checks an index that follows its row, through ties too.
 
 ## Cost
 
-None.
+A small node reads fewer large pools at once, and refuses the others.

@@ -17,7 +17,8 @@ use tally_types::{
 };
 
 use crate::{
-    Difference, Error, Invalid, Leg, MAX_ID_BYTES, MAX_LEGS, Reason, Receipt, Status, Transfer, keys, memo, tag,
+    Difference, Error, Invalid, Leg, MAX_ID_BYTES, MAX_LEGS, Reason, Receipt, Status, Transfer,
+    keys, memo, tag,
 };
 
 /// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.

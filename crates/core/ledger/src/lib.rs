@@ -139,7 +139,9 @@ pub mod user_keys;
 pub use account::*;
 pub use admit::*;
 pub use audit::*;
-pub use batch::{AtomicBatch, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSACTION_BYTES, MAX_BATCH_TRANSFERS};
+pub use batch::{
+    AtomicBatch, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSACTION_BYTES, MAX_BATCH_TRANSFERS,
+};
 pub use change::*;
 pub use dates::Day;
 pub use error::*;

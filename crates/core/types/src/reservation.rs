@@ -17,6 +17,7 @@
 //! The summary is enough to judge most writes, and is exact until the next lapse. Whoever needs more
 //! [rebuilds](Rebuild) a [`ReservationIndex`] from those versions. A leaseholder keeps that in memory.
 
+mod follower;
 mod index;
 mod rebuild;
 
@@ -24,7 +25,7 @@ use std::{borrow::Cow, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub use self::{index::ReservationIndex, rebuild::Rebuild};
+pub use self::{follower::IndexFollower, index::ReservationIndex, rebuild::Rebuild};
 use crate::{
     Timestamp,
     testhooks::{Limit, limit, reached},

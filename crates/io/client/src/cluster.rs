@@ -8,9 +8,9 @@ use std::{
 use futures::future::join_all;
 use tally_ledger::{AccountId, Error, Tenant};
 use tally_types::{Denial, Failure, History, NodeId, Request, Response};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
-use crate::{Expected, NameCache, Session};
+use crate::{Expected, NameCache, Session, SharedIndexes};
 
 /// How many requests one operation keeps under way at once.
 pub(crate) const WINDOW: usize = 1024;
@@ -77,6 +77,12 @@ pub trait Cluster {
 
     /// Permits for reads that turn out to be large once they have begun, if those are limited.
     fn large_reads(&self) -> Option<&Semaphore> {
+        None
+    }
+
+    /// Where readers of accounts with many holds share their work, and how long one may wait there, if this
+    /// can lead to no other cluster.
+    fn shared_indexes(&self) -> Option<(&SharedIndexes, Instant)> {
         None
     }
 }

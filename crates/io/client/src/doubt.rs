@@ -10,9 +10,9 @@ use std::sync::{
 
 use tally_ledger::{Error, Tenant};
 use tally_types::{Failure, History, Request, Response};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
-use crate::{Client, Cluster, Expected, NameCache, Via};
+use crate::{Client, Cluster, Expected, NameCache, SharedIndexes, Via};
 
 /// A cluster, as one call uses it.
 pub(crate) struct OneCall<'a, C> {
@@ -96,5 +96,9 @@ impl<C: Cluster> Cluster for OneCall<'_, C> {
 
     fn large_reads(&self) -> Option<&Semaphore> {
         self.cluster.large_reads()
+    }
+
+    fn shared_indexes(&self) -> Option<(&SharedIndexes, Instant)> {
+        self.cluster.shared_indexes()
     }
 }

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tally_routing::{Counters, RELAY_ABOVE, Relays, Router};
 use tally_types::{
-    Call, DataRequest, Failure, History, Map, NodeId, Reply, Request, Response, Uptime, limits, prefetch, wire,
+    Call, DataRequest, Failure, History, Map, NodeId, Reply, Request, Response, Uptime, limits,
+    prefetch, wire,
 };
 use tokio::{
     runtime::Handle,
@@ -23,7 +24,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Backfill, Credentials, Mediator, NameCache, Settings, Via};
+use crate::{Backfill, Credentials, Mediator, NameCache, Settings, SharedIndexes, Via};
 
 const TICK: Duration = Duration::from_millis(10);
 /// A request has left the processor's cache by the time of its reply, so this many are fetched together.
@@ -170,6 +171,7 @@ struct Shared {
     mediator: OnceLock<Mediator>,
     names: OnceLock<NameCache>,
     max_name_bytes: usize,
+    indexes: SharedIndexes,
     runtime: Handle,
     credentials: Option<Credentials>,
 }
@@ -220,6 +222,10 @@ impl Lane {
 
     pub fn names(&self) -> &NameCache {
         self.shared.names.get_or_init(|| NameCache::new(self.shared.max_name_bytes))
+    }
+
+    pub fn indexes(&self) -> &SharedIndexes {
+        &self.shared.indexes
     }
 
     pub fn final_history(&self) -> &OnceLock<Arc<History>> {
@@ -311,6 +317,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         history: OnceLock::new(),
         names: OnceLock::new(),
         max_name_bytes: settings.max_name_bytes,
+        indexes: SharedIndexes::new(settings.max_untaken_bytes),
         backfill: OnceLock::new(),
         mediator: OnceLock::new(),
         runtime: Handle::current(),

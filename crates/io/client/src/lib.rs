@@ -91,6 +91,7 @@ pub use names::{AccountPage, NameCache};
 pub use open_holds::HoldPage;
 pub use ordered::{in_order, stops_an_ordered_batch};
 pub use recovery::{Salvage, Verification};
+pub use reservations::SharedIndexes;
 pub use retry::with_retries;
 pub use session::{Session, Settings};
 pub use statements::Book;

@@ -3,11 +3,13 @@
 //! The account's row has a reservation for each, with the timestamp of its
 //! placing. The row's version at that timestamp names the hold as its cause, whichever account is the payer.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{AccountId, AsOf, Error, FoundHold, HoldState, keys};
-use tally_types::{DataRequest, Response, Timestamp, When};
+use tally_types::{DataRequest, ReservationIndex, Response, Timestamp, When};
 
-use crate::{Client, Cluster, statements::check_limit};
+use crate::{Client, Cluster, reservations::Sighting, statements::check_limit};
 
 /// A page ends once its holds take this much memory.
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -43,14 +45,14 @@ impl<C: Cluster> Client<C> {
         if head.row.is_none() {
             return Ok(AsOf { timestamp: at, value: None });
         }
-        let index = self.reservation_index(&keys::account(account), &head).await?;
-        let in_force =
-            head.row.into_iter().flat_map(move |row| row.reserved.in_force(at, index.as_ref()));
-        let placings = in_force.map(|reservation| reservation.since);
-        let mut placings: Vec<_> =
-            placings.filter(|since| cursor.is_none_or(|cursor| *since <= cursor)).collect();
-        placings.sort_unstable_by(|a, b| b.cmp(a));
-        placings.dedup();
+        let newest = |Sighting { at, head }: &Sighting, index: Option<&ReservationIndex>| {
+            let in_force = head.row.iter().flat_map(|row| row.reserved.in_force(*at, index));
+            let placings = in_force.rev().map(|reservation| reservation.since);
+            let placings = placings.filter(|since| cursor.is_none_or(|cursor| *since <= cursor));
+            (*at, highest(placings, limit as usize + 1))
+        };
+        let key = keys::account(account);
+        let (at, placings) = self.with_index((&key, Sighting { at, head }, true), newest).await?;
 
         let wanted = placings.len().min(limit as usize);
         let lookups = (0..wanted).map(|i| self.placed_at(account, placings[i], at));
@@ -93,6 +95,19 @@ impl<C: Cluster> Client<C> {
         }
         Ok(holds)
     }
+}
+
+/// The `count` highest of these timestamps, each once, from the highest down.
+fn highest(all: impl Iterator<Item = Timestamp>, count: usize) -> Vec<Timestamp> {
+    let mut kept = BTreeSet::new();
+    for timestamp in all {
+        if kept.len() < count {
+            kept.insert(timestamp);
+        } else if kept.first() < Some(&timestamp) && kept.insert(timestamp) {
+            kept.pop_first();
+        }
+    }
+    kept.into_iter().rev().collect()
 }
 
 /// Each capture repeats the hold's metadata.

@@ -1,9 +1,17 @@
 //! Reads of accounts that have too many holds for their rows to list.
 
-use tally_ledger::{Account, AccountId, AsOf, Error, MAX_ENTRIES, keys};
-use tally_types::{Head, Key, Rebuild, ReservationIndex, Response, Timestamp, When};
+mod shared;
 
+use tally_ledger::{Account, AccountId, AsOf, Error, MAX_ENTRIES, keys};
+use tally_types::{DataRequest, Head, Key, Rebuild, ReservationIndex, Response, Timestamp, When};
+use tokio::time::timeout_at;
+
+pub use self::shared::SharedIndexes;
+pub(crate) use self::shared::Sighting;
 use crate::{Client, Cluster};
+
+/// An index of up to this many reservations is usually read in one page, so its readers need not take turns.
+const MAX_UNSHARED: usize = MAX_ENTRIES as usize / 2;
 
 impl<C: Cluster> Client<C> {
     /// Whether an account existed. As after any read, nothing more commits on it at or below the answer's timestamp.
@@ -40,29 +48,34 @@ impl<C: Cluster> Client<C> {
         head: &mut Head,
         at: Timestamp,
     ) -> Result<(), Error> {
-        if let Some((index, row)) = self.reservation_index(key, head).await?.zip(head.row.as_mut())
-        {
-            row.reserved.make_exact(at, &index);
-        }
-        Ok(())
+        let seen = Sighting { at, head: head.clone() };
+        let correct = |_: &Sighting, index: Option<&ReservationIndex>| {
+            if let Some((index, row)) = index.zip(head.row.as_mut()) {
+                row.reserved.make_exact(at, index);
+            }
+        };
+        self.with_index((key, seen, false), correct).await
     }
 
-    /// `None` if the row lists its reservations.
-    pub(crate) async fn reservation_index(
+    /// Shows `look` a row that was `seen`, with its index unless the row lists its reservations. If that
+    /// `is_present`, it may be shown the row as a later strong read saw it.
+    pub(crate) async fn with_index<T>(
         &self,
-        key: &Key,
-        head: &Head,
-    ) -> Result<Option<ReservationIndex>, Error> {
-        let Some(mut rebuild) = Rebuild::new(key, head) else { return Ok(None) };
-        let mut permit = None;
-        loop {
-            let page = self.call(rebuild.request(MAX_ENTRIES)).await;
-            if rebuild.add_page(page.map_err(Error::at_picked_timestamp)?)? {
-                return Ok(Some(rebuild.finish()));
-            }
-            if let Some(large_reads) = self.cluster.large_reads().filter(|_| permit.is_none()) {
-                permit = Some(large_reads.acquire().await);
-            }
+        (key, seen, is_present): (&Key, Sighting, bool),
+        look: impl FnOnce(&Sighting, Option<&ReservationIndex>) -> T,
+    ) -> Result<T, Error> {
+        let Some(mut rebuild) = Rebuild::new(key, &seen.head) else { return Ok(look(&seen, None)) };
+        let fetch = |request: DataRequest| async move {
+            self.call(request).await.map_err(Error::at_picked_timestamp)
+        };
+        if seen.count() > MAX_UNSHARED
+            && let Some((indexes, deadline)) = self.cluster.shared_indexes()
+        {
+            let read =
+                indexes.read((key, seen, is_present), fetch, |it, index| look(it, Some(index)));
+            return timeout_at(deadline, read).await.unwrap_or(Err(Error::Unavailable));
         }
+        while !rebuild.add_page(fetch(rebuild.request(MAX_ENTRIES)).await?)? {}
+        Ok(look(&seen, Some(&rebuild.finish())))
     }
 }

@@ -20,7 +20,8 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use self::expectation::Expectation;
 use crate::{
-    Backfill, Client, Cluster, Credentials, Expected, Inbox, Mediator, NameCache, Transport, Via,
+    Backfill, Client, Cluster, Credentials, Expected, Inbox, Mediator, NameCache, SharedIndexes,
+    Transport, Via,
     driver::{self, Completion, Lane, Submission},
     feed::Detach,
 };
@@ -39,7 +40,7 @@ pub struct Settings {
     /// fail as overloaded. A plain transfer weighs one.
     pub max_in_flight: usize,
     /// Once this many bytes of answers wait for the futures that asked for them, further large reads
-    /// fail as overloaded.
+    /// fail as overloaded. Reads of accounts with many holds may take as much again, for their indexes.
     // Gains a bound on memory, which was not measured apart from the other budgets. Off because
     // only the program knows how much it can spare. Set it in one that reads for others, as a
     // node's gateway does. See journal/bug-54-unread-answers.md.
@@ -205,6 +206,13 @@ impl Cluster for Session {
     fn large_reads(&self) -> Option<&Semaphore> {
         static FOR_THE_PROCESS: Semaphore = Semaphore::const_new(16);
         Some(&FOR_THE_PROCESS)
+    }
+
+    fn shared_indexes(&self) -> Option<(&SharedIndexes, Instant)> {
+        let limit = || {
+            Instant::now() + self.timeout.unwrap_or_default().max(Via::RouteWithRetries.timeout())
+        };
+        Some((self.lane.indexes(), self.deadline.unwrap_or_else(limit)))
     }
 }
 

@@ -8,7 +8,11 @@ use std::{io, sync::Arc};
 
 use futures::{Stream, StreamExt};
 use tally_client::{Client, Settings, Transport};
-use tally_types::{Call, Map, NodeId, Overload, limits::{MAX_BATCH_BYTES, MAX_HEADER_BYTES, MAX_MESSAGE_BYTES}, wire};
+use tally_types::{
+    Call, Map, NodeId, Overload,
+    limits::{MAX_BATCH_BYTES, MAX_HEADER_BYTES, MAX_MESSAGE_BYTES},
+    wire,
+};
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{

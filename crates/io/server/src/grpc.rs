@@ -57,7 +57,9 @@ pub async fn router(
                 LedgerServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
             )
             .add_service(changes_server::ChangesServer::new(changes::Changes(api.clone())))
-            .add_service(KeysServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
+            .add_service(
+                KeysServer::from_arc(api.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
+            )
             .add_service(ClusterServer::from_arc(api.clone()))
             .add_service(ActionsServer::from_arc(api.clone()))
             .add_service(TokensServer::from_arc(api.clone()))

@@ -58,7 +58,9 @@ fn largest_batch() -> [AtomicBatch; 2] {
         let reversal = (transfer(-1).reversing(&transfer(1)))
             .and_then(|it| it.with_tags(tags.collect()))
             .and_then(|it| it.with_effective_at(Timestamp(1_700_000_000_000_000_000)))
-            .and_then(|it| it.with_metadata("m".repeat(MAX_BATCH_METADATA_BYTES / MAX_BATCH_TRANSFERS)));
+            .and_then(|it| {
+                it.with_metadata("m".repeat(MAX_BATCH_METADATA_BYTES / MAX_BATCH_TRANSFERS))
+            });
         let reference = Reference::new(&long(place.to_string())).unwrap();
         (transfer(1), reversal.unwrap().with_reference(reference))
     };
@@ -70,7 +72,10 @@ fn largest_batch() -> [AtomicBatch; 2] {
 async fn the_largest_atomic_batch_commits_through_the_routing_port() {
     let (cluster, batches) = (Cluster::start(1), largest_batch());
     let bytes = wire::size(&batches[1].request());
-    assert!((MAX_BATCH_TRANSACTION_BYTES * 3 / 4..=MAX_BATCH_TRANSACTION_BYTES).contains(&bytes), "{bytes}");
+    assert!(
+        (MAX_BATCH_TRANSACTION_BYTES * 3 / 4..=MAX_BATCH_TRANSACTION_BYTES).contains(&bytes),
+        "{bytes}"
+    );
     let client = Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
     let client = client.with_timeout(Duration::from_secs(60));
     let legs = batches[0].transfers().iter().flat_map(Transfer::legs);
@@ -79,7 +84,10 @@ async fn the_largest_atomic_batch_commits_through_the_routing_port() {
         currency: leg.currency,
         ..NewAccount::new(leg.account)
     }));
-    insist(async || client.open_accounts(&accounts).await.into_iter().try_for_each(|it| it.map(drop))).await;
+    insist(async || {
+        client.open_accounts(&accounts).await.into_iter().try_for_each(|it| it.map(drop))
+    })
+    .await;
     for batch in &batches {
         let receipts = insist(async || client.transfer_atomically(batch).await).await;
         assert!(receipts.iter().all(|receipt| receipt.status == Status::Committed));
@@ -127,7 +135,10 @@ fn a_head_may_have_64_kib_and_not_a_byte_more() {
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         socket.write_all(head.as_bytes()).unwrap();
         let mut answer = [0; 12];
-        socket.read_exact(&mut answer).ok().map(|()| String::from_utf8_lossy(&answer[9..]).into_owned())
+        socket
+            .read_exact(&mut answer)
+            .ok()
+            .map(|()| String::from_utf8_lossy(&answer[9..]).into_owned())
     };
     assert_eq!(status(64 << 10).as_deref(), Some("200"));
     for _ in 0..20 {

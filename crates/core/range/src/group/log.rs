@@ -216,7 +216,8 @@ fn estimate_bytes(range: RangeId, stored: &StoredLog, disk: &dyn Log) -> u64 {
     let offset = |sample: u64| ((sample as f64 * 0.618_033_988_75).fract() * count as f64) as u64;
     let indexes = (1..=samples).map(|sample| stored.base.index + 1 + offset(sample));
     // Damage is dealt with when an entry is needed.
-    let entries = indexes.flat_map(|index| disk.read(range, index, index + 1, 0).unwrap_or_default());
+    let entries =
+        indexes.flat_map(|index| disk.read(range, index, index + 1, 0).unwrap_or_default());
     let sampled: u64 = entries.map(|entry| entry.data.len() as u64).sum();
     count * (sampled / samples.max(1) + ENTRY_OVERHEAD)
 }

@@ -124,6 +124,11 @@ impl ReservationIndex {
         }
     }
 
+    /// Frees what only the row's writer needs.
+    pub(super) fn forget_checkpoint(&mut self) {
+        self.noted.clear();
+    }
+
     /// Does the share of the rolling checkpoint that falls to the version at `at`.
     pub(super) fn repeat_oldest(&mut self, at: Timestamp, notes: &mut Vec<Note>) {
         self.versions += 1;

@@ -68,6 +68,20 @@ impl Rebuild {
         true
     }
 
+    /// Has it read no version older than this one, and says whether that is among those that it would read.
+    pub(super) fn stop_at(&mut self, version: Timestamp) -> bool {
+        let is_among = (self.from..=self.through).contains(&version);
+        if is_among {
+            self.from = version;
+        }
+        is_among
+    }
+
+    /// The newest version that it has read, and the notes of all.
+    pub(super) fn into_notes(self) -> (Timestamp, VecDeque<(Timestamp, Note)>) {
+        (self.through, self.notes)
+    }
+
     /// The index, once the last page is in.
     pub fn finish(self) -> ReservationIndex {
         let mut index = ReservationIndex::default();

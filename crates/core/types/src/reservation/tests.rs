@@ -25,12 +25,16 @@ impl Books {
 
     /// Returns whether the page was the last.
     fn read_page(&self, rebuild: &mut Rebuild, limit: usize) -> bool {
-        let DataRequest::HistoryAfter { at, after, .. } = rebuild.request(1) else { panic!() };
+        rebuild.add_page(self.page(rebuild.request(1), limit)).unwrap()
+    }
+
+    fn page(&self, request: DataRequest, limit: usize) -> Response {
+        let DataRequest::HistoryAfter { at, after, .. } = request else { panic!() };
         let heads = self.heads.iter().rev().skip_while(|head| head.written > at);
         let heads = heads.take_while(|head| head.written > after).take(limit);
         let versions = Vec::from_iter(heads.map(|head| Version::new(head.clone(), 0, None)));
         let next = versions.last().map(|last| last.head.written.previous());
-        rebuild.add_page(Response::History { at, versions, next }).unwrap()
+        Response::History { at, versions, next }
     }
 
     fn check(&self, at: Timestamp) {
@@ -60,7 +64,7 @@ fn summaries_and_rebuilt_indexes_agree_with_a_plain_list() {
         (state >> 33) % bound
     };
     let (mut books, mut at, mut rebuild) = (Books::default(), Timestamp(1), None::<Rebuild>);
-    let (mut rebuilt, mut relisted) = (0, 0);
+    let (mut rebuilt, mut relisted, mut follower) = (0, 0, IndexFollower::default());
     for step in 0..60_000 {
         at.0 += if below(5000) == 0 { 100_000 } else { below(8) };
         books.model.retain(|(each, _)| at < each.until);
@@ -95,6 +99,19 @@ fn summaries_and_rebuilt_indexes_agree_with_a_plain_list() {
             (books.index, rebuild) = (None, Rebuild::new(&Key::default(), books.head()));
             // No rebuild begins in the middle of a version.
             at.0 += 1;
+        }
+        if step % 7 == 0 && step % 3000 < 2000 && books.reserved.is_summarized() {
+            follower.aim_at(&Key::default(), books.head());
+            while let Some(request) = follower.request(1) {
+                follower.add_page(books.page(request, 5)).unwrap();
+            }
+            assert_eq!(
+                follower.index().in_force(at).count(),
+                books.model.iter().filter(|it| at < it.0.until).count()
+            );
+            assert!(
+                books.model.iter().all(|(it, left)| follower.index().left_of(it) == Some(*left))
+            );
         }
         for ahead in [0, below(300)] {
             books.check(Timestamp(at.0 + ahead));

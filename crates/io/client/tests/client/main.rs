@@ -2,6 +2,7 @@
 
 mod audits;
 mod batches;
+mod many_holds;
 mod nodes;
 mod operations;
 mod pool;

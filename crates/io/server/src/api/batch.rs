@@ -55,7 +55,8 @@ async fn in_window<T, R, F: Future<Output = Result<R>>>(
         true => Error::Unavailable.into(),
         false => Problem::overloaded(Overload::BatchTimeout),
     };
-    let (mut running, mut window, mut results) = (FuturesUnordered::new(), windows.open(), Vec::new());
+    let (mut running, mut window, mut results) =
+        (FuturesUnordered::new(), windows.open(), Vec::new());
     for (index, item) in items.enumerate() {
         match item {
             Err(problem) => results.push((index, Err(problem))),
@@ -71,7 +72,8 @@ async fn in_window<T, R, F: Future<Output = Result<R>>>(
         }
         while !window.has_room()
             && Instant::now() < last_start
-            && let Ok(Some((index, weight, result))) = timeout_at(last_start.into(), running.next()).await
+            && let Ok(Some((index, weight, result))) =
+                timeout_at(last_start.into(), running.next()).await
         {
             window.remove(weight);
             results.push((index, result));
@@ -155,8 +157,10 @@ mod tests {
 
     /// The first item never ends until all the others have been answered.
     #[tokio::test]
-    async fn items_that_cannot_start_by_the_clients_deadline_are_answered_meanwhile_and_never_sent() {
-        let headers = HeaderMap::from_iter([("grpc-timeout".parse().unwrap(), "300m".parse().unwrap())]);
+    async fn items_that_cannot_start_by_the_clients_deadline_are_answered_meanwhile_and_never_sent()
+    {
+        let headers =
+            HeaderMap::from_iter([("grpc-timeout".parse().unwrap(), "300m".parse().unwrap())]);
         let (windows, started, all_taken) = (windows(1 << 17), &Cell::new(0), &Notify::new());
         let batch = async {
             let far = Instant::now() + Duration::from_secs(3600);
@@ -166,18 +170,22 @@ mod tests {
                 None
             });
             let items = iter::repeat_with(|| Ok(((), WINDOW))).take(1000).chain(last);
-            let results = each(items, &windows, Duration::from_secs(3600), |(), deadline| async move {
-                started.set(started.get() + 1);
-                assert!(deadline < before);
-                all_taken.notified().await;
-                Ok(())
-            });
+            let results =
+                each(items, &windows, Duration::from_secs(3600), |(), deadline| async move {
+                    started.set(started.get() + 1);
+                    assert!(deadline < before);
+                    all_taken.notified().await;
+                    Ok(())
+                });
             Response::new(results.await)
         };
         let answer = RequestContext::of(&headers).serve(batch);
-        let results = tokio::time::timeout(Duration::from_secs(60), answer).await.unwrap().into_body();
+        let results =
+            tokio::time::timeout(Duration::from_secs(60), answer).await.unwrap().into_body();
         assert!(started.get() <= 1);
-        assert!(results[1..].iter().all(|it| it.as_ref().is_err_and(|it| it.code == "unavailable")));
+        assert!(
+            results[1..].iter().all(|it| it.as_ref().is_err_and(|it| it.code == "unavailable"))
+        );
     }
 
     #[tokio::test]

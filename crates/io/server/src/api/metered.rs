@@ -15,7 +15,9 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tally_client::{Client, Cluster, Expected, History, NameCache, Session, Tenant, Via};
+use tally_client::{
+    Client, Cluster, Expected, History, NameCache, Session, SharedIndexes, Tenant, Via,
+};
 use tally_types::{DataRequest, Failure, Overload, Request, Response, wire};
 use tokio::{
     sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
@@ -181,6 +183,10 @@ impl<C: Cluster> Cluster for Metered<C> {
 
     fn large_reads(&self) -> Option<&Semaphore> {
         self.session().large_reads()
+    }
+
+    fn shared_indexes(&self) -> Option<(&SharedIndexes, tokio::time::Instant)> {
+        self.session().shared_indexes()
     }
 }
 
