@@ -23,7 +23,7 @@ A feature's exception went on its own page, and the page with the general rule w
 | The cause of a conflict | It can be a snapshot older than the retention window | transactions.md |
 | The upgrade of large books | The stop is short, but books of 0.1.0 are scanned afterwards | The runbook |
 | A stream's deadline | See bug 332 | |
-| What a stream carries | All but audits | streaming.md |
+| What a stream carries | Changes to accounts too | streaming.md |
 | A problem's codes | Four more | ledger.proto |
 | A failed archive | A decline whose reason is there is `outcome_unknown` | promises.md, archive.md |
 | A secure cluster with no directory | The root token still reaches the books | promises.md, monitoring.md |

@@ -19,7 +19,7 @@ with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 1024) as lab:
     for id, captures in ("large", 115), ("small", 33):
         lab.ok("/v1/holds", {"id": id, "legs": legs(AMOUNT * captures), "expires_in_ms": 10**8})
         for n in range(captures):
-            lab.call(
+            lab.ok(
                 f"/v1/accounts/{ACCOUNTS[0]}/holds/{id}/capture",
                 {"id": f"{id}-{n}", "legs": legs(AMOUNT), "final": False},
             )
@@ -40,4 +40,6 @@ with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 1024) as lab:
         if max(sizes) > 4 << 20:
             break
     print("sizes:", sorted({size // 1000 * 1000 for size in sizes}))
+    if max(sizes) < 3_000_000:
+        undecided("no large answer came")
     (broken if max(sizes) > 4 << 20 else holds)(f"the largest of {len(sizes)} messages has {max(sizes)} bytes")
