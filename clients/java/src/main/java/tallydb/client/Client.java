@@ -457,7 +457,10 @@ public final class Client implements AutoCloseable {
 
   private ChangePage poll(FeedQuery query, Instant after) {
     var message = ListChangesRequest.newBuilder().setWaitMs(POLL.toMillis());
-    message.setFirstAccount(query.firstAccount()).setLastAccount(query.lastAccount());
+    // A tenant may not name others' accounts. With no span, it gets its own.
+    if (!query.equals(FeedQuery.after(query.after()))) {
+      message.setFirstAccount(query.firstAccount()).setLastAccount(query.lastAccount());
+    }
     setTime(message::setAfter, after);
     var page = call("Changes/ListChanges", message, tallydb.v1.ChangePage.parser(), POLL);
     return Messages.fromChangePage(await(page));

@@ -10,7 +10,7 @@ import java.time.Instant;
  *     start of the books.
  */
 public record FeedQuery(Instant after, long firstAccount, long lastAccount) {
-  /** For all accounts. */
+  /** For all accounts, or for all of a tenant's. */
   public static FeedQuery after(Instant after) {
     return new FeedQuery(after, 0, 0xffff_ffff_ffff_ffffL);
   }
