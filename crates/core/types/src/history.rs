@@ -180,7 +180,7 @@ impl History {
     }
 
     /// If a consumer at this cursor may have been given other changes than this history has, the last
-    /// moment up to which they are surely the same.
+    /// moment up to which they are the same, supposing that the cursor is an ancestor's.
     pub fn doubt_of_cursor(&self, cursor: Timestamp) -> Option<Timestamp> {
         if self.mark().is_on(cursor) {
             return None;
@@ -199,6 +199,14 @@ impl History {
             Some((_, shared)) if cursor > shared => Some(shared.min(in_gap.unwrap_or(shared))),
             _ => in_gap,
         }
+    }
+
+    /// Whether a cursor has the mark of an ancestor, or of this cluster while it was blank. Any other that
+    /// is doubted may be a sibling's, which can share less than the parent does.
+    pub fn knows_origin_of(&self, cursor: Timestamp) -> bool {
+        self.blank_mark().is_on(cursor)
+            || self.gaps.iter().any(|gap| gap.parent.is_on(cursor))
+            || DenseMark::of_ancestors(&self.gaps).any(|(mark, _)| mark.is_on(cursor))
     }
 
     /// The marked cursor of a full page whose last change is at `first`. It has the mark of the oldest

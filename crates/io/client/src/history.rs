@@ -108,10 +108,18 @@ impl<C: Cluster> Client<C> {
         let Some(shared) = history.doubt_of_cursor(after).filter(|_| !self.names_history()) else {
             return Ok(());
         };
+        let advice = if history.knows_origin_of(after) {
+            format!("Undo those later than {shared}, and go on from that cursor")
+        } else {
+            format!(
+                "It does not show which cluster gave it. The one that these books came from agrees with \
+                 them up to {shared}. Another restore of those books agrees only up to the earlier of that \
+                 and its own restored moment. Undo the changes beyond, and go on from there"
+            )
+        };
         let problem = format!(
             "may be from before a restore or a recovery, and its consumer may have other changes than \
-             these books do. Undo those later than {shared}, and go on from that cursor. If it is \
-             of these books, name their history, {}",
+             these books do. {advice}. If it is of these books, name their history, {}",
             history.id(),
         );
         Err(Error::HistoryChanged(Invalid::new("after", problem)))

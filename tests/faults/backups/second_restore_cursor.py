@@ -1,0 +1,57 @@
+"""A consumer that does what `history_changed` tells it must end with the changes of the cluster that it follows.
+
+The books are restored to an early moment. That proves to be too early, so the same backup is restored again, whole.
+Each cluster is stopped before the next is restored. With --control the first restore is whole too.
+"""
+
+import re
+import sys
+
+from lab import Lab, broken, holds, transfer, undecided
+
+ONE_NODE = "--nodes", 1, "--zones", 1, "--memory-mib", 256
+
+
+class Consumer:
+    def __init__(self) -> None:
+        self.cursor = ""
+        self.transfers: dict[str, int] = {}
+
+    def catch_up(self, lab: Lab) -> None:
+        status, page = lab.call(f"/v1/changes?after={self.cursor}")
+        if status == 410:
+            # If the error names no shared cursor, the consumer begins again.
+            self.cursor = "".join(re.findall(r"Undo those later than (\d+)", page["detail"]))
+            self.transfers = {id: at for id, at in self.transfers.items() if at <= int(self.cursor or 0)}
+        page = lab.ok(f"/v1/changes?after={self.cursor}")
+        self.transfers |= {it["id"]: int(it["timestamp"]) for it in page["changes"] if it["kind"] == "transfer"}
+        self.cursor = page["through"]
+
+
+def must(lab: Lab, verb: str, *words: object) -> None:
+    if (done := lab.cli(verb, *words)).returncode:
+        undecided(f"{verb}: {done.stderr[-300:]}")
+
+
+with Lab(*ONE_NODE) as original, Lab(*ONE_NODE) as first, Lab(*ONE_NODE) as second:
+    consumer, place = Consumer(), f"{original.dir}/backup"
+    original.open([1, 2], allow_negative=True)
+    early = original.ok("/v1/transfers", transfer("early", 1, 2, 1))["timestamp"]
+    for n in range(10):
+        original.ok("/v1/transfers", transfer(f"late-{n}", 1, 2, 100))
+    consumer.catch_up(original)
+    must(original, "backup", "--to", place)
+    must(original, "lab down")
+
+    must(first, "restore", "--from", place, *([] if "--control" in sys.argv else ["--at", early, "--allow-no-keys"]))
+    first.ok("/v1/transfers", transfer("between", 1, 2, 5))
+    consumer.catch_up(first)
+    must(first, "lab down")
+
+    must(second, "restore", "--from", place)
+    consumer.catch_up(second)
+    fresh = Consumer()
+    fresh.catch_up(second)
+    if consumer.transfers != fresh.transfers:
+        broken(f"the consumer is caught up with {len(consumer.transfers)} of {len(fresh.transfers)} transfers")
+    holds("the consumer has the cluster's transfers")
