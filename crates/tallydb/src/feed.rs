@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use tally_client::{AccountId, Client, Timestamp, feed::MAX_CHANGES};
+use tally_client::{AccountId, Client, Cluster, Denial, Timestamp, feed::MAX_CHANGES};
 use tally_server::proto::Change;
 
 use crate::{
@@ -51,6 +51,12 @@ pub struct Feed {
 
 impl Verb for Feed {
     async fn run(self, client: &Client, _: Output) -> anyhow::Result<()> {
+        if self.for_import && client.cluster().tenant().is_some() {
+            let refusal = anyhow::Error::from(tally_client::Error::from(Denial::Forbidden));
+            return Err(
+                refusal.context("an export is of all accounts, so its token cannot be confined")
+            );
+        }
         let client = if self.salvage { &client.salvaging() } else { client };
         let accounts = AccountId(self.first_account)..=AccountId(self.last_account);
         let mut feed = client.feed(accounts, self.after)?;

@@ -73,6 +73,16 @@ fn payment(id: &str, from: u64, to: u64, reference: &str) -> Value {
 }
 
 #[test]
+fn a_tenant_cannot_pass_its_feed_off_as_an_export() {
+    let it = Platform::start();
+    let auditor = it.token("auditor", "1000-1999");
+    let output = it.lab.command(&format!("feed --for-import --token {auditor}")).output().unwrap();
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && complaint.contains("cannot be confined"), "{complaint}");
+    assert_eq!(output.stdout, b"");
+}
+
+#[test]
 fn a_tenant_reaches_no_account_outside_its_span() {
     let it = Platform::start();
     let (app, treasurer) = (&it.apps[0], &it.token("treasurer", "1000-1999"));
