@@ -8,6 +8,7 @@ mod expiry;
 mod file;
 mod holds;
 mod line;
+mod lives;
 pub mod metadata;
 mod rounds;
 mod send;

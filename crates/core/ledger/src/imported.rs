@@ -1,9 +1,11 @@
-//! The two writes that only an import makes, so that a retry gets the outcome that it had in other books.
+//! The three writes that only an import makes, so that a retry gets the outcome that it had in other books.
 //!
 //! A [`Decline`] takes ids without running their request. Its one operation is always refused, so it can change
 //! no row. It leaves the very records that the request left, so nothing that reads records can tell.
 //!
 //! A [capped sweep](capped_sweep) keeps the amount that was asked for, and moves no more than it once did.
+//!
+//! An [imported life](crate::HoldTerms::set_imported_life) sets a hold's expiry whatever state its accounts are in.
 
 use std::collections::BTreeSet;
 
@@ -114,12 +116,9 @@ impl Decline {
         DataRequest::Commit(self.transaction().into()).into()
     }
 
-    /// Whether the `record` that answers [`Self::request`] is its own. An import may itself have voided an expired
-    /// hold, which is as good as a void that came too late.
+    /// Whether the `record` that answers [`Self::request`] is its own.
     pub fn is_kept_by(&self, record: &Record) -> bool {
-        let (key, memo) = &self.records[0];
-        (&record.outcome, &record.memo) == (&self.outcome, memo)
-            || matches!(keys::parse_record(key), Some((.., Some(Step::Void))))
+        (&record.outcome, &record.memo) == (&self.outcome, &self.records[0].1)
     }
 }
 
@@ -176,14 +175,32 @@ fn uncapped(transaction: &Transaction) -> Option<(Transfer, i64)> {
     Some((Transfer::from_memo(id, &memo).ok()?, most))
 }
 
+/// If a transaction gives a hold a life and checks no account, the ordinary adjustment with its memo.
+fn unchecked_adjustment(transaction: &Transaction) -> Option<Adjustment> {
+    let Op { expect: Expect::Anything, action: Action::Revise(revision), .. } =
+        transaction.ops.first()?
+    else {
+        return None;
+    };
+    match (revision.lasts, Special::decode(&transaction.memo)?) {
+        (Some(_), Special::Adjustment(memo)) => Adjustment::from_memo(memo).ok(),
+        _ => None,
+    }
+}
+
 /// Whether it is one of these writes, which only an admin may make.
 #[inline]
 pub fn is_imported(transaction: &Transaction) -> bool {
-    transaction.given_refusal().is_some() || uncapped(transaction).is_some()
+    transaction.given_refusal().is_some()
+        || uncapped(transaction).is_some()
+        || unchecked_adjustment(transaction).is_some()
 }
 
 /// The ordinary request whose [premises](crate::Premise) such a write has, if there is one.
 pub(crate) fn ordinary(transaction: &Transaction) -> Option<Request> {
+    if let Some(adjustment) = unchecked_adjustment(transaction) {
+        return Some(adjustment.request());
+    }
     Some(DataRequest::Commit(uncapped(transaction)?.0.transaction().into()).into())
 }
 
@@ -196,6 +213,10 @@ pub(crate) fn admit(transaction: &Transaction) -> Result<(), Invalid> {
                 claims.filter_map(|op| Some((op.key.clone(), op.action.claimed_memo()?.clone())));
             let own = (transaction.id.clone(), transaction.memo.clone());
             Decline::new(outcome, claims.chain([own]).collect())?.transaction()
+        }
+        None if let Some(adjustment) = unchecked_adjustment(transaction) => {
+            crate::admit(&adjustment.request())?;
+            adjustment.imported().ok_or_else(memo::malformed)?.transaction()
         }
         None => {
             let (mut sweep, most) = uncapped(transaction).ok_or_else(memo::malformed)?;

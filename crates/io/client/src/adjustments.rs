@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use tally_ledger::{
-    AccountId, Adjustment, Error, HoldTerms, Leg, MAX_CAPTURES, Receipt, Status, TransferId,
+    AccountId, Adjustment, Error, HoldTerms, Invalid, Leg, MAX_CAPTURES, Receipt, Status,
+    TransferId,
 };
 use tally_types::When;
 
@@ -25,16 +26,34 @@ impl<C: Cluster> Client<C> {
     /// hold stays as it was.
     pub async fn adjust(
         &self,
-        (account, hold): (AccountId, &TransferId),
+        hold: (AccountId, &TransferId),
         id: &TransferId,
         legs: Option<&[Leg]>,
         lasts: Option<Duration>,
+    ) -> Result<Adjusted, Error> {
+        self.adjust_by(hold, |terms| terms.adjust(id.clone(), legs, lasts)).await
+    }
+
+    /// The same for [the adjustment](HoldTerms::set_imported_life) that only an admin's import makes.
+    pub async fn set_imported_life(
+        &self,
+        hold: (AccountId, &TransferId),
+        id: &TransferId,
+        lasts: Duration,
+    ) -> Result<Adjusted, Error> {
+        self.adjust_by(hold, |terms| terms.set_imported_life(id.clone(), lasts)).await
+    }
+
+    async fn adjust_by(
+        &self,
+        (account, hold): (AccountId, &TransferId),
+        adjustment: impl FnOnce(HoldTerms) -> Result<Adjustment, Invalid>,
     ) -> Result<Adjusted, Error> {
         let placed = match self.held(account, hold).await? {
             Ok(placed) => placed,
             Err(receipt) => return Ok(Adjusted { receipt, terms: None }),
         };
-        let asked = placed.terms().adjust(id.clone(), legs, lasts)?;
+        let asked = adjustment(placed.terms())?;
         let captures = self.named_captures(placed.receipt.payer, hold, When::Now, MAX_CAPTURES);
         let (terms, captures) = try_join(self.terms_now(&placed), captures).await?;
         let call = self.begin_call();

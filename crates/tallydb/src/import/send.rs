@@ -8,19 +8,19 @@ use tally_ledger::{imported::capped_sweep, metadata_request};
 use tally_types::Response;
 
 use super::{
-    expiry::{self, Clock, Expiry},
+    expiry::{Clock, Expiry},
     line::{Line, Write},
-    metadata, sweeps,
+    lives, metadata, sweeps,
 };
 
 /// Makes the line's change, unless it has been made. A decline is an error.
 pub async fn send(client: &Client, clock: Clock, line: &Line) -> Result<(), Error> {
     let Some(receipt) = write(client, clock, line).await? else { return Ok(()) };
-    receipt.status.require_commit()?;
+    require_commit(receipt.status)?;
     if let Some(hold) = &line.hold
         && let Expiry::Final(wanted) = hold.expiry
     {
-        expiry::settle(client, clock, &hold.key, receipt.timestamp, wanted).await?;
+        lives::settle(client, clock, &hold.key, receipt.timestamp, wanted).await?;
     }
     Ok(())
 }
@@ -43,6 +43,8 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
             let wanted = Hold::new(transfer, hold().expiry.life(clock))?;
             let placed = client.hold(&wanted).await?;
             compare(wanted.transfer(), line.is_dated, placed.hold.transfer())?;
+            placed.receipt.status.require_commit()?;
+            lives::keep_in_force(client, clock, hold(), &placed.terms()).await?;
             placed.receipt
         }
         Write::Sweep(sweep, original, moved) => {
@@ -61,13 +63,13 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
                 _ => Err(in_use("another outcome").into()),
             };
         }
-        Write::Adjustment(id, legs) => expiry::adjust(client, hold(), id, legs).await?,
+        Write::Adjustment(id, legs) => lives::adjust(client, clock, hold(), id, legs).await?,
         Write::Capture(capture, portion, options) => {
             let TransferKey { payer, id } = &hold().key;
             let asked = if hold().no_legs { &Portion::Whole } else { portion };
             let receipt =
                 client.capture_with(*payer, id, capture.clone(), asked, options.clone()).await?;
-            receipt.status.require_commit()?;
+            require_commit(receipt.status)?;
             let found = client.find_transfer(*payer, capture.id().unwrap_or(id)).await?;
             let (stored, _) = found.ok_or(Error::Unintelligible)?;
             if hold().no_legs && matches!(portion, Portion::Legs(legs) if legs != stored.legs()) {
@@ -86,6 +88,15 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
         Write::Period(closing) => client.close_period(closing).await?,
         Write::Nothing => return Ok(None),
     }))
+}
+
+fn require_commit(status: Status) -> Result<(), Invalid> {
+    if let Status::Declined { reason: Reason::HoldExpired, .. } = status {
+        let problem = "the hold has run out in these books, as it may after an earlier import, and no \
+                       mending of the line brings it back. Import one whole export into an empty cluster";
+        return Err(Invalid::new("hold_expired", problem));
+    }
+    status.require_commit()
 }
 
 async fn reversing(

@@ -66,7 +66,7 @@ pub async fn survey(
         let problem = format!("nothing was imported{}{more}", String::from_iter(lines));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
-    Ok(Survey { writes, changes, expiries: planner.finish(clock) })
+    Ok(Survey { writes, changes, expiries: planner.finish() })
 }
 
 /// What only one line can have. The cluster would take a second for a retry of the first, or decline it.

@@ -32,6 +32,8 @@ pub struct Adjustment {
     lasts: Option<Duration>,
     /// What has been captured of each leg.
     captured: Vec<u64>,
+    /// See [`HoldTerms::set_imported_life`]. Its record does not say so.
+    is_imported: bool,
 }
 
 impl HoldTerms {
@@ -46,7 +48,18 @@ impl HoldTerms {
     ) -> Result<Adjustment, Invalid> {
         let amounts = legs.map(|legs| self.hold.amounts_of(legs)).transpose()?;
         let captured = vec![0; self.hold.transfer.legs().len()];
-        Adjustment { before: self.clone(), id, amounts, lasts, captured }.checked()
+        Adjustment { before: self.clone(), id, amounts, lasts, captured, is_imported: false }
+            .checked()
+    }
+
+    /// The adjustment by which [an import](crate::imported) gives the hold its life. No frozen or closed account
+    /// declines it, and only an admin may send it.
+    pub fn set_imported_life(
+        &self,
+        id: TransferId,
+        lasts: Duration,
+    ) -> Result<Adjustment, Invalid> {
+        Ok(Adjustment { is_imported: true, ..self.adjust(id, None, Some(lasts))? })
     }
 }
 
@@ -68,6 +81,11 @@ impl Adjustment {
         let captured =
             terms.hold.captured(captures).iter().map(|leg| leg.amount.unsigned_abs()).collect();
         Self { before: terms, captured, ..self.clone() }
+    }
+
+    /// The same as an import would send it, if it changes no amounts.
+    pub(crate) fn imported(self) -> Option<Self> {
+        self.amounts.is_none().then_some(Self { is_imported: true, ..self })
     }
 
     /// Its id, which is unique among the adjustments of its hold.
@@ -118,12 +136,18 @@ impl Adjustment {
         if captured.len() != before.hold.transfer.legs().len() {
             return Err(memo::malformed());
         }
-        Self { before, id, amounts, lasts: now_lasts, captured }.checked()
+        Self { before, id, amounts, lasts: now_lasts, captured, is_imported: false }.checked()
     }
 
     fn memo(&self) -> AdjustmentMemo {
-        let Self { before: HoldTerms { hold, since, adjusted }, id, amounts, lasts, captured } =
-            self.clone();
+        let Self {
+            before: HoldTerms { hold, since, adjusted },
+            id,
+            amounts,
+            lasts,
+            captured,
+            is_imported: _,
+        } = self.clone();
         AdjustmentMemo {
             hold: hold.transfer.id().clone(),
             since,
@@ -183,6 +207,9 @@ impl Adjustment {
             {
                 ops.push((before.capturing(leg, 0), blame));
             }
+        }
+        if self.is_imported {
+            ops.iter_mut().for_each(|(op, _)| op.expect = Expect::Anything);
         }
         for (place, key, _) in before.hold.transfer.allowances() {
             let op = Op { key, expect: Expect::Anything, action: revise(place) };

@@ -231,8 +231,10 @@ mod tests {
 
 #[test]
 fn only_an_admin_may_make_the_writes_of_an_import() {
-    use tally_ledger::{AccountId, Leg, Transfer, TransferId, imported};
-    use tally_types::{Outcome, Refusal, Transaction};
+    use tally_ledger::{
+        AccountId, Hold, Leg, Placed, Receipt, Status, Transfer, TransferId, imported,
+    };
+    use tally_types::{Outcome, Refusal, Timestamp, Transaction};
 
     let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
     let sweep = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap().up_to().unwrap();
@@ -241,4 +243,13 @@ fn only_an_admin_may_make_the_writes_of_an_import() {
     let decline = imported::Decline::new(outcome, vec![(id, memo)]).unwrap();
     let requests = [sweep.request(), imported::capped_sweep(&sweep, 4), decline.request()];
     assert_eq!(requests.each_ref().map(of_request), [Write, Administer, Administer]);
+
+    let (id, life) = (TransferId::new("b").unwrap(), std::time::Duration::from_secs(1));
+    let hold = Hold::new(Transfer::new(id.clone(), legs).unwrap(), life).unwrap();
+    let terms =
+        Placed { hold, receipt: Receipt::new(AccountId(1), Timestamp(1), Status::Committed) }
+            .terms();
+    let adjustments =
+        [terms.adjust(id.clone(), None, Some(life)), terms.set_imported_life(id, life)];
+    assert_eq!(adjustments.map(|it| of_request(&it.unwrap().request())), [Write, Administer]);
 }

@@ -129,3 +129,44 @@ fn an_import_says_if_a_feed_lacks_its_declines() {
         assert_eq!((code, printed.contains("--for-import")), (0, is_lacking), "{printed}");
     }
 }
+
+#[test]
+fn a_hold_keeps_its_expiry_and_its_answers_whatever_became_of_its_accounts() {
+    let mut old = Cluster::start(1);
+    let lasting = ("/v1/holds", hold("lasting", &[(1, -9), (300, 9)], DAY_MS / 2));
+    let lowering = ("/v1/accounts/1/holds/lasting/adjust", transfer("less", 1, 300, 4));
+    let closing = ("/v1/accounts/300/close", json!({"id": "goodbye", "sweep_to": 1}));
+    let send = |to: &Cluster, (path, body): &(&str, Value)| to.post(path, body.clone()).ok();
+    let expiry = |answer: Value| answer["expires_at"].as_str().unwrap().parse::<u64>().unwrap();
+    let [_, _, lowered] = [&lasting, &closing, &lowering].map(|it| send(&old, it));
+    let wanted = expiry(lowered);
+
+    let lapsed = |kind, id, amount| {
+        let rest = json!({"kind": kind, "payer": 2, "expires_at": "2020-01-01T00:00:00Z"});
+        with(&transfer(id, 2, 1, amount), rest)
+    };
+    let lines = [
+        lapsed("hold", "lapsed", 9),
+        json!({"kind": "account_frozen", "account": 2, "id": "fraud"}),
+        with(&lapsed("hold_adjusted", "less", 4), json!({"hold": "lapsed"})),
+    ];
+    let text = String::from_iter(lines.map(|line| format!("{line}\n")));
+    assert_eq!(old.run_on(&["import"], text.as_bytes()).0, 0);
+
+    // The second export has the first import's own adjustments.
+    for _ in 0..2 {
+        let new = Cluster::empty(1, Options::default());
+        let (code, printed) =
+            new.run_on(&["import"], &old.output_of(&["feed", "--for-import"]).stdout);
+        assert_eq!(code, 0, "{printed}");
+        let found = new.get("/v1/accounts/1/holds/lasting").ok();
+        for answer in [found, send(&new, &lasting), send(&new, &lowering)] {
+            assert!(expiry(answer).abs_diff(wanted) < 3_600_000_000_000);
+        }
+        assert_eq!(
+            new.post("/v1/accounts/2/holds/lapsed/void", json!({})).json["reason"],
+            "hold_expired"
+        );
+        old = new;
+    }
+}
