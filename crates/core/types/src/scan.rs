@@ -32,6 +32,11 @@ impl Scan {
         self.0.is_empty()
     }
 
+    /// The position before which nothing is left, in any period. `None` once it is done.
+    pub fn first_unread(&self) -> Option<Position> {
+        self.0.iter().map(|part| &part.span.start).min().cloned()
+    }
+
     /// What to ask for next, of a scan with this timestamp and kind.
     pub fn step(&self, at: Timestamp, kind: ScanKind) -> Option<(Span, Timestamp, ScanKind)> {
         let Part { span, after, through } = self.0.last()?;

@@ -4,6 +4,7 @@
 //! scan has yet to cover, the node *fills* that account: it writes the account's pointers from the account's
 //! own history.
 
+mod cursor;
 mod progress;
 mod scan;
 
@@ -21,7 +22,8 @@ use tally_ledger::{
     pointer::backfill::{self, Progress},
 };
 use tally_types::{
-    Committed, CommittedBody, DataRequest, Failure, Key, Map, Request, Response, Set, When,
+    Committed, CommittedBody, DataRequest, Failure, Key, Map, Request, Response, Set, Timestamp,
+    When,
 };
 use tokio::{
     sync::{OnceCell, Semaphore, SetOnce},
@@ -60,6 +62,8 @@ struct Accounts {
     /// The scan's, as this node last read or wrote it.
     progress: Option<Progress>,
     under_way: Map<AccountId, Fill>,
+    /// The next page of each long history whose fill is unfinished, for a fill that follows a failed one.
+    next_page: Map<AccountId, Timestamp>,
     short: Set<AccountId>,
     long: Set<AccountId>,
 }
@@ -83,6 +87,9 @@ impl Accounts {
 
     fn end_fill(&mut self, account: AccountId, result: &Result<Filled, Failure>) {
         self.under_way.remove(&account);
+        if result.is_ok() {
+            self.next_page.remove(&account);
+        }
         match result {
             Ok(Filled::Short) => {
                 if self.short.len() == MAX_REMEMBERED {
@@ -179,12 +186,13 @@ impl Backfill {
             }
         };
         self.0.first_read.get_or_init(read).await;
-        let (mut when, mut seen) = (When::Now, 0);
         loop {
             let _turn = self.0.pages.acquire().await;
             if self.0.accounts.lock().has_pointers(account) {
                 return Ok(Filled::Short);
             }
+            let next_page = self.0.accounts.lock().next_page.get(&account).copied();
+            let when = next_page.map_or(When::Now, When::At);
             let page =
                 DataRequest::History { key: keys::account(account), when, limit: MAX_ENTRIES };
             let Response::History { versions, next, .. } = self.call(page.into()).await? else {
@@ -199,13 +207,12 @@ impl Backfill {
             for window in doubtful.chunks(WINDOW) {
                 try_join_all(window.iter().map(|key| self.fill_from_record(key.clone()))).await?;
             }
-            seen += versions.len();
             // Only an account's opening has no cause, and nothing comes before that.
             match next.filter(|_| !versions.iter().any(|it| keys::is_opening(it.cause.as_ref()))) {
-                Some(next) => when = When::At(next),
-                None if seen == 0 => return Ok(Filled::Absent),
-                None if seen <= MAX_ENTRIES as usize => return Ok(Filled::Short),
-                None => return Ok(Filled::Long),
+                Some(next) => drop(self.0.accounts.lock().next_page.insert(account, next)),
+                None if next_page.is_some() => return Ok(Filled::Long),
+                None if versions.is_empty() => return Ok(Filled::Absent),
+                None => return Ok(Filled::Short),
             }
         }
     }

@@ -1,17 +1,16 @@
-//! The backfill's scan of all commits.
+//! The backfill's scan of all commits: which node runs it, and how it stores its progress.
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use tally_ledger::{
-    AccountId, Error, keys,
-    pointer::backfill::{self, Progress},
+use futures::future::join;
+use tally_ledger::{AccountId, Error, keys, pointer::backfill::Progress};
+use tally_types::{Position, Response};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout_at},
 };
-use tally_types::{Response, Scan, ScanKind, Scanned, Span, Timestamp};
-use tokio::time::{Instant, sleep};
 
-use super::Backfill;
-use crate::Via;
+use super::{Backfill, cursor::Cursor};
 
 /// How often a node looks whether there is a backfill to do.
 const POLL: Duration = Duration::from_millis(250);
@@ -25,6 +24,7 @@ impl Backfill {
     /// hears of each error in that work, which then goes on.
     pub async fn run(self, on_error: impl Fn(&Error)) {
         let mut worker = Worker { backfill: &self, stored: None, may_start: Instant::now() };
+        let mut cursor = None;
         while !self.0.done.initialized() {
             match self.read_progress().await {
                 Ok(progress) if progress != worker.stored => {
@@ -36,7 +36,7 @@ impl Backfill {
                 }
                 // Books with no account stay unwritten, since only such books can be restored into.
                 Ok(_) if Instant::now() >= worker.may_start && self.has_an_account().await => {
-                    if let Err(error) = worker.run().await {
+                    if let Err(error) = worker.run(&mut cursor).await {
                         on_error(&error);
                     }
                 }
@@ -63,37 +63,48 @@ struct Worker<'a> {
 }
 
 impl Worker<'_> {
-    /// Goes through the ranges in order, until it is done or another node has taken over.
-    async fn run(&mut self) -> Result<(), Error> {
-        let client = &self.backfill.0.client;
-        let start = match &self.stored {
+    /// Goes through the ranges in order, until it is done, a step fails, or another node has taken over.
+    /// `kept` is where this node's last try ended.
+    async fn run(&mut self, kept: &mut Option<Cursor>) -> Result<(), Error> {
+        let (backfill, client) = (self.backfill, &self.backfill.0.client);
+        let next = match &self.stored {
             Some(Progress::Running { next, .. }) => next.clone(),
             _ => keys::span().start,
         };
-        let mut next_beat = Instant::now();
-        let pieces = client.pieces(Span { start, ..keys::span() }).await;
-        // Later commits bring their own pointers. With a timestamp taken on reaching each range, the scan
-        // would wait for every range's safe time in turn, and then read all that had come meanwhile.
-        let clocks = join_all(pieces.iter().map(|it| client.clock_at(it.start.clone()))).await;
-        for (piece, clock) in pieces.into_iter().zip(clocks) {
-            let at = clock?.latest;
-            let (mut scan, kind) = (Scan::new(piece.clone()), ScanKind::Commits(Timestamp::ZERO));
-            while let Some(page) =
-                client.next_page(&mut scan, at, kind, Via::RouteWithRetries).await?
-            {
-                if Instant::now() >= next_beat {
-                    next_beat = Instant::now() + HEARTBEAT;
-                    if !self
-                        .store(Progress::running(self.stored.as_ref(), piece.start.clone()))
-                        .await?
-                    {
-                        return Ok(());
-                    }
-                }
-                self.add_pointers(page).await?;
+        let cursor = match kept.take().filter(|cursor| cursor.has_reached(&next)) {
+            Some(cursor) => kept.insert(cursor),
+            None => kept.insert(Cursor::new(client, next).await),
+        };
+        cursor.read_clocks(client).await?;
+        // A node that cannot take a step stores no heartbeat, and so leaves the scan to the others.
+        cursor.step(backfill).await?;
+        let (reached, positions) = watch::channel(cursor.position());
+        let work = async move {
+            while cursor.position().is_some() && !reached.is_closed() {
+                cursor.step(backfill).await?;
+                reached.send_replace(cursor.position());
             }
+            Ok(())
+        };
+        let (worked, stored) = join(work, self.keep_storing(positions)).await;
+        stored.and(worked)
+    }
+
+    /// Stores the latest position at each heartbeat, however long a step takes, and when the work has ended.
+    async fn keep_storing(
+        &mut self,
+        mut positions: watch::Receiver<Option<Position>>,
+    ) -> Result<(), Error> {
+        let mut has_ended = false;
+        loop {
+            let (next_beat, position) = (Instant::now() + HEARTBEAT, positions.borrow().clone());
+            let Some(next) = position else { return self.store(Progress::Done).await.map(drop) };
+            if !self.store(Progress::running(self.stored.as_ref(), next)).await? || has_ended {
+                return Ok(());
+            }
+            let end_of_work = async { while positions.changed().await.is_ok() {} };
+            has_ended = timeout_at(next_beat, end_of_work).await.is_ok();
         }
-        self.store(Progress::Done).await.map(drop)
     }
 
     /// Returns whether the row was still as this node knew it.
@@ -107,14 +118,5 @@ impl Worker<'_> {
             self.backfill.note_progress(self.stored.clone());
         }
         Ok(refusal.is_none())
-    }
-
-    async fn add_pointers(&self, page: Scanned) -> Result<(), Error> {
-        let Scanned::Commits(commits) = page else { return Err(Error::Unintelligible) };
-        let mut requests = Vec::new();
-        for commit in &commits {
-            requests.extend(backfill::requests_of_commit(commit)?);
-        }
-        Ok(self.backfill.write_pointers(&requests).await?)
     }
 }

@@ -1,6 +1,7 @@
 //! The client's three layers, each against a stand-in for what lies beneath it.
 
 mod audits;
+mod backfill;
 mod batches;
 mod many_holds;
 mod nodes;
