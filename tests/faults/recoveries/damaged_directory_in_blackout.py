@@ -49,7 +49,8 @@ def black_out(rig: Rig, books: Books, number: int) -> None:
     time.sleep(0.5)
     for node in rig.all:
         node.power_off()
-    if not spoil_directory(rig[5], rig[3].grpc):
+    # A repair writes the rows to a new file, which may be so small that its spare has all of it.
+    if not spoil_directory(rig[5], rig[3].grpc) and "a replica is damaged" not in rig[5].log:
         undecided("the directory's rows were not found")
     if HAS_STAND_IN:
         rig[2].empty()

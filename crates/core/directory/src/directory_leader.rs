@@ -129,7 +129,7 @@ impl<C: Copy> DirectoryLeader<C> {
     /// A directory leader that knows nothing yet. It starts by reading what its predecessors
     /// stored.
     ///
-    /// `tenure` is a number that no other directory leader has had. No row was written later than
+    /// `tenure` is higher than that of any earlier directory leader. No row was written later than
     /// `written`.
     pub fn new(policy: Policy, tenure: u64, written: Timestamp, now: Uptime) -> Self {
         let mut directory_leader = Self {

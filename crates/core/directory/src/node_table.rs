@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    Duty, Health, Member, Membership, NodeId, Novelty, OrderConflict, OrderHistory, OrderId,
+    Denylist, Duty, Health, Member, NodeId, Novelty, OrderConflict, OrderHistory, OrderId,
     RangeStatus, Uptime, wire,
 };
 
@@ -54,6 +54,8 @@ pub struct NodeTable {
     digest: Option<u64>,
     /// The descriptions that have changed since `take_changed` was last called.
     changed: Vec<Member>,
+    /// Rises whenever the denylist may have changed.
+    denylist_changes: u64,
 }
 
 impl NodeTable {
@@ -105,13 +107,13 @@ impl NodeTable {
     pub fn assign(&mut self, id: NodeId, duty: Duty, orders: DutyHistory) {
         let node = self.get_or_insert(id);
         (node.duty, node.orders) = (duty, orders);
-        if duty == Duty::Serve {
-            self.set_has_left(id, false);
-        }
+        let has_left = node.has_left && duty == Duty::Decommission;
+        self.set_has_left(id, has_left);
     }
 
     pub fn set_has_left(&mut self, id: NodeId, has_left: bool) {
         self.get_or_insert(id).has_left = has_left;
+        self.denylist_changes += 1;
         self.digest = None;
     }
 
@@ -128,18 +130,24 @@ impl NodeTable {
         self.nodes.iter().map(|(id, node)| (*id, node))
     }
 
-    pub fn membership(&self) -> Membership {
-        Membership {
-            members: self.nodes.values().filter_map(|node| node.member.clone()).collect(),
-            decommissioned: self.iter().filter(|(_, it)| it.has_left).map(|(id, _)| id).collect(),
-        }
+    pub fn members(&self) -> Vec<Member> {
+        self.nodes.values().filter_map(|node| node.member.clone()).collect()
     }
 
-    /// A digest of the membership. It is never zero, and every directory leader computes the same
-    /// digest.
+    /// `tenure` is higher for each later directory leader.
+    pub fn denylist(&self, tenure: u64) -> Denylist {
+        if self.denylist_changes == 0 {
+            return Denylist::default();
+        }
+        let nodes = self.iter().filter(|(_, it)| it.has_left).map(|(id, _)| id).collect();
+        Denylist { version: (tenure, self.denylist_changes), nodes }
+    }
+
+    /// A digest of the members, and of which have left. It is never zero, and every directory leader
+    /// computes the same digest.
     pub fn digest(&mut self) -> u64 {
         let digest = self.digest.unwrap_or_else(|| {
-            let bytes = wire::encode(&self.membership());
+            let bytes = wire::encode(&(self.members(), self.denylist(0).nodes));
             (bytes.len() as u64) << 32 | u64::from(crc32fast::hash(&bytes))
         });
         *self.digest.insert(digest)

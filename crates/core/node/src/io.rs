@@ -6,7 +6,7 @@ pub use tally_directory::{Placed, PlacementRound};
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
 use tally_types::{
-    Call, Membership, NodeId, OverloadCounts, PeerTiming, Position, Suitability, Uptime,
+    Call, Denylist, Member, NodeId, OverloadCounts, PeerTiming, Position, Suitability, Uptime,
 };
 
 use crate::{ClientReplies, Frame, Layout, ReadList, Timings};
@@ -111,7 +111,9 @@ pub struct Output {
     /// To be run on another thread, and answered with [`Input::Placed`].
     pub placement: Option<Box<PlacementRound>>,
     /// The cluster's members, when they have changed.
-    pub members: Option<Membership>,
+    pub members: Option<Vec<Member>>,
+    /// For the [`DenylistKeeper`](crate::DenylistKeeper), whenever the directory has answered.
+    pub denylist: Option<Denylist>,
     /// For the [`ReadSorter`](crate::ReadSorter), when it has changed. An old one costs only speed.
     pub layout: Option<Arc<Layout>>,
     /// The calls that the node has refused as overloaded since the last poll.

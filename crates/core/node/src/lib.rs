@@ -91,6 +91,7 @@ mod archiver;
 mod cadence;
 mod commit_wait;
 mod config;
+mod denylist;
 mod executor;
 mod founding;
 mod health;
@@ -109,6 +110,7 @@ mod store_guard;
 mod timers;
 
 pub use config::*;
+pub use denylist::DenylistKeeper;
 pub use executor::{Batch, Executor, Serial};
 pub use founding::{found, mint, relabel};
 pub use io::*;

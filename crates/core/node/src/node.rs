@@ -330,6 +330,7 @@ impl Node {
             queries: self.queries.take(),
             placement: self.directory_leader.as_mut().and_then(|(_, leader)| leader.take_round()),
             members: self.reporter.members.take(),
+            denylist: self.reporter.denylist.take(),
             layout: self.replicas.take_new_layout(),
             overloads: mem::take(&mut self.outbox.overloads),
             wake_at: self.wake_at(),
@@ -367,7 +368,8 @@ impl Node {
         self.host.stamp_refusal = self.guard.stamp_refusal(&self.host);
         // A node gets its lane after its first replica, and placement gives replicas only to the fit.
         let cannot_stamp = self.host.stamp_refusal.is_some() && self.replicas.len() > 0;
-        self.host.fitness = match self.monitor.fitness(now) {
+        self.host.own_fitness = self.monitor.fitness(now);
+        self.host.fitness = match self.host.own_fitness {
             Fitness::Fit | Fitness::Slow if cannot_stamp || self.guard.recovery.lacks_ranges() => {
                 Fitness::Unfit
             }

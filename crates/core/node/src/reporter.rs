@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Membership, RangeId, RangeStatus, Timestamp, Uptime};
+use tally_types::{Denylist, Member, RangeId, RangeStatus, Timestamp, Uptime};
 
 pub(crate) const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// The least time between reports, when ranges are changing.
@@ -29,7 +29,9 @@ pub(crate) struct Reporter {
     /// The digest of the last list of members, or zero.
     pub members_digest: u64,
     /// A new list, until the driver is given it.
-    pub members: Option<Membership>,
+    pub members: Option<Vec<Member>>,
+    /// The list in the directory's last answer, until the driver is given it.
+    pub denylist: Option<Denylist>,
     pub obstruction: Obstruction,
 }
 

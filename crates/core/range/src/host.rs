@@ -32,6 +32,8 @@ pub struct Host {
     pub clock: Option<Interval>,
     /// Whether the node should lead.
     pub fitness: Fitness,
+    /// The same, whatever the node may still need from the directory: a lane, or the list of its ranges.
+    pub own_fitness: Fitness,
     /// How good a place for leases the directory last judged the node to be.
     pub suitability: Suitability,
     /// The round trip, without queues, to the farthest node that shares a range and answers.
@@ -85,6 +87,7 @@ impl Host {
             uptime: Uptime::ZERO,
             clock: None,
             fitness: Fitness::Unable,
+            own_fitness: Fitness::Unable,
             suitability: Suitability::default(),
             farthest_peer: Duration::ZERO,
             lease_duration: timing::MIN_LEASE_DURATION,
@@ -140,7 +143,18 @@ impl Host {
     /// Whether the node wants more leases. A node that is catching up on some ranges would be slow
     /// to serve another, even if its replica of that range is current.
     pub fn wants_leases(&self) -> bool {
-        self.fitness == Fitness::Fit && self.uptime - self.behind > timing::CATCH_UP_PERIOD
+        self.wants_lease_of(RangeId::FIRST_DATA)
+    }
+
+    /// The same for one range.
+    pub(crate) fn wants_lease_of(&self, range: RangeId) -> bool {
+        self.fitness_for(range) == Fitness::Fit
+            && self.uptime - self.behind > timing::CATCH_UP_PERIOD
+    }
+
+    /// Whether the node should lead `range`. The directory's lease waits for nothing that the directory gives.
+    pub(crate) fn fitness_for(&self, range: RangeId) -> Fitness {
+        if range == RangeId::DIRECTORY { self.own_fitness } else { self.fitness }
     }
 
     /// Has the engine drop a span whose data nothing replaces.

@@ -107,6 +107,8 @@ pub struct FollowerStatus {
     pub(crate) admission: Option<Admission>,
     /// The follower would accept a lease transfer.
     pub(crate) could_lead: bool,
+    /// It would take the lease from a leader that cannot read its data, even if it wants no other.
+    pub(crate) could_take_turn: bool,
     pub(crate) last_index: u64,
     pub(crate) applied: LogPoint,
     pub(crate) era: Era,

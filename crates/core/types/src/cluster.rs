@@ -41,13 +41,14 @@ pub struct Member {
     pub http: String,
 }
 
-/// The cluster's nodes, as the directory lists them.
+/// The nodes that are decommissioned, and that the others must refuse.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Membership {
-    /// Every node that has ever reported, in order of id.
-    pub members: Vec<Member>,
-    /// Those that have left, and that the others must refuse.
-    pub decommissioned: Vec<NodeId>,
+pub struct Denylist {
+    /// Higher in a newer list: the directory's tenure that made it, and a count of changes within that.
+    /// It is zero if no node has ever been told to leave.
+    pub version: (u64, u64),
+    /// In order of id.
+    pub nodes: Vec<NodeId>,
 }
 
 /// What an operator wants of a node.
@@ -194,8 +195,10 @@ pub struct Report {
 pub struct ReportResponse {
     /// A digest of the list of members.
     pub members_digest: u64,
-    /// The list of members, unless the report showed that the node has it.
-    pub members: Option<Membership>,
+    /// Every node that has ever reported, in order of id, unless the report showed that the node has that list.
+    pub members: Option<Vec<Member>>,
+    /// `None` until the directory leader has read its rows.
+    pub denylist: Option<Denylist>,
     /// For a node that is recovering, the ranges that it is a member of. `None` until every range
     /// has answered a roll call that began after the node's start, since any range could have moved
     /// to the node.

@@ -276,6 +276,7 @@ impl Driver {
                 queries,
                 placement,
                 members,
+                denylist,
                 layout,
                 overloads,
                 wake_at,
@@ -297,6 +298,9 @@ impl Driver {
             }
             if let Some(members) = members {
                 self.peers.list(members);
+            }
+            if let Some(denylist) = denylist {
+                self.peers.refuse(denylist);
             }
             if let Some(layout) = layout {
                 self.inbox.set_layout(layout);

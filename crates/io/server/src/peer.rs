@@ -37,7 +37,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use tally_node::{ClusterId, Frame, Input};
 use tally_security::Identity;
-use tally_types::{Map, Member, Membership, NodeId, limits::Sizes};
+use tally_types::{Denylist, Map, Member, NodeId, limits::Sizes};
 use tokio::{
     runtime::Handle,
     sync::{Notify, mpsc},
@@ -172,7 +172,7 @@ impl Peers {
         let mut written = dir.addresses().unwrap_or_default();
         self.book.write().recall(&self.me, written.clone());
         let mut refused = dir.decommissioned(&self.cluster)?;
-        self.book.write().refuse(refused.clone());
+        self.refuse(refused.clone());
         let (peers, dir) = (Arc::downgrade(self), Arc::downgrade(dir));
         process::spawn("addresses", move || {
             loop {
@@ -183,9 +183,9 @@ impl Peers {
                 if record.len() > 1 && record != written && dir.write_addresses(&record).is_ok() {
                     written = record;
                 }
-                let nodes = peers.book.read().decommissioned().to_vec();
-                if nodes != refused && dir.write_decommissioned(&peers.cluster, &nodes).is_ok() {
-                    refused = nodes;
+                let list = peers.book.read().denylist().clone();
+                if list != refused && dir.write_decommissioned(&peers.cluster, &list).is_ok() {
+                    refused = list;
                 }
             }
         });
@@ -193,8 +193,13 @@ impl Peers {
     }
 
     /// Takes the directory's list of members.
-    pub fn list(&self, membership: Membership) {
-        self.book.write().list(membership);
+    pub fn list(&self, members: Vec<Member>) {
+        self.book.write().list(members);
+    }
+
+    /// Takes the directory's list of the nodes that are decommissioned.
+    pub fn refuse(&self, denylist: Denylist) {
+        self.book.write().refuse(denylist);
     }
 
     /// Every node that this one has heard of, itself included, in order of id.

@@ -209,18 +209,32 @@ impl World {
         }
     }
 
+    /// The nodes that the directory's leaseholder refuses. Nothing reaches them, so nothing is asked of them.
+    pub(crate) fn decommissioned(&self) -> Vec<NodeId> {
+        let directory = self
+            .leaseholders()
+            .into_iter()
+            .find(|(_, it)| it.descriptor().id == RangeId::DIRECTORY);
+        let is_refused =
+            |node: &NodeId| directory.is_some_and(|(holder, _)| self.refuses(holder, *node));
+        self.nodes().into_iter().filter(is_refused).collect()
+    }
+
     fn unfinished(&self) -> Result<(), String> {
         let require = |holds: bool, node: NodeId, range: RangeId, problem: &str| match holds {
             true => Ok(()),
             false => Err(format!("node {node} {problem} range {range}")),
         };
         let ranges: BTreeMap<_, _> = self.tiling()?.into_iter().map(|r| (r.id, r)).collect();
+        let decommissioned = self.decommissioned();
+        let is_member = |node| !decommissioned.contains(&node);
         for (&range, descriptor) in &ranges {
             for node in descriptor.members() {
                 require(self.replica(node, range).is_some(), node, range, "lacks")?;
+                require(is_member(node), node, range, "is refused, though it has")?;
             }
         }
-        for (node, replica) in self.replicas() {
+        for (node, replica) in self.replicas().filter(|(node, _)| is_member(*node)) {
             let state = replica.state();
             let (descriptor, range) = (&*state.descriptor, state.descriptor.id);
             require(ranges.get(&range) == Some(&descriptor), node, range, "has an outdated")?;
@@ -229,7 +243,7 @@ impl World {
             let has_peers = descriptor.voters.len() > 1;
             require(!(replica.is_damaged() && has_peers), node, range, "has damage in")?;
         }
-        for machine in &self.machines {
+        for machine in self.machines.iter().filter(|it| is_member(it.id())) {
             let (node, handles) = (machine.id(), machine.disk.engine.open_handles());
             match self.status(node) {
                 Some(status) if !status.ready => return Err(format!("node {node} is {status:?}")),

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch};
 use tally_storage::{Answer, Archive, Engine, Error, Log, MemoryEngine, MemoryLog, Query};
+use tally_types::Denylist;
 
 use crate::Rng;
 
@@ -21,6 +22,7 @@ pub struct Disk {
     pub(crate) boot_token: Option<BootToken>,
     /// Whether any block was ever damaged on purpose. If not, an error is the engine's own fault.
     pub(crate) was_damaged: bool,
+    pub(crate) denylist: Denylist,
     pub(crate) log: Arc<MemoryLog>,
     pub(crate) engine: MemoryEngine,
 }
@@ -56,7 +58,8 @@ impl Disk {
         let (log, engine) = (Arc::new((*self.log).clone()), self.engine.clone());
         engine.mend_blocks();
         log.mend_entries();
-        let image = Self { was_damaged: false, log, engine, ..*self };
+        let image =
+            Self { was_damaged: false, denylist: self.denylist.clone(), log, engine, ..*self };
         image.lose_power(rng);
         image
     }

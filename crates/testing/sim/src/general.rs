@@ -87,7 +87,9 @@ impl World {
     pub fn has_garbage(&self, horizon: Timestamp) -> bool {
         let search =
             Query::Garbage { span: tally_ledger::user_keys::keys::span(), horizon, max_bytes: 1 };
-        self.machines.iter().filter(|machine| machine.node().is_some()).any(|machine| {
+        let decommissioned = self.decommissioned();
+        let members = self.machines.iter().filter(|it| !decommissioned.contains(&it.id()));
+        members.filter(|machine| machine.node().is_some()).any(|machine| {
             let answer = machine.disk.engine.query(&search);
             matches!(answer, Ok(Answer::Garbage { found, .. }) if !found.is_empty())
         })

@@ -152,7 +152,7 @@ impl Layout {
         (1..=self.voters + self.spares).map(NodeId).collect()
     }
 
-    fn zone(&self, id: NodeId) -> u16 {
+    pub(crate) fn zone(&self, id: NodeId) -> u16 {
         (id.0 - 1) % (self.voters + self.new_zones) + 1
     }
 

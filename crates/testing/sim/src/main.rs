@@ -55,6 +55,11 @@ struct Args {
     // identities.
     #[arg(long)]
     stores: bool,
+    /// Also mixes blackouts with decommissioning, recommissioning and damage, and requires service after each
+    // Gains the faults of journal/what-the-directory-needs.md. Off because it gives each seed another
+    // run, with more nodes. Turn it on after a change to what a node needs from the directory.
+    #[arg(long)]
+    cold_starts: bool,
     /// Gives most of users' keys values that are too large for a leaseholder to keep in memory
     // Gains the path on which a leaseholder drops a value, which 293 of 300 seeds took. Off because
     // it gives each seed another run; its cost was not measured. Turn it on after a change to
@@ -106,6 +111,9 @@ impl Args {
         let mut plan = Plan::new(seed);
         if self.stores {
             plan = plan.with_store_faults();
+        }
+        if self.cold_starts {
+            plan = plan.with_cold_starts();
         }
         if self.archive {
             plan = plan.with_archive();

@@ -102,6 +102,17 @@ impl Plan {
         self
     }
 
+    /// The same plan, but with blackouts amid changes of members. Every zone has a spare, and no clock lies.
+    pub fn with_cold_starts(mut self) -> Self {
+        self.layout.voters = self.layout.voters.max(3);
+        (self.layout.spares, self.layout.policy.automatic) = (self.layout.voters, true);
+        self.layout.limits.timestamp_lanes =
+            self.layout.limits.timestamp_lanes.max(4 * self.layout.voters);
+        self.faults.retain(|fault| !Fault::LIES.contains(fault));
+        self.faults.extend([Fault::ColdStart].repeat(self.faults.len().div_ceil(2)));
+        self
+    }
+
     /// The same plan, but with general transactions whose values are too large for a leaseholder to keep.
     pub fn with_large_values(mut self) -> Self {
         (self.transactors, self.padding) = (self.transactors.max(2), 1100);

@@ -9,6 +9,7 @@ mod busy_archive;
 mod captures;
 mod cards;
 mod change_feed;
+mod cold_starts;
 mod copies;
 mod crowds;
 mod damage;

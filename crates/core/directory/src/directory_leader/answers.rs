@@ -89,7 +89,11 @@ impl<C: Copy> DirectoryLeader<C> {
                 .then(|| expected.map(|range| (range.id, range.span.clone())).collect()),
             roll_call: self.roll_call,
             members_digest: digest,
-            members: (digest != members_digest).then(|| self.node_table.membership()),
+            members: (digest != members_digest).then(|| self.node_table.members()),
+            denylist: self
+                .loader
+                .is_done()
+                .then(|| self.node_table.denylist(self.roll_call.directory_leader)),
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
             stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
             suitability,

@@ -96,7 +96,7 @@ fn a_late_report_changes_nothing() {
 fn a_report_response_has_the_members_when_they_are_news_and_the_route_for_a_stray() {
     let mut toy = manual(6);
     let first = report(&mut toy, |_| ());
-    assert_eq!(first.members.unwrap().members.len(), 6);
+    assert_eq!(first.members.unwrap().len(), 6);
 
     let stray = toy.range(DATA).route.descriptor.clone();
     toy.order(Order::Move { range: DATA, from: NodeId(2), to: NodeId(6) }).unwrap();
@@ -419,7 +419,12 @@ fn a_leaving_node_is_not_called_empty_while_a_replica_is_on_its_way_to_it() {
 
 #[test]
 fn a_node_stays_decommissioned_though_the_next_directory_leader_misses_a_range() {
-    let refused = |toy: &mut Toy| report(toy, |_| ()).members.unwrap().decommissioned;
+    let mut last = (0, 0);
+    let mut refused = |toy: &mut Toy| {
+        let list = report(toy, |_| ()).denylist.unwrap();
+        assert!(std::mem::replace(&mut last, list.version) < list.version);
+        list.nodes
+    };
     let mut toy = manual(6);
     toy.order(Order::Lease { range: DATA, to: NodeId(5) }).unwrap();
     for node in [1, 6] {

@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_directory::Regions;
-use tally_types::{Member, Membership, NodeId, PeerTiming, Uptime};
+use tally_types::{Member, NodeId, PeerTiming, Uptime};
 
 use super::peer_timer::PeerTimer;
 
@@ -42,11 +42,7 @@ pub(crate) struct ZoneTimer {
 }
 
 impl ZoneTimer {
-    pub fn set_members(
-        &mut self,
-        own: &Member,
-        Membership { members, decommissioned }: &Membership,
-    ) {
+    pub fn set_members(&mut self, own: &Member, members: &[Member], decommissioned: &[NodeId]) {
         self.zones.clear();
         for member in members {
             if member.zone != own.zone && !decommissioned.contains(&member.id) {

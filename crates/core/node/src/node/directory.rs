@@ -103,17 +103,17 @@ impl Node {
         {
             self.reporter.ask_again_soon();
         }
-        if let Some(membership) = response.members {
-            let members = &membership.members;
+        if let Some((members, denylist)) = response.members.zip(response.denylist.as_ref()) {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
             let Config { member, relay_above, .. } = &self.config;
             self.router.set_relays(Relays::new(member.zone, zones, *relay_above));
-            self.monitor.zone_timer.set_members(member, &membership);
+            self.monitor.zone_timer.set_members(member, &members, &denylist.nodes);
             self.outbox.pacer.set_large(members.len() > *relay_above);
-            self.start_route_prefetch(members);
-            self.reporter.members = Some(membership);
+            self.start_route_prefetch(&members);
+            self.reporter.members = Some(members);
         }
+        self.reporter.denylist = response.denylist;
         self.note_ended_joints(&response.routes);
         for route in &response.routes {
             self.drop_strays(route);

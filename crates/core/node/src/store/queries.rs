@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use slab::Slab;
 use tally_range::TenureId;
 use tally_storage::{Handle, Query};
-use tally_types::{Key, NodeId, Set};
+use tally_types::{DIRECTORY_PREFIX, Key, NodeId, ScanKind, Set};
 
 use crate::{
     archiver::ArchiveJob,
@@ -67,6 +67,12 @@ impl Queries {
             Query::Head(_) | Query::Record(_) => Some(self.round + STUCK_ROUNDS),
             // A flood of these can keep a sound disk busy for a long time.
             Query::HeadAt { .. } | Query::History { .. } => Some(self.round + 8 * STUCK_ROUNDS),
+            // A directory leader that waits for its rows makes no other query.
+            Query::Scan { ref span, kind: ScanKind::Rows(_), .. }
+                if span.start.key.starts_with(&[DIRECTORY_PREFIX]) =>
+            {
+                Some(self.round + 4 * STUCK_ROUNDS)
+            }
             _ => None,
         };
         let numbered = (self.jobs.insert((job, overdue)) as u64, query);

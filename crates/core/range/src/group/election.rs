@@ -159,12 +159,13 @@ impl Election {
         // node that should hold no lease comes after every node that may.
         let voters = descriptor.voters.len() as u64;
         let position = descriptor.voters.iter().position(|voter| *voter == host.id).unwrap_or(0);
-        let after_the_fit =
-            if host.fitness == Fitness::Fit && host.suitability <= Suitability::Standby {
-                0
-            } else {
-                voters
-            };
+        let after_the_fit = if host.fitness_for(descriptor.id) == Fitness::Fit
+            && host.suitability <= Suitability::Standby
+        {
+            0
+        } else {
+            voters
+        };
         let slot = (position as u64 + descriptor.id.0) % voters + after_the_fit;
         // One candidate's request must reach the next before that has voted for itself.
         let stagger = CAMPAIGN_STAGGER + host.farthest_peer / 2;

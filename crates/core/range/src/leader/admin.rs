@@ -121,9 +121,10 @@ impl Leader {
     /// consensus, and drops abandoned learners.
     pub fn housekeep(&mut self, is_damaged: bool, ctx: &mut LeaderContext) {
         let descriptor = &ctx.state.descriptor;
-        let must_leave = matches!(ctx.host.fitness, Fitness::Unable | Fitness::Unfit)
-            || is_damaged
-            || !descriptor.voters.contains(&ctx.host.id);
+        let must_leave =
+            matches!(ctx.host.fitness_for(descriptor.id), Fitness::Unable | Fitness::Unfit)
+                || is_damaged
+                || !descriptor.voters.contains(&ctx.host.id);
         let abandoned = ctx.host.uptime - self.learners_wanted > IDLE_LEARNER_TIMEOUT;
         let now = ctx.host.uptime;
         let is_stuck = self.load_failed.is_some_and(|since| now - since > FAILED_LOAD_TIMEOUT);

@@ -331,7 +331,7 @@ impl Planner<'_> {
     /// The next voter after this one that could take the lease now, even if it is damaged.
     pub fn next_in_turn(&self) -> Option<NodeId> {
         let others = self.state.descriptor.voters.iter().copied().filter(|it| *it != self.host.id);
-        let is_willing = |node| self.follower(node).is_some_and(|follower| follower.could_lead);
+        let is_willing = |node| self.follower(node).is_some_and(|it| it.could_take_turn);
         let able = others.filter(|voter| self.has_log(*voter) && is_willing(*voter));
         able.min_by_key(|voter| (*voter < self.host.id, *voter))
     }

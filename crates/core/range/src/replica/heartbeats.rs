@@ -7,7 +7,8 @@ use tally_types::{NodeId, Timestamp, Uptime};
 
 use super::{Allegiance, Comparison, Replica};
 use crate::{
-    Disk, Event, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal, Sender,
+    Disk, Event, Fitness, FollowerReply, Heartbeat, HeartbeatResponse, Host, LogPressure, Renewal,
+    Sender,
     leader::{Leader, MAX_CAUGHT_UP_LAG, SnapshotReceiver},
     message::FollowerStatus,
     quorum::{Electorate, VoteTrust},
@@ -215,6 +216,7 @@ impl Replica {
             self.defect(host);
         }
         self.allegiance = Some(Allegiance { leader, term: self.group.term(), trust: vote_trust });
+        let has_stalled = self.stall.stepped_down_recently(host.uptime);
         FollowerStatus {
             defections: host.checks.defections_from(leader),
             forgotten: self.promises.forgotten,
@@ -224,7 +226,9 @@ impl Replica {
             vote_trust,
             confirmed: trust.is_confirmed() && self.is_admitted_for_good(host),
             admission: self.state.stores.request(host).filter(|_| trust.is_vouched()),
-            could_lead: host.wants_leases() && !self.stall.stepped_down_recently(host.uptime),
+            could_lead: !has_stalled && host.wants_lease_of(self.state.descriptor.id),
+            could_take_turn: !has_stalled
+                && matches!(host.own_fitness, Fitness::Fit | Fitness::Slow),
             last_index: self.group.last_index(),
             applied: self.state.applied,
             era: self.state.eras.current(),

@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tally_types::NodeId;
+use tally_types::{Denylist, NodeId};
 
 use super::{DataDir, exists, read};
 use crate::{IdInUse, Seed};
@@ -41,19 +41,29 @@ impl DataDir {
     }
 
     /// The nodes that `cluster` last refused. A cluster that was recovered from it refuses none.
-    pub fn decommissioned(&self, cluster: &str) -> io::Result<Vec<NodeId>> {
+    pub fn decommissioned(&self, cluster: &str) -> io::Result<Denylist> {
         let is_recovered = self.last_plan()?.is_some();
         self.read_note("decommissioned", |text| {
-            let Some(ids) = text.strip_prefix(&format!("{cluster:?}\n")) else {
-                return (is_recovered && text.starts_with('"')).then(Vec::new);
+            let Some(text) = text.strip_prefix(&format!("{cluster:?}\n")) else {
+                return (is_recovered && text.starts_with('"')).then(Denylist::default);
             };
-            ids.lines().map(|id| id.parse().ok().map(NodeId)).collect()
+            // Format 10 had no version.
+            let (ids, version) = text.split_once("version ").unwrap_or((text, "0.0"));
+            let (tenure, changes) = version.trim_end().split_once('.')?;
+            Some(Denylist {
+                version: (tenure.parse().ok()?, changes.parse().ok()?),
+                nodes: ids.lines().map(|id| id.parse().ok().map(NodeId)).collect::<Option<_>>()?,
+            })
         })
     }
 
-    pub fn write_decommissioned(&self, cluster: &str, nodes: &[NodeId]) -> io::Result<()> {
+    pub fn write_decommissioned(&self, cluster: &str, list: &Denylist) -> io::Result<()> {
+        let Denylist { version: (tenure, changes), nodes } = list;
         let ids: String = nodes.iter().map(|node| format!("{node}\n")).collect();
-        self.write_note("decommissioned", &format!("{cluster:?}\n{ids}"))
+        self.write_note(
+            "decommissioned",
+            &format!("{cluster:?}\n{ids}version {tenure}.{changes}\n"),
+        )
     }
 
     pub fn drains(&self) -> io::Result<Vec<String>> {
@@ -153,7 +163,9 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let dir = DataDir::open(home.path(), "east", 1).unwrap();
         dir.write_token_path(Path::new("/run/a")).unwrap();
-        dir.write_decommissioned("east", &[NodeId(4)]).unwrap();
+        let list = Denylist { version: (17, 2), nodes: vec![NodeId(4)] };
+        dir.write_decommissioned("east", &list).unwrap();
+        assert_eq!(dir.decommissioned("east").unwrap(), list);
         dir.write_drains(&["a".into()]).unwrap();
         for path in ["token-path", "decommissioned", "drains"].map(|it| home.path().join(it)) {
             let sound = fs::read(&path).unwrap();
@@ -174,10 +186,13 @@ mod tests {
         let dir = DataDir::open(home.path(), "east", 1).unwrap();
         fs::write(home.path().join("decommissioned"), "\"east\"\n4\n").unwrap();
         fs::write(home.path().join("drains"), r#"["a"]"#).unwrap();
-        assert_eq!(dir.decommissioned("east").unwrap(), [NodeId(4)]);
+        assert_eq!(
+            dir.decommissioned("east").unwrap(),
+            Denylist { version: (0, 0), nodes: vec![NodeId(4)] }
+        );
         assert_eq!(dir.drains().unwrap(), ["a"]);
         assert!(dir.decommissioned("west").is_err());
         dir.finish_plan("east").unwrap();
-        assert_eq!(dir.decommissioned("west").unwrap(), []);
+        assert_eq!(dir.decommissioned("west").unwrap(), Denylist::default());
     }
 }

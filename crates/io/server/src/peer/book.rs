@@ -6,7 +6,8 @@ use std::{
 };
 
 use rand::seq::IteratorRandom;
-use tally_types::{Map, Member, Membership, NodeId};
+use tally_node::DenylistKeeper;
+use tally_types::{Denylist, Map, Member, NodeId, Uptime};
 
 use super::{claim::Claim, codec::Refusal};
 use crate::Seed;
@@ -23,14 +24,22 @@ pub struct AddressBook {
     /// As they last described themselves. A node that moved says so before the directory knows.
     heard: Map<NodeId, Member>,
     claims: Map<NodeId, Weak<Claim>>,
-    /// As the directory last listed them, to this process or to an earlier one.
-    decommissioned: Vec<NodeId>,
+    denylist: DenylistKeeper,
+    opened: Instant,
 }
 
 impl AddressBook {
     pub fn new(seeds: &[Seed]) -> Self {
-        let (recalled, listed, heard, claims, decommissioned) = Default::default();
-        Self { seeds: seeds.to_vec(), recalled, listed, heard, claims, decommissioned }
+        let (recalled, listed, heard, claims, denylist) = Default::default();
+        Self {
+            seeds: seeds.to_vec(),
+            recalled,
+            listed,
+            heard,
+            claims,
+            denylist,
+            opened: Instant::now(),
+        }
     }
 
     /// Takes what [`Self::record`] gave an earlier process. If `me` was elsewhere then, the disk may
@@ -59,22 +68,35 @@ impl AddressBook {
     }
 
     /// Takes the directory's list.
-    pub fn list(&mut self, Membership { members, decommissioned }: Membership) {
-        self.refuse(decommissioned);
+    pub fn list(&mut self, members: Vec<Member>) {
         self.listed = members.into_iter().map(|member| (member.id, member)).collect();
         self.recalled.clear();
     }
 
-    /// Ends these nodes' connections, and hears no more from them. Others are heard again.
-    pub fn refuse(&mut self, decommissioned: Vec<NodeId>) {
-        for claim in decommissioned.iter().filter_map(|node| self.claim(*node)) {
-            claim.end("it is decommissioned");
-        }
-        self.decommissioned = decommissioned;
+    /// Takes the directory's denylist. Its nodes are heard no more, and others are heard again.
+    pub fn refuse(&mut self, list: Denylist) {
+        self.denylist.confirm(list, self.uptime());
+        self.end_refused_claims();
     }
 
-    pub fn decommissioned(&self) -> &[NodeId] {
-        &self.decommissioned
+    /// Takes the denylist in a peer's hello.
+    pub fn hear_denylist(&mut self, peer: NodeId, list: Denylist) {
+        self.denylist.hear(peer, list, self.uptime());
+        self.end_refused_claims();
+    }
+
+    pub fn denylist(&self) -> &Denylist {
+        self.denylist.list()
+    }
+
+    fn end_refused_claims(&self) {
+        for claim in self.denylist().nodes.iter().filter_map(|node| self.claim(*node)) {
+            claim.end("it is decommissioned");
+        }
+    }
+
+    fn uptime(&self) -> Uptime {
+        Uptime::ZERO + self.opened.elapsed()
     }
 
     /// Takes from a seed's list those that the directory has not listed.
@@ -86,7 +108,7 @@ impl AddressBook {
 
     /// Records what a process said of itself in its hello, and returns its claim to its node id.
     pub fn hear(&mut self, process: u64, member: Member) -> Result<Arc<Claim>, Refusal> {
-        if self.decommissioned.contains(&member.id) {
+        if self.denylist.refuses(member.id) {
             return Err(Refusal::Decommissioned(member.id));
         }
         let now = Instant::now();

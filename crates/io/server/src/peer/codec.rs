@@ -9,13 +9,14 @@ use std::io::{self, ErrorKind};
 use bytes::{Buf, BytesMut};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_node::ClusterId;
-use tally_types::{FORMATS, Member, NodeId, limits::MAX_MESSAGE_BYTES, wire};
+use tally_types::{Denylist, FORMATS, Member, NodeId, limits::MAX_MESSAGE_BYTES, wire};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const MAGIC: [u8; 7] = *b"tallydb";
 
 const HEADER: usize = 8;
-const MAX_HELLO_BYTES: usize = 4096;
+/// An id in a denylist takes up to two bytes.
+const MAX_HELLO_BYTES: usize = 4096 + 2 * NodeId::LIMIT as usize;
 const READ_SIZE: usize = 32 << 10;
 
 /// Who is at one end of a connection.
@@ -33,6 +34,8 @@ pub struct Hello {
     pub cluster_id: Option<ClusterId>,
     /// The node is a cluster of one, and so takes no peer.
     pub is_alone: bool,
+    /// The nodes that it refuses.
+    pub denylist: Denylist,
 }
 
 /// Why a process may not use its node id.

@@ -104,13 +104,14 @@ impl Peers {
         let (cluster, member) = (self.cluster.clone(), self.me.clone());
         let cluster_id = self.cluster_id.get().copied();
         let (process, is_alone) = (self.process, self.solitude.lock().is_alone());
-        Hello { cluster, member, purpose, process, refusal: None, cluster_id, is_alone }
+        let denylist = self.book.read().denylist().clone();
+        Hello { cluster, member, purpose, process, refusal: None, cluster_id, is_alone, denylist }
     }
 
     /// Checks who is at the other end, and remembers where it lives.
     /// `own` is the cluster's id in this node's hello.
     fn meet(&self, hello: Hello, own: Option<ClusterId>) -> io::Result<Path> {
-        let Hello { cluster, member, process, cluster_id, is_alone, .. } = hello;
+        let Hello { cluster, member, process, cluster_id, is_alone, denylist, .. } = hello;
         if cluster != self.cluster {
             return Err(invalid(format!("it belongs to the cluster {cluster:?}")));
         }
@@ -131,6 +132,7 @@ impl Peers {
         if member.id == self.me.id || !(1..NodeId::LIMIT).contains(&member.id.0) {
             return Err(invalid(format!("it claims to be node {}", member.id)));
         }
+        self.book.write().hear_denylist(member.id, denylist);
         let claim = self.book.write().hear(process, member.clone()).map_err(io::Error::other)?;
         let crosses_zones = member.zone != self.me.zone;
         let unchecked = own.is_none().then(|| (self.cluster_id.clone(), cluster_id));

@@ -54,8 +54,8 @@ impl TestNode {
     }
 
     /// A list of members that has only this node.
-    fn listed(&self) -> Membership {
-        Membership { members: vec![self.peers.me.clone()], decommissioned: Vec::new() }
+    fn listed(&self) -> Vec<Member> {
+        vec![self.peers.me.clone()]
     }
 
     fn received(&self) -> Vec<u64> {
@@ -84,7 +84,7 @@ async fn a_decommissioned_node_is_cut_off_and_told_why_until_it_is_recommissione
     let member = TestNode::start("east", 1, &[]).await;
     let leaver = TestNode::start("east", 2, &[&member.seed]).await;
     let (mut incoming, outgoing) = leaver.peers.dial(member.seed.id, Purpose::Calls).await.unwrap();
-    member.peers.list(Membership { decommissioned: vec![leaver.seed.id], ..leaver.listed() });
+    member.peers.refuse(Denylist { version: (1, 1), nodes: vec![leaver.seed.id] });
 
     let call = Sent::now(vec![Call::new(CallId(1), Request::Ping)]);
     outgoing.send_all(stream::iter([call])).await.unwrap();
@@ -94,9 +94,24 @@ async fn a_decommissioned_node_is_cut_off_and_told_why_until_it_is_recommissione
     }
     assert!(leaver.peers.is_decommissioned() && !member.peers.is_decommissioned());
 
-    member.peers.list(leaver.listed());
+    member.peers.refuse(Denylist { version: (1, 2), nodes: Vec::new() });
     leaver.call(&member, &[4]).await.unwrap();
     assert_eq!([member.received(), leaver.received()], [vec![4], vec![]]);
+}
+
+#[tokio::test]
+async fn a_node_learns_of_a_recommission_from_the_hello_of_a_peer_of_its_own_cluster() {
+    let stale = TestNode::start("east", 1, &[]).await;
+    let returner = TestNode::start("east", 2, &[&stale.seed]).await;
+    stale.peers.refuse(Denylist { version: (5, 1), nodes: vec![returner.seed.id] });
+    for (id, cluster, tenure, is_back) in
+        [(3, "east", 4, false), (4, "west", 6, false), (5, "east", 6, true)]
+    {
+        let peer = TestNode::start(cluster, id, &[&stale.seed]).await;
+        peer.peers.refuse(Denylist { version: (tenure, 9), nodes: Vec::new() });
+        assert_eq!(peer.call(&stale, &[1]).await.is_ok(), cluster == "east");
+        assert_eq!(returner.call(&stale, &[2]).await.is_ok(), is_back);
+    }
 }
 
 #[tokio::test]
