@@ -66,6 +66,7 @@ mod compaction;
 mod cursor;
 mod damage;
 mod eviction;
+mod extent;
 mod filter;
 mod id_index;
 mod key_codec;

@@ -13,6 +13,7 @@ use tally_types::{COLLECTED_PREFIX, Position, RangeId, Span, Timestamp, is_colle
 
 use super::{
     catalog::{Catalog, Progress},
+    extent::Extent,
     id_index::IdIndex,
     levels::{Level, SavedLevel},
     retained::{Awaited, Retained},
@@ -174,9 +175,12 @@ pub struct Manifest {
     pub tables: BTreeMap<u64, u64>,
     partitions: Vec<SavedPartition>,
     retained: Vec<SavedRetained>,
-    /// These follow all the rest, if there are any. Format 9 has none.
+    /// These follow all the rest. Format 9 ends before them, and so does format 10 if there are none.
     #[serde(skip)]
     levels: Vec<SavedLevel>,
+    /// Those of the partitions' runs. They follow the levels, since format 11.
+    #[serde(skip)]
+    extents: Vec<((u64, u32), Extent)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -222,21 +226,23 @@ impl Manifest {
             partitions: layout.partitions().iter().map(list).collect(),
             retained: layout.retained.iter().map(list_retained).collect(),
             levels: layout.levels.iter().map(Level::save).collect(),
+            extents: layout
+                .runs()
+                .into_iter()
+                .map(|(id, run)| (id, run.extent().clone()))
+                .collect(),
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = wire::encode(self);
-        if !self.levels.is_empty() {
-            wire::append(&self.levels, &mut bytes);
-        }
-        bytes
+        wire::encode(&(self, &self.levels, &self.extents))
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<Self> {
         let manifest: Self = wire::take(&mut bytes)?;
-        let levels = if bytes.is_empty() { Vec::new() } else { wire::decode(bytes)? };
-        Ok(Self { levels, ..manifest })
+        let levels = if bytes.is_empty() { Vec::new() } else { wire::take(&mut bytes)? };
+        let extents = if bytes.is_empty() { Vec::new() } else { wire::decode(bytes)? };
+        Ok(Self { levels, extents, ..manifest })
     }
 
     /// Opens the runs and indexes that it names.
@@ -258,6 +264,9 @@ impl Manifest {
             })
         });
         let mut layout = Layout::of(partitions.collect::<Result<_>>()?);
+        for (id, extent) in self.extents {
+            runs.get(&id).inspect(|run| run.recall_extent(extent));
+        }
         for saved in self.retained {
             let runs = open_each(&saved.runs, &tables, &mut runs, Run::recover)?;
             layout.retained.push(Arc::new(Retained::new(saved.span, runs, saved.awaited, store)));

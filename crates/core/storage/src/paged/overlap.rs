@@ -1,7 +1,7 @@
 //! Exporting keys that two engines each fail to read, where the damage is in runs of different times.
 //!
-//! Every run knows its span of time. So one engine reads all but the time of its bad runs, and the
-//! other reads only that time, which it can if its own bad runs lie outside it:
+//! Every run's [extent](super::extent) is known, even if it is lost. So one engine reads all but the time
+//! of its bad runs, and the other reads only that time, which it can if its own bad runs lie outside it:
 //!
 //! ```text
 //!  time ▲ ┌───────────────┐
@@ -22,6 +22,7 @@ use tally_types::{Position, Span, Timestamp, testhooks::reached};
 
 use super::{
     cursor::{Merge, Wanted},
+    layout::Partition,
     page::{Entry, PageWriter},
     run::Run,
     scan::{Flow, walk_runs},
@@ -47,13 +48,13 @@ impl View {
         let Some((partition, part)) = first.filter(|it| !it.0.is_collected()) else {
             return Ok(None);
         };
+        let (runs, part) = self.runs_at_start(partition, part, Wanted::ALL);
         let is_readable =
             |run: &Arc<Run>| Merge::open(&[Arc::clone(run)], &part, Wanted::ALL).is_ok();
-        let runs = self.history_runs(partition, None).into_iter();
-        let (sound, bad): (Vec<_>, Vec<_>) = runs.partition(is_readable);
-        // With no bad run the interval is empty: the damage is in a later partition.
-        let lacks_from = bad.iter().map(|run| run.summary.oldest).min().unwrap_or(Timestamp::MAX);
-        let lacks_through = bad.iter().map(|run| run.summary.newest).max().unwrap_or_default();
+        let (sound, bad): (Vec<_>, Vec<_>) = runs.into_iter().partition(is_readable);
+        // With no bad run the interval is empty: the damage is at other keys.
+        let lacks_from = bad.iter().map(|run| run.extent().oldest).min().unwrap_or(Timestamp::MAX);
+        let lacks_through = bad.iter().map(|run| run.extent().newest).max().unwrap_or_default();
         let is_known = |time| time < lacks_from || lacks_through < time;
         let (mut page, end) = read(&sound, &part, Wanted::ALL, max_bytes, is_known)?;
         let span = Span { start: part.start, end };
@@ -64,8 +65,8 @@ impl View {
     pub fn complete(&self, other: PartialPage, max_bytes: usize) -> Result<(PageWriter, Position)> {
         let PartialPage { span, lacks_from: from, lacks_through: through, page } = other;
         let (partition, part) = self.layout.within(&span).next().expect("they cover all keys");
-        let (runs, wanted) =
-            (self.history_runs(partition, None), Wanted { from, through, ..Wanted::ALL });
+        let wanted = Wanted { from, through, ..Wanted::ALL };
+        let (runs, part) = self.runs_at_start(partition, part, wanted);
         let (mut own, end) = read(&runs, &part, wanted, max_bytes, |_| true)?;
         let position = |change: &Change| {
             let (key, entry) = Entry::of(change);
@@ -78,6 +79,35 @@ impl View {
         all.iter().map(Entry::of).for_each(|(key, entry)| page.add(key, entry));
         reached("overlapping gaps filled");
         Ok((page, end))
+    }
+
+    /// The runs to read at the start of `part`, and how far no other is needed. Lost runs that had nothing
+    /// wanted there are left out.
+    fn runs_at_start(
+        &self,
+        partition: &Partition,
+        mut part: Span,
+        wanted: Wanted,
+    ) -> (Vec<Arc<Run>>, Span) {
+        let mut runs = self.history_runs(partition, None);
+        runs.retain(|run| {
+            if !run.is_lost() {
+                return true;
+            }
+            let (extent, keys) = (run.extent(), run.extent().span());
+            if extent.newest < wanted.from
+                || wanted.through < extent.oldest
+                || !keys.overlaps(&part)
+            {
+                return false;
+            }
+            if part.start < keys.start {
+                part.end = keys.start;
+                return false;
+            }
+            true
+        });
+        (runs, part)
     }
 }
 

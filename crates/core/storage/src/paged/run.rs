@@ -11,7 +11,7 @@ use std::{
     mem,
     ops::{Range, RangeInclusive},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
 };
@@ -26,6 +26,7 @@ use tally_types::{
 use super::{
     Options,
     archived::ArchivedBlocks,
+    extent::Extent,
     filter::Filter,
     key_codec::name,
     page::{Body, Entry, Packed, Packer, PageWriter},
@@ -157,12 +158,13 @@ pub struct Run {
     pub level: AtomicU64,
     /// How many look-ups of records have needed its filters, until that is often.
     probes: AtomicU32,
+    extent: OnceLock<Box<Extent>>,
 }
 
 impl Run {
     fn new(summary: Summary, sections: Vec<Section>, table: Arc<Table>, root_block: u32) -> Self {
-        let (level, probes) = Default::default();
-        Self { summary, sections: Index::new(sections), table, root_block, level, probes }
+        let (level, probes, extent) = Default::default();
+        Self { summary, sections: Index::new(sections), table, root_block, level, probes, extent }
     }
 
     pub fn open(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
@@ -183,6 +185,16 @@ impl Run {
         let (first, times) = (Position::first(), Timestamp::ZERO..=Timestamp::MAX);
         let run = Self::unindexed(table, Kind::History, first, times, MISSING_BLOCK);
         Arc::new(Self { root_block, ..run })
+    }
+
+    /// Which keys and which time it has, or had before it was lost.
+    pub fn extent(&self) -> &Extent {
+        self.extent.get_or_init(|| Extent::of(self).into())
+    }
+
+    /// Takes the extent that a manifest has for it.
+    pub fn recall_extent(&self, extent: Extent) {
+        self.extent.get_or_init(|| extent.into());
     }
 
     pub fn is_lost(&self) -> bool {
@@ -329,6 +341,7 @@ impl Run {
         Self {
             level: self.level.load(Relaxed).into(),
             probes: self.probes.load(Relaxed).into(),
+            extent: self.extent.clone(),
             ..Self::new(self.summary, sections, Arc::clone(&self.table), self.root_block)
         }
     }
