@@ -23,7 +23,18 @@ A refusal that lies below one of those votes is asked for again above it, as onl
 
 My first version told the coordinator's other local rows that they were asked alone, so they waited with intents elsewhere. Four scenarios in `crowds.rs` failed at once. They pass unchanged.
 
+## A row that refuses a later transfer
+
+Such a row keeps no intent, so it vouches for a batch's earlier transfers only at the timestamp of its refusal. That was first left open, as never seen. It then showed as [bug 371](bug-371-batch-blames-on-a-stale-word.md).
+The options were weighed by reading, and only the last was built.
+
+| Option | Why not, or at what cost |
+|---|---|
+| Ask both rows again until their timestamps agree | Two busy rows each vote their own present, and never agree |
+| Stamp another attempt ahead of the clock, as a late sweep does | Every commit on those accounts would wait for a doomed batch's timestamp |
+| Read the row at the decline's timestamp, and judge it in the coordinator | The coordinator has no index of the row's holds. Two such batches could each wait for the other's intents |
+| **Have the row prepare the earlier transfers alone** | It is then a vote like any other. The attempt must have no staging record |
+
 ## What is left
 
-A row that refuses keeps no intent. If two rows refuse one batch at different timestamps, the one that is not chosen could have had an earlier transfer at fault at the chosen timestamp.
-The reason that is given is still true then. This was found by reasoning, and has not been seen.
+Nothing that is known to be wrong. If several accounts are at fault in one transfer, whichever refuses first is named.

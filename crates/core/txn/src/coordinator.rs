@@ -366,6 +366,11 @@ impl Coordinator {
                 }
                 self.retry_above(handle, at, context);
             }
+            Conclusion::Doomed => {
+                reached("decline started over");
+                contention.is_doomed = true;
+                self.retry_above(handle, Timestamp::ZERO, context);
+            }
             Conclusion::Outcome(at, outcome) => match round.first_lead() {
                 None => self.record(handle, at, outcome, context),
                 Some(lead) => self.end_sequence(handle, lead, (at, outcome), context),

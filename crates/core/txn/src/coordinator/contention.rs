@@ -30,6 +30,8 @@ const MAX_NARROW_OPS: usize = 8;
 pub(super) struct Plan {
     /// The operation that is prepared first, and alone.
     pub first_op: Option<u32>,
+    /// Whether the attempt will most likely be declined, and must have no staging record.
+    pub is_doomed: bool,
     /// See [`Priority::backdated_millis`].
     backdated_millis: u16,
 }
@@ -71,6 +73,8 @@ pub(super) struct Contention {
     restamps: u8,
     /// How far ahead of the clock the attempt after such a one is stamped.
     ahead: Duration,
+    /// See [`Plan::is_doomed`].
+    pub is_doomed: bool,
 }
 
 impl Contention {
@@ -89,7 +93,7 @@ impl Contention {
         // An attempt that is stamped ahead is as old as if it were not, or it could close no queue until then.
         let since = since.min(began - self.ahead);
         let backdated_millis = u16::try_from((began - since).as_millis()).unwrap_or(u16::MAX);
-        Plan { first_op, backdated_millis }
+        Plan { first_op, is_doomed: self.is_doomed, backdated_millis }
     }
 
     /// Notes that an attempt on `ops` aborts rather than wait for the vote `blocked`. The next

@@ -14,13 +14,18 @@
 //! at or above all those intents. If it does not, the refusing row is asked again, above them. If that row
 //! no longer refuses, the attempt aborts. Only time can change a row under an intent, so the decline must
 //! also lie below the transaction's deadline, unless the deadline is its reason.
+//!
+//! So each of those rows must have an intent that it cannot drop. A revocable vote is pinned. A row that has
+//! refused a batch's later transfer has no intent, and has vouched for the earlier ones only at the timestamp of that
+//! refusal. If the decline has another, the row is asked to prepare the earlier ones alone.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    mem,
 };
 
-use tally_types::{Expect, Key, Lead, Map, Op, Refusal, Timestamp, Transaction};
+use tally_types::{Action, Expect, Key, Lead, Map, Op, Refusal, Timestamp, Transaction};
 
 use super::contention::is_precondition;
 
@@ -47,10 +52,16 @@ pub(super) enum Next {
     Ask(u32),
     /// Another vote from a row that has refused, above this timestamp.
     Confirm(u32, Timestamp),
+    /// For each of these operations, a vote on only this many steps. Their rows have refused later ones.
+    AskFirstSteps(Vec<(u32, usize)>),
+    /// That these operations' rows stand by their revocable votes.
+    Pin(Vec<u32>),
     /// A vote that has been asked for.
     Wait,
     /// Another attempt, since the refusal came at this timestamp, which is past the deadline.
     Retry(Timestamp),
+    /// Another attempt, since a row's intent has fewer steps than the refusal now rests on.
+    StartOver,
     /// Nothing: this refusal is the outcome.
     Record(Refused),
 }
@@ -92,6 +103,8 @@ pub(super) struct Decline {
     refused: BTreeMap<(Rank, u32), Refused>,
     /// The operation whose row is being asked again.
     confirming: Option<u32>,
+    /// Some row has been asked for only those of its steps that come before this rank.
+    cut_at: Option<Rank>,
 }
 
 impl Decline {
@@ -140,12 +153,15 @@ impl Decline {
         }
     }
 
-    /// What to do next. A row that this names counts as asked from then on.
-    pub fn next(&mut self, transaction: &Transaction) -> Next {
+    /// What to do next. A row that this names counts as asked from then on, and a pinned one leaves `revocable`.
+    pub fn next(&mut self, transaction: &Transaction, revocable: &mut Vec<u32>) -> Next {
         if self.confirming.is_some() {
             return Next::Wait;
         }
         let (needless, &Refused { op, at, .. }) = self.best();
+        if self.cut_at.is_some() && self.cut_at < needless.0 {
+            return Next::StartOver;
+        }
         if let Some(&voter) = self.unasked.range(..needless).next() {
             self.unasked.remove(&voter);
             self.asked.insert(voter);
@@ -154,9 +170,13 @@ impl Decline {
         if self.asked.range(..needless).next().is_some() {
             return Next::Wait;
         }
-        let highest = self.prepared.range(..needless).map(|(_, at)| *at).max().unwrap_or_default();
         // A sequence's refusal is never recorded, so its timestamp says nothing.
-        if at < highest && transaction.first_lead().is_none() {
+        let (ops, is_dated) = (&transaction.ops, transaction.first_lead().is_none());
+        let highest = self.prepared.range(..needless).map(|(_, at)| *at).max().unwrap_or_default();
+        if is_dated && let Some(next) = self.secure(ops, (at >= highest).then_some(at), revocable) {
+            return next;
+        }
+        if is_dated && at < highest {
             self.refused.pop_first();
             self.confirming = Some(op);
             return Next::Confirm(op, highest);
@@ -167,6 +187,35 @@ impl Decline {
             return Next::Retry(at);
         }
         Next::Record(refused)
+    }
+
+    /// Asks the rows that could outrank the best refusal, and whose word may not hold `at` the decline's timestamp.
+    /// That is `None` while the refusal has yet to be confirmed.
+    fn secure(
+        &mut self,
+        ops: &[Op],
+        at: Option<Timestamp>,
+        revocable: &mut Vec<u32>,
+    ) -> Option<Next> {
+        let pinned = Vec::from_iter(revocable.extract_if(.., |op| self.needs(ops, *op)));
+        if !pinned.is_empty() {
+            pinned.iter().for_each(|op| self.note(ops, *op, Progress::Asked));
+            return Some(Next::Pin(pinned));
+        }
+        let ((best, _), &Refused { op: chosen, .. }) = self.best();
+        let mut cut = Vec::new();
+        for ((rank, op), refused) in mem::take(&mut self.refused) {
+            let outranks = |step: &u32| Some(self.rank(ops, op, *step)) < best;
+            let steps = (0..refused.why.step().0).take_while(outranks).count();
+            if op == chosen || steps == 0 || Some(refused.at) == at {
+                self.refused.insert((rank, op), refused);
+            } else {
+                self.note(ops, op, Progress::Asked);
+                self.cut_at = best;
+                cut.push((op, steps));
+            }
+        }
+        (!cut.is_empty()).then_some(Next::AskFirstSteps(cut))
     }
 
     /// The best refusal so far, after the first voter that it has no need of.
@@ -210,6 +259,22 @@ impl Decline {
             _ => self.places.get(&op.action.additions()?.get(step)?.1).copied(),
         }
     }
+}
+
+/// An operation with only the first `count` of its steps.
+pub(super) fn first_steps(op: &Op, count: usize) -> Op {
+    let mut op = op.clone();
+    if let Expect::Steps(steps) = &mut op.expect {
+        *steps = steps[..count].into();
+    }
+    match &mut op.action {
+        Action::AddEach(all) | Action::Force(all) | Action::Tally { additions: all, .. } => {
+            *all = all[..count].into()
+        }
+        Action::SpendEach { amounts, .. } => *amounts = amounts[..count].into(),
+        _ => {}
+    }
+    op
 }
 
 /// The member of a sequence that this step of `op` belongs to, if the operation has turns.

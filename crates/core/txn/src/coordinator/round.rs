@@ -5,7 +5,7 @@
 //! ```text
 //! First ─▶ Local ─┬─▶ (record)                  every row is in this range
 //!                 ├─▶ Remote ─▶ (record)        parallel commit
-//!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, has a deadline to keep, or is a sequence
+//!                 └─▶ Unstaged ─▶ Rechecking ─▶ (record)     it scanned, has a deadline to keep, is a sequence, or will be declined
 //! (a row refuses) ─▶ Declining ─▶ Rechecking ─▶ (record)
 //! Recovery ─▶ (record)
 //! ```
@@ -21,7 +21,7 @@ use tally_types::{
 use super::{
     CoordinatorContext, Recheck,
     contention::{Contention, Plan},
-    decline::{Decline, Next, Progress, Refused},
+    decline::{Decline, Next, Progress, Refused, first_steps},
 };
 use crate::{
     locks::{LockLog, LockNumber, StagingRecord},
@@ -38,6 +38,8 @@ pub(super) enum Conclusion {
     Outcome(Timestamp, Outcome),
     /// The outcome would have this timestamp, which is past the transaction's deadline.
     TooLate(Timestamp),
+    /// It would be a decline, but choosing the reason takes another attempt, with no staging record.
+    Doomed,
 }
 
 /// Each phase but `Declining` begins when every vote that the phase before needs is in.
@@ -52,6 +54,7 @@ enum Phase {
     Remote(u64),
     /// The rows of other ranges have been asked, with no staging record, since intents alone cannot
     /// commit a transaction that scanned, one whose rows may pass its deadline, or a sequence, which is stamped last.
+    /// Nor may they commit one whose rows could be asked for only a part of their operations.
     Unstaged,
     /// The rows have voted, and the scanned spans are being read again.
     Rechecking,
@@ -317,12 +320,23 @@ impl Round {
     fn go_on_declining(&mut self, context: &mut CoordinatorContext) -> Option<Conclusion> {
         let Refused { op, at, why } = loop {
             let decline = self.decline.as_mut().expect("a row has refused");
-            match decline.next(self.subject.transaction()) {
+            match decline.next(self.subject.transaction(), &mut self.revocable) {
                 Next::Ask(op) => self.ask(op, Timestamp::ZERO, context),
                 Next::Confirm(op, above) => {
                     reached("refusal confirmed");
                     self.ask(op, above, context);
                 }
+                // A recovery would take such an intent for the whole operation's, and might commit it.
+                Next::AskFirstSteps(_) if self.lock.is_some() => return Some(Conclusion::Doomed),
+                Next::AskFirstSteps(cut) => {
+                    reached("first steps asked for");
+                    for (number, steps) in cut {
+                        let op = first_steps(&self.transaction().ops[number as usize], steps);
+                        self.ask_for(number, &op, Timestamp::ZERO, context);
+                    }
+                }
+                Next::Pin(ops) => ops.into_iter().for_each(|op| self.pin(op, context.out)),
+                Next::StartOver => return Some(Conclusion::Doomed),
                 Next::Wait => return None,
                 Next::Retry(at) => return Some(Conclusion::TooLate(at)),
                 Next::Record(refused) => break refused,
@@ -349,23 +363,31 @@ impl Round {
         self.missing = asked.len();
         let attempt = self.attempt;
         for op in asked {
-            let key = self.transaction().ops[op as usize].key.clone();
-            let why = Asked::Vote(VoteId { open: self.open, attempt, op, row: key.clone() });
             match staged_in.filter(|_| self.is_committing) {
                 Some(index) => {
                     reached("vote confirmed");
+                    let (why, key) = self.question(op);
                     out.ask_after(
                         index,
                         why,
                         ProtocolRequest::Confirm { key, attempt, at: self.highest },
                     );
                 }
-                None => {
-                    reached("vote pinned");
-                    out.ask(why, ProtocolRequest::Pin { key, attempt });
-                }
+                None => self.pin(op, out),
             }
         }
+    }
+
+    fn pin(&self, op: u32, out: &mut Outbox) {
+        reached("vote pinned");
+        let (why, key) = self.question(op);
+        out.ask(why, ProtocolRequest::Pin { key, attempt: self.attempt });
+    }
+
+    /// What makes an answer count as this operation's vote, and the row to ask.
+    fn question(&self, op: u32) -> (Asked, Key) {
+        let row = self.transaction().ops[op as usize].key.clone();
+        (Asked::Vote(VoteId { open: self.open, attempt: self.attempt, op, row: row.clone() }), row)
     }
 
     /// Whether the commit would miss the transaction's deadline. Only an attempt with no staging
@@ -420,6 +442,7 @@ impl Round {
         if scanned.is_some()
             || transaction.coordinators_deadline().is_some()
             || transaction.first_lead().is_some()
+            || self.plan.is_doomed
         {
             self.phase = Phase::Unstaged;
         } else if self.missing > 0 {
@@ -453,14 +476,19 @@ impl Round {
     }
 
     /// Asks a row to judge its operation, at a timestamp `above` this one.
-    fn ask(
+    fn ask(&self, number: u32, above: Timestamp, context: &mut CoordinatorContext) {
+        self.ask_for(number, &self.transaction().ops[number as usize], above, context);
+    }
+
+    /// As [`Self::ask`], with `op` in the place of that operation.
+    fn ask_for(
         &self,
         number: u32,
+        op: &Op,
         above: Timestamp,
         CoordinatorContext { span, rows, guard, out }: &mut CoordinatorContext,
     ) {
         let (Transaction { id, ops, .. }, attempt) = (self.transaction(), self.attempt);
-        let op = &ops[number as usize];
         let vote_id = VoteId { open: self.open, attempt, op: number, row: op.key.clone() };
         let is_alone = self.phase == Phase::First && self.plan.first_op == Some(number);
         let priority = self.plan.priority(ops, number, is_alone);

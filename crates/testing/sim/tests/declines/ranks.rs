@@ -1,15 +1,11 @@
 //! Which of several true reasons is given, and which rows a decline waits for.
 
-use tally_client::{
-    AccountId, AtomicBatch, Day, Hold, PeriodClosing, Portion, Reason, Reference, Transfer,
-};
+use tally_client::{AccountId, Day, Hold, PeriodClosing, Portion, Reason, Reference};
 use tally_sim::{BANK, Scene, ms};
-use tally_types::{NodeId, Timestamp};
+use tally_types::NodeId;
 
-use super::{among, reason};
+use super::{TOO_MUCH, among, blamed, reason};
 use crate::cards::{CARD, HOUR, OTHER, SHOP, begin, id, run, sending, three_nodes, transfer};
-
-const TOO_MUCH: i64 = 2 * Scene::FUNDS;
 
 /// Bug 282. The rival, which fails, turns back the payment's claim, so the next attempt does not begin with the reference.
 #[test]
@@ -41,16 +37,6 @@ fn a_sweep_that_cannot_be_measured_minds_its_reference_but_not_its_original() {
     assert_eq!(reason(run(&mut scene, again)), Some(Reason::ReferenceTaken));
     assert_eq!(reason(run(&mut scene, sending(refund("other")))), Some(Reason::AccountFrozen));
     scene.verify();
-}
-
-/// The place and the reason of the transfer that a batch's decline blames, and its timestamp.
-fn blamed(scene: &mut Scene, transfers: Vec<Transfer>) -> ((usize, Reason), Timestamp) {
-    let batch = AtomicBatch::new(transfers).unwrap();
-    let receipts = scene.ask(async move |client| client.raw.transfer_atomically(&batch).await);
-    let reasons = receipts.iter().map(|receipt| reason(*receipt).unwrap()).enumerate();
-    let blamed = Vec::from_iter(reasons.filter(|(_, reason)| *reason != Reason::BatchDeclined));
-    assert_eq!(blamed.len(), 1);
-    (blamed[0], receipts[0].timestamp)
 }
 
 /// Bug 283.
