@@ -100,6 +100,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not serve, because its clock cannot be trusted."
+      - alert: TallyDBClockBehind
+        expr: tallydb_clock_behind == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests, because its clock is behind timestamps that are in use."
       - alert: TallyDBLanesRunningOut
         expr: min by (job) (tallydb_free_timestamp_lanes) < count by (job) (tallydb_free_timestamp_lanes)
         for: 10m

@@ -131,6 +131,18 @@ tests:
           - exp_labels: {severity: page, job: tallydb}
             exp_annotations: {summary: "Most nodes cannot read the list of tokens, and will refuse every client."}
 
+  - name: a's clock was set back, and b only restarts
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_clock_behind{job="tallydb", instance="a"}', values: 1x3}
+      - {series: 'tallydb_clock_behind{job="tallydb", instance="b"}', values: 0x2 1}
+    alert_rule_test:
+      - alertname: TallyDBClockBehind
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb, instance: a}
+            exp_annotations: {summary: "a refuses requests, because its clock is behind timestamps that are in use."}
+
   - name: clients' own mistakes do not count
     interval: 1m
     input_series:

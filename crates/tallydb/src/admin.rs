@@ -1,6 +1,6 @@
 //! The operator's commands: ranges, nodes and the cluster's health.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
@@ -8,10 +8,11 @@ use tally_client::{AccountId, Client, Error, NodeId, RangeId, RangeInfo, Transfe
 use tally_ledger::keys;
 use tally_server::{
     advice,
+    assessment::{self, Assessment},
     proto::{DrainRequest, cluster_client::ClusterClient},
 };
 use tally_types::{Duty, NodeStatus, Order, PeerTiming, Span, Suitability};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     exit::{No, in_one_history, of_write},
@@ -22,6 +23,9 @@ use crate::{
 };
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long `status` waits for the directory to hear that a node has caught up, and how often it asks.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const REPORT_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
 pub struct Ranges {
@@ -311,6 +315,7 @@ fn state(node: &NodeStatus) -> &'static str {
         (Duty::Decommission, _) if node.replicas == 0 => "decommissioned",
         (Duty::Decommission, _) => "leaving",
         (Duty::Serve, None) => "silent",
+        (Duty::Serve, _) if assessment::catching_up(node).is_some() => "catching up",
         (Duty::Serve, Some(health)) if health.suitability == Suitability::Slow => "slow",
         (Duty::Serve, Some(health)) if !health.fit => "unfit",
         (Duty::Serve, Some(_)) => "serving",
@@ -387,7 +392,7 @@ impl Verb for Status {
 
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let listed = async { Ok(client.ranges().await) };
-        let (nodes, ranges) = tokio::try_join!(client.nodes(), listed)?;
+        let (nodes, ranges) = tokio::try_join!(settled_nodes(client), listed)?;
         let mut ranges = ranges.map_err(|error| explain(error, &nodes))?;
         // The directory hears of a verification only with the next reports.
         for range in ranges.iter_mut().filter(|range| is_unverified(range)) {
@@ -410,6 +415,19 @@ impl Verb for Status {
     }
 }
 
+/// The nodes. A node is ready a moment before the directory hears so, and `status` may be run in between.
+async fn settled_nodes(client: &Client) -> Result<Vec<NodeStatus>, Error> {
+    let mut nodes = client.nodes().await?;
+    let began = Instant::now();
+    while nodes.iter().any(|node| assessment::lag(node).is_some())
+        && began.elapsed() < REPORT_TIMEOUT
+    {
+        sleep(REPORT_POLL).await;
+        nodes = client.nodes().await?;
+    }
+    Ok(nodes)
+}
+
 /// What `status` prints, and whether it succeeds.
 struct Summary {
     well: bool,
@@ -422,66 +440,21 @@ fn is_unverified(range: &RangeInfo) -> bool {
 }
 
 fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
-    // A founder that has never started is a voter, but the directory does not list it.
-    let is_silent =
-        |id: &NodeId| !nodes.iter().any(|it| it.member.id == *id && it.health.is_some());
-    let leaderless = ranges.iter().filter(|range| !range.fresh).count();
-    let degraded = ranges.iter().filter(|range| range.replicas.iter().any(is_silent)).count();
-    let shut = ranges.iter().filter(|range| range.status.is_shut).count();
-    let reports = || nodes.iter().filter_map(|node| node.health.as_ref());
-    let stalled: BTreeSet<_> = reports().filter_map(|health| health.stalled).collect();
-    let merging: BTreeSet<_> = reports().filter_map(|health| health.stuck_merge).collect();
-    let broken_links = broken_links(nodes);
-    let mut hazards = advice::on_hazards(nodes, ranges);
-    if ranges.iter().any(is_unverified) {
-        hazards.push(format!("Ranges are shut: {}.", advice::UNVERIFIED));
-    }
-    let well = leaderless + degraded + stalled.len() + merging.len() + broken_links.len() == 0
-        && shut == 0
-        && hazards.is_empty();
-    let advice = advice::on_lost_majority(nodes, ranges);
-    let free_lanes = advice::free_lanes(nodes);
+    let assessment = Assessment::of(nodes, ranges);
+    let (well, free_lanes) = (assessment.is_well(), advice::free_lanes(nodes));
     let (rows, nodes) = describe_nodes(nodes);
-    let mut text = format!(
-        "{rows}\n\n{} ranges: {leaderless} without a leader, {degraded} with a silent replica.",
-        ranges.len()
-    );
-    if let Some(free) = free_lanes {
-        text += &format!("\n{free} lanes of timestamps are free.");
-    }
-    if shut > 0 {
-        text += &format!(
-            "\nA restore is unfinished, and keeps {shut} of them closed. If it is no longer \
-             running, run the same `tallydb restore` again."
-        );
-    }
-    for range in &stalled {
-        text += &format!("\nRange {range} is not committing.");
-    }
-    for range in &merging {
-        text += &format!("\nRange {range} is stuck in a merge, and waits for the range before it.");
-    }
-    for [a, b] in &broken_links {
-        text += &format!("\nThe link between nodes {a} and {b} is broken. Traffic goes round it.");
-    }
-    for advice in hazards.iter().chain(&advice) {
-        text += &format!("\n{advice}");
-    }
+    let mut lines = vec![format!("{rows}\n"), assessment.census()];
+    lines.extend(free_lanes.map(|free| format!("{free} lanes of timestamps are free.")));
+    lines.extend(assessment.troubles());
     let counts = json!({
-        "total": ranges.len(), "leaderless": leaderless, "degraded": degraded,
-        "stalled": stalled, "stuck_merges": merging, "restoring": shut,
+        "total": assessment.ranges, "leaderless": assessment.leaderless, "degraded": assessment.degraded,
+        "stalled": assessment.stalled, "stuck_merges": assessment.stuck_merges, "restoring": assessment.restoring,
     });
-    let json = json!({ "well": well, "nodes": nodes, "ranges": counts, "free_timestamp_lanes": free_lanes, "broken_links": broken_links, "hazards": hazards, "advice": advice });
-    Summary { well, text, json }
-}
-
-/// Each link that either of its ends reports as broken, with its lower end first.
-fn broken_links(nodes: &[NodeStatus]) -> BTreeSet<[NodeId; 2]> {
-    let links = nodes.iter().flat_map(|node| {
-        let peers = node.health.iter().flat_map(|health| &health.broken_links);
-        peers.map(|peer| [node.member.id.min(*peer), node.member.id.max(*peer)])
+    let json = json!({
+        "well": well, "nodes": nodes, "ranges": counts, "free_timestamp_lanes": free_lanes,
+        "broken_links": assessment.broken_links, "hazards": assessment.hazards, "advice": assessment.advice,
     });
-    links.collect()
+    Summary { well, text: lines.join("\n"), json }
 }
 
 #[cfg(test)]
@@ -504,6 +477,22 @@ mod tests {
 
     fn status_with(health: Health) -> Summary {
         summarise(&[node_with(health)], &[])
+    }
+
+    #[test]
+    fn status_fails_and_names_a_node_that_is_behind_if_it_votes() {
+        let empty = Health { catching_up: Some(0), ..Health::default() };
+        let early = Health { clock_behind: true, ..Health::default() };
+        for (health, words) in
+            [(empty, "has 0 of its 1 replicas"), (early, "clock has yet to pass")]
+        {
+            for (index, is_voter) in [(2, true), (3, false)] {
+                let (mut nodes, range) = cluster(&[1, 2, 3, 1], &[1, 2, 3], &[]);
+                nodes[index].health = Some(health.clone());
+                let Summary { well, text, .. } = summarise(&nodes, &[range]);
+                assert_eq!((!well, text.contains(words)), (is_voter, is_voter), "{text}");
+            }
+        }
     }
 
     #[test]

@@ -140,7 +140,7 @@ pub enum Halt {
 /// How a node is doing.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
-    /// Its clock is usable, it has reached the directory, and all its replicas have caught up.
+    /// Its clock is usable, it is in touch with the cluster, and all its replicas have caught up.
     pub ready: bool,
     /// It has no replica, and no directory has answered it since it started.
     pub seeks_cluster: bool,
@@ -154,6 +154,10 @@ pub struct Status {
     pub free_lanes: Option<u16>,
     /// Its clock stepped or its peers contradicted it, and they have not yet vouched for it again.
     pub clock_quarantined: bool,
+    /// Its clock has yet to pass timestamps that are in use, so it refuses some requests or all.
+    pub clock_behind: bool,
+    /// It has no replica, and no leaseholder has answered it for a while.
+    pub is_cut_off: bool,
     /// Its engine has left a read or a write unfinished for seconds.
     pub engine_stuck: bool,
     /// How many replicas it holds.

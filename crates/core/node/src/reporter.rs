@@ -13,6 +13,8 @@ const PROMPT_REPORT_EVERY: Duration = Duration::from_millis(30);
 /// How many prompt reports one incarnation may spend on asking again. The wait can be as long as
 /// some range is down, and after a blackout every node has it.
 const MAX_PROMPT_REPEATS: u32 = 64;
+/// A split, a merge or a move leaves a sound node without a replica for less than this.
+const LACKING_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct Reporter {
@@ -33,6 +35,12 @@ pub(crate) struct Reporter {
     /// The list in the directory's last answer, until the driver is given it.
     pub denylist: Option<Denylist>,
     pub obstruction: Obstruction,
+    /// When the directory's leaseholder, or one that was asked in its place, last answered.
+    pub reached_cluster: Uptime,
+    /// When the node last had every replica that it should.
+    had_replicas: Option<Uptime>,
+    /// Whether it was catching up, and whether its clock was behind, at the last review.
+    condition: (bool, bool),
 }
 
 /// A stray that keeps a leader's snapshots out, because it looks newer. In one history that soon ends.
@@ -78,6 +86,21 @@ impl Reporter {
 
     pub fn report_soon(&mut self) {
         self.has_news = true;
+    }
+
+    /// Takes the node's condition at a heartbeat. A change is reported at once, as `/readyz` shows it at once.
+    pub fn review(&mut self, has_replicas: bool, is_clock_behind: bool, now: Uptime) {
+        if has_replicas {
+            self.had_replicas = Some(now);
+        }
+        let is_catching_up = self.had_replicas.is_none_or(|then| now - then > LACKING_AFTER);
+        self.has_news |= self.condition != (is_catching_up, is_clock_behind);
+        self.condition = (is_catching_up, is_clock_behind);
+    }
+
+    /// Whether the node has lacked a replica since it started, or for longer than a split takes.
+    pub fn is_catching_up(&self) -> bool {
+        self.had_replicas.is_none() || self.condition.0
     }
 
     /// Notes that a response lacked something that the node needs before it can serve.

@@ -136,7 +136,7 @@ impl Host {
     }
 
     /// Whether `logged` is further ahead of `clock` than it could be if all clocks were honest.
-    pub(crate) fn is_far_ahead(&self, logged: Timestamp, clock: Interval) -> bool {
+    pub fn is_far_ahead(&self, logged: Timestamp, clock: Interval) -> bool {
         logged - clock.latest > timing::max_lease_ahead(self.epsilon_limit)
     }
 

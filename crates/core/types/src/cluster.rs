@@ -90,6 +90,10 @@ pub struct Health {
     pub engine_stuck: bool,
     /// Its clock is too uncertain to serve with, or is in quarantine.
     pub clock_failed: bool,
+    /// Its clock has yet to pass timestamps that are in use, so it refuses some requests or all.
+    pub clock_behind: bool,
+    /// Set while it lacks a replica that has a vote, or has one that is not caught up: how many are caught up.
+    pub catching_up: Option<u32>,
     /// It has long asked for a lane of timestamps, and takes no writes until it has one.
     pub is_denied_lane: bool,
     /// How many lanes the directory last told it were free.

@@ -27,7 +27,7 @@ impl<C: Cluster> Client<C> {
     }
 
     /// The same, from the leaseholder of the range that holds `position`.
-    pub(crate) async fn clock_at(&self, position: Position) -> Result<Interval, Error> {
+    pub async fn clock_at(&self, position: Position) -> Result<Interval, Error> {
         match self.call(RangeRequest::Clock(position)).await? {
             Response::Clock(interval) => Ok(interval),
             _ => Err(Error::Unintelligible),

@@ -28,7 +28,7 @@ export class History {
     overview.nodes.forEach(node => (node.condition = condition(node, overview.at)));
     const rates = this.#followNodes(overview, time);
     const ranges = this.#followRanges(overview, time);
-    if (!(time <= this.frames.at(-1)?.time)) this.frames.push({ time, ...rates, ...ranges });
+    this.frames = [...this.frames.filter(frame => frame.time < time), { time, ...rates, ...ranges }];
 
     const isRecent = it => it.time >= time - LONGEST;
     [this.frames, this.marks] = [this.frames.filter(isRecent), this.marks.filter(isRecent)];
@@ -113,10 +113,12 @@ function noteChanges(old, now, changes) {
   }
 }
 
-function condition({ report, leaving, replicas }, now) {
+function condition({ report, down, leaving, replicas }, now) {
   const is = (name, tone, news) => ({ name, tone, news });
   if (leaving && replicas === 0) return is("retired", "", "gave up the last replica");
   if (report && report.epsilon === null) return is("no clock", "bad", "lost the time");
+  // This comes first, since a wrong clock also dates its reports wrongly.
+  if (down) return is(down, "bad", `stopped serving: ${down}`);
   // Each end of this difference is off by up to its clock's ε.
   if (!report || now - report.at > SILENT_AFTER + report.epsilon) return is("silent", "bad", "fell silent");
   if (report.stalled) return is("stalled", "bad", `saw range ${report.stalled} stop committing`);

@@ -15,6 +15,8 @@ import { zones } from "./zones.js";
 const pause = ranges => Math.min(5000, Math.max(1000, ranges / 2));
 
 const LATE_AFTER = 1500;
+/** How many of the nodes' conditions fit in the header. */
+const MOST_NAMED = 3;
 
 const history = new History();
 const ranges = rangeTable();
@@ -36,20 +38,29 @@ function showHealth(tone, text) {
   Object.assign($("#health"), { className: `pill ${tone}`, textContent: text });
 }
 
-function summarise({ cluster, node, nodes, ranges }) {
+function summarise({ cluster, node, nodes, ranges, advice }) {
   $("#where").textContent = `${cluster} · ${plural(ranges.length, "range")} · seen from node ${node}`;
   const members = nodes.filter(it => it.condition.name !== "retired");
-  const unwell = ["bad", "warn"].map(tone => members.find(it => it.condition.tone === tone)).find(Boolean);
-  if (!unwell) return showHealth("good", `${plural(members.length, "node")} serving`);
-  const { tone, name } = unwell.condition;
-  const alike = members.filter(it => it.condition.name === name).length;
-  showHealth(tone, `${count(alike)} of ${plural(members.length, "node")}: ${name}`);
+  const withTone = tone => members.filter(it => it.condition.tone === tone);
+  const unwell = [withTone("bad"), withTone("warn")].find(alike => alike.length);
+  if (unwell) {
+    const names = [...new Set(unwell.map(it => it.condition.name))];
+    const named = names.length > MOST_NAMED ? [...names.slice(0, MOST_NAMED), "…"] : names;
+    showHealth(advice ? "bad" : unwell[0].condition.tone, `${count(unwell.length)} of ${plural(members.length, "node")}: ${named.join(", ")}`);
+  } else if (advice) {
+    showHealth("bad", `${plural(members.length, "node")}, not at full strength`);
+  } else {
+    showHealth("good", `${plural(members.length, "node")} serving`);
+  }
 }
 
 /** Fades the figures while an overview is overdue, and hides them once it has failed. */
 async function poll() {
   const [began, view] = [performance.now(), $("#view-cluster")];
-  const overdue = setTimeout(() => view.classList.add("late"), LATE_AFTER);
+  const overdue = setTimeout(() => {
+    view.classList.add("late");
+    if (!$("#health").matches(".bad")) showHealth("warn", "The overview is overdue");
+  }, LATE_AFTER);
   const answer = await call("GET", "console/overview").catch(error => error);
   clearTimeout(overdue);
   setTimeout(poll, pause(overview?.ranges.length ?? 0) - (performance.now() - began));

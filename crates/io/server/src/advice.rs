@@ -28,13 +28,17 @@ pub(crate) fn on_silent_voters(voters: &[NodeId]) -> String {
 }
 
 /// For a node of a recovered cluster that has yet to open.
-pub const UNVERIFIED: &str = "the cluster was recovered, and serves no client until `tallydb \
+pub(crate) const UNVERIFIED: &str = "the cluster was recovered, and serves no client until `tallydb \
     recover verify` has passed";
 
 /// For a node with a replica that has another history than its leader's.
 pub(crate) const DIVERGED: &str = "the node has a replica with another history than its leader's. If \
     its disk is from a clone of the cluster, empty it. Otherwise copy that disk \
     first, and see \"A lost majority\" in the runbook";
+
+/// What follows "the clock", for one that is behind.
+pub(crate) const CLOCK_BEHIND: &str = "has yet to pass timestamps that are already in use. If that \
+    lasts beyond a few seconds, see \"A wrong clock\" in the runbook";
 
 /// For a cluster of one that is given other seeds, and for a node that tries to join it.
 pub(crate) const NEVER_GROWS: &str = "a cluster of one node never grows. To move its books to more \
@@ -87,7 +91,7 @@ pub(crate) fn without_directory(witness: NodeId, silent: &[NodeId]) -> String {
 
 /// For when the directory answers, if some of its `ranges` have lost half of their voters or more, or
 /// have no leaseholder and lack any voter, as after a blackout.
-pub fn on_lost_majority(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Option<String> {
+pub(crate) fn on_lost_majority(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Option<String> {
     let silent = nodes.iter().filter(|node| node.health.is_none());
     let mut silent: Vec<_> = silent.map(|node| node.member.id).collect();
     let has_lost = |range: &&RangeInfo| {

@@ -122,8 +122,13 @@ impl Health {
             Some(Status { silent_voters: voters, .. }) if !voters.is_empty() => {
                 &advice::on_silent_voters(voters)
             }
+            Some(Status { is_cut_off: true, .. }) => "the node cannot reach the cluster",
             Some(Status { unadmitted: 1.., .. }) => advice::UNADMITTED,
             Some(Status { unconfirmed: 1.., .. }) => "the node is catching up",
+            Some(Status { clock_behind: true, .. }) => {
+                let reason = format!("the clock {}", advice::CLOCK_BEHIND);
+                return Err(Problem::because(Error::ClockUncertain, &reason));
+            }
             Some(Status { lacks_lane: true, .. }) => {
                 "the node waits for the directory to grant it a lane of timestamps"
             }

@@ -54,6 +54,7 @@
 mod access;
 pub mod advice;
 mod api;
+pub mod assessment;
 mod backups;
 mod body;
 mod boot_token;

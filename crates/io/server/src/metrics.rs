@@ -147,6 +147,8 @@ fn quarantine(page: &mut Page, status: &Status) {
         "Whether it waits for peers to agree with its clock.",
         quarantined,
     );
+    let behind = status.clock_behind.into();
+    page.gauge("clock_behind", "Whether it has yet to pass timestamps that are in use.", behind);
     page.counter("clock_steps", "Steps of its time sources.", status.counters.clock_steps);
 }
 

@@ -45,6 +45,8 @@ pub(super) enum RequestPurpose {
     DirectoryLeader(Task),
     /// A report that listed these ranges as strays.
     Report(Vec<RangeId>),
+    /// To see whether any leaseholder answers.
+    Probe,
     Merge(MergePurpose),
     /// A client asked for the route to this position.
     RouteLookup(Caller, Position),
@@ -536,6 +538,10 @@ impl Node {
             }
             RequestPurpose::DirectoryLeader(task) => self.directory_leader_heard(task, result),
             RequestPurpose::Report(strays) => self.report_answered(result, strays),
+            RequestPurpose::Probe if result.is_ok() => {
+                self.reporter.reached_cluster = self.host.uptime;
+            }
+            RequestPurpose::Probe => {}
             RequestPurpose::Merge(purpose) => self.heard_of_merge(purpose, result),
         }
     }

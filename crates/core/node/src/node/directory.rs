@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use tally_range::Replica;
 use tally_routing::Relays;
 use tally_types::{
-    AdoptionStage, Descriptor, Failure, Health, Interval, RangeId, Report, Request, Response,
-    Route, testhooks::reached,
+    AdoptionStage, Descriptor, Failure, Health, Interval, RangeId, RangeRequest, Report, Request,
+    Response, Route, testhooks::reached,
 };
 
 use super::{Node, calls::RequestPurpose};
@@ -20,6 +20,9 @@ use crate::{
     replicas::condition::{is_gathering, is_stray},
     reporter::REPORT_EVERY,
 };
+
+/// How many ranges a node with no replica asks in the directory's place.
+const MAX_PROBES: usize = 8;
 
 impl Node {
     pub(super) fn tick_report(&mut self) {
@@ -51,6 +54,11 @@ impl Node {
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),
+                clock_behind: self.is_clock_behind(),
+                catching_up: self
+                    .reporter
+                    .is_catching_up()
+                    .then(|| self.replicas.iter().filter(|it| it.is_caught_up()).count() as u32),
                 is_denied_lane: self.guard.is_denied_lane(&self.replicas, self.host.uptime),
                 free_lanes: self.guard.lanes.free(),
                 peers: self.monitor.peer_timer.timings(),
@@ -83,10 +91,12 @@ impl Node {
             return self.reporter.report_soon();
         }
         let Ok(Response::ReportResponse(response)) = result else {
+            self.probe_cluster();
             // The directory cannot speak for its own range.
             return self.rescue(RangeId::DIRECTORY);
         };
         let response = *response;
+        self.reporter.reached_cluster = self.host.uptime;
         self.reporter.members_digest = response.members_digest;
         self.rounds.hear_roll_call(response.roll_call);
         if let Some(grant) = self.guard.hear_of_lanes(response.lane) {
@@ -142,6 +152,19 @@ impl Node {
             &mut self.host,
         );
         strays.into_iter().for_each(|range| self.rescue(range));
+    }
+
+    /// A node with no replica gets no heartbeats. So while the directory does not answer, it asks other
+    /// ranges, to learn whether it can still serve as a gateway.
+    fn probe_cluster(&mut self) {
+        if self.replicas.len() > 0 || !self.guard.recovery.has_been_ready {
+            return;
+        }
+        let routes = self.router.routes();
+        let chosen = routes.iter().step_by(routes.len().div_ceil(MAX_PROBES).max(1));
+        for start in Vec::from_iter(chosen.map(|route| route.descriptor.span.start.clone())) {
+            self.send(RangeRequest::Describe(start).into(), REPORT_EVERY, RequestPurpose::Probe);
+        }
     }
 
     /// Keeps [`Host::ended_joints`](tally_range::Host::ended_joints) up to date. After a blackout such a

@@ -4,14 +4,22 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tally_range::{Disk, Fitness, Replica, timing};
 use tally_types::{
-    Activity, Descriptor, Interval, LaneGrant, NodeId, Now, RangeId, Stage, Timestamp,
+    Activity, Descriptor, Interval, LaneGrant, NodeId, Now, RangeId, Rejection, Stage, Timestamp,
 };
 
 use super::Node;
-use crate::{BootToken, ClusterId, Counters, Halt, Status, replicas::condition::is_stray};
+use crate::{
+    BootToken, ClusterId, Counters, Halt, Status,
+    replicas::condition::{is_ahead_of_clock, is_stray},
+};
+
+/// A node with no replica is cut off once no leaseholder has answered it for this long, which outlasts a failover.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 
 struct Readiness {
     caught_up: bool,
+    /// It has a replica of every range that it votes in, and each is caught up.
+    has_replicas: bool,
     unconfirmed: usize,
     leaderless: usize,
 }
@@ -19,7 +27,9 @@ struct Readiness {
 impl Node {
     /// How the node is doing.
     pub fn status(&self, now: Now) -> Status {
-        let Readiness { caught_up, unconfirmed, leaderless } = self.readiness(now);
+        let Readiness { caught_up, unconfirmed, leaderless, .. } = self.readiness(now);
+        let is_cut_off =
+            self.replicas.len() == 0 && now.uptime - self.reporter.reached_cluster > CUT_OFF_AFTER;
         let led = || self.replicas.iter().filter(|it| it.leads()).map(Replica::descriptor);
         let moves = |range: &Descriptor| !range.learners.is_empty() || range.is_joint();
         let oldest_safe = self.replicas.iter().map(|replica| replica.safe_time()).min();
@@ -31,7 +41,11 @@ impl Node {
             ready: caught_up
                 && self.guard.recovery.has_been_ready
                 && !self.replicas.is_unverified()
-                && !self.monitor.engine.is_stuck,
+                && !self.monitor.engine.is_stuck
+                && !self.is_stopped_by_clock()
+                && !is_cut_off,
+            is_cut_off,
+            clock_behind: self.is_clock_behind(),
             engine_stuck: self.monitor.engine.is_stuck,
             seeks_cluster: self.replicas.len() == 0 && self.reporter.members_digest == 0,
             awaited_voters: self.awaited_voters(),
@@ -118,6 +132,25 @@ impl Node {
         self.monitor.quarantine.is_active()
     }
 
+    /// See [`Status::clock_behind`].
+    pub(super) fn is_clock_behind(&self) -> bool {
+        self.has_run_at_this_time()
+            || self.replicas.iter().any(|it| is_ahead_of_clock(it, &self.host))
+    }
+
+    /// Whether the clock is too far behind for any write, or for a read of any of the node's ranges.
+    /// One range among many is no reason to take all of its nodes out of a load balancer.
+    fn is_stopped_by_clock(&self) -> bool {
+        let mut ranges = self.replicas.iter().filter(|it| it.descriptor().id != RangeId::DIRECTORY);
+        self.has_run_at_this_time()
+            || (self.is_clock_behind() && ranges.all(|it| is_ahead_of_clock(it, &self.host)))
+    }
+
+    /// Whether an earlier incarnation claimed the timestamps that the clock now shows.
+    fn has_run_at_this_time(&self) -> bool {
+        self.host.stamp_refusal == Some(Rejection::ClockUncertain)
+    }
+
     /// See [`Status::awaited_voters`].
     fn awaited_voters(&self) -> Vec<NodeId> {
         let first = self.replicas.iter().filter(|it| it.state().awaits_voters);
@@ -149,15 +182,16 @@ impl Node {
         let unled =
             |replica: &&Replica| replica.leaderless_for(&self.host) >= timing::MAX_ELECTION_TIMEOUT;
         let leaderless = self.replicas.iter().filter(unled).count();
-        let caught_up = self.monitor.fitness(now) != Fitness::Unable
-            && (leaderless == 0 || leaderless < self.replicas.len())
-            && unconfirmed == 0
-            && self.replicas.iter().all(|it| it.diverged_in().is_none())
+        let has_replicas = unconfirmed == 0
             // A rescue means that a range counts on a replica which the node lacks.
             && !self.snapshots.receiver.is_being_rescued()
             && !self.stopped.is_installing_voter(self.host.id)
             && self.guard.recovery.is_complete(now.uptime);
-        Readiness { caught_up, unconfirmed, leaderless }
+        let caught_up = has_replicas
+            && self.monitor.fitness(now) != Fitness::Unable
+            && (leaderless == 0 || leaderless < self.replicas.len())
+            && self.replicas.iter().all(|it| it.diverged_in().is_none());
+        Readiness { caught_up, has_replicas, unconfirmed, leaderless }
     }
 
     pub(super) fn review_recovery(&mut self) {
@@ -168,8 +202,10 @@ impl Node {
         self.guard.review_earlier_lanes(&self.replicas);
         self.guard.recovery.directory_membership.review(has_directory, self.log.last_done);
         let now = Now { uptime: self.host.uptime, interval: self.monitor.reading() };
+        let Readiness { caught_up, has_replicas, .. } = self.readiness(now);
+        self.reporter.review(has_replicas, self.is_clock_behind(), now.uptime);
         if self.guard.recovery.has_been_ready
-            || !self.readiness(now).caught_up
+            || !caught_up
             || self.guard.lacks_lane(&self.replicas)
             || self.replicas.iter().any(|it| it.state().awaits_voters)
         {

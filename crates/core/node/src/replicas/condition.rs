@@ -21,6 +21,12 @@ pub(crate) fn is_stray(replica: &Replica, host: &Host) -> bool {
     is_gathering(replica) || replica.leaderless_for(host) > STRAY_AFTER
 }
 
+/// Whether the replica's log is further ahead of the node's clock than honest clocks allow. Its range
+/// then refuses to read the present.
+pub(crate) fn is_ahead_of_clock(replica: &Replica, host: &Host) -> bool {
+    host.clock.is_some_and(|clock| host.is_far_ahead(replica.state().high, clock))
+}
+
 impl ReplicaTable {
     /// The ranges that have a leader and are not committing, as far as this node's replicas know.
     pub fn stalled_ranges(&self, host: &Host) -> impl Iterator<Item = RangeId> {

@@ -7,6 +7,7 @@ import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 
+import { stageHazards } from "./hazards.js";
 import { HOT_RANGE, SILENT_NODE, largeCluster } from "./large-cluster.js";
 
 const { TALLYDB, TALLYDB_DIR, LAB_HTTP, CHROMIUM, SCREENSHOTS } = process.env;
@@ -255,3 +256,5 @@ visit("one silent node and one hot range stand out among thousands", async ({ pa
   await see("#ranges tbody tr:only-child", "30000");
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test("status, /readyz, the metrics and the console agree on each hazard", t => stageHazards(browser, t));

@@ -58,13 +58,17 @@ impl Api {
         Ok(NodeProbes { seen_from: me.0.into(), nodes: nodes.collect(), advice })
     }
 
-    /// The time, and what the directory last heard of every node and range. If the directory does
-    /// not answer, the problem says which nodes do not either.
+    /// The directory's time, which is sound even if this node's is not, and what it last heard of every
+    /// node and range. If the directory does not answer, the problem says which nodes do not either.
     pub async fn survey(&self) -> Result<(Timestamp, Vec<NodeStatus>, Vec<RangeInfo>)> {
         let client = self.gateway.with_timeout(SURVEY_TIMEOUT.min(self.timeout));
-        match tokio::try_join!(client.nodes(), client.reported_ranges()) {
-            Ok((nodes, ranges)) => Ok((self.health.clock()?.middle(), nodes, ranges)),
-            Err(Error::Unavailable) => {
+        match tokio::try_join!(
+            client.clock_at(Position::first()),
+            client.nodes(),
+            client.reported_ranges()
+        ) {
+            Ok((now, nodes, ranges)) => Ok((now.middle(), nodes, ranges)),
+            Err(Error::Unavailable | Error::ClockUncertain) => {
                 let probes = self.probe_nodes(ProbeNodesRequest {}).await?;
                 Err(Problem::because(Error::Unavailable, &probes.advice))
             }

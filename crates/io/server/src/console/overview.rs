@@ -10,7 +10,7 @@ use tally_types::{
     Timestamp,
 };
 
-use crate::advice;
+use crate::assessment::{self, Assessment};
 
 /// Leaseholders report every second, so a lease that seems to have ended this long ago has not been renewed.
 const LEASE_REPORTED_WITHIN: Duration = Duration::from_secs(3);
@@ -26,7 +26,7 @@ pub struct Overview {
     pub bounds: Vec<f64>,
     pub nodes: Vec<Node>,
     pub ranges: Vec<Range>,
-    /// What to do, if some ranges have lost their majority.
+    /// What `status` would fail with, if the cluster is not at full strength.
     pub advice: Option<String>,
 }
 
@@ -40,6 +40,9 @@ pub struct Node {
     leases: u32,
     bytes: u64,
     load: f64,
+    /// Why it counts as down although it reports, if it does.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    down: Option<&'static str>,
     /// Absent once it has stopped reporting.
     report: Option<Report>,
 }
@@ -94,12 +97,14 @@ impl Overview {
             fresh: range.lease_expires + LEASE_REPORTED_WITHIN > at,
             ..range.clone()
         };
+        let assessment = Assessment::of(nodes, &Vec::from_iter(ranges.iter().map(judge)));
+        let advice = || [vec![assessment.census()], assessment.troubles()].concat().join("\n");
         Self {
             at: millis(at - Timestamp::ZERO),
             bounds: Histogram::bounds().map(millis).collect(),
             nodes: nodes.iter().map(node).collect(),
             ranges: ranges.iter().map(|it| range(it, &silent)).collect(),
-            advice: advice::on_lost_majority(nodes, &Vec::from_iter(ranges.iter().map(judge))),
+            advice: (!assessment.is_well()).then(advice),
             ..Self::default()
         }
     }
@@ -115,8 +120,20 @@ fn node(node: &NodeStatus) -> Node {
         leases: node.leases,
         bytes: node.bytes,
         load: node.load.round(),
+        down: down(node),
         report: node.health.clone().map(report),
     }
+}
+
+fn down(node: &NodeStatus) -> Option<&'static str> {
+    let health = node.health.as_ref()?;
+    let reasons = [
+        (health.clock_failed, "unusable clock"),
+        (health.disk_hangs || health.engine_stuck, "hung disk"),
+        (assessment::catching_up(node).is_some(), "catching up"),
+        (health.clock_behind, "clock behind"),
+    ];
+    reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
 }
 
 fn report(

@@ -1,0 +1,116 @@
+//! The one judgement of whether a cluster is at full strength. `tallydb status` and the console both show it.
+//!
+//! Each node works out the facts about itself once. Its `/readyz` and its metrics show them, and it reports
+//! them to the directory, from which they come here.
+
+use std::collections::BTreeSet;
+
+use tally_client::RangeInfo;
+use tally_types::{NodeId, NodeStatus, RangeId};
+
+use crate::advice;
+
+/// All that is wrong with a cluster.
+#[derive(Debug)]
+pub struct Assessment {
+    /// How many ranges there are.
+    pub ranges: usize,
+    /// How many have no leaseholder.
+    pub leaderless: usize,
+    /// How many have a voter that is silent.
+    pub degraded: usize,
+    /// How many an unfinished restore keeps shut.
+    pub restoring: usize,
+    /// Each node's first range that is not committing.
+    pub stalled: BTreeSet<RangeId>,
+    /// Each node's first range that is stuck in a merge.
+    pub stuck_merges: BTreeSet<RangeId>,
+    /// Each link that either of its ends reports as broken, with its lower end first.
+    pub broken_links: BTreeSet<[NodeId; 2]>,
+    /// The rest, in sentences.
+    pub hazards: Vec<String>,
+    /// What to do, if some ranges have lost their majority.
+    pub advice: Option<String>,
+}
+
+impl Assessment {
+    /// A range counts as having a leaseholder if it is [fresh](RangeInfo::fresh).
+    pub fn of(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Self {
+        let reports =
+            || nodes.iter().filter_map(|node| Some((node.member.id, node.health.as_ref()?)));
+        // A founder that has never started is a voter, but the directory does not list it.
+        let heard = BTreeSet::from_iter(reports().map(|(id, _)| id));
+        let is_degraded = |range: &&RangeInfo| range.replicas.iter().any(|id| !heard.contains(id));
+        let links = reports().flat_map(|(id, health)| {
+            health.broken_links.iter().map(move |peer| [id.min(*peer), id.max(*peer)])
+        });
+        let mut hazards = advice::on_hazards(nodes, ranges);
+        // Nothing depends on a learner.
+        let votes = |id| ranges.iter().any(|range| range.replicas.contains(&id));
+        hazards.extend(nodes.iter().filter_map(|node| lag(node).filter(|_| votes(node.member.id))));
+        if ranges.iter().any(|range| range.status.route.descriptor.is_unverified()) {
+            hazards.push(format!("Ranges are shut: {}.", advice::UNVERIFIED));
+        }
+        Self {
+            ranges: ranges.len(),
+            leaderless: ranges.iter().filter(|range| !range.fresh).count(),
+            degraded: ranges.iter().filter(is_degraded).count(),
+            restoring: ranges.iter().filter(|range| range.status.is_shut).count(),
+            stalled: reports().filter_map(|(_, health)| health.stalled).collect(),
+            stuck_merges: reports().filter_map(|(_, health)| health.stuck_merge).collect(),
+            broken_links: links.collect(),
+            hazards,
+            advice: advice::on_lost_majority(nodes, ranges),
+        }
+    }
+
+    /// Whether nothing is wrong.
+    pub fn is_well(&self) -> bool {
+        self.leaderless + self.degraded == 0 && self.troubles().is_empty()
+    }
+
+    /// A sentence that counts the ranges.
+    pub fn census(&self) -> String {
+        let Self { ranges, leaderless, degraded, .. } = self;
+        format!("{ranges} ranges: {leaderless} without a leader, {degraded} with a silent replica.")
+    }
+
+    /// Whatever else is wrong, and what to do about it.
+    pub fn troubles(&self) -> Vec<String> {
+        let mut troubles = Vec::new();
+        if self.restoring > 0 {
+            troubles.push(format!(
+                "A restore is unfinished, and keeps {} of them closed. If it is no longer \
+                 running, run the same `tallydb restore` again.",
+                self.restoring
+            ));
+        }
+        troubles
+            .extend(self.stalled.iter().map(|range| format!("Range {range} is not committing.")));
+        troubles.extend(self.stuck_merges.iter().map(|range| {
+            format!("Range {range} is stuck in a merge, and waits for the range before it.")
+        }));
+        troubles.extend(self.broken_links.iter().map(|[a, b]| {
+            format!("The link between nodes {a} and {b} is broken. Traffic goes round it.")
+        }));
+        troubles.extend(self.hazards.iter().chain(&self.advice).cloned());
+        troubles
+    }
+}
+
+/// How many replicas a node has caught up, if ranges count on it for more.
+pub fn catching_up(node: &NodeStatus) -> Option<u32> {
+    node.health.as_ref()?.catching_up.filter(|_| node.replicas > 0)
+}
+
+/// Says so if a node's replicas or its clock are behind, as both are for a moment after any start.
+pub fn lag(node: &NodeStatus) -> Option<String> {
+    let (id, all) = (node.member.id, node.replicas);
+    if node.health.as_ref()?.clock_behind && all > 0 {
+        return Some(format!("Node {id}'s clock {}.", advice::CLOCK_BEHIND));
+    }
+    let current = catching_up(node)?.min(all);
+    Some(format!(
+        "Node {id} is catching up, and has {current} of its {all} replicas so far. Count the node as down."
+    ))
+}
