@@ -16,18 +16,35 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is running, but not serving."
-      # A node that is down has no zone label, so its zone is remembered from when it had.
+      # A node that is down does not tell its zone, so this carries it forward for as long as the node is a
+      # target, also across a day without Prometheus. A node that was never heard counts as a zone of its own.
+      - record: instance:tallydb:zone
+        expr: |
+          max by (job, instance, zone) (
+            tallydb_info
+              or on (job, instance) instance:tallydb:zone
+              or on (job, instance) max_over_time(instance:tallydb:zone[1d])
+              or on (job, instance) label_replace(up{job=~"tallydb.*"} * 0 + 1, "zone", "$1", "instance", "(.*)")
+          ) and on (job, instance) up
       - alert: TallyDBTwoZonesImpaired
         expr: |
           count by (job) (count by (job, zone) (
-            max_over_time(tallydb_info[1d])
-              and on (job, instance) up
-              unless on (job, instance) tallydb_ready == 1
+            instance:tallydb:zone unless on (job, instance) tallydb_ready == 1
           )) >= 2
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "Nodes in {{ $value }} zones are not serving. A range needs three of its five."
+      # With one zone or two, a range can lose its majority within one. Nodes that set no `zone` are all in one.
+      - alert: TallyDBTooManyNodesImpaired
+        expr: |
+          count by (job) (instance:tallydb:zone unless on (job, instance) tallydb_ready == 1)
+            > (count by (job) (count by (job, zone) (instance:tallydb:zone)) < 3)
+          or count by (job) (instance:tallydb:zone) == 1 unless on (job) tallydb_ready == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} of the nodes cannot serve, in a cluster of fewer than three zones."
       # A node that is cut off hears from no leader either, but it is not ready.
       - alert: TallyDBRangeWithoutLeader
         expr: min_over_time(tallydb_leaderless_replicas[1m]) > 0 and tallydb_ready == 1

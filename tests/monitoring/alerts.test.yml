@@ -48,6 +48,61 @@ tests:
           - exp_labels: {severity: page, job: tallydb}
             exp_annotations: {summary: "Nodes in 2 zones are not serving. A range needs three of its five."}
 
+  - name: a has been down for two days when b of its zone is out for an hour, and then c of another
+    interval: 5m
+    input_series:
+      - {series: 'tallydb_info{job="tallydb", instance="a", zone="1"}', values: 1 stale}
+      - {series: 'up{job="tallydb", instance="a"}', values: 1 0x600}
+      - {series: 'tallydb_info{job="tallydb", instance="b", zone="1"}', values: 1x600}
+      - {series: 'up{job="tallydb", instance="b"}', values: 1x600}
+      - {series: 'tallydb_ready{job="tallydb", instance="b"}', values: 1x576 0x12 1x12}
+      - {series: 'tallydb_info{job="tallydb", instance="c", zone="2"}', values: 1x600}
+      - {series: 'up{job="tallydb", instance="c"}', values: 1x600}
+      - {series: 'tallydb_ready{job="tallydb", instance="c"}', values: 1x590 0x10}
+    alert_rule_test:
+      - {alertname: TallyDBTwoZonesImpaired, eval_time: 49h, exp_alerts: []}
+      - alertname: TallyDBTwoZonesImpaired
+        eval_time: 50h
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "Nodes in 2 zones are not serving. A range needs three of its five."}
+
+  - name: a was never heard, and b stops serving
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallydb", instance="a"}', values: 0x10}
+      - {series: 'tallydb_info{job="tallydb", instance="b", zone="1"}', values: 1x10}
+      - {series: 'up{job="tallydb", instance="b"}', values: 1x10}
+      - {series: 'tallydb_ready{job="tallydb", instance="b"}', values: 1x5 0x5}
+    alert_rule_test:
+      - {alertname: TallyDBTwoZonesImpaired, eval_time: 5m, exp_alerts: []}
+      - alertname: TallyDBTwoZonesImpaired
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "Nodes in 2 zones are not serving. A range needs three of its five."}
+
+  - name: in the default zone a stops serving and then b does, as does a cluster of one
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_info{job="tallydb", instance="a", zone="1"}', values: 1 stale}
+      - {series: 'up{job="tallydb", instance="a"}', values: 1 0x10}
+      - {series: 'tallydb_info{job="tallydb", instance="b", zone="1"}', values: 1x10}
+      - {series: 'up{job="tallydb", instance="b"}', values: 1x10}
+      - {series: 'tallydb_ready{job="tallydb", instance="b"}', values: 1x5 0x5}
+      - {series: 'tallydb_info{job="tallydb-alone", instance="c", zone="1"}', values: 1x10}
+      - {series: 'up{job="tallydb-alone", instance="c"}', values: 1x10}
+      - {series: 'tallydb_ready{job="tallydb-alone", instance="c"}', values: 1x5 0x5}
+    alert_rule_test:
+      - {alertname: TallyDBTooManyNodesImpaired, eval_time: 5m, exp_alerts: []}
+      - alertname: TallyDBTooManyNodesImpaired
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tallydb}
+            exp_annotations: {summary: "2 of the nodes cannot serve, in a cluster of fewer than three zones."}
+          - exp_labels: {severity: page, job: tallydb-alone}
+            exp_annotations: {summary: "1 of the nodes cannot serve, in a cluster of fewer than three zones."}
+
   - name: b has an election, and c is cut off
     interval: 1m
     input_series:

@@ -15,6 +15,7 @@ use std::{
 };
 
 use prometheus::{HistogramOpts, HistogramVec, IntCounterVec, Opts};
+use tally_client::Error;
 use tally_node::Status;
 use tally_security::Identity;
 use tally_types::{Histogram, Now, PeerTiming, Stage, Timestamp};
@@ -50,6 +51,31 @@ pub struct Reading {
     pub tokens_age: Option<Duration>,
 }
 
+/// A request that has no answer yet. It is dropped if its client hangs up.
+struct UnderWay<'a> {
+    metrics: &'a Metrics,
+    operation: &'static str,
+    items: usize,
+    start: Instant,
+}
+
+impl UnderWay<'_> {
+    /// Returns how long the answer took.
+    fn end(mut self) -> Duration {
+        self.items = 0;
+        self.start.elapsed()
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        if self.items > 0 {
+            self.metrics.time(self.operation, self.start.elapsed(), self.items);
+            self.metrics.blame(self.operation, Error::OutcomeUnknown.code(), self.items);
+        }
+    }
+}
+
 impl Metrics {
     pub fn new(config: &Config, identity: Option<&Identity>) -> Self {
         let latency = HistogramOpts::new("tallydb_request_seconds", "The gateway's requests.")
@@ -71,23 +97,58 @@ impl Metrics {
         }
     }
 
-    /// Times a request, and counts it if it fails.
+    /// Times a request, and counts it if it fails, or if its client hangs up.
     pub async fn observe<T>(
         &self,
         operation: &'static str,
         request: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
-        let start = Instant::now();
+        let under_way = UnderWay { metrics: self, operation, items: 1, start: Instant::now() };
         let result = request.await;
-        self.count(operation, start.elapsed(), result.as_ref().err());
+        self.count(operation, under_way.end(), result.as_ref().err());
         result
+    }
+
+    /// The same for a batch, each of whose `items` counts as a request.
+    pub async fn observe_batch<T>(
+        &self,
+        operation: &'static str,
+        items: usize,
+        batch: impl Future<Output = Result<Vec<Result<T, Problem>>, Problem>>,
+    ) -> Result<Vec<Result<T, Problem>>, Problem> {
+        let items = items.max(1);
+        let under_way = UnderWay { metrics: self, operation, items, start: Instant::now() };
+        let result = batch.await;
+        self.time(operation, under_way.end(), items);
+        match &result {
+            Err(problem) => self.blame(operation, &problem.code, items),
+            Ok(results) => {
+                for problem in results.iter().filter_map(|it| it.as_ref().err()) {
+                    // One that waits behind an invalid item names it, and is no failure of the cluster's.
+                    let is_held_up =
+                        problem.code == Error::Unavailable.code() && problem.field.is_some();
+                    self.blame(operation, if is_held_up { "invalid" } else { &problem.code }, 1);
+                }
+            }
+        }
+        result
+    }
+
+    fn time(&self, operation: &'static str, took: Duration, requests: usize) {
+        let latency = self.latency.with_label_values(&[operation]).local();
+        (0..requests).for_each(|_| latency.observe(took.as_secs_f64()));
+        latency.flush();
+    }
+
+    fn blame(&self, operation: &'static str, code: &str, requests: usize) {
+        self.problems.with_label_values(&[operation, code]).inc_by(requests as u64);
     }
 
     /// Counts a request that has ended.
     pub fn count(&self, operation: &'static str, took: Duration, problem: Option<&Problem>) {
         self.latency.with_label_values(&[operation]).observe(took.as_secs_f64());
         if let Some(problem) = problem {
-            self.problems.with_label_values(&[operation, &problem.code]).inc();
+            self.blame(operation, &problem.code, 1);
         }
     }
 

@@ -5,13 +5,17 @@ use std::path::PathBuf;
 use std::{
     io::{BufRead, BufReader},
     process::{Command, Stdio},
+    time::Duration,
 };
 
 use serde_json::{Value, json};
 use tally_lab::Options;
+use tally_server::proto::stream_request::Call;
 use tally_types::NodeId;
 
-use crate::{Cluster, eventually, security::Secure, send_once, transfer};
+use crate::{
+    Cluster, eventually, grpc::pay, security::Secure, send_once, stream::Exchange, transfer,
+};
 
 /// A command's exit code, and all that it printed.
 fn tallydb(words: &str) -> (i32, String) {
@@ -238,4 +242,48 @@ fn an_export_of_the_feed_that_begins_in_an_outage_waits_for_its_end() {
     let output = export.wait_with_output().unwrap();
     assert!(output.status.success(), "{first}");
     assert!(String::from_utf8(output.stdout).unwrap().contains("funding"));
+}
+
+#[test]
+fn failures_count_in_the_metrics_though_they_are_in_a_batch_or_their_client_has_gone() {
+    let cluster = Cluster::start(3);
+    let node = cluster.node(1);
+    let sum = |metric: &str, operation: &str, codes: &[&str]| -> u64 {
+        let page = send_once(&node, "GET", "/metrics", "").text;
+        let lines = page.lines().filter(|line| {
+            line.starts_with(metric)
+                && line.contains(&format!("{operation:?}"))
+                && codes.iter().any(|code| line.contains(code))
+        });
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+    };
+    let outage = ["unavailable", "outcome_unknown", "clock_uncertain"];
+    let failures = |operation| sum("tallydb_request_problems_total", operation, &outage);
+    [2, 3].into_iter().for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
+
+    let transfers = Vec::from_iter((0..4).map(|i| transfer(&format!("t{i}"), 1, 2, 1)));
+    for mode in ["independent", "ordered", "atomic"] {
+        let batch = json!({"mode": mode, "transfers": transfers});
+        send_once(&node, "POST", "/v1/transfers/batch", &batch.to_string());
+    }
+    assert_eq!(failures("create_transfers"), 12);
+    assert_eq!(sum("tallydb_request_seconds_count", "create_transfers", &[""]), 12);
+    send_once(&node, "POST", "/v1/accounts/batch", r#"{"accounts": [{"id": 7}, {"id": 8}]}"#);
+    assert_eq!(failures("open_accounts"), 2);
+
+    let impatient = tally_lab::http_client(None).timeout_global(Some(Duration::from_millis(300)));
+    let impatient = impatient.build().new_agent();
+    eventually(|| {
+        impatient.get(node.url("/v1/accounts/1")).call().unwrap_err();
+        (failures("get_account") > 0).then_some(())
+    });
+
+    let before = failures("create_transfer");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut stream = Exchange::open(&node, None).await;
+        stream.send(1, [Call::CreateTransfer(pay("left", 1, 1))]);
+        // This one is invalid. Its answer shows that the first has begun.
+        stream.ask(Call::CreateTransfer(Default::default())).await.unwrap();
+    });
+    eventually(|| (failures("create_transfer") > before).then_some(()));
 }

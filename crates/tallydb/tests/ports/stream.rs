@@ -35,7 +35,7 @@ impl Exchange {
     }
 
     /// Sends one message, whose tags count from `first`.
-    fn send(&self, first: u64, calls: impl IntoIterator<Item = Call>) {
+    pub fn send(&self, first: u64, calls: impl IntoIterator<Item = Call>) {
         // If the stream has ended, its answers say why.
         let _ = self.sender.unbounded_send(message(first, calls));
     }

@@ -46,6 +46,7 @@ impl Api {
         accounts: impl ExactSizeIterator<Item = Result<NewAccount>>,
     ) -> Result<OpenAccountsResponse> {
         use open_account_result::Opening::{Opened, Problem};
+        let items = accounts.len().min(MAX_BATCH);
         let batch = async {
             limit("accounts", accounts.len(), MAX_BATCH)?;
             let accounts = accounts.map(|account| {
@@ -59,7 +60,7 @@ impl Api {
             };
             Ok(batch::each(accounts, &self.batches, self.timeout, run).await)
         };
-        let results = self.metrics.observe("open_accounts", batch).await?.into_iter();
+        let results = self.metrics.observe_batch("open_accounts", items, batch).await?.into_iter();
         let results = results.map(|it| Some(it.map_or_else(Problem, Opened)));
         let results = results.map(|opening| OpenAccountResult { opening }).collect();
         Ok(OpenAccountsResponse { results })
@@ -99,6 +100,7 @@ impl Api {
         mode: Option<String>,
     ) -> Result<CreateTransfersResponse> {
         use transfer_result::Outcome;
+        let items = transfers.len().min(MAX_BATCH);
         let batch = async {
             match mode.as_deref() {
                 None | Some("independent") => self.create_independently(caller, transfers).await,
@@ -110,7 +112,8 @@ impl Api {
                 Some(_) => Err(Problem::invalid("mode", "must be independent, ordered or atomic")),
             }
         };
-        let results = self.metrics.observe("create_transfers", batch).await?.into_iter();
+        let results =
+            self.metrics.observe_batch("create_transfers", items, batch).await?.into_iter();
         let results = results.map(|it| Some(it.map_or_else(Outcome::Problem, Outcome::Receipt)));
         let results = results.map(|outcome| TransferResult { outcome }).collect();
         Ok(CreateTransfersResponse { results })

@@ -8,6 +8,7 @@
 //! unread. The answers of tasks can be large, so they wait encoded, and are charged to the connection.
 
 use std::{
+    mem,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -15,7 +16,7 @@ use std::{
 use tally_client::{AccountId, AsOf, Error, Expected, When};
 use tally_security::Permission;
 use tally_types::{Denial, Overload, limits::transaction_weight};
-use tokio::sync::mpsc;
+use tokio::{runtime::Handle, sync::mpsc};
 
 use super::{
     Api, DEFAULT_PAGE, Result,
@@ -61,6 +62,7 @@ pub struct Window {
     finished: mpsc::UnboundedReceiver<Finished>,
     /// The answer that did not fit in the last message.
     left_over: Option<Finished>,
+    runtime: Handle,
 }
 
 /// The right and the duty to answer one request.
@@ -119,6 +121,27 @@ fn append(tag: u64, result: Result<Reply>, message: &mut Vec<u8>) {
     prost::encoding::message::encode(ANSWERS_FIELD, &answer, message);
 }
 
+/// What a client has left without waiting for still counts in the metrics, once it ends.
+impl Drop for Window {
+    fn drop(&mut self) {
+        if self.is_empty() {
+            return;
+        }
+        let mut finished = mem::replace(&mut self.finished, mpsc::unbounded_channel().1);
+        let api = self.api.clone();
+        self.runtime.spawn(async move {
+            while let Some(Finished { answer, .. }) = finished.recv().await {
+                let (operation, start, error) = match answer {
+                    Answer::Receipt(start, receipt) => ("create_transfer", start, receipt.err()),
+                    Answer::Account(start, _, read) => ("get_account", start, read.err()),
+                    Answer::Refusal(_) | Answer::Encoded(..) => continue,
+                };
+                api.metrics.count(operation, start.elapsed(), error.map(Problem::from).as_ref());
+            }
+        });
+    }
+}
+
 impl Window {
     pub fn new(api: Arc<Api>, caller: Caller, reader: Arc<Reader>) -> Self {
         let (sender, finished) = mpsc::unbounded_channel();
@@ -133,6 +156,7 @@ impl Window {
             sender,
             finished,
             left_over: None,
+            runtime: Handle::current(),
         }
     }
 
