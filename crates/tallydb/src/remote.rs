@@ -27,6 +27,9 @@ pub trait Verb: clap::Args {
     /// Takes defaults for its flags from the description of a lab.
     fn take_defaults(&mut self, _: ClusterDescription) {}
 
+    /// Takes the addresses at which the user looks for the cluster.
+    fn take_addresses(&mut self, _: Vec<String>) {}
+
     /// Runs it instead, if in this form it needs no cluster after all.
     fn run_alone(&self, _: Output) -> Option<anyhow::Result<()>> {
         None
@@ -53,6 +56,7 @@ impl<V: Verb> Remote<V> {
             return result;
         }
         self.cluster.description()?.into_iter().for_each(|lab| self.verb.take_defaults(lab));
+        self.verb.take_addresses(self.cluster.addresses()?);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
             let mut client = self.cluster.connect().await?;

@@ -1,23 +1,28 @@
 //! `tallydb token`.
 
-use anyhow::Context;
 use serde_json::json;
-use tally_client::{Client, Tenant, grpc::Channel};
+use tally_client::{
+    Client, Error, Tenant,
+    grpc::{self, Channel},
+};
 use tally_security::{Role, Token};
 use tally_server::proto::{
     ListTokensRequest, NewToken, RevokeTokenRequest, TokenHolder, tokens_client::TokensClient,
 };
+use tonic::{Response, Status};
 
 use crate::{
     admin::IdOfOrder,
     output::{Output, table},
-    remote::{Verb, answer, channel},
+    remote::{Verb, answer},
 };
 
 #[derive(Debug, clap::Args)]
 pub struct Tokens {
     #[command(subcommand)]
     command: Option<Command>,
+    #[arg(skip)]
+    addresses: Vec<String>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -56,11 +61,18 @@ impl Verb for Tokens {
         })
     }
 
+    fn take_addresses(&mut self, addresses: Vec<String>) {
+        self.addresses = addresses;
+    }
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let mut service = service(client).await?;
+        let given = &self.addresses;
         match self.command.unwrap_or(Command::List) {
             Command::List => {
-                let list = answer(service.list_tokens(ListTokensRequest {}).await)?;
+                let list = ask(client, given, async |mut node| {
+                    node.list_tokens(ListTokensRequest {}).await
+                })
+                .await?;
                 let mut rows = table(["name", "role", "accounts"]);
                 rows.add_rows(list.tokens.iter().map(|TokenHolder { name, role, accounts }| {
                     [name, role, accounts.as_deref().unwrap_or("all")]
@@ -69,15 +81,21 @@ impl Verb for Tokens {
             }
             Command::Create { name, role, accounts, id } => {
                 let accounts = accounts.map(|tenant| tenant.to_string());
-                let request = |id| NewToken { name, role: role.to_string(), id, accounts };
-                let created =
-                    id.send(async |id| answer(service.create_token(request(id)).await)).await?;
+                let create = async |id| {
+                    let request = NewToken { name, role: role.to_string(), id, accounts };
+                    ask(client, given, async |mut node| node.create_token(request.clone()).await)
+                        .await
+                };
+                let created = id.send(create).await?;
                 output.print(&created.token, json!(created))
             }
             Command::Revoke { name, id } => {
-                let request = |id| RevokeTokenRequest { name, id };
-                let holder =
-                    id.send(async |id| answer(service.revoke_token(request(id)).await)).await?;
+                let revoke = async |id| {
+                    let request = RevokeTokenRequest { name, id };
+                    ask(client, given, async |mut node| node.revoke_token(request.clone()).await)
+                        .await
+                };
+                let holder = id.send(revoke).await?;
                 output.print(format!("Revoked {}.", holder.name), json!(holder))
             }
             Command::Root => unreachable!("it ran alone"),
@@ -85,12 +103,27 @@ impl Verb for Tokens {
     }
 }
 
-async fn service(client: &Client) -> anyhow::Result<TokensClient<Channel>> {
-    let mut result = None;
-    for node in client.nodes().await?.iter().filter(|node| node.health.is_some()) {
-        if result.insert(channel(client, &node.member).await).is_ok() {
-            break;
+/// Makes a call at the `given` addresses in turn, and then at the other live nodes. It goes on only from a
+/// node that has done nothing.
+async fn ask<T>(
+    client: &Client,
+    given: &[String],
+    call: impl AsyncFn(TokensClient<Channel>) -> Result<Response<T>, Status>,
+) -> anyhow::Result<T> {
+    let ask_each = async |addresses: &[String]| {
+        for address in addresses {
+            let Ok(channel) = grpc::channel(address, client.credentials()).await else { continue };
+            match answer(call(TokensClient::new(channel)).await) {
+                Err(error) if error.downcast_ref() == Some(&Error::Unavailable) => {}
+                result => return Some(result),
+            }
         }
+        None
+    };
+    if let Some(result) = ask_each(given).await {
+        return result;
     }
-    result.context("no node is live")?.map(TokensClient::new)
+    let live = client.nodes().await?.into_iter().filter(|node| node.health.is_some());
+    let others = live.map(|node| node.member.grpc).filter(|address| !given.contains(address));
+    ask_each(&Vec::from_iter(others)).await.unwrap_or(Err(Error::Unavailable.into()))
 }

@@ -124,3 +124,23 @@ fn a_replaced_machine_does_not_take_its_id_back_while_its_replacement_is_down() 
     eventually(|| cluster.node(3).is_ready().then_some(()));
     assert_eq!(cluster.node(3).process.state(), State::Running);
 }
+
+#[test]
+fn token_commands_go_to_the_address_given_and_on_from_a_node_that_cannot_serve() {
+    let secure = Secure::start(3);
+    let (lab, admin) = (&secure.0.lab, secure.token(Role::Admin));
+    let ca = lab.manifest().unwrap().security.unwrap().ca;
+    let succeeds = |words: &str, nodes: &[u16]| {
+        let addresses = Vec::from_iter(nodes.iter().map(|it| secure.0.node(*it).grpc.to_string()));
+        let mut command = secure.command(&format!("{words} --address {}", addresses.join(",")));
+        command.env_remove("TALLYDB_DIR").env("TALLYDB_CA", &ca).env("TALLYDB_TOKEN", &admin);
+        eventually(|| command.output().unwrap().status.success().then_some(()));
+    };
+    secure.create("stolen", Role::App);
+    succeeds("token revoke stolen --id once", &[3]);
+    let log = || fs::read_to_string(secure.0.dir.path().join("logs/node3.log")).unwrap();
+    eventually(|| log().contains("revoking a token").then_some(()));
+
+    assert!(secure.command("lab partition 1").output().unwrap().status.success());
+    succeeds("token list", &[1, 2]);
+}
