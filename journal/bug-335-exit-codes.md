@@ -12,12 +12,15 @@ Found by: a tester who used the product as its documents say (a model). 05fafd51
 
 ## Fix
 
-`digest` hashes bytes, and the errors have types. A secure cluster that is given neither `--ca` nor a token still gives 4, with a message that names both. The client sees only a broken connection, as it does when a node dies in mid-call, and that must stay "try again".
+`digest` hashes bytes, and the errors have types.
+
+A secure cluster that was given neither `--ca` nor a token at first still gave 4. The client saw only a broken connection, as it does when a node dies in mid-call, and that must stay "try again".
+Now a client with no credentials that cannot connect sends each address five bytes. If one answers with a TLS alert, the code is 6. No other failure is blamed on TLS any more.
 
 ## Test
 
-`bad_input_and_a_missing_token_have_their_exit_codes`.
+`bad_input_and_a_missing_token_have_their_exit_codes`, and `a_command_without_credentials_is_told_of_tls`, which failed without the second fix.
 
 ## Cost
 
-None.
+One more connection to each address, when a client in the clear fails to connect.

@@ -4,7 +4,10 @@ use std::{io, os::fd::AsRawFd, time::Duration};
 
 use hyper_util::rt::TokioIo;
 use tally_types::{FORMATS, NodeId};
-use tokio::net::TcpStream;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 use tonic::{
     Request, Status,
     metadata::{AsciiMetadataValue, BinaryMetadataValue, MetadataMap},
@@ -75,7 +78,7 @@ pub(crate) fn stated_node(headers: &MetadataMap) -> Option<NodeId> {
 /// Connects to the node at `address`: over TLS, and only so, if there are `credentials`.
 pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result<Channel, Trouble> {
     let scheme = if credentials.is_some() { "https" } else { "http" };
-    let address = address.split_once("://").map_or(address, |(_, rest)| rest);
+    let address = without_scheme(address);
     let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
         .connect_timeout(CONNECT_TIMEOUT)
         .initial_stream_window_size(WINDOW_BYTES)
@@ -97,6 +100,21 @@ pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result
     let port = endpoint.uri().port_u16().unwrap_or(default_port);
     let connector = tower::service_fn(move |_| connect(host.clone(), port));
     Ok(InterceptedService::new(endpoint.connect_with_connector(connector).await?, Bearer(bearer)))
+}
+
+fn without_scheme(address: &str) -> &str {
+    address.split_once("://").map_or(address, |(_, rest)| rest)
+}
+
+/// Whether the port answers plain text with a TLS alert. It is sent no more than a record's header,
+/// since a server that closes with bytes unread resets the connection, and its alert can then be lost.
+pub(crate) async fn speaks_tls(address: &str) -> io::Result<bool> {
+    const ALERT: u8 = 21;
+    let mut socket = TcpStream::connect(without_scheme(address)).await?;
+    socket.write_all(b"PRI *").await?;
+    // A port in the clear would wait for the rest.
+    socket.shutdown().await?;
+    Ok(socket.read_u8().await? == ALERT)
 }
 
 async fn connect(host: String, port: u16) -> io::Result<TokioIo<TcpStream>> {

@@ -5,7 +5,6 @@
 
 use std::{
     collections::BTreeMap,
-    error::Error as _,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -13,7 +12,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::select_ok, stream};
+use futures::{
+    StreamExt,
+    future::{ready, select_ok},
+    stream::{self, FuturesUnordered},
+};
 use parking_lot::Mutex;
 use tally_types::{
     Call, Denial, Map, NodeId, Rejection, Reply, Set,
@@ -23,7 +26,7 @@ use tally_types::{
 use tokio::{
     sync::{Notify, mpsc},
     task::JoinSet,
-    time::{Instant, sleep, timeout},
+    time::{Instant, error::Elapsed, sleep, timeout},
 };
 use tonic::{Code, Status, Streaming, metadata::MetadataMap};
 
@@ -34,7 +37,7 @@ pub use crate::channel::{
 };
 use crate::{
     Client, Credentials, Inbox, Settings, Tenant, Transport,
-    channel::{CONNECT_TIMEOUT, Trouble, stated_cluster, stated_node},
+    channel::{CONNECT_TIMEOUT, Trouble, speaks_tls, stated_cluster, stated_node},
 };
 
 /// The messages, client and server trait generated from `routing.proto`.
@@ -55,8 +58,12 @@ const RECONNECT_PAUSE: (Duration, Duration) =
     (Duration::from_millis(50), Duration::from_millis(400));
 const REFRESH_PAUSE: Duration = Duration::from_millis(250);
 const OTHER_CLUSTER: &str = "a node of another cluster is at its address";
-const NOT_PLAIN_GRPC: &str = "the port took the connection, but does not speak gRPC in the clear. A \
-    secure cluster speaks only TLS, and needs its authority's certificate (--ca) and a token";
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the port speaks only TLS. A secure cluster needs its authority's certificate (--ca) and a token"
+)]
+struct NeedsTls;
 
 /// None of the given addresses led to a node that would serve this client.
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +76,9 @@ pub struct ConnectError {
 impl ConnectError {
     /// Why a node that was reached turned the client away, if that is what happened.
     pub fn denial(&self) -> Option<Denial> {
+        if self.source.is::<NeedsTls>() {
+            return Some(Denial::Unauthenticated);
+        }
         denial(self.source.downcast_ref()?)
     }
 
@@ -76,6 +86,7 @@ impl ConnectError {
         match self.source.downcast_ref().map(Status::code) {
             Some(Code::Unauthenticated | Code::PermissionDenied) => "the token was refused",
             Some(Code::FailedPrecondition) => "this client's release was refused",
+            _ if self.source.is::<NeedsTls>() => "a token is needed",
             _ => "no node answered",
         }
     }
@@ -113,9 +124,10 @@ impl Client {
     ) -> Result<Self, ConnectError> {
         let credentials = settings.credentials.clone();
         let book = Arc::new(Book { given: addresses, credentials, ..Book::default() });
-        let refreshed = book.refresh().await;
-        let seeds =
-            refreshed.map_err(|source| ConnectError { addresses: book.given.clone(), source })?;
+        let seeds = match book.refresh().await {
+            Ok(seeds) => seeds,
+            Err(trouble) => return Err(book.explain(trouble).await),
+        };
         let tenant = book.tenant.get().copied();
         let client = Self::start(Settings { seeds, ..settings }, |inbox| {
             inbox.set_zones(book.zones());
@@ -176,6 +188,18 @@ impl Book {
         Ok(addresses.keys().copied().collect())
     }
 
+    /// Why no node could be reached. To a client in the clear, a secure node looks like one that died in mid-call.
+    async fn explain(&self, mut source: Trouble) -> ConnectError {
+        if self.credentials.is_none() && !source.is::<Elapsed>() {
+            let probes = FuturesUnordered::from_iter(self.given.iter().map(|it| speaks_tls(it)));
+            let any_does = probes.any(|speaks| ready(speaks.unwrap_or(false)));
+            if timeout(CONNECT_TIMEOUT, any_does).await == Ok(true) {
+                source = NeedsTls.into();
+            }
+        }
+        ConnectError { addresses: self.given.clone(), source }
+    }
+
     fn zones(&self) -> Vec<(NodeId, u16)> {
         self.zones.lock().iter().map(|(id, zone)| (*id, *zone)).collect()
     }
@@ -200,10 +224,6 @@ impl Book {
     ) -> Result<Result<Vec<(NodeId, u16, String)>, Status>, Trouble> {
         let answer = match self.dial(&address).await?.members(MembersRequest {}).await {
             Err(status) if denial(&status).is_some() => return Ok(Err(status)),
-            // A status that a node sent has no source. This one's is a TLS alert, read as HTTP/2.
-            Err(status) if self.credentials.is_none() && status.source().is_some() => {
-                return Err(NOT_PLAIN_GRPC.into());
-            }
             answer => answer?,
         };
         if !self.is_ours(answer.metadata()) {

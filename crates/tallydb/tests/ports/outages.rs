@@ -195,8 +195,17 @@ fn a_node_that_cannot_leave_says_why() {
 #[test]
 fn a_command_without_credentials_is_told_of_tls() {
     let secure = Secure::start(1);
-    let (_, said) = tallydb(&format!("status --address {}", secure.0.node(1).grpc));
+    let (code, said) = tallydb(&format!("status --address {}", secure.0.node(1).grpc));
     assert!(said.contains("speaks only TLS") && !said.contains("GoAway"), "{said}");
+    assert_eq!(code, 6);
+
+    // This one hangs up, as a node does that dies.
+    let dying = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = dying.local_addr().unwrap();
+    std::thread::spawn(move || dying.incoming().for_each(drop));
+    let (code, said) = tallydb(&format!("status --address {address}"));
+    assert!(code == 4 && !said.contains("TLS"), "{said}");
+    assert_eq!(tallydb(&format!("status --address {},{address}", secure.0.node(1).grpc)).0, 6);
 }
 
 #[test]
