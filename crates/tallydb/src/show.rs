@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use tally_client::{Client, RangeId};
-use tally_lab::{ClockChange, Lab, State, Target};
+use tally_lab::{Lab, State};
 use tally_range::timing::MAX_LEASE_DURATION;
 use tally_server::{Act, Acts, RunningAct};
 use tokio::{signal::ctrl_c, time::sleep};
@@ -107,12 +107,14 @@ impl Show {
 
     async fn stall(&self) -> anyhow::Result<()> {
         self.say("Every commit now waits out 2ε, half a second.".into());
-        let change = ClockChange { uncertainty: Some(STALLED_EPSILON), ..ClockChange::default() };
-        let stalled = self.lab.clock(Target::All, change);
-        if stalled.is_ok() {
-            self.wait_out(STALL_FOR).await;
-        }
-        stalled.and(self.lab.clock(Target::All, ClockChange::default()))?;
+        let before = self.lab.manifest()?;
+        self.lab.set_uncertainties(|node| node.clock.uncertainty.max(STALLED_EPSILON))?;
+        self.wait_out(STALL_FOR).await;
+        // What `lab clock` has set, before or meanwhile, stays.
+        self.lab.set_uncertainties(|node| match before.node(node.id) {
+            Ok(old) if node.clock.uncertainty == STALLED_EPSILON => old.clock.uncertainty,
+            _ => node.clock.uncertainty,
+        })?;
         self.say("The clocks are back.".into());
         Ok(())
     }

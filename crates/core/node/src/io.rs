@@ -221,6 +221,8 @@ pub struct Counters {
     pub commits: u64,
     /// Outcomes given out, to first callers, duplicates and look-ups alike.
     pub outcomes: u64,
+    /// Those of them that were commits, and not refusals.
+    pub committed: u64,
     /// Read requests taken.
     pub reads: u64,
     /// Calls sent elsewhere.

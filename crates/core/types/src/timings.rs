@@ -98,7 +98,7 @@ pub struct Activity {
     pub at: Timestamp,
     /// How far the middle of its interval is ahead of its machine's own clock, in nanoseconds.
     pub clock_offset: i64,
-    /// Outcomes of transactions that it has given out.
+    /// Outcomes of transactions that it has given out, but for refusals.
     pub outcomes: u64,
     /// Reads that it has taken.
     pub reads: u64,

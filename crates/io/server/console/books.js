@@ -77,7 +77,7 @@ function verdict(balanced, tenant) {
 
 export const openAudit = view("audit", "at", async when => {
   const tenant = await call("GET", "console/tenant");
-  const [body, began] = [when === "now" ? {} : { at: parseMoment(when) }, performance.now()];
+  const [body, began] = [/^now$/i.test(when) ? {} : { at: parseMoment(when) }, performance.now()];
   const { timestamp, accounts, totals, balanced } = await call("POST", "v1/audits", { body, patience: 120_000 });
   const sums = Object.entries(totals).map(([currency, total]) => [currency, money(total)]);
   return [el("div.card",
@@ -89,8 +89,11 @@ export const openAudit = view("audit", "at", async when => {
 });
 
 for (const button of document.querySelectorAll("[data-ago]")) {
-  button.onclick = () => {
-    const then = new Date(Date.now() - 1000 * button.dataset.ago);
+  button.onclick = async () => {
+    // The browser's clock may be wrong, and so may this node's.
+    const overview = await call("GET", "console/overview").catch(error => error);
+    if (overview instanceof Error) return $("#view-audit .answer").replaceChildren(problem(overview));
+    const then = new Date(overview.at - 1000 * button.dataset.ago);
     button.form.at.value = then.toISOString().slice(0, 19).replace("T", " ");
     button.form.requestSubmit();
   };

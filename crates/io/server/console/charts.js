@@ -85,7 +85,7 @@ export function charts(history) {
   const tick = ms => (ms < 1000 ? `${ms} ms` : `${ms / 1000} s`);
   return [
     chart($("#throughput"), history, {
-      lines: [["Transfers", "teal"], ["Reads", "blue"], ["Redirects", "rose"]].map(
+      lines: [["Commits", "teal"], ["Reads", "blue"], ["Redirects", "rose"]].map(
         ([name, hue]) => [name, hue, field(name.toLowerCase())]),
       show: count, tick: compact, yScale: LINEAR,
     }),

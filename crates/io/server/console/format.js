@@ -27,8 +27,9 @@ export function moment(timestamp) {
   return `${second}.${String(nanos % 1_000_000_000n).padStart(9, "0")}`;
 }
 
+/** A moment for the API, which itself reads timestamps and whole RFC 3339 times. A shorter time is in UTC. */
 export function parseMoment(text) {
-  if (/^\d+$/.test(text)) return text;
+  if (/^\d+$|:\d\d:[\d.]+(Z|[+-]\d\d:\d\d)$/i.test(text)) return text;
   const parts = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(?::(\d\d)(?:\.(\d{1,9}))?)?)?Z?$/.exec(text);
   const [, day, minute = "00:00", second = "00", fraction = ""] = parts ?? [];
   const ms = Date.parse(`${day}T${minute}:${second}Z`);

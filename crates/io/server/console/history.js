@@ -142,7 +142,7 @@ function between(old, now) {
   if (!old?.at || now.at <= old.at || now.outcomes < old.outcomes || now.reads < old.reads) return null;
   const rate = (after, before) => (Math.max(0, after - before) * 1000) / (now.at - old.at);
   return {
-    transfers: rate(now.outcomes, old.outcomes),
+    commits: rate(now.outcomes, old.outcomes),
     reads: rate(now.reads, old.reads),
     redirects: rate(now.redirects, old.redirects),
     latency: now.latency.map((count, i) => rate(count, old.latency[i])),
@@ -156,7 +156,7 @@ function combine(windows, bounds) {
   const [p50, p99] = [0.5, 0.99].map(share => quantile(latency, bounds, share));
   const mean = (_, i) => sum(it => it.stages[i][1]) / sum(it => it.stages[i][0]) || 0;
   return {
-    transfers: sum(it => it.transfers),
+    commits: sum(it => it.commits),
     reads: sum(it => it.reads),
     redirects: sum(it => it.redirects),
     p50,

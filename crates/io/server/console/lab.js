@@ -3,8 +3,8 @@
 import { call } from "./api.js";
 import { $ } from "./dom.js";
 
-/** An act's process gets this many milliseconds to show that it has started. */
-const STARTING = 1500;
+/** A button rests for this many milliseconds, while its act starts or ends. A double click must not undo itself. */
+const REST = 1500;
 
 const acts = [...document.querySelectorAll("[data-act]")].map(card => {
   const act = { card, name: card.dataset.act, button: $("button", card), running: false, pressed: -Infinity };
@@ -27,9 +27,9 @@ export async function showLab() {
   for (const act of programme ? acts : []) {
     const { running, note } = programme[act.name];
     const isTraffic = act.name === "traffic";
-    if (running !== act.running) Object.assign(act, { running, pressed: -Infinity });
+    act.running = running;
     act.card.classList.toggle("running", running);
-    act.button.disabled = (running && !isTraffic) || performance.now() - act.pressed < STARTING;
+    act.button.disabled = (running && !isTraffic) || performance.now() - act.pressed < REST;
     if (isTraffic) act.button.textContent = running ? "Stop" : "Start";
     $("output", act.card).textContent = act.problem ?? note;
     $("output", act.card).classList.toggle("bad", Boolean(act.problem));

@@ -87,7 +87,16 @@ function route() {
     $(`nav [href="#${name}"]`).ariaCurrent = name === chosen ? "page" : null;
   }
   $("#tip").hidden = true;
-  views[chosen](decodeURIComponent(question));
+  views[chosen](decoded(question));
+}
+
+/** Text that is badly escaped stays as it is, for its view to refuse. */
+function decoded(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
 }
 
 addEventListener("hashchange", route);

@@ -67,6 +67,13 @@ impl Lab {
         }
         Ok(())
     }
+
+    /// Gives each clock the uncertainty that `choose` returns for its node, and leaves its other faults alone.
+    pub fn set_uncertainties(&self, choose: impl Fn(&Node) -> Duration) -> anyhow::Result<()> {
+        let (_lock, mut manifest) = self.lock()?;
+        manifest.nodes.iter_mut().for_each(|node| node.clock.uncertainty = choose(node));
+        manifest.save()
+    }
 }
 
 impl Manifest {

@@ -12,8 +12,8 @@ use tally_range::{RangeEffect, Replica, TenureId, timing};
 use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
-    Call, DataRequest, Failure, Forward, History, Interval, NodeId, Overload, Position, RangeId,
-    RangeRequest, Rejection, Reply, Request, Response, Timestamp, Uptime, When,
+    Call, DataRequest, Failure, Forward, History, Interval, NodeId, Outcome, Overload, Position,
+    RangeId, RangeRequest, Rejection, Reply, Request, Response, Timestamp, Uptime, When,
     limits::MAX_READ_AHEAD,
     testhooks::{Bug, planted},
 };
@@ -328,7 +328,10 @@ impl Node {
         reveals: Reveals,
     ) {
         match result {
-            Ok(Response::Record(Some(_))) => self.counters.outcomes += 1,
+            Ok(Response::Record(Some(ref record))) => {
+                self.counters.outcomes += 1;
+                self.counters.committed += u64::from(record.outcome == Outcome::Committed);
+            }
             Err(Rejection::Redirect(_)) => self.counters.redirects += 1,
             Err(Rejection::Overloaded(reason)) => self.outbox.overloads.count(reason),
             _ => {}

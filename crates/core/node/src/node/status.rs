@@ -223,7 +223,7 @@ impl Node {
     }
 
     pub(super) fn activity(&self) -> Activity {
-        let (Counters { outcomes, reads, redirects, .. }, timings) =
+        let (Counters { committed: outcomes, reads, redirects, .. }, timings) =
             (self.counters, &self.stopwatch.timings);
         let stages = Stage::ALL.map(|stage| timings.stage(stage)).map(|it| (it.count(), it.sum));
         let at = self.monitor.reading().map_or(Timestamp::ZERO, Interval::middle);

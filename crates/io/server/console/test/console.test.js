@@ -56,6 +56,8 @@ visit("nothing shows without a good token, and a revoked one stops working", asy
   await see("#health", "3 nodes serving");
   assert.equal(await page.locator(".zone").count(), 3);
   await see(".node", /ε 4\.\d ms/);
+  await page.locator("#ranges tbody td:last-child", { hasText: /\d/ }).nth(1).waitFor();
+  assert.equal(await page.locator("#ranges a, #suggestion a").count(), 0, "empty books have a hot account");
   tallydb("token", "revoke", "visitor");
   await see("dialog[open]", "unknown, or has been revoked");
 });
@@ -174,6 +176,41 @@ visit("a token's answers go when it does", async ({ page, see, signIn }) => {
   assert.equal(await page.locator(".answer dd").count(), 0);
 });
 
+visit("an audit takes every moment that the API does, whatever the browser's clock says", async ({ page, see, signIn }) => {
+  await page.clock.setFixedTime(Date.now() + 3_600_000);
+  await page.goto(`${home}#audit/Now`);
+  await signIn(tokens.auditor);
+  await see("#view-audit .pill", "The books balance");
+  const second = (await page.locator("#view-audit dd").first().innerText()).slice(0, 19);
+  const inDelhi = new Date(Date.parse(`${second}Z`) + 5.5 * 3_600_000).toISOString().replace(".000Z", "+05:30");
+  await page.goto(`${home}#audit/${inDelhi}`);
+  await see("#view-audit dd", `${second}.000000000`);
+  await page.goto(`${home}#audit/%`);
+  await see("#view-audit .problem", "Give a time");
+
+  const asked = page.waitForRequest("**/v1/audits");
+  await page.getByRole("button", { name: "A minute ago" }).click();
+  assert.ok((await asked).postDataJSON().at / 1e6 < Date.now());
+});
+
+visit("declines are not charted as commits", async ({ page }) => {
+  const [poor, payee] = ["9007199254741011", "9007199254741012"];
+  const headers = { authorization: `Bearer ${tokens.treasurer}` };
+  /** The total that the chart is drawn from, once every node has reported anew. */
+  async function commits() {
+    for (const began = Date.now(); Date.now() < began + 120_000; await page.waitForTimeout(200)) {
+      const { nodes } = await (await page.request.get(`${home}console/overview`, { headers })).json();
+      if (nodes?.every(node => node.report?.at > began + 1000)) return nodes.reduce((sum, node) => sum + node.report.outcomes, 0);
+    }
+    assert.fail("the nodes do not report");
+  }
+  await postAsTreasurer(page, "v1/accounts/batch", { accounts: [{ id: poor }, { id: payee }] });
+  const before = await commits();
+  const legs = [{ account: poor, amount: -1 }, { account: payee, amount: 1 }];
+  await postAsTreasurer(page, "v1/transfers/batch", { transfers: Array.from({ length: 50 }, (_, i) => ({ id: `t${i}`, legs })) });
+  assert.equal(await commits(), before);
+});
+
 visit("a tenant's audit has no verdict", async ({ page, see, signIn }) => {
   const [mint, wallet] = ["9007199254741005", "9007199254741006"];
   await postAsTreasurer(page, "v1/accounts/batch", { accounts: [{ id: mint, allow_negative: true }, { id: wallet }] });
@@ -201,12 +238,24 @@ visit("a visitor starts traffic and watches the three failures", async ({ page, 
   await see("#events li", /fell silent/);
   await see("[data-act=pause] output", /woke after/);
 
+  tallydb("lab", "clock", "--node", "2", "--skew", "2ms", "--uncertainty", "6ms");
+  const clocks = () => JSON.parse(readFileSync(`${TALLYDB_DIR}/lab.json`)).nodes.map(node => node.clock);
+  const spoilt = clocks();
   await press("Stall");
   await see(".node", /ε 25\d ms/);
   await see("#stages dl > :last-child dd", /^[1-9]\d\d$/);
   await see("[data-act=stall] output", "The clocks are back");
+  assert.deepEqual(clocks(), spoilt);
+  tallydb("lab", "clock");
+
+  // No time passes for the button, so it is as the second half of a double click would find it.
+  await page.evaluate(() => {
+    const now = performance.now();
+    performance.now = () => now;
+  });
   await press("Stop");
   await see("[data-act=traffic]:not(.running) button", "Start");
+  assert.ok(await page.getByRole("button", { name: "Start" }).isDisabled());
   await see("#health", "3 nodes serving");
   await page.goto(`${home}#audit/now`);
   await see("#view-audit .pill", "The books balance");

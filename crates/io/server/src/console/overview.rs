@@ -159,7 +159,8 @@ fn report(
 /// A hot key is an account's row, or the prefix that the row shares with the account's records.
 fn hot_account(key: &Key) -> Option<AccountId> {
     let account = keys::first_account_from(&Position::of(key.clone()))?;
-    keys::account(account).starts_with(key).then_some(account)
+    let names_it = key.starts_with(&keys::start_of(account).key);
+    (names_it && keys::account(account).starts_with(key)).then_some(account)
 }
 
 /// The last report of a range whose leader has fallen `silent` says nothing of its load now.
@@ -167,6 +168,8 @@ fn range(range: &RangeInfo, silent: &Set<NodeId>) -> Range {
     let is_current = range.leader.is_some_and(|leader| !silent.contains(&leader));
     let load = range.status.load.as_ref().filter(|_| is_current);
     let hottest = load.and_then(|load| load.hottest.as_ref()).filter(|(_, share)| *share >= 0.1);
+    // Nodes keep looking for the first account of empty books, from account 0 on.
+    let hottest = hottest.filter(|_| range.status.size.as_ref().is_some_and(|size| size.bytes > 0));
     Range {
         id: range.id,
         place: place(&range.span().start),
@@ -199,6 +202,17 @@ mod tests {
     use tally_types::Key;
 
     use super::*;
+
+    #[test]
+    fn only_a_key_that_names_an_account_makes_it_hot() {
+        let account = AccountId(0);
+        for key in [keys::account(account), keys::start_of(account).key] {
+            assert_eq!(hot_account(&key), Some(account));
+        }
+        for key in [Key::new(&[]), keys::span().start.key] {
+            assert_eq!(hot_account(&key), None);
+        }
+    }
 
     #[test]
     fn places_sort_as_positions_do() {
