@@ -312,6 +312,9 @@ fn a_lost_key_is_found_though_its_own_range_has_kept_a_later_timestamp() {
     scene.run_for(ms(3000));
     let coordinator = scene.leaseholder(ALICE).unwrap();
     scene.hand_lease(DORA, NodeId(1));
+    // The client and the coordinator learn where the leases are, so that the slow write takes one attempt.
+    scene.ask(async |client| client.raw.transfer(&transfer("early", ALICE, DORA)).await);
+    scene.run_for(ms(500));
     scene.network.delay_one_way(coordinator, NodeId(1), ms(30));
     let client = scene.client.raw.clone();
     let slow = scene.client.runtime().spawn(async move {
