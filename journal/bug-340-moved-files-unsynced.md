@@ -23,3 +23,8 @@ Both sync every file and folder of a store whose copy guard does not match, befo
 ## Cost
 
 The first use of a copy waits until it is on the disk.
+
+## Archives and backups
+
+Those can be moved by copying too. A node now syncs an archive's file when it verifies it, before it drops its own copy, and a layer of a backup syncs the backups below it before it is reported.
+That costs one sync for each such file. It was not tried under a power cut. Files whose history no node has any more are for whoever copies them to sync.

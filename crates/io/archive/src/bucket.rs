@@ -157,7 +157,7 @@ impl Bucket {
     }
 
     /// Makes sure that a file, which exists, would survive a loss of power.
-    pub(crate) async fn sync(&self, name: &Path) -> Result<()> {
+    pub async fn sync(&self, name: &Path) -> Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };
         let file = directory.join(name.as_ref());
         let sync = move || {

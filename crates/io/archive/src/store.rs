@@ -341,7 +341,11 @@ impl Archive for ParquetArchive {
     fn verify(&self, file: &ArchiveFile) -> ArchiveResult<()> {
         self.judged(&self.published(file), || {
             let place = self.wait(WRITE_TIMEOUT, self.find(file))?;
-            if self.check(&place, &file.digest)? { Ok(()) } else { Err(GONE) }
+            if !self.check(&place, &file.digest)? {
+                return Err(GONE);
+            }
+            // The node will drop its own copy, and the archive may have just been moved here.
+            self.wait(WRITE_TIMEOUT, self.bucket.sync(&place))
         })
     }
 

@@ -270,6 +270,10 @@ impl<'a> Series<'a> {
         }
         let chain = Catalog::read(repository).await?.chain_under(manifest.clone()).await?;
         repository.glance_at(chain.parts().collect()).await?;
+        for below in chain.0.iter().filter(|it| it.timestamp != manifest.timestamp) {
+            let own = below.parts().filter(|it| it.archived.is_none()).map(|it| it.name.clone());
+            repository.sync(own.chain([Manifest::name(below.timestamp)]).collect()).await?;
+        }
         Ok(chain.0[0].timestamp)
     }
 }

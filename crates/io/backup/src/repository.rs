@@ -122,6 +122,13 @@ impl Repository {
         Ok(self.bucket.put(&Path::from(name), bytes.into()).await?)
     }
 
+    /// Returns once these files would survive a loss of power. A program that copied them here may not have
+    /// seen to that.
+    pub(crate) async fn sync(&self, names: Vec<String>) -> Result<()> {
+        let sync = |name| async move { self.bucket.sync(&Path::from(name)).await };
+        Ok(stream::iter(names).map(Ok).try_for_each_concurrent(PARALLEL_REQUESTS, sync).await?)
+    }
+
     /// Fails unless the file is there.
     pub(crate) async fn expect(&self, name: &str) -> Result<()> {
         or_missing(name, self.bucket.store.head(&Path::from(name)).await).map(drop)

@@ -33,9 +33,9 @@
 //! The rollback of a whole volume keeps inodes and the address. That is for the
 //! [boot token](crate::boot_token) to show.
 
+mod copies;
 mod notes;
 mod recovery;
-mod scratch;
 
 use std::{
     fmt,
@@ -226,26 +226,6 @@ impl DataDir {
 
     pub fn sync(&self) -> io::Result<()> {
         File::open(&self.path)?.sync_all()
-    }
-
-    /// Syncs the store and the files beside it, if they are a copy. The program that made it may not have.
-    pub fn sync_if_copied(&self) -> io::Result<()> {
-        if self.copy_guard_matches()? || !exists(&self.store())? {
-            return Ok(());
-        }
-        let mut folders = vec![self.path.clone()];
-        while let Some(folder) = folders.pop() {
-            for entry in fs::read_dir(&folder)? {
-                let path = entry?.path();
-                if fs::metadata(&path)?.is_file() {
-                    File::open(path)?.sync_all()?;
-                } else if path.starts_with(self.store()) {
-                    folders.push(path);
-                }
-            }
-            File::open(folder)?.sync_all()?;
-        }
-        File::open(self.path.join(".."))?.sync_all()
     }
 
     /// Checks that the data dir belongs to `me` and that this release can use it, and updates the
