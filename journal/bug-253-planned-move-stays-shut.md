@@ -23,12 +23,24 @@ The first version failed on five nodes: the next node to stop was handing its le
 | Begin the gap at the lease's end | The log's last entries may not have committed, and the old cluster may have gone on without them |
 | Replay the farewell like any entry | Only one replica would have the best log, and all the others would be copied anew |
 
-Left: with more than five nodes, ranges end at different times. A reader that commits after some other range of users' keys has ended is still in doubt, since its record does not say which keys it read.
+With more than five nodes, ranges end at different times, and a reader that committed after some other range of users' keys had ended was still in doubt.
+So a process that stops also leaves a *stop note*, of the processes that it has heard from (`node/src/rejoin/stop_note.rs`). If, since the first node stopped, the nodes have heard only from each other, nothing on their disks rests on a later run.
+A range with most of its admitted stores among them then has its `lost_after` at the end of the stop (`recovery/src/plan/one_stop.rs`). The gap still begins where the first range ended, since the old cluster may have run again.
+
+| Rejected, on paper | Why |
+|---|---|
+| Have a record list the keys that it read | Every such commit would pay for it, for good |
+| Believe copies whose last runs overlapped | One cell may have been stopped, copied and started again while the other ran |
+| Use the marks that peers hold | Only nodes that share a range hold each other's |
+
+If a node is started while the others are being stopped, the notes prove nothing, and only the farewells count.
 
 ## Test
 
 `copies_from_one_clean_stop_open_though_keys_were_read_until_then` and `a_farewell_vouches_for_nothing_that_a_later_leaseholder_committed`, in `crates/testing/sim/tests/recoveries/moves.rs`.
+There too, `copies_of_two_cells_open_though_one_went_on_reading_keys_after_the_other_had_stopped` fails without the notes, and `copies_from_two_stops_stay_shut_if_a_transaction_read_what_one_lacks` fails if any notes are believed.
+`tests/faults/recoveries/moved_one_by_one.py` shows it on eight processes.
 
 ## Cost
 
-One entry when a leaseholder steps down, and one sync at a stop. A farewell rests on the lease, so unlike a closed timestamp it needs the clocks to be within their bounds.
+One entry when a leaseholder steps down, and one sync at a stop. A farewell rests on the lease, so unlike a closed timestamp it needs the clocks to be within their bounds. So do stop notes, which also cost a look-up in a map for each frame.

@@ -121,6 +121,7 @@ pub use node::Node;
 pub use rejoin::{
     boot_token::BootToken,
     identity::{ClusterId, STORE_RECORD},
+    stop_note::StopNote,
     survey::Survey,
 };
 pub use replicas::table::Layout;

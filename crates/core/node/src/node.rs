@@ -261,7 +261,12 @@ impl Node {
                 self.timers.note_activity(self.host.uptime);
                 self.monitor.draining = true;
             }
-            Input::Stop => self.with_each(Replica::stop),
+            Input::Stop => {
+                self.with_each(Replica::stop);
+                if let Some(clock) = self.monitor.believed() {
+                    self.guard.leave_stop_note(self.outbox.incarnation(), clock, &mut self.host);
+                }
+            }
             Input::ClockStepped => {
                 self.counters.clock_steps += 1;
                 self.monitor.quarantine.clock_stepped();

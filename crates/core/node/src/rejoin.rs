@@ -11,6 +11,7 @@
 //! - [`recovery`] decides when the node has got back all the replicas that it should have.
 //! - [`directory_membership`] covers the one range that the directory cannot vouch for: its own.
 //! - [`rounds`] proves that a leader's word is newer than a restart, without trusting any clock.
+//! - [`stop_note`] lets a recovery tell that copies of disks are from one stop of the cluster.
 //!
 //! An *incarnation* is one run of a node's process. Every frame names its sender's incarnation with
 //! a random number, which is how peers notice a restart.
@@ -21,5 +22,6 @@ pub(crate) mod identity;
 pub(crate) mod lacking;
 pub(crate) mod recovery;
 pub(crate) mod rounds;
+pub(crate) mod stop_note;
 pub(crate) mod survey;
 pub(crate) mod witness;

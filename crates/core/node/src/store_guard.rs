@@ -10,7 +10,7 @@ mod timestamps;
 use std::{collections::BTreeSet, time::Duration};
 
 use tally_range::{Host, NodeCeiling, Process, RangeState, Replica};
-use tally_types::{AdoptionStage, NodeId, RangeId, Uptime, testhooks::reached};
+use tally_types::{AdoptionStage, Interval, NodeId, RangeId, Uptime, testhooks::reached};
 
 use self::{lanes::LaneKeeper, timestamps::BlockKeeper};
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
     rejoin::{
         identity::Identity,
         recovery::Recovery,
+        stop_note::Contacts,
         witness::{Credentials, Successor},
     },
     replicas::table::ReplicaTable,
@@ -41,6 +42,7 @@ pub(crate) struct StoreGuard {
     pub recovery: Recovery,
     pub blocks: BlockKeeper,
     pub lanes: LaneKeeper,
+    contacts: Contacts,
     /// When [`Self::review_mark`] last made a mark.
     marked_at: Uptime,
     halt: Option<Halt>,
@@ -62,7 +64,8 @@ impl StoreGuard {
         identity.timestamps().bequeath(&mut host.timestamps);
         let (recovery, (blocks, lanes)) =
             (Recovery::new(identity.was_ready, now), Default::default());
-        Self { identity, recovery, blocks, lanes, marked_at: now, halt: None }
+        let contacts = Contacts::new(now);
+        Self { identity, recovery, blocks, lanes, contacts, marked_at: now, halt: None }
     }
 
     /// Why the node must stop for good, if it must.
@@ -83,7 +86,7 @@ impl StoreGuard {
         let sender = frame.credentials.as_deref()?.clone();
         let has_heard_us = outbox.is_for_this_incarnation(frame);
         match (self.identity.cluster(), sender.cluster) {
-            _ if host.incarnation.is_alone => return None,
+            _ if host.incarnation.is_alone || self.identity.stop_note.is_some() => return None,
             (Some(own), Some(theirs)) if own != theirs => {
                 reached("frame from another cluster");
                 return None;
@@ -92,6 +95,7 @@ impl StoreGuard {
             (None, Some(cluster)) => self.join(cluster, engine, host),
             _ => {}
         }
+        self.contacts.hear(frame.from, frame.incarnation, host.uptime);
         let mut has_changed = false;
         if sender.cluster.is_some() {
             if self.identity.is_disproved_by(&sender) {
@@ -120,6 +124,13 @@ impl StoreGuard {
             self.identity.save_in_log(&mut host.out.log);
         }
         Some(sender)
+    }
+
+    /// Logs the [`StopNote`](crate::StopNote) of this incarnation, which takes no frame from then on.
+    pub fn leave_stop_note(&mut self, incarnation: u64, clock: Interval, host: &mut Host) {
+        let store = self.identity.mark().store;
+        self.identity.stop_note = Some(self.contacts.note(store, incarnation, clock, host.uptime));
+        self.identity.save_in_log(&mut host.out.log);
     }
 
     /// Halts, since the store has turned out to be older than its node's past.

@@ -1,7 +1,7 @@
 //! What one stopped store holds.
 
 use serde::{Deserialize, Serialize};
-use tally_node::{ClusterId, Config, Survey};
+use tally_node::{ClusterId, Config, StopNote, Survey};
 use tally_range::{Replayed, StoreId, replay};
 use tally_storage::{Engine, Log, Result, Write};
 use tally_types::{NodeId, wire};
@@ -26,6 +26,8 @@ pub struct Inspection {
     pub store: Option<StoreId>,
     /// Whether its boot token shows that it is no old image of itself.
     pub is_current: bool,
+    /// How its last run ended, if that was cleanly.
+    pub stop_note: Option<StopNote>,
     /// Rises whenever a node runs on it. It is zero if none has since it was given to its cluster.
     pub runs: u64,
     /// Its replicas, in key order, as of the ends of their logs.
@@ -46,7 +48,7 @@ impl Inspection {
         engine: &dyn Engine,
         emit: &mut dyn FnMut(Write),
     ) -> Result<Self> {
-        let Survey { cluster: founded, store, is_current, runs, states, logs } =
+        let Survey { cluster: founded, store, is_current, stop_note, runs, states, logs } =
             Survey::of(log, engine, config)?;
         let mut logs = logs.into_iter().collect();
         let replicas =
@@ -64,6 +66,7 @@ impl Inspection {
             peers: Vec::new(),
             store,
             is_current,
+            stop_note,
             runs,
             replicas,
             orphans,

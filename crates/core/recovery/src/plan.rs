@@ -1,6 +1,7 @@
 //! The plan of a recovery: the new cluster's ranges, and the store that each is taken from.
 
 mod cover;
+mod one_stop;
 mod refusal;
 #[cfg(test)]
 mod tests;
@@ -8,7 +9,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tally_range::{Adoption, RangeState, Replayed};
+use tally_range::{Adoption, RangeState, Replayed, StoreId};
 use tally_storage::Inheritance;
 use tally_types::{
     AdoptionStage, Descriptor, LogPoint, MIN_VOTERS, NodeId, RangeId, Span, Timestamp,
@@ -70,7 +71,8 @@ pub struct PlannedRange {
     pub holders: Vec<NodeId>,
     /// It has the very commits that its source had up to this moment.
     pub intact_through: Timestamp,
-    /// It may lack acknowledged writes from after this moment. `None` if it has them all.
+    /// Other ranges' transactions after this moment may rest on writes that it lacks. `None` if it has every
+    /// acknowledged write.
     pub lost_after: Option<Timestamp>,
     /// Whether it may lack writes, and those moments are only estimates.
     pub is_estimated: bool,
@@ -107,7 +109,9 @@ impl Plan {
         let ids = replicas.iter().map(|it| it.state.descriptor.id.0);
         let mut unused_ids = (ids.max().unwrap_or(data.id.0) + 1..).map(RangeId);
         let pieces = pieces.map_err(Refusal::NoReplica)?;
-        let ranges = pieces.iter().map(|piece| survivors.plan_range(piece, &mut unused_ids));
+        let is_from_stop = orphans.is_empty() && pieces.iter().all(|it| survivors.was_stopped(it));
+        let stop = one_stop::end_of_one_stop(inspections).filter(|_| is_from_stop);
+        let ranges = pieces.iter().map(|piece| survivors.plan_range(piece, stop, &mut unused_ids));
         let mut ranges = ranges.collect::<Result<Vec<_>, _>>()?;
 
         // Even if nothing was lost, the old cluster may run on, as it does beside a rehearsal.
@@ -239,9 +243,17 @@ impl<'a> Survivors<'a> {
         if unknown.is_empty() { Ok(()) } else { Err(Refusal::Unaccounted(unknown)) }
     }
 
+    /// Whether a store that was stopped cleanly has the log that a piece is taken from.
+    fn was_stopped(&self, Piece { source, .. }: &Piece) -> bool {
+        let mut replicas = self.by_range[&source.state.descriptor.id].iter();
+        replicas.any(|(store, it)| store.stop_note.is_some() && is_same(it, source))
+    }
+
+    /// `stop` is the end of the one stop that all pieces are from, if they are.
     fn plan_range(
         &self,
         Piece { span, source }: &Piece,
+        stop: Option<Timestamp>,
         unused_ids: &mut impl Iterator<Item = RangeId>,
     ) -> Result<PlannedRange, Refusal> {
         let RangeState { descriptor, applied, .. } = &source.state;
@@ -261,6 +273,13 @@ impl<'a> Survivors<'a> {
         for farewell in farewells.filter(|it| it.generation == descriptor.generation) {
             intact_through = intact_through.max(farewell.closed);
             complete_through = complete_through.max(farewell.lease_end);
+        }
+        let stopped = |store: &Inspection| Some(store.stop_note.as_ref()?.store);
+        if let Some(stop) = stop
+            && *span == descriptor.span
+            && self.is_vouched_for(source, stopped)
+        {
+            complete_through = complete_through.max(stop);
         }
         let lost_after = is_exposed.then_some(complete_through.max(intact_through));
         let is_estimated = is_exposed && !source.state.has_closed_timestamp();
@@ -332,14 +351,23 @@ impl<'a> Survivors<'a> {
     /// voters are here on stores that the range admitted, since each commit is on one of those.
     /// A store that has been through a reboot since may be an old snapshot, so it counts only in a cluster of one.
     fn has_every_commit(&self, best: &Replayed) -> bool {
+        let is_alone = best.state.descriptor.voters.len() == 1;
+        self.is_vouched_for(best, |it| it.store.filter(|_| it.is_current || is_alone))
+    }
+
+    /// Whether most voters are here on stores that the range admitted. `id_of` names those that count.
+    fn is_vouched_for(
+        &self,
+        best: &Replayed,
+        id_of: impl Fn(&Inspection) -> Option<StoreId>,
+    ) -> bool {
         let Descriptor { id, voters, outgoing, standing, .. } = &*best.state.descriptor;
         let remembers = |node: &&NodeId| {
             self.by_range[id].iter().any(|(store, replica)| {
                 let is_admitted = |id| best.state.has_admitted(store.node, id);
                 store.node == **node
-                    && (store.is_current || voters.len() == 1)
                     && !replica.is_cut_short
-                    && store.store.is_some_and(is_admitted)
+                    && id_of(store).is_some_and(is_admitted)
             })
         };
         let has_majority =

@@ -33,11 +33,12 @@ use tally_storage::{Engine, Entry, Error, Log, LogPoint, LogWrite, Result, Store
 use tally_types::{
     Map, NodeId, RangeId, Timestamp, format9, stable_hash,
     testhooks::{Bug, planted, reached},
-    versioned,
+    versioned, wire,
 };
 
 use super::{
     boot_token::{BootToken, Proof},
+    stop_note::StopNote,
     witness::Successor,
 };
 use crate::{Config, store_guard::lanes::TimestampRecord};
@@ -140,18 +141,21 @@ pub(super) struct LogRecord {
 }
 
 impl LogRecord {
-    fn read(log: &dyn Log, stored: &StoredLog) -> Result<Option<Self>> {
+    fn read(log: &dyn Log, stored: &StoredLog) -> Result<(Option<Self>, Option<StopNote>)> {
         let last = stored.last_index;
         if last == stored.base.index {
-            return Ok(None);
+            return Ok((None, None));
         }
-        let entries = log.read(STORE_RECORD, last, last + 1, usize::MAX)?;
-        Ok(Some(versioned::decode::<Self, format9::LogRecord>(&entries[0].data)?))
+        let Entry { data, context, .. } = &log.read(STORE_RECORD, last, last + 1, usize::MAX)?[0];
+        let note = (!context.is_empty()).then(|| wire::decode(context)).transpose()?;
+        Ok((Some(versioned::decode::<Self, format9::LogRecord>(data)?), note))
     }
 
-    fn save(&self) -> [(RangeId, LogWrite); 2] {
+    fn save(&self, note: Option<&StopNote>) -> [(RangeId, LogWrite); 2] {
         let (index, data) = (self.mark.count, versioned::encode(self).into());
-        let append = LogWrite::Append(vec![Entry { index, term: 1, data, ..Entry::default() }]);
+        let context = note.map(wire::encode).unwrap_or_default().into();
+        let append =
+            LogWrite::Append(vec![Entry { index, term: 1, data, context, ..Entry::default() }]);
         let truncate = LogWrite::Truncate(LogPoint { index: index - 1, term: 1 });
         [append, truncate].map(|write| (STORE_RECORD, write))
     }
@@ -219,6 +223,7 @@ pub(crate) struct Contents {
 pub(super) struct Records {
     pub in_log: Option<LogRecord>,
     pub in_engine: Option<EngineRecord>,
+    pub stop_note: Option<StopNote>,
     /// How many batches the log has synced.
     syncs: u64,
     pub contents: Contents,
@@ -230,10 +235,11 @@ impl Records {
         let in_engine = in_engine.map(|it| EngineRecord::decode(&it)).transpose()?;
         let (in_log, logs) = take_record(log.recover()?);
         let stored = in_log.unwrap_or_default();
-        let (in_log, syncs) = (LogRecord::read(log, &stored)?, BootToken::syncs_in(&stored));
+        let ((in_log, stop_note), syncs) =
+            (LogRecord::read(log, &stored)?, BootToken::syncs_in(&stored));
         let states = states.iter().map(|(_, state)| Ok(RangeState::decode(state)?));
         let contents = Contents { states: states.collect::<Result<_>>()?, logs };
-        Ok(Self { in_log, in_engine, syncs, contents })
+        Ok(Self { in_log, in_engine, stop_note, syncs, contents })
     }
 
     pub fn cluster(&self) -> Result<Option<ClusterId>> {
@@ -299,6 +305,8 @@ pub(crate) struct Identity {
     pub(super) heard: Map<NodeId, Mark>,
     /// The first count at which the log has every successor that this run has been told of.
     pub(super) successors_from: u64,
+    /// Set once the process has stopped.
+    pub stop_note: Option<StopNote>,
 }
 
 impl Identity {
@@ -313,7 +321,7 @@ impl Identity {
         let records = Records::read(log, engine)?;
         let (cluster, proof, loss) =
             (records.cluster()?, records.proof(config), records.loss(config));
-        let Records { in_log, in_engine, syncs, mut contents } = records;
+        let Records { in_log, in_engine, syncs, mut contents, .. } = records;
         if cluster.is_none() && !contents.states.is_empty() {
             contents.discard(log, engine)?;
         }
@@ -363,7 +371,7 @@ impl Identity {
         record.mark = Mark { store, run, count: record.mark.count + 1, ..record.mark };
         record.cluster = cluster;
         record.begin_run([in_engine.map(|it| it.mark.run), config.boot_token.map(|it| it.run)]);
-        log.write(&record.save(), true)?;
+        log.write(&record.save(None), true)?;
         let (unsynced, unflushed, dismissed, heard) = Default::default();
         let identity = Self {
             synced: record.mark,
@@ -378,6 +386,7 @@ impl Identity {
             dismissed,
             heard,
             successors_from: 0,
+            stop_note: None,
         };
         if !has_run || is_new_store {
             engine.write(&[identity.save_in_engine()])?;
@@ -431,7 +440,7 @@ impl Identity {
     /// Makes the next mark, in the log batch being filled.
     pub fn save_in_log(&mut self, batch: &mut tally_range::LogBatch) {
         self.record.mark.count += 1;
-        batch.writes.extend(self.record.save());
+        batch.writes.extend(self.record.save(self.stop_note.as_ref()));
         batch.sync = true;
         self.last_batch = batch.number;
         self.unsynced.push_back((batch.number, self.record.mark));

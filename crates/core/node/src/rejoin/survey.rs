@@ -7,6 +7,7 @@ use tally_types::{RangeId, format9, versioned, wire::Malformed};
 use super::{
     boot_token::Proof,
     identity::{ClusterId, EngineRecord, LogRecord, Records, STORE_RECORD},
+    stop_note::StopNote,
 };
 use crate::Config;
 
@@ -19,6 +20,8 @@ pub struct Survey {
     pub store: Option<StoreId>,
     /// Whether its boot token shows that it is no old image of itself.
     pub is_current: bool,
+    /// How its last run ended, if that was cleanly, and the store or its copy is as the run left it.
+    pub stop_note: Option<StopNote>,
     /// Rises whenever a node runs on it. It is zero if none has since it was [relabelled](crate::relabel).
     pub runs: u64,
     /// Its replicas, as the engine has them.
@@ -32,15 +35,17 @@ impl Survey {
     pub fn of(log: &dyn Log, engine: &dyn Engine, config: &Config) -> Result<Self> {
         let mut records = Records::read(log, engine)?;
         if records.is_half_relabelled() {
-            (records.in_log, records.contents.logs) = Default::default();
+            (records.in_log, records.stop_note, records.contents.logs) = Default::default();
         }
         let (cluster, loss) = (records.cluster()?, records.loss(config));
         let store = records.in_engine.filter(|_| loss.is_none()).map(|record| record.mark.store);
         let is_current = records.proof(config) == Proof::Current;
+        let original = Config { is_copy: false, has_moved: false, ..config.clone() };
+        let stop_note = records.stop_note.take().filter(|_| records.loss(&original).is_none());
         let counts = [records.in_log.map(|it| it.mark), records.in_engine.map(|it| it.mark)];
         let runs = counts.into_iter().flatten().map(|mark| mark.count).max().unwrap_or(0);
         let (states, logs) = (records.contents.states, records.contents.logs);
-        Ok(Self { cluster, store, is_current, runs, states, logs })
+        Ok(Self { cluster, store, is_current, stop_note, runs, states, logs })
     }
 
     /// Fails unless `state` is something that the engine may hold for `range`.

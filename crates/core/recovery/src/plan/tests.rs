@@ -57,6 +57,7 @@ fn store(node: u16, replicas: &[&Replayed]) -> Inspection {
         peers: Vec::new(),
         store: Some(StoreId::FOUNDING),
         is_current: true,
+        stop_note: None,
         runs: 1,
         replicas: replicas.iter().copied().cloned().collect(),
         orphans: Vec::new(),
