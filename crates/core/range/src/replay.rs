@@ -33,6 +33,8 @@ pub struct Replayed {
     pub is_cut_short: bool,
     /// The last farewell in the part of its log that was replayed.
     pub farewell: Option<Farewell>,
+    /// The last entry of each term in its log, from the latest term that is known to have committed one.
+    pub term_ends: Vec<LogPoint>,
 }
 
 /// A descriptor that has committed, and how much of its range's log a replica has.
@@ -53,7 +55,15 @@ impl Proof {
 impl Replayed {
     /// A replica that has applied nothing but committed entries.
     pub fn proven(state: RangeState) -> Self {
-        Self { proofs: vec![Proof::of(&state)], state, is_cut_short: false, farewell: None }
+        let (proofs, term_ends) = (vec![Proof::of(&state)], vec![state.applied]);
+        Self { state, proofs, is_cut_short: false, farewell: None, term_ends }
+    }
+
+    /// Whether it has all that can ever commit of a log of its range that ends at `end`. A later term alone
+    /// does not show that: an entry that it has replaced may yet commit elsewhere (figure 8 of the Raft paper).
+    pub fn supersedes(&self, end: LogPoint) -> bool {
+        self.term_ends[0].term > end.term
+            || self.term_ends.iter().any(|own| own.term == end.term && own.index >= end.index)
     }
 
     /// Whether its descriptor is known to have committed.
@@ -65,6 +75,8 @@ impl Replayed {
         if is_committed {
             self.proofs = vec![Proof::of(&self.state)];
         }
+        self.term_ends.retain(|end| !is_committed && end.term < self.state.applied.term);
+        self.term_ends.push(self.state.applied);
         let id = self.state.descriptor.id;
         let own = self.proofs.iter_mut().filter(|proof| proof.descriptor.id == id);
         own.for_each(|proof| proof.through = self.state.applied);

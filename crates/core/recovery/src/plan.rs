@@ -268,11 +268,14 @@ impl<'a> Survivors<'a> {
         let is_exposed = *span != descriptor.span || !self.has_every_commit(source);
         let mut intact_through = source.state.intact_through();
         let mut complete_through = source.state.next_floor().unwrap_or_default();
-        // The best log has every committed entry that any other has, so any replica's farewell holds for it.
-        let farewells = self.by_range[&descriptor.id].iter().filter_map(|(_, it)| it.farewell);
-        for farewell in farewells.filter(|it| it.generation == descriptor.generation) {
+        for (_, replica) in &self.by_range[&descriptor.id] {
+            let farewell = replica.farewell.filter(|it| it.generation == descriptor.generation);
+            let Some(farewell) = farewell else { continue };
+            // The best log has every committed entry that any other has, but perhaps not the rest.
             intact_through = intact_through.max(farewell.closed);
-            complete_through = complete_through.max(farewell.lease_end);
+            if source.supersedes(replica.state.applied) {
+                complete_through = complete_through.max(farewell.lease_end);
+            }
         }
         let stopped = |store: &Inspection| Some(store.stop_note.as_ref()?.store);
         if let Some(stop) = stop

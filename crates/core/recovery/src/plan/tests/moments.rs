@@ -1,5 +1,6 @@
 //! From when on a plan takes commits to be lost, and which gaps it keeps.
 
+use tally_range::Farewell;
 use tally_types::{Contents, CursorMark, Gap};
 
 use super::*;
@@ -64,4 +65,18 @@ fn the_loss_of_a_log_with_no_closed_timestamp_is_an_estimate() {
     let range = stored(90, &[], None);
     assert!(plan(&[store(5, &[&range])]).unwrap().is_estimated());
     assert!(!plan(&CELL.map(|node| store(node, &[&range]))).unwrap().is_estimated());
+}
+
+#[test]
+fn a_farewell_holds_for_another_log_only_if_that_lacks_nothing_which_could_commit() {
+    let farewell = Farewell { generation: 1, closed: second(5), lease_end: second(50) };
+    let stopped = Replayed { farewell: Some(farewell), ..replica(2, "az", 1, (1, 20)) };
+    let lost_after = |ends: &[(u64, u64)]| {
+        let term_ends = ends.iter().map(|&(term, index)| LogPoint { term, index }).collect();
+        let best = Replayed { term_ends, ..replica(2, "az", 1, (2, 21)) };
+        plan(&[store(4, &[&stopped]), store(5, &[&best])]).unwrap().ranges[0].lost_after
+    };
+    assert_eq!(lost_after(&[(1, 19), (2, 21)]), Some(second(21)));
+    assert_eq!(lost_after(&[(1, 20), (2, 21)]), Some(second(50)));
+    assert_eq!(lost_after(&[(2, 21)]), Some(second(50)));
 }
