@@ -140,7 +140,7 @@ pub fn losses(plan: &Plan) -> String {
         Some(after) if plan.is_estimated() => format!(
             "{} of {all} ranges may lack commits from after about {}. That is an estimate, since some \
              logs do not say how complete they are. So `recover verify` will check all history, and \
-             applications should go back further, by as long as any request has waited.",
+             applications should send again all that was answered after that moment, whatever its timestamp.",
             exposed.count(),
             time(after)
         ),

@@ -62,6 +62,14 @@ impl Findings {
         before_torn.into_iter().chain(self.certain_through).min()
     }
 
+    /// Counts a torn transaction, and names it if it is among the earliest.
+    pub fn add(&mut self, torn: Torn) {
+        self.torn += 1;
+        let place = self.earliest.partition_point(|it| it.timestamp <= torn.timestamp);
+        self.earliest.insert(place, torn);
+        self.earliest.truncate(MAX_NAMED);
+    }
+
     /// Adds what was found in a `later` part of history.
     pub fn followed_by(mut self, later: Self) -> Self {
         self.checked += later.checked;
@@ -286,10 +294,7 @@ impl CrossCheck {
             }
             let lacks_records = !has_record || has_wrong_pointers || !batch::are_whole(batched);
             if difference != 0 || lacks_unlisted || lacks_records {
-                findings.torn += 1;
-                if findings.earliest.len() < MAX_NAMED {
-                    findings.earliest.push(Torn { timestamp, id, has_record });
-                }
+                findings.add(Torn { timestamp, id, has_record });
             }
         }
         if self.through == self.until {

@@ -174,7 +174,7 @@ pub struct RangeState {
     pub awaits_voters: bool,
     /// The *closed timestamp*: the log has every commit at or below it, whatever any clock said. So
     /// a replica that survives its range's majority has lost nothing up to here.
-    pub(crate) closed: Timestamp,
+    pub closed: Timestamp,
     /// No row has been read above both this and `high`.
     pub(crate) ceiling: Timestamp,
     /// What tells this log from that of a copy of the cluster.

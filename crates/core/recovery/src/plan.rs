@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use tally_range::{Adoption, RangeState, Replayed, StoreId};
 use tally_storage::Inheritance;
 use tally_types::{
-    AdoptionStage, Descriptor, LogPoint, MIN_VOTERS, NodeId, RangeId, Span, Timestamp,
+    AdoptionStage, Descriptor, LogPoint, MAX_STAMPED_WAIT, MIN_VOTERS, NodeId, RangeId, Span,
+    Timestamp,
 };
 
 use self::cover::{Piece, cover, in_raft_order, is_same};
@@ -285,7 +286,12 @@ impl<'a> Survivors<'a> {
             complete_through = complete_through.max(stop);
         }
         let lost_after = is_exposed.then_some(complete_through.max(intact_through));
-        let is_estimated = is_exposed && !source.state.has_closed_timestamp();
+        let is_known =
+            source.state.has_closed_timestamp() || intact_through > source.state.intact_through();
+        let is_estimated = is_exposed && !is_known;
+        if is_estimated {
+            intact_through = intact_through - MAX_STAMPED_WAIT;
+        }
         let (span, source) = (span.clone(), (descriptor.id, *applied));
         Ok(PlannedRange {
             id,

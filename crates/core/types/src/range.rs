@@ -214,6 +214,9 @@ pub const MIN_VOTERS: usize = 3;
 
 /// How far a log with no closed timestamp is taken to be out of the order of its timestamps.
 pub const LOG_DISORDER: Duration = Duration::from_secs(1);
+/// How much longer release 0.1.0 could keep a stamped transaction out of its log. It waited up to 1.5 s for
+/// intents, twice, and up to 3 s for other ranges, twice.
+pub const MAX_STAMPED_WAIT: Duration = Duration::from_secs(9);
 
 /// The largest range, in bytes, that agrees to merge into its neighbour.
 pub const MERGE_LIMIT: u64 = 4 << 20;

@@ -2,14 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
 use tally_ledger::{
     Error,
-    cross_check::{CrossCheck, Exposure, Findings},
+    cross_check::{CrossCheck, Exposure, Findings, Torn},
+    dates::Correction,
     keys, user_keys,
 };
 use tally_types::{
-    Contents, Descriptor, Position, RangeRequest, Response, ScanKind, Scanned, Span, Timestamp,
+    Contents, Descriptor, Head, Key, Position, RangeRequest, Response, Scan, ScanKind, Scanned,
+    Span, Timestamp,
 };
 
 use crate::{Client, Runtime, Via};
@@ -68,6 +73,49 @@ impl<C: Runtime> Client<C> {
         }
         let older = CrossCheck::older(first, after, max_bytes, exposure);
         Ok(self.run_check(older, Source::UsersRows).await?.followed_by(recent))
+    }
+
+    /// Adds the corrections whose transfers were lost from these `spans`. The upgrade's scan wrote them apart
+    /// from their transfers, so each counts as torn when it was written.
+    pub(crate) async fn check_corrections(
+        &self,
+        spans: &[Span],
+        findings: &mut Findings,
+    ) -> Result<(), Error> {
+        let now = self.clock().await?.latest;
+        let check = |(key, head): (Key, Head)| async move {
+            let Some(row) = head.row.filter(|_| Correction::account_of(&key).is_some()) else {
+                return Ok(None);
+            };
+            let id = Correction::from_value(&row.value)?.cause;
+            let is_lost =
+                spans.iter().any(|it| it.contains_key(&id)) && !self.has_record(&id, now).await?;
+            let torn = Torn { timestamp: head.written, id: Some(id), has_record: false };
+            Ok::<_, Error>(is_lost.then_some(torn))
+        };
+        let mut scan = Scan::new(Span::of_prefix(keys::CORRECTION_PREFIX));
+        let (kind, via) = (ScanKind::Rows(PAGE_ROWS), Via::RouteWithRetries);
+        while let Some(page) = self.next_page(&mut scan, now, kind, via).await? {
+            let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };
+            let mut checks = stream::iter(rows).map(check).buffer_unordered(PARALLEL_SCANS);
+            while let Some(torn) = checks.try_next().await? {
+                torn.into_iter().for_each(|torn| findings.add(torn));
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds that out by a scan, since a cluster that is shut answers no look-up.
+    async fn has_record(&self, id: &Key, at: Timestamp) -> Result<bool, Error> {
+        let [start, end] = [id.clone(), Key::concat(&[id, &[0]])].map(Position::of);
+        let (mut scan, kind) = (Scan::new(Span { start, end }), ScanKind::Records(Timestamp::ZERO));
+        while let Some(page) = self.next_page(&mut scan, at, kind, Via::RouteWithRetries).await? {
+            let Scanned::Records(records) = page else { return Err(Error::Unintelligible) };
+            if !records.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// When the books began, or if they were restored, the moment that they were restored to.

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{Error, cross_check::Findings};
-use tally_types::{Descriptor, Gap, Position, RangeRequest, Response, Span, Timestamp};
+use tally_types::{
+    Descriptor, Gap, MAX_STAMPED_WAIT, Position, RangeRequest, Response, Span, Timestamp,
+};
 
 use crate::{Client, Cluster, Runtime, Via, cluster::WINDOW};
 
@@ -91,12 +93,19 @@ impl<C: Runtime> Client<C> {
             position = range.span().end.clone();
             ranges.push(range.status.route.descriptor);
         }
-        let mut intact = gap.intact_through;
+        let mut estimated = Vec::new();
         for range in ranges.iter_mut().filter(|it| it.lost_after == Descriptor::ESTIMATED_LOSS) {
-            Arc::make_mut(range).lost_after = Some(gap.intact_through);
-            intact = Timestamp::ZERO;
+            // Whatever read a lost write was stamped after that write's wait.
+            Arc::make_mut(range).lost_after = Some(gap.intact_through + MAX_STAMPED_WAIT);
+            estimated.push(range.span.clone());
         }
-        self.salvaging().cross_check_after(intact, &ranges, max_bytes).await
+        let client = self.salvaging();
+        if estimated.is_empty() {
+            return client.cross_check_after(gap.intact_through, &ranges, max_bytes).await;
+        }
+        let mut findings = client.cross_check_after(Timestamp::ZERO, &ranges, max_bytes).await?;
+        client.check_corrections(&estimated, &mut findings).await?;
+        Ok(findings)
     }
 
     /// The gap of the recovery that made this cluster, if one did.

@@ -73,6 +73,10 @@ pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
             Request::Data(DataRequest::Commit(moved)) => moved,
             Request::Data(DataRequest::Read { key, .. }) if is_list(key) => return Ok(()),
             Request::Data(DataRequest::Write(op)) if is_list(&op.key) => return Ok(()),
+            // A scenario writes these in the place of a node's backfill.
+            Request::Data(DataRequest::Write(op)) if op.key[0] == keys::CORRECTION_PREFIX => {
+                return Ok(());
+            }
             _ => return Err(invalid),
         };
         let mut sent = (**moved).clone();

@@ -34,7 +34,7 @@ fn replica_on(voters: &[u16], id: u64, bounds: &str, generation: u64, end: (u64,
     let descriptor = Descriptor::new(RangeId(id), span(bounds), nodes(voters));
     let mut state = RangeState::first(Descriptor { generation, ..descriptor });
     state.applied = LogPoint { term: end.0, index: end.1 };
-    state.high = second(end.1 + 1);
+    (state.closed, state.high) = (second(end.1), second(end.1 + 1));
     Replayed::proven(state)
 }
 

@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use tally_client::{
-    AccountId, AtomicBatch, Capture, Change, Client, Error, Findings, Hold, Leg, NewAccount,
-    Portion, Reference, Salvage, Status, Transfer, TransferId, Verification, When,
+    AccountId, AtomicBatch, Capture, Change, Client, Cluster as _, Error, Findings, Hold, Leg,
+    NewAccount, Portion, Reference, Salvage, Status, Transfer, TransferId, Verification, Via, When,
 };
-use tally_ledger::user_keys::Ending;
+use tally_ledger::{dates::Correction, keys, user_keys::Ending};
 use tally_recovery::Orders;
 use tally_sim::{Layout, Scene, SimClient, ms};
-use tally_types::{NodeId, RangeId, Timestamp};
+use tally_types::{Action, DataRequest, Expect, Key, NodeId, Op, RangeId, Timestamp, Value, wire};
 
 use super::cells::*;
 
@@ -495,6 +495,18 @@ fn a_shut_cluster_is_whole_up_to_its_first_reader_that_is_in_doubt() {
     assert!(kept <= whole_through && first == Ending::Committed(whole_through.next()));
 }
 
+/// Starts a recovered cluster whose plan had only this `estimate`, as with logs of format 9.
+fn lose_three_after_about(scene: &mut Scene, estimate: Timestamp) {
+    let orders = Orders { lost: nodes(1..=3).collect(), ..Orders::default() };
+    let mut plan = scene.plan_recovery(&orders).unwrap();
+    plan.adoption.gaps[0].intact_through = estimate;
+    for range in plan.ranges.iter_mut().filter(|range| range.lost_after.is_some()) {
+        (range.lost_after, range.is_estimated) = (Some(estimate), true);
+    }
+    scene.apply_plan(&plan);
+    nodes(1..=10).for_each(|node| scene.start(node));
+}
+
 /// A log of format 9 can end well after a commit that it lacks.
 #[test]
 fn a_transfer_that_was_torn_before_an_estimated_moment_sets_the_cut() {
@@ -502,17 +514,34 @@ fn a_transfer_that_was_torn_before_an_estimated_moment_sets_the_cut() {
     fall_behind(&mut scene);
     let torn = scene.ask(async |client| client.raw.transfer(&transfer("rent", DORA, BOB)).await);
     scene.run_for(ms(3000));
-    let orders = Orders { lost: nodes(1..=3).collect(), ..Orders::default() };
-    let mut plan = scene.plan_recovery(&orders).unwrap();
-    let estimate = torn.timestamp + ms(1000);
-    plan.adoption.gaps[0].intact_through = estimate;
-    for range in plan.ranges.iter_mut().filter(|range| range.lost_after.is_some()) {
-        (range.lost_after, range.is_estimated) = (Some(estimate), true);
-    }
-    scene.apply_plan(&plan);
-    nodes(1..=10).for_each(|node| scene.start(node));
+    lose_three_after_about(&mut scene, torn.timestamp + ms(1000));
     for _ in 0..2 {
         assert_only_torn(verify_again(&mut scene), torn.timestamp);
         scene.recover(&[]).unwrap();
     }
+}
+
+#[test]
+fn a_correction_of_a_date_does_not_outlive_its_transfer() {
+    let mut scene = two_ranges(Back::Accounts);
+    let pay_and_correct = |scene: &mut Scene, name: &'static str| {
+        scene.ask(async move |client| {
+            let timestamp = client.raw.transfer(&transfer(name, ALICE, BOB)).await?.timestamp;
+            let (day, cause) =
+                ("2020-01-01".parse().unwrap(), keys::transfer(AccountId(ALICE), &id(name)));
+            let key =
+                Key::concat(&[&[keys::CORRECTION_PREFIX], &BOB.to_be_bytes(), name.as_bytes()]);
+            let value = Value::new(&wire::encode(&Correction { timestamp, day, amount: 2, cause }));
+            let put = Op { key, expect: Expect::Absent, action: Action::Put { value, minimum: 0 } };
+            Ok(client.raw.cluster().call(DataRequest::Write(put.into()).into(), Via::Route).await?)
+        })
+    };
+    pay_and_correct(&mut scene, "kept");
+    fall_behind(&mut scene);
+    let estimate = scene.time();
+    pay_and_correct(&mut scene, "lost");
+    lose_three_after_about(&mut scene, estimate);
+    let findings = verify_again(&mut scene);
+    let torn = Vec::from_iter(findings.earliest.into_iter().map(|it| it.id));
+    assert_eq!(torn, [Some(keys::transfer(AccountId(ALICE), &id("lost")))]);
 }

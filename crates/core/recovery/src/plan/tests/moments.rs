@@ -60,9 +60,15 @@ fn a_recovery_keeps_the_gap_of_a_restore_of_format_9() {
     assert_eq!(gaps(&restored)[..2], [gap("", 5, second(8)), recovery]);
 }
 
+fn of_format_9(seconds: u64) -> Replayed {
+    let mut replica = stored(seconds, &[], None);
+    replica.state.closed = Timestamp::ZERO;
+    replica
+}
+
 #[test]
 fn the_loss_of_a_log_with_no_closed_timestamp_is_an_estimate() {
-    let range = stored(90, &[], None);
+    let range = of_format_9(90);
     assert!(plan(&[store(5, &[&range])]).unwrap().is_estimated());
     assert!(!plan(&CELL.map(|node| store(node, &[&range]))).unwrap().is_estimated());
 }
@@ -79,4 +85,11 @@ fn a_farewell_holds_for_another_log_only_if_that_lacks_nothing_which_could_commi
     assert_eq!(lost_after(&[(1, 19), (2, 21)]), Some(second(21)));
     assert_eq!(lost_after(&[(1, 20), (2, 21)]), Some(second(50)));
     assert_eq!(lost_after(&[(2, 21)]), Some(second(50)));
+}
+
+#[test]
+fn an_estimate_lies_before_a_commit_that_waited_as_long_as_it_could() {
+    let range = of_format_9(90);
+    let stamped = range.state.high - Duration::from_secs(9);
+    assert!(plan(&[store(5, &[&range])]).unwrap().lost_after().unwrap() < stamped);
 }
