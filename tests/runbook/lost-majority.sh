@@ -112,6 +112,10 @@ tear_a_transfer() {
     say "  the page, which keeps the cluster shut"
     go_on_without second "1 4 5" "2 3 6"
     refused "$tallydb" balance 1
+    # What the same step would have left here after the first recovery.
+    mv plan.json this-plan.json; cp ../first/plan.json .
+    follow "### If it stays shut" 1
+    rm -r backup-*/*; mv this-plan.json plan.json
     follow "### If it stays shut" 1
     jq -se 'map(.id) == ["whole", "torn"]' after-the-cut.jsonl >/dev/null
 
