@@ -331,6 +331,18 @@ impl Client {
         assert!(self.cluster.lane.mediator().set(mediator).is_ok());
     }
 
+    /// Has the books keep the spans of the tenants that its [mediator](Self::mediate_by) knows by their tokens. A
+    /// backup, a recovery and a revocation all forget those. Blank books stay so, since only they can be restored into.
+    pub async fn record_tenants(&self) -> Result<(), Error> {
+        if let Some(mediator) = self.cluster.lane.mediator().get()
+            && mediator.lacks_a_holder()
+            && self.history().await?.is_final()
+        {
+            mediator.list_holders(&self.cluster).await?;
+        }
+        Ok(())
+    }
+
     /// The backfill that its requests [wait for](Self::wait_for).
     pub fn backfill(&self) -> Option<&Backfill> {
         self.cluster.lane.backfill().get()

@@ -89,6 +89,7 @@ impl Api {
         if authorizer.is_secure() {
             let authorizer = authorizer.clone();
             gateway.mediate_by(Mediator::new(move || authorizer.tenants()));
+            tokio::spawn(record_tenants(gateway.clone()));
         }
         let feeds = changes::Feeds::new(for_feeds.with_timeout(timeout), config.feed_bytes());
         let batches = batch::windows(config.weight_under_way());
@@ -144,6 +145,17 @@ impl Api {
     fn long_running_client(&self) -> Client {
         let timeout = LONG_TIMEOUT_FACTOR * self.timeout;
         self.client_until(Instant::now() + timeout).with_timeout(timeout)
+    }
+}
+
+/// Tenants may have given names and references under a release that kept no list of their spans.
+async fn record_tenants(gateway: Client) {
+    const INTERVAL: Duration = Duration::from_millis(100);
+    loop {
+        if let Err(error) = gateway.record_tenants().await {
+            tracing::debug!(%error, "cannot record the tenants' spans yet");
+        }
+        tokio::time::sleep(INTERVAL).await;
     }
 }
 

@@ -63,6 +63,17 @@ impl Mediator {
         }
     }
 
+    /// Whether a tenant has a token, and is not known to be on the list.
+    pub(crate) fn lacks_a_holder(&self) -> bool {
+        let list = self.copy.lock().clone();
+        (self.holders)().into_iter().any(|tenant| !list.has(tenant))
+    }
+
+    /// Puts the tenants that have tokens on the list.
+    pub(crate) async fn list_holders(&self, cluster: &impl Cluster) -> Result<(), Failure> {
+        self.list_with(&(self.holders)(), (cluster, Via::Route)).await.map(drop)
+    }
+
     async fn commit(
         &self,
         sent: &Transaction,

@@ -1,0 +1,28 @@
+# Bug 364: books of 05fafd51 lost their tenants' spans in a restore or a move
+
+Found by: a tester of the operator's tools (a model).
+
+## How it showed
+
+A tenant paid an order under 05fafd51. The cluster was upgraded, and then restored or moved. An unconfined token paid the same order from the same account again, and opened a second account under one of the tenant's names.
+
+## Cause
+
+The fix of [bug 262](bug-262-one-reference-two-namespaces.md) put older tenants on the books' list only at the next write that gave a name or a reference. Until then only their tokens had their spans, and a backup, a recovery and a revocation drop those.
+
+## Fix
+
+Each node puts every tenant that has a token on the list, as soon as it has read the tokens and the books are not blank (`Client::record_tenants`).
+
+A backup that 05fafd51 made has no spans, and nor have its disks if they are recovered before this release has served on them. Their keys show only where each span begins. To guess the ends would refuse other payers' references, so those spans are known again once their tokens have been made again.
+The same mends a list that a recovery has lost, and the runbook makes the tokens before it lets applications in.
+
+A cluster without tokens has no tenants, and ignores the list even if it was restored from one that had some. To look there would make every reference depend on the list's range.
+
+## Test
+
+`the_books_learn_the_spans_of_old_tenants_without_any_request`, in `crates/tallydb/tests/fixtures/format10.rs`, which fails without the fix.
+
+## Cost
+
+A node compares two lists in its memory ten times a second.
