@@ -24,6 +24,7 @@ flags.add_argument(
 flags.add_argument(
     "--during-upload", action="store_true", help="aim the mount at an upload instead, which depends on timing"
 )
+flags.add_argument("--writable", action="store_true", help="the nodes may write to the bare mount point")
 args = flags.parse_args()
 
 
@@ -63,8 +64,8 @@ with Rig(3, policy={"split_rate": 1e9}) as rig:  # One range, and so one file fo
         undecided("nothing was published")
     rig.cut(rig.all, also=[archive])
 
-    if not args.control:  # What a mount point looks like before its mount: empty, and not the node's to write.
-        sh("mount", "-t", "tmpfs", "-o", "ro", "tmpfs", archive.path)
+    if not args.control:  # What a mount point looks like before its mount: empty, and seldom the node's to write.
+        sh("mount", "-t", "tmpfs", "-o", "rw" if args.writable else "ro", "tmpfs", archive.path)
         rig.mounts.append(archive.path)
     if args.longer_age:
         rig.settings["archive_after"] = "50s"

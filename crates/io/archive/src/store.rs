@@ -2,6 +2,7 @@
 
 use std::{
     ops::Range,
+    path::PathBuf,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -75,6 +76,11 @@ impl ParquetArchive {
             large_file,
             warned,
         }
+    }
+
+    /// The cluster's own folder, if the archive is a directory.
+    pub fn directory(&self) -> Option<PathBuf> {
+        Some(self.bucket.directory.as_ref()?.join(self.folder.as_ref()))
     }
 
     fn staged(&self, file: &ArchiveFile) -> Path {
@@ -180,10 +186,6 @@ impl ParquetArchive {
     /// Both halves of a split may do this at once, on different nodes. Only a copy of the staged
     /// file is ever published, so whoever finds neither, in that order, knows that it is lost.
     fn try_to_publish(&self, file: &ArchiveFile) -> Result<bool> {
-        // A mount point with nothing mounted has neither file, and is not the node's to write in.
-        if let Some(directory) = &self.bucket.directory {
-            std::fs::create_dir_all(directory.join(self.folder.as_ref()))?;
-        }
         let (staged, published) = (self.staged(file), self.published(file));
         match self.check(&staged, &file.digest) {
             // In a directory the copy is a hard link, so it never replaces a synced file with one

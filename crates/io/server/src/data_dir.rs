@@ -7,6 +7,7 @@
 //! | `identity.copy` | The same, in case that is damaged. |
 //! | `identity.proposed` | What both would say, if they are lost and the store is this node's. |
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
+//! | `archive-folder` | The cluster's folder in the archive, once the node has seen it. |
 //! | `decommissioned` | The cluster's name, and the nodes that it refuses. |
 //! | `drains` | The ids of the latest orders to drain the node. |
 //! | `token-path` | Where the last process kept its [boot token](crate::boot_token). |
@@ -33,6 +34,7 @@
 //! The rollback of a whole volume keeps inodes and the address. That is for the
 //! [boot token](crate::boot_token) to show.
 
+mod archive_folder;
 mod copies;
 mod notes;
 mod recovery;

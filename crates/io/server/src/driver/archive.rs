@@ -1,6 +1,7 @@
 //! The threads that wait for the archive, so that no other thread ever does.
 
 use std::{
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -9,6 +10,7 @@ use std::{
 };
 
 use crossbeam_channel::{Receiver, Sender, bounded};
+use parking_lot::Mutex;
 use tally_archive::{Bucket, ParquetArchive};
 use tally_storage::{Answer, Archive, Engine, Query, Urgency};
 use tally_types::{ArchiveFault, Overload};
@@ -60,8 +62,15 @@ impl ArchiveQueues {
             config.cluster.clone(),
             store.dir().clone(),
         ));
-        let archive: Arc<dyn Archive> =
-            Arc::new(ParquetArchive::new(bucket, &config.cluster, cache_bytes, handle));
+        let archive = ParquetArchive::new(bucket, &config.cluster, cache_bytes, handle);
+        let mount = Arc::new(Mount {
+            folder: archive.directory(),
+            dir: store.dir().clone(),
+            was_there: true.into(),
+        });
+        let first_look = mount.clone();
+        runtime.spawn_blocking(move || first_look.is_there());
+        let archive: Arc<dyn Archive> = Arc::new(archive);
         let pools = [
             ("archive", LOOK_UP_THREADS),
             ("archive", ROW_THREADS),
@@ -72,10 +81,10 @@ impl ArchiveQueues {
             let (sender, queue) = bounded(MAX_QUEUED);
             for queue in vec![queue; threads] {
                 let (archive, store, inbox) = (archive.clone(), store.clone(), inbox.clone());
-                let (runtime, transit) = (runtime.clone(), transit.clone());
+                let (runtime, transit, mount) = (runtime.clone(), transit.clone(), mount.clone());
                 process::spawn(name, move || {
                     let _runs_meanwhile = runtime;
-                    work(&queue, &archive, &store, &inbox, &transit);
+                    work(&queue, &archive, &mount, &store, &inbox, &transit);
                 });
             }
             sender
@@ -100,6 +109,27 @@ impl ArchiveQueues {
     }
 }
 
+/// Keeps a node from archiving to a directory that is not mounted, or calling a file lost there.
+struct Mount {
+    /// The cluster's folder, if the archive is a directory.
+    folder: Option<PathBuf>,
+    dir: Arc<DataDir>,
+    was_there: Mutex<bool>,
+}
+
+impl Mount {
+    fn is_there(&self) -> bool {
+        let Some(folder) = &self.folder else { return true };
+        let mut was_there = self.was_there.lock();
+        let found = self.dir.ensure_archive_folder(folder);
+        if let (Err(error), true) = (&found, *was_there) {
+            tracing::warn!(%error, "the archive failed");
+        }
+        *was_there = found.is_ok();
+        *was_there
+    }
+}
+
 /// The answer to a query for which there was no thread. It blames the store only if that holds the threads up.
 fn refuse() -> Answer {
     if IS_UNREACHABLE.load(Relaxed) {
@@ -117,6 +147,7 @@ fn is_read(query: &Query) -> bool {
 fn work(
     queue: &Receiver<Queued>,
     archive: &Arc<dyn Archive>,
+    mount: &Mount,
     store: &Store,
     inbox: &Inbox,
     transit: &Arc<Transit>,
@@ -126,6 +157,9 @@ fn work(
         let run = |query: &Query| {
             if is_read(query) && since.elapsed() > QUEUE_TIMEOUT {
                 return refuse();
+            }
+            if !is_read(query) && !mount.is_there() {
+                return Answer::ArchiveFailed(ArchiveFault::Unreachable);
             }
             let answer = store.answer_or_stop(store.engine().query_archive(query, archive), inbox);
             if is_read(query) {
