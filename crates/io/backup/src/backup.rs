@@ -185,6 +185,10 @@ impl<'a> Series<'a> {
             let filled = async {
                 let manifest = layer.fill(&mut reach, self.purpose(), self.interrupted.as_ref());
                 let manifest = Arc::new(manifest.await?);
+                // Until now, nothing of this series has kept other books out of the place.
+                if !manifest.is_empty() && self.base.as_ref().is_none_or(|it| it.top.is_empty()) {
+                    Catalog::read(repository).await?.refuse_other_books(manifest.began).await?;
+                }
                 Result::Ok((self.check_files(&manifest).await?, manifest))
             };
             let error = match filled.await {

@@ -110,18 +110,41 @@ impl<'a> Catalog<'a> {
         self.chain(newer.first().ok_or(Error::NoBackup)?.0).await
     }
 
-    /// The chain of the oldest complete backup that reaches `at`.
+    /// The chain of the oldest complete backup that reaches `at`. That of a shut cluster may lack transactions
+    /// after its cut, so any backup that has them goes first.
     pub async fn covering(&mut self, at: Timestamp) -> Result<Chain> {
-        let backups = self.backups.clone();
+        let (backups, mut salvaged) = (self.backups.clone(), None);
         let (later, earlier) = backups.split_at(backups.partition_point(|backup| *backup >= at));
-        for &backup in later.iter().rev().chain(earlier) {
-            match self.chain(backup).await {
-                Err(Error::Unfinished(_)) => {}
-                _ if backup < at => return Err(Error::BeyondBackups(backup)),
-                chain => return chain,
+        for &backup in later.iter().rev() {
+            let Some(top) = self.manifest_of_the_books(backup).await? else { continue };
+            match top.gaps.iter().find(|gap| gap.contains(at)) {
+                Some(gap) if gap.resumed == Timestamp::MAX => salvaged = salvaged.or(Some(top)),
+                Some(_) if salvaged.is_some() => {}
+                _ => return self.chain_under(top).await,
+            }
+        }
+        if let Some(top) = salvaged {
+            return self.chain_under(top).await;
+        }
+        for &backup in earlier {
+            if !matches!(self.manifest_of_the_books(backup).await, Ok(None)) {
+                return Err(Error::BeyondBackups(backup));
             }
         }
         Err(Error::NoBackup)
+    }
+
+    /// A backup's manifest, unless the backup is unfinished, or is an empty one that other books have
+    /// [joined](Self::refuse_other_books).
+    async fn manifest_of_the_books(&mut self, backup: Timestamp) -> Result<Option<Arc<Manifest>>> {
+        let found = self.manifest(backup).await?;
+        let Some(empty) = found.as_ref().filter(|it| it.is_empty()) else { return Ok(found) };
+        for other in self.backups.clone() {
+            if let Some(books) = self.manifest(other).await?.filter(|it| !it.is_empty()) {
+                return Ok((books.began == empty.began).then(|| empty.clone()));
+            }
+        }
+        Ok(found)
     }
 
     /// The chain of the newest backup that may ever have been reported as saved.
@@ -134,13 +157,16 @@ impl<'a> Catalog<'a> {
                 }
                 // It may have been finished just now.
                 self.manifests.remove(&backup);
+                self.manifest(backup).await?.ok_or(Error::Unfinished(backup))?;
             }
-            return self.chain(backup).await;
+            if let Some(top) = self.manifest_of_the_books(backup).await? {
+                return self.chain_under(top).await;
+            }
         }
         Err(Error::NoBackup)
     }
 
-    async fn chain(&mut self, top: Timestamp) -> Result<Chain> {
+    pub async fn chain(&mut self, top: Timestamp) -> Result<Chain> {
         let top = self.manifest(top).await?.ok_or(Error::Unfinished(top))?;
         self.chain_under(top).await
     }
@@ -172,5 +198,78 @@ impl<'a> Catalog<'a> {
             }
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_types::{CursorMark, Gap};
+
+    use super::*;
+
+    struct Silent;
+
+    impl Progress for Silent {
+        fn begin(&self, _: &'static str, _: u64) {}
+        fn advance(&self, _: u64, _: u64) {}
+    }
+
+    /// A full backup, which is empty if its `checksum` is zero.
+    fn backup(timestamp: u64, began: u64, checksum: u64) -> Manifest {
+        let (timestamp, began) = (Timestamp(timestamp), Timestamp(began));
+        let (cluster, gaps, base, last_write, history, rows, rows_since, rows_continue) =
+            Default::default();
+        Manifest {
+            timestamp,
+            cluster,
+            began,
+            gaps,
+            base,
+            checksum,
+            last_write,
+            history,
+            rows,
+            rows_since,
+            rows_continue,
+        }
+    }
+
+    /// The backup that a restore takes.
+    async fn chosen(backups: &[Manifest], at: Option<u64>) -> Result<u64> {
+        let place = tempfile::tempdir().unwrap();
+        let repository = Repository::open(place.path().to_str().unwrap())?;
+        for backup in backups {
+            repository.write(&Manifest::name(backup.timestamp), backup.encode()).await?;
+        }
+        let mut catalog = Catalog::read(&repository).await?;
+        let chain = match at {
+            Some(at) => catalog.covering(Timestamp(at)).await?,
+            None => catalog.last_saved(&Silent).await?,
+        };
+        Ok(chain.top().timestamp.0)
+    }
+
+    #[tokio::test]
+    async fn no_empty_backup_of_another_cluster_hides_the_books() {
+        let place = [backup(20, 10, 0), backup(30, 1, 7), backup(40, 10, 0)];
+        for at in [None, Some(5), Some(15)] {
+            assert_eq!(chosen(&place, at).await.unwrap(), 30, "{at:?}");
+        }
+        assert!(matches!(chosen(&place, Some(35)).await, Err(Error::BeyondBackups(Timestamp(30)))));
+        assert_eq!(chosen(&place[..1], None).await.unwrap(), 20);
+        assert_eq!(chosen(&[backup(20, 1, 0), backup(30, 1, 7)], Some(15)).await.unwrap(), 20);
+    }
+
+    #[tokio::test]
+    async fn a_shut_clusters_backup_is_the_last_choice_after_its_cut() {
+        let gap = Gap {
+            intact_through: Timestamp(10),
+            resumed: Timestamp::MAX,
+            parent: CursorMark::of("old"),
+        };
+        let place = [Manifest { gaps: vec![gap], ..backup(20, 1, 7) }, backup(30, 1, 8)];
+        assert_eq!(chosen(&place, Some(15)).await.unwrap(), 30);
+        assert_eq!(chosen(&place, Some(10)).await.unwrap(), 20);
+        assert_eq!(chosen(&place[..1], Some(15)).await.unwrap(), 20);
     }
 }

@@ -112,7 +112,7 @@ async fn choose(
         && at.is_none_or(|at| at == backup)
         && catalog.manifest(backup).await?.is_some()
     {
-        let chain = catalog.covering(backup).await?;
+        let chain = catalog.chain(backup).await?;
         if id == !chain.id() {
             progress.note(&format!("going on with backup {backup}, the newest when this began"));
             return Ok((chain, id));

@@ -85,3 +85,15 @@ fn a_backup_never_becomes_the_newest_in_a_place_that_has_other_books() {
     fs::write(place.path().join(newest.to_string()).join("manifest.json"), "damaged").unwrap();
     new.back_up(&[], place.path());
 }
+
+#[test]
+fn a_backup_fails_if_other_books_take_its_place_meanwhile() {
+    let (cluster, other, place) =
+        (Cluster::start(1), Cluster::start(1), tempfile::tempdir().unwrap());
+    let Blocking { client, runtime } = &cluster.connect();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let meanwhile = Meanwhile(Cell::new(Some(|| _ = other.back_up(&[], place.path()))));
+    let taken = runtime.block_on(tally_backup::backup(client, &repository, false, &meanwhile));
+    let complaint = taken.expect_err("the place has two sets of books").to_string();
+    assert!(complaint.contains("other books"), "{complaint}");
+}
