@@ -67,7 +67,12 @@ impl Host {
             let others = self.places.iter().filter(|_| is_restore);
             repository.archive = Some(permit(archive, self.archive.iter().chain(others))?);
         }
-        self.refuse_links(&repository, job, &task)?;
+        if let Direction::Backup { claim, .. } = job.direction {
+            repository.refuse_links(&claim.backup.to_string())?;
+        }
+        if let Task::Adopt(part) | Task::Survey(part, _) | Task::Load(part, ..) = &task {
+            repository.refuse_links(&part.name)?;
+        }
         // A task that writes looks for the claim itself, at the last moment.
         if let (Direction::Backup { .. }, Task::Survey(..) | Task::Describe(..)) =
             (job.direction, &task)
@@ -78,22 +83,6 @@ impl Host {
         worker.run(task, number).await.map_err(without_credentials)
     }
 
-    /// Fails if a symbolic link within a directory would lead the task out of all allowed places.
-    fn refuse_links(&self, repository: &Repository, job: &Job, task: &Task) -> Result<()> {
-        if repository.bucket.directory.is_none() {
-            return Ok(());
-        }
-        let check =
-            |name: &str| permit(&format!("{}/{}", repository.url, Path::from(name)), &self.places);
-        if let Direction::Backup { claim, .. } = job.direction {
-            check(&claim.backup.to_string())?;
-        }
-        if let Task::Adopt(part) | Task::Survey(part, _) | Task::Load(part, ..) = task {
-            check(&part.name)?;
-        }
-        Ok(())
-    }
-
     fn repository(&self, job: &Job) -> Result<Repository> {
         if job.cluster != self.cluster {
             return Err(Error::Refused("it belongs to another cluster".into()));
@@ -102,7 +91,8 @@ impl Host {
         if let Some(open) = self.open.lock().iter().find(|open| open.url == url) {
             return Ok(open.clone());
         }
-        let (repository, mut open) = (Repository::open(&url)?, self.open.lock());
+        let (mut repository, mut open) = (Repository::open(&url)?, self.open.lock());
+        repository.allowed = Some(self.places.clone());
         open.push_front(repository.clone());
         open.truncate(MAX_OPEN);
         Ok(repository)
@@ -119,7 +109,7 @@ fn without_credentials(error: Error) -> Error {
 }
 
 /// The resolved form of `url`, if that is one of `roots` or lies below one.
-fn permit<'a>(url: &str, roots: impl IntoIterator<Item = &'a String>) -> Result<String> {
+pub(crate) fn permit<'a>(url: &str, roots: impl IntoIterator<Item = &'a String>) -> Result<String> {
     for root in roots {
         let (url, root) = (resolve(url)?, resolve(root)?);
         let below = url.strip_prefix(root.trim_end_matches('/'));

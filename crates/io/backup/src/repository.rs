@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tally_archive::{Bucket, locate};
 use tally_types::Timestamp;
 
-use crate::{Result, archived::Archived, damaged, manifest::Manifest, part::Part};
+use crate::{Result, archived::Archived, damaged, host::permit, manifest::Manifest, part::Part};
 
 /// How long a request is retried while the store fails.
 pub const OUTAGE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -34,6 +34,8 @@ pub struct Repository {
     pub(crate) brief: Bucket,
     /// The URL of the cluster's archive, if one was given.
     pub(crate) archive: Option<String>,
+    /// The places that a node may use, if this is a node.
+    pub(crate) allowed: Option<Vec<String>>,
     /// The archive that was last used, with its URL.
     last_archive: Arc<Mutex<Option<(String, Bucket)>>>,
 }
@@ -51,6 +53,7 @@ impl Repository {
             bucket: Bucket::open_retrying(url, OUTAGE_TIMEOUT)?,
             brief: Bucket::open_retrying(url, BRIEF_TIMEOUT)?,
             archive: None,
+            allowed: None,
             last_archive: Arc::default(),
         })
     }
@@ -117,8 +120,17 @@ impl Repository {
         Ok(found.bytes().await?)
     }
 
+    /// Fails if a symbolic link within a directory would lead a node out of all allowed places.
+    pub(crate) fn refuse_links(&self, name: &str) -> Result<()> {
+        if let (Some(allowed), Some(_)) = (&self.allowed, &self.bucket.directory) {
+            permit(&format!("{}/{}", self.url, Path::from(name)), allowed)?;
+        }
+        Ok(())
+    }
+
     /// Returns once the file would survive a loss of power.
     pub(crate) async fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.refuse_links(name)?;
         Ok(self.bucket.put(&Path::from(name), bytes.into()).await?)
     }
 

@@ -91,7 +91,9 @@ fn is_partial(name: &str) -> bool {
 /// Gives a file its name only once its bytes are on disk, so that a loss of power leaves all of it or
 /// none. The library renames first.
 pub fn write_whole(file: &Path, contents: &PutPayload) -> io::Result<()> {
-    fs::create_dir_all(file.parent().unwrap_or(file))?;
+    let folder = file.parent().unwrap_or(file);
+    fs::create_dir_all(folder)?;
+    let place = folder.canonicalize()?;
     let mut number = 0;
     let (partial, mut handle) = loop {
         number += 1;
@@ -106,7 +108,12 @@ pub fn write_whole(file: &Path, contents: &PutPayload) -> io::Result<()> {
         .iter()
         .try_for_each(|piece| handle.write_all(piece))
         .and_then(|()| handle.sync_all());
-    written.and_then(|()| fs::rename(&partial, file)).inspect_err(|_| {
+    // A sync takes long, and the caller may have checked where the path leads.
+    let rename = |()| match folder.canonicalize()? == place {
+        true => fs::rename(&partial, file),
+        false => Err(io::Error::other(format!("{} was moved", folder.display()))),
+    };
+    written.and_then(rename).inspect_err(|_| {
         let _ = fs::remove_file(&partial);
     })
 }

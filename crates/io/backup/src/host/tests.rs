@@ -39,12 +39,16 @@ impl Rig {
         self.dir.path().join(name)
     }
 
-    /// What the node complains of, if anything.
-    async fn complaint(&self, task: Task) -> String {
+    fn host_and_job(&self) -> (Host, Job) {
         let place = self.path("allowed").display().to_string();
         let host = Host::new("east".into(), vec![place.clone()], None);
         let direction = Direction::Backup { claim: self.claim, is_salvage: false };
-        let job = Job { cluster: "east".into(), place, archive: None, direction };
+        (host, Job { cluster: "east".into(), place, archive: None, direction })
+    }
+
+    /// What the node complains of, if anything.
+    async fn complaint(&self, task: Task) -> String {
+        let (host, job) = self.host_and_job();
         let answer = host.run(Client::over(NoCluster), &job, task, rand::random()).await;
         answer.err().map(|error| error.to_string()).unwrap_or_default()
     }
@@ -66,6 +70,17 @@ async fn no_link_leads_a_task_out_of_its_place() {
     symlink(rig.path("private/7"), rig.path("allowed/7")).unwrap();
     let written = adopt("file").await;
     assert_eq!([read, written].map(|it| it.contains("backup_places")), [true; 2]);
+}
+
+#[tokio::test]
+async fn no_part_follows_a_link_that_was_made_after_its_task_began() {
+    let rig = Rig::new().await;
+    let (host, job) = rig.host_and_job();
+    let repository = host.repository(&job).unwrap();
+    fs::rename(rig.path("allowed/7"), rig.path("private/7")).unwrap();
+    symlink(rig.path("private/7"), rig.path("allowed/7")).unwrap();
+    assert!(repository.write("7/1.part", Vec::new()).await.is_err());
+    assert!(!rig.path("private/7/1.part").exists());
 }
 
 #[tokio::test]
