@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use tally_ledger::{Error, Invalid, keys};
-use tally_types::{Failure, History, Position, RangeRequest, Response, Timestamp};
+use tally_types::{Failure, History, Position, RangeRequest, Response, Span, Timestamp};
 
 use crate::{Client, Cluster, Via, moments::spell};
 
@@ -56,6 +56,8 @@ pub(crate) async fn history_of(
     if let Some(history) = cache.and_then(|cache| cache.get()) {
         return Ok(history.clone());
     }
+    // The directory has no books, and so cannot tell.
+    let position = position.max(Span::of_schemas().start);
     let history = match cluster.call(RangeRequest::Beginning(position).into(), via).await? {
         Response::Beginning(history) => Arc::<History>::from(history),
         _ => return Err(Failure::Unavailable),

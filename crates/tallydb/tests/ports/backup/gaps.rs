@@ -256,6 +256,14 @@ fn gaps_last_through_restarts_splits_and_further_restores() {
 
 /// The backup is taken after these readers began, so their timestamps lie in no gap.
 #[test]
+fn a_request_that_names_a_blank_clusters_history_reaches_the_directory() {
+    let blank = Cluster::empty(1, Options::default());
+    let history = crate::eventually(|| Some(blank.history()).filter(|id| !id.ends_with('@')));
+    let named = Some(("tallydb-history", history.as_str()));
+    crate::eventually(|| (blank.get_with("/v1/actions", named).0 == 200).then_some(()));
+}
+
+#[test]
 fn whoever_read_a_blank_cluster_is_refused_once_it_is_restored() {
     let (old, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let early = timestamp(&old.get("/v1/accounts/2").ok());
