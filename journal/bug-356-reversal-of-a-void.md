@@ -21,3 +21,8 @@ A hold that has ended stops nothing (`crates/io/client/src/payments.rs`).
 ## Cost
 
 None was measured.
+
+## Two more such ids
+
+A later tester (a model) found a hold in force whose one capture with no id was declined, and a closing with `sweep_to` that found its account closed. An id that is in use now stops a batch only if it is a hold's that can still get that capture.
+`an_ordered_batch_goes_on_after_the_reversal_of_an_id_that_no_transfer_can_get` failed without this. The case is `tests/faults/ledger/reversal_of_a_spent_id_stops_a_batch.py`.

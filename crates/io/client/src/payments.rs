@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, stream};
 use tally_ledger::{
-    Account, AccountId, AsOf, AtomicBatch, Error, HoldState, Invalid, Receipt, Reference, Status,
-    Transfer, TransferId, TransferKey, keys, pointer,
+    Account, AccountId, AsOf, AtomicBatch, Error, HoldEnding, HoldState, Invalid, Placed, Receipt,
+    Reference, Status, Transfer, TransferId, TransferKey, keys, pointer,
 };
 use tally_types::{Position, Response, Timestamp, When};
 
@@ -61,10 +61,19 @@ impl<C: Cluster> Client<C> {
         }
     }
 
-    /// Whether an id that is no transfer's may yet be. That of a hold which has ended cannot.
+    /// Whether an id that is no transfer's may yet be. If it is in use, only a hold's capture with no id can give it to one.
     async fn may_become_transfer(&self, key: &TransferKey) -> Result<bool, Error> {
-        if self.placed(key.payer, &key.id).await?.is_none() {
-            return Ok(true);
+        let (payer, record) = self.find_record(key.payer, &key.id).await?;
+        if Placed::found(&key.id, record.clone())?.is_none() {
+            // The transfer may have come since it was looked for.
+            return Ok(
+                record == Response::Record(None) || Transfer::found(&key.id, record)?.is_some()
+            );
+        }
+        let capture =
+            HoldEnding::found(&key.id, self.call(HoldEnding::find_capture(payer, &key.id)).await?)?;
+        if capture.is_some_and(|(_, receipt)| receipt.status != Status::Committed) {
+            return Ok(false);
         }
         let Some(AsOf { value: hold, .. }) = self.find_hold_now(key.payer, &key.id).await? else {
             return Ok(true);

@@ -305,6 +305,30 @@ fn an_ordered_batch_stops_at_a_name_or_an_original_that_may_yet_come() {
 }
 
 #[test]
+fn an_ordered_batch_goes_on_after_the_reversal_of_an_id_that_no_transfer_can_get() {
+    let cluster = Cluster::start(1);
+    cluster
+        .post("/v1/holds", with(transfer("room", 2, 1, 5), json!({"expires_in_ms": 3_600_000})))
+        .ok();
+    cluster
+        .post("/v1/accounts/2/holds/room/capture", json!({"amount": 5000, "over": true}))
+        .expect(422);
+    for id in ["goodbye", "again"] {
+        cluster.post("/v1/accounts/300/close", json!({"id": id, "sweep_to": 1})).ok();
+    }
+    for (payer, id) in [(2, "room"), (300, "again")] {
+        let refund =
+            with(transfer("refund", 1, payer, 1), json!({"reverses": {"payer": payer, "id": id}}));
+        let results = crate::eventually(|| {
+            let results = cluster.batch("ordered", &[refund.clone(), transfer(id, 1, 2, 1)]);
+            let is_settled = |it: &Value| it["code"].is_null() || it["field"].is_string();
+            results.as_array().unwrap().iter().all(is_settled).then_some(results)
+        });
+        assert_eq!(column(&results, "status"), [json!(400), json!("committed")], "{id}");
+    }
+}
+
+#[test]
 fn an_atomic_batch_commits_whole_and_each_transfer_keeps_its_identity() {
     let cluster = Cluster::split();
     let out = with(transfer("out", 400, 300, 70), json!({"reference": "out"}));
