@@ -20,8 +20,9 @@ These were weighed, and none was built:
 | Revive the hold | A reservation is known by the timestamp of its hold, which every later step quotes. A second one needs a new stored type. Other lines may also have spent the money |
 | Leave all holds provisional until a last import | One that forgot to say that it was the last would keep money held for 30 days |
 
-The error now says what happened, and to import one whole export into an empty cluster. That is no fix.
+What was built is a refusal before anything is written. Unless the cluster is blank, the first pass looks up the hold of each capture, adjustment and void, and says to import one whole export into an empty cluster.
+The cost of those look-ups was not measured. The capture still does not come over, and a hold that runs out after the first pass still stops the import at its line.
 
 ## Test
 
-`tests/faults/imports/import_last_export_after_expiry.py` is expected to fail.
+`tests/faults/imports/import_last_export_after_expiry.py` is expected to fail. `a_line_whose_hold_has_run_out_since_an_earlier_import_refuses_the_file` tests the refusal. Without it, the same kind of file had its first line imported.

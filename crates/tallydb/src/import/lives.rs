@@ -13,7 +13,7 @@ use tally_types::{DataRequest, Key, Response};
 
 use super::{
     expiry::{Clock, Expiry, TOLERANCE},
-    line::OfHold,
+    line::{Line, OfHold, Write},
 };
 
 const OWN_PREFIX: &str = "import-";
@@ -195,6 +195,29 @@ async fn has_only_own_expiries(
             None => return Ok(true),
         }
     }
+}
+
+/// Whether a line has yet to be made, and needs a hold that has expired in these books.
+pub async fn is_too_late(client: &Client, line: &Line) -> Result<bool, Error> {
+    let Some(TransferKey { payer, id }) = line.hold.as_ref().map(|it| &it.key) else {
+        return Ok(false);
+    };
+    let found = client.find_hold_now(*payer, id).await?.map(|it| it.value);
+    let Some(hold) = found.filter(|it| it.state == HoldState::Expired) else { return Ok(false) };
+    Ok(match &line.write {
+        Write::Adjustment(id, _) => !is_used(client, &hold, id).await?,
+        Write::Capture(capture, ..) => {
+            hold.captures.iter().all(|(made, _)| Some(made.id()) != capture.id())
+        }
+        write => matches!(write, Write::Void),
+    })
+}
+
+/// What is wrong with such a line.
+pub fn too_late() -> Invalid {
+    let problem = "the hold has run out in these books, as it may after an earlier import, and no \
+                   mending of the line brings it back. Import one whole export into an empty cluster";
+    Invalid::new("hold_expired", problem)
 }
 
 async fn set_life(

@@ -92,9 +92,7 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
 
 fn require_commit(status: Status) -> Result<(), Invalid> {
     if let Status::Declined { reason: Reason::HoldExpired, .. } = status {
-        let problem = "the hold has run out in these books, as it may after an earlier import, and no \
-                       mending of the line brings it back. Import one whole export into an empty cluster";
-        return Err(Invalid::new("hold_expired", problem));
+        return Err(lives::too_late());
     }
     status.require_commit()
 }

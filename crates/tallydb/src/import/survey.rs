@@ -1,10 +1,14 @@
 //! The first pass, which checks the whole file and writes nothing.
 
-use std::hash::{BuildHasher, Hash, RandomState};
+use std::{
+    hash::{BuildHasher, Hash, RandomState},
+    mem,
+};
 
+use futures::future::try_join_all;
 use tally_client::{
-    AccountId, AccountName, Capture, Change, Client, Invalid, Reference, Transfer, TransferId,
-    TransferKey,
+    AccountId, AccountName, Capture, Change, Client, Error, Invalid, Reference, Transfer,
+    TransferId, TransferKey, with_retries,
 };
 use tally_ledger::keys;
 use tally_types::{Key, Map, Set};
@@ -14,10 +18,13 @@ use super::{
     file::ChangeFile,
     holds::Holds,
     line::{Line, Write},
+    lives,
 };
 
 /// It stops at this many bad lines.
 const MAX_PROBLEMS: usize = 20;
+/// How many lines' holds are looked up at once.
+const PARALLEL_LOOKUPS: usize = 1024;
 
 /// What the first pass learns.
 pub struct Survey {
@@ -36,6 +43,7 @@ pub async fn survey(
 ) -> anyhow::Result<Survey> {
     let (mut writes, mut changes, mut problems) = (0, 0, Vec::new());
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
+    let (is_blank, mut of_holds) = (with_retries(|| client.history()).await?.is_blank, Vec::new());
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
     {
@@ -49,17 +57,24 @@ pub async fn survey(
                 };
                 let fits_hold = holds.add(client, &mut line).await?;
                 planner.add(&line);
-                earlier.add(&line, clock).and(fits_hold).map_err(|it| it.to_string())
+                let checked = earlier.add(&line, clock).and(fits_hold);
+                let needs_hold = line.hold.is_some() && !matches!(line.write, Write::Hold(..));
+                of_holds.extend((needs_hold && checked.is_ok() && !is_blank).then_some(line));
+                checked.map_err(|it| it.to_string())
             }
             Err(problem) => Err(problem),
         };
         problems.extend(checked.err().map(|problem| (file.number(), problem)));
+        if of_holds.len() == PARALLEL_LOOKUPS {
+            problems.extend(too_late(client, mem::take(&mut of_holds)).await?);
+        }
     }
+    problems.extend(too_late(client, of_holds).await?);
     if problems.is_empty() {
         problems.extend(planner.too_distant(clock).map(|(number, it)| (number, it.to_string())));
-        problems.sort();
-        problems.truncate(MAX_PROBLEMS);
     }
+    problems.sort();
+    problems.truncate(MAX_PROBLEMS);
     if !problems.is_empty() {
         let more = if problems.len() == MAX_PROBLEMS { "\n  and perhaps more" } else { "" };
         let lines = problems.iter().map(|(number, it)| format!("\n  line {number}: {it}"));
@@ -67,6 +82,13 @@ pub async fn survey(
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
     Ok(Survey { writes, changes, expiries: planner.finish() })
+}
+
+/// The problems of those lines whose holds have expired in the cluster.
+async fn too_late(client: &Client, lines: Vec<Line>) -> Result<Vec<(u64, String)>, Error> {
+    let checks = lines.iter().map(|line| with_retries(|| lives::is_too_late(client, line)));
+    let late = lines.iter().zip(try_join_all(checks).await?).filter(|(_, is_late)| *is_late);
+    Ok(late.map(|(line, _)| (line.number, lives::too_late().to_string())).collect())
 }
 
 /// What only one line can have. The cluster would take a second for a retry of the first, or decline it.
