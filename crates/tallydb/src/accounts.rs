@@ -119,7 +119,7 @@ impl Verb for Accounts {
                 let user_supplied = at.is_some();
                 let at = match at {
                     Some(at) => at,
-                    None => client.clock().await?.latest,
+                    None => client.any_clock().await?.latest,
                 };
                 let page = list(client, AccountId(from), at, limit).await;
                 let (text, json) = page.map_err(|error| error.at_timestamp(user_supplied))?;

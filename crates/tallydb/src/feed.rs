@@ -64,7 +64,7 @@ impl Verb for Feed {
             until_answered(async || client.check_moment("through", through).await).await?;
         }
         let end = match self.through {
-            None if self.once || self.for_import => client.clock().await?.latest,
+            None if self.once || self.for_import => client.any_clock().await?.latest,
             through => through.unwrap_or(Timestamp::MAX),
         };
         let mut lines = Vec::new();

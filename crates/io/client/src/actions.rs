@@ -65,7 +65,7 @@ impl<C: Cluster> Client<C> {
         after: Timestamp,
         limit: u32,
     ) -> Result<ActionPage, Error> {
-        let now = self.clock().await?.latest;
+        let now = self.any_clock().await?.latest;
         let mut page = ActionPage { actions: Vec::new(), through: now.max(after), has_more: false };
         if after >= now {
             return Ok(page);

@@ -5,7 +5,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, future::select_ok, stream, stream::FuturesUnordered};
 use tally_ledger::{Account, AccountId, Audit, Error, Invalid, MAX_PAGE, keys};
 use tally_types::{
     DataRequest, Denial, DirectoryRequest, Interval, NodeId, Position, RangeRequest, Request,
@@ -28,7 +28,23 @@ impl<C: Cluster> Client<C> {
 
     /// The same, from the leaseholder of the range that holds `position`.
     pub async fn clock_at(&self, position: Position) -> Result<Interval, Error> {
-        match self.call(RangeRequest::Clock(position)).await? {
+        self.clock_by(position, Via::Route).await
+    }
+
+    /// The same, for a caller that may not need the ledger's first range. If that is slow to answer, the
+    /// directory is asked too (a hedged request), for as long as a scan would wait.
+    pub async fn any_clock(&self) -> Result<Interval, Error> {
+        match self.clock_by(keys::span().start, Via::RouteBriefly).await {
+            Err(error) if error.is_passing() => {
+                let ask = |position| Box::pin(self.clock_by(position, Via::RouteWithRetries));
+                Ok(select_ok([keys::span().start, Position::first()].map(ask)).await?.0)
+            }
+            read => read,
+        }
+    }
+
+    async fn clock_by(&self, position: Position, via: Via) -> Result<Interval, Error> {
+        match self.cluster.call(RangeRequest::Clock(position).into(), via).await? {
             Response::Clock(interval) => Ok(interval),
             _ => Err(Error::Unintelligible),
         }

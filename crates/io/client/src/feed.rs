@@ -158,12 +158,12 @@ impl<C: Detach> Feed<C> {
         let (client, reader) = (&self.client, self.reader.as_mut().expect("the feed has started"));
         let shared_scans = self.shared_scans.as_deref();
         let resources = Resources { client, limit, history, budget: self.budget, shared_scans };
-        let present = OnceLock::new();
+        let (start, present) = (keys::start_of(*self.accounts.start()), OnceLock::new());
         let timer = async {
             if wait > USUAL_LAG {
                 client.cluster.pause(wait - USUAL_LAG).await;
             }
-            let clock = client.clock().await?;
+            let clock = client.clock_at(start).await?;
             if !wait.is_zero() {
                 client.cluster.pause(wait.min(USUAL_LAG)).await;
             }

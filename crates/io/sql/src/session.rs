@@ -45,7 +45,7 @@ impl Snapshot {
             let client = self.reader().await?;
             match self.as_of {
                 Some(at) => client.check_moment(AS_OF, at).await.map(|()| at),
-                None => Ok(client.clock().await?.latest),
+                None => Ok(client.any_clock().await?.latest),
             }
         };
         self.at.get_or_try_init(decide).await.copied()

@@ -307,3 +307,20 @@ fn a_stale_read_without_a_majority_is_answered_in_any_order_of_accounts() {
         );
     }
 }
+
+#[test]
+fn a_clock_can_be_read_while_the_ledgers_first_range_is_down() {
+    use tally_types::{Failure, Interval, Position, RangeRequest, Request, Response};
+
+    struct OnlyTheDirectory(Interval);
+
+    impl tally_client::Cluster for OnlyTheDirectory {
+        async fn call(&self, request: Request, _: tally_client::Via) -> Result<Response, Failure> {
+            let is_sound = request == RangeRequest::Clock(Position::first()).into();
+            is_sound.then_some(Response::Clock(self.0)).ok_or(Failure::Unavailable)
+        }
+    }
+
+    let now = Interval { earliest: Timestamp(1), latest: Timestamp(2) };
+    assert_eq!(block_on(Client::over(OnlyTheDirectory(now)).any_clock()), Ok(now));
+}

@@ -179,7 +179,7 @@ impl Window {
         async move {
             loop {
                 tokio::time::sleep(interval).await;
-                if gateway.clock().await.is_ok() {
+                if gateway.any_clock().await.is_ok() {
                     return;
                 }
             }
