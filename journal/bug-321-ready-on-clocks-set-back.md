@@ -17,7 +17,7 @@ Either is now the fact `clock_behind`, by the same two tests that refuse the req
 
 ## Test
 
-"a restart on clocks that were set back", in `crates/io/server/console/test/hazards.js`, which failed without the fix.
+"a restart on clocks that were set back", in `crates/io/server/console/test/hazards.js`, which failed without the fix. Its first version passed, since it took any moment at which no node was ready. It now checks the reason.
 `no_node_is_ready_after_a_restart_on_clocks_that_were_set_back`, in `crates/testing/sim/tests/readiness.rs`, also sets them back into an idle time.
 
 ## Cost

@@ -39,10 +39,13 @@ class Lab {
     return JSON.parse(readFileSync(`${this.dir}/lab.json`)).nodes;
   }
 
+  get(id, path) {
+    return fetch(`http://${this.nodes.find(node => node.id === id).http}${path}`, { signal: AbortSignal.timeout(5000) });
+  }
+
   /** The nodes whose answer at `path` is missing, or does not match. */
   async lacking(path, pattern) {
-    const ask = ({ http }) => fetch(`http://${http}${path}`, { signal: AbortSignal.timeout(5000) })
-      .then(async answer => pattern.test(await answer.text()) && answer.ok, () => false);
+    const ask = ({ id }) => this.get(id, path).then(async answer => pattern.test(await answer.text()) && answer.ok, () => false);
     const { nodes } = this;
     const answers = await Promise.all(nodes.map(ask));
     return nodes.filter((_, i) => !answers[i]).map(node => node.id);
@@ -51,11 +54,12 @@ class Lab {
 
 async function stage(lab, page, t) {
   /** All four must say what is expected. With no `said`, `status` must succeed. */
-  const expect = async ({ said, header = /nodes serving/, unready = [] } = {}) => {
+  const expect = async ({ said, header = /nodes serving/, unready = [], reason } = {}) => {
     const status = await lab.run("status");
     assert.equal(status.ok, !said, status.said);
     assert.match(status.said, said ?? /0 without a leader/);
     assert.deepEqual(await lab.lacking("/readyz", /./), unready);
+    for (const node of reason ? unready : []) assert.match(await (await lab.get(node, "/readyz")).text(), reason);
     assert.deepEqual(await lab.lacking("/metrics", /^tallydb_ready 1$/m), unready);
     assert.match(await page.locator("#health").innerText(), header);
     assert.equal(await page.locator("#health").getAttribute("class"), said || unready.length ? "pill bad" : "pill good");
@@ -70,11 +74,7 @@ async function stage(lab, page, t) {
   const hazard = (name, cause, expected, mend) => t.test(name, async () => {
     try {
       await cause();
-      await eventually(async () => {
-        await expect(expected);
-        await sleep(expected.lasts ?? 0);
-        await expect(expected);
-      });
+      await eventually(() => expect(expected));
     } finally {
       await mend();
     }
@@ -104,9 +104,9 @@ async function stage(lab, page, t) {
     { said: /Node 3's clock is too uncertain/, header: /^1 of 5 nodes: unusable clock/, unready: [3] }, run("lab clock --node 3"));
   await hazard("a wrong clock on the console's node", run("lab clock --node 1 --skew 1h"),
     { said: /Node 1's clock is too uncertain/, header: /^1 of 5 nodes: unusable clock/, unready: [1] }, run("lab clock --node 1"));
-  // Any restart makes all four fail for a moment.
+  // Any restart makes all four fail for a while, so the reason matters.
   await hazard("a restart on clocks that were set back", run(...everyNode("kill"), "lab clock --skew -1h", ...everyNode("start")),
-    { said: /clock/, header: /No overview|clock behind/, unready: [1, 2, 3, 4, 5], lasts: 5000 }, run("lab clock"));
+    { said: /clock/, header: /No overview|clock behind/, unready: [1, 2, 3, 4, 5], reason: /clock has yet to pass/ }, run("lab clock"));
 
   /** Gives a range these voters, which placement then leaves alone for a minute. */
   const place = (range, wanted) => eventually(async () => {
