@@ -38,7 +38,7 @@ The first version left three gaps:
 ## Test
 
 `two_regions_serve_without_the_third_however_long_one_of_them_was_away`, in `crates/testing/sim/tests/slow_and_far.rs`. `crates/core/directory/tests/scenarios/regions.rs` has new directory leaders,
-slow and unmeasured zones, decommissioning, orders, nine zones, and equal distances. `tests/faults/recoveries/one_region_commit.py` was broken before the fix, and holds with it.
+slow and unmeasured zones, decommissioning, orders, nine zones, and equal distances. `tests/faults/recoveries/one_region_commit.py` first had ten nodes, and often passed with the bug, since a repair could go to the far region too. With nine it was broken in 4 runs of 4 before the fix, and held in 2 of 2 with it.
 
 ## Cost
 

@@ -3,7 +3,8 @@ and any two regions have a majority.
 
     one_region_commit.py [--control]
 
-Ten nodes, two in each zone, with the default policy. Region B (zones 3 and 4) is cut off for a minute.
+Nine nodes, with the default policy. Region C (zone 5) has only one, so a repair has nowhere to go but region A.
+Region B (zones 3 and 4) is cut off for a minute.
 Then region A (zones 1 and 2) is cut off in its place, takes one payment, and is lost for good.
 At no time is more than one region away. In the control, B is away for only five seconds.
 """
@@ -13,7 +14,7 @@ import time
 from lab import Lab, broken, holds, transfer, undecided, until
 from steps import CONTROL, Json, must
 
-with Lab("--nodes", "10", "--memory-mib", "256") as lab:
+with Lab("--nodes", "9", "--memory-mib", "256") as lab:
     zones = {int(node["id"]): node["zone"] for node in lab.info["nodes"]}
     A, B, C = ([id for id in zones if zones[id] in region] for region in ((1, 2), (3, 4), (5,)))
 
