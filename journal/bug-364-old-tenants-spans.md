@@ -17,7 +17,8 @@ Each node puts every tenant that has a token on the list, as soon as it has read
 A backup that 05fafd51 made has no spans, and nor have its disks if they are recovered before this release has served on them. Their keys show only where each span begins. To guess the ends would refuse other payers' references, so those spans are known again once their tokens have been made again.
 The same mends a list that a recovery has lost, and the runbook makes the tokens before it lets applications in.
 
-A cluster without tokens has no tenants, and ignores the list even if it was restored from one that had some. To look there would make every reference depend on the list's range.
+**Still open:** a cluster without tokens has no tenants, and ignores the list even if it was restored from one that had some. To look there would make every reference depend on the list's range.
+`tests/faults/backups/tenants_without_tokens.py` shows it.
 
 ## Test
 

@@ -60,8 +60,7 @@ impl Config {
     /// The setting, or its default.
     pub(crate) fn runtime_dir(&self) -> PathBuf {
         let of_systemd = || std::env::var_os("RUNTIME_DIRECTORY").map(PathBuf::from);
-        let shared = || format!("/dev/shm/tallydb-{}", geteuid().as_raw()).into();
-        self.runtime_dir.clone().or_else(of_systemd).unwrap_or_else(shared)
+        self.runtime_dir.clone().or_else(of_systemd).unwrap_or_else(shared_runtime_dir)
     }
 }
 
@@ -90,11 +89,16 @@ impl TokenFile {
             opened => opened?,
         };
         if noted.as_ref() != Some(&path) {
-            // An old image of the disk would name the old file, and match it.
-            if let Some(old) = noted.filter(|old| old.file_name() == path.file_name())
-                && let Err(error) = file.supersede(&old)
-            {
-                tracing::warn!(%error, ?old, "cannot delete the last process's boot token");
+            // An old image of the disk would lead to the old file, and match it. Format 10 noted no path.
+            let name = path.file_name().expect("it is a file's");
+            let defaults =
+                || [UNITS_RUNTIME_DIR.into(), shared_runtime_dir()].map(|it| it.join(name));
+            for old in noted.map_or_else(|| defaults().into(), |noted| vec![noted]) {
+                if old.file_name() == Some(name)
+                    && let Err(error) = file.supersede(&old)
+                {
+                    tracing::warn!(%error, ?old, "cannot delete the last process's boot token");
+                }
             }
             dir.write_token_path(&path).context("cannot write to the data directory")?;
         }
@@ -169,6 +173,10 @@ impl TokenFile {
         content.resize(CONTENT_BYTES, 0);
         self.file.write_all_at(&chunk::with_checksum(content), 0)
     }
+}
+
+fn shared_runtime_dir() -> PathBuf {
+    format!("/dev/shm/tallydb-{}", geteuid().as_raw()).into()
 }
 
 fn slot_bytes() -> usize {
@@ -291,6 +299,16 @@ mod tests {
         // As if it could not be deleted.
         open(&old).write(token()).unwrap();
         assert_eq!(TokenFile::find(&new, &dir).unwrap(), None);
+    }
+
+    #[test]
+    fn a_token_whose_path_was_never_noted_is_not_left_in_a_default_directory() {
+        let (runtime, home) = (in_memory(), tempfile::tempdir().unwrap());
+        let old = config(&shared_runtime_dir(), home.path());
+        open(&old).write(token()).unwrap();
+        let dir = DataDir::open(home.path(), "test", 1).unwrap();
+        TokenFile::open(&config(runtime.path(), home.path()), &dir).unwrap();
+        assert!(!old.boot_token_path().unwrap().exists());
     }
 
     #[test]
