@@ -96,3 +96,4 @@ pub use directory_leader::{DirectoryLeader, Task};
 pub use policy::Policy;
 pub use regions::Regions;
 pub use round::{Placed, PlacementRound};
+pub use store::row_of_decommissioned;

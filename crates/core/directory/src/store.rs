@@ -135,6 +135,12 @@ impl Row {
     }
 }
 
+/// The key and value of the row that says that `node` is decommissioned, for a directory that is founded anew.
+pub fn row_of_decommissioned(node: NodeId) -> (Key, Value) {
+    let fact = Fact::Left(node, DutyHistory::default());
+    (fact.slot().key(), Row::encode(Stored { revision: 1, fact }).value)
+}
+
 /// A write that replaces `old` with `new`, where `None` is no row.
 pub fn compare_and_set(slot: Slot, old: Option<Value>, new: Option<Value>) -> Request {
     DataRequest::Write(Box::new(Op {

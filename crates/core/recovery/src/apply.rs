@@ -3,8 +3,8 @@
 use tally_ledger::actions;
 use tally_node::{ClusterId, Config, relabel};
 use tally_range::RangeState;
-use tally_storage::{Engine, Log, Result, Write};
-use tally_types::{Descriptor, NodeId, RangeId, Span};
+use tally_storage::{Change, Changes, Engine, Log, Result, Write};
+use tally_types::{Descriptor, Head, NodeId, RangeId, Row, Span, Version};
 
 use crate::{Inspection, Plan, PlannedRange, orphan};
 
@@ -79,10 +79,19 @@ fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
 }
 
 /// The old directory may have gone back in time, with its routes, its grants and its tokens. The new one
-/// has none, and learns of the nodes and ranges from their reports. It keeps only its rows of the action log.
-fn found_directory(plan: &Plan, node: NodeId) -> Option<Write> {
+/// has none, and learns of the nodes and ranges from their reports. It keeps only its rows of the action log,
+/// and is told which nodes are decommissioned.
+fn found_directory(plan: &Plan, node: NodeId) -> Vec<Write> {
+    if !plan.directory_holders.contains(&node) {
+        return Vec::new();
+    }
     let [mut state, _] = RangeState::founding(&plan.directory);
     let span = state.descriptor.span.clone();
     state.adopt(&plan.adoption, (RangeId::DIRECTORY, span), &plan.directory, None);
-    plan.directory_holders.contains(&node).then(|| state.save())
+    let rows = plan.decommissioned.iter().map(|node| {
+        let (key, value) = tally_directory::row_of_decommissioned(*node);
+        let head = Head { written: state.high, row: Some(Row::new(value, 0, 0)) };
+        Write::Changes(Changes::encode([Change::Version(key, Version::new(head, 0, None))]))
+    });
+    rows.chain([state.save()]).collect()
 }

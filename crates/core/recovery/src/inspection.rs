@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tally_node::{ClusterId, Config, StopNote, Survey};
 use tally_range::{Replayed, StoreId, replay};
 use tally_storage::{Engine, Log, Result, Write};
-use tally_types::{NodeId, wire};
+use tally_types::{Denylist, NodeId, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::OrphanLog;
@@ -22,6 +22,8 @@ pub struct Inspection {
     pub seeds: Vec<NodeId>,
     /// The other nodes that it has heard of, which only the driver knows.
     pub peers: Vec<NodeId>,
+    /// The nodes that it refuses. Only the driver knows those too.
+    pub denylist: Denylist,
     /// Its id, unless it is known to have forgotten something.
     pub store: Option<StoreId>,
     /// Whether its boot token shows that it is no old image of itself.
@@ -64,6 +66,7 @@ impl Inspection {
             node,
             seeds,
             peers: Vec::new(),
+            denylist: Denylist::default(),
             store,
             is_current,
             stop_note,

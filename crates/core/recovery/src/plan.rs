@@ -47,6 +47,8 @@ pub struct Plan {
     pub directory: Vec<NodeId>,
     /// Those that it begins on. They have the old directory's best log, if any store has one.
     pub directory_holders: Vec<NodeId>,
+    /// The nodes that stay decommissioned: those on the newest denylist, unless a range needs them.
+    pub decommissioned: Vec<NodeId>,
     /// All other ranges, in key order.
     pub ranges: Vec<PlannedRange>,
     /// The logs that stores must replay after their own.
@@ -120,7 +122,12 @@ impl Plan {
         let counted = ranges.iter().filter(|it| is_whole || it.lost_after.is_some());
         let intact_through = counted.map(|it| it.intact_through).min();
         let states = survivors.replicas().map(|(_, replica)| &replica.state);
-        let (directory, directory_holders) = survivors.plan_directory(&ranges);
+        let denylists = inspections.iter().map(|it| &it.denylist);
+        let denylist = denylists.max_by_key(|it| (it.version, it.nodes.len(), &it.nodes));
+        let mut decommissioned = denylist.expect("there is a store").nodes.clone();
+        decommissioned.retain(|node| !ranges.iter().any(|range| range.voters.contains(node)));
+        let (directory, directory_holders) = survivors.plan_directory(&ranges, &decommissioned);
+        decommissioned.retain(|node| !directory.contains(node));
         let parent = inspections[0].cluster.clone();
         let adoption =
             Adoption::new(states, &parent, intact_through.expect("some range holds the data"));
@@ -141,6 +148,7 @@ impl Plan {
             unproven: inspections.iter().filter(|it| !it.is_current).map(|it| it.node).collect(),
             directory,
             directory_holders,
+            decommissioned,
             ranges,
             orphans,
             adoption,
@@ -330,13 +338,18 @@ impl<'a> Survivors<'a> {
 
     /// The directory's voters, and those of them that it begins on. There are as many voters as the first range has. Seeds come first, since a node that is empty, or has a new address,
     /// can reach no others until the directory serves.
-    fn plan_directory(&self, ranges: &[PlannedRange]) -> (Vec<NodeId>, Vec<NodeId>) {
+    fn plan_directory(
+        &self,
+        ranges: &[PlannedRange],
+        decommissioned: &[NodeId],
+    ) -> (Vec<NodeId>, Vec<NodeId>) {
         let (first, needed) =
             (&ranges[0], BTreeSet::from_iter(ranges.iter().flat_map(|it| &it.voters)));
         let is_seed = |node: &NodeId| self.stores.values().all(|store| store.seeds.contains(node));
         let mut voters = Vec::from_iter(needed.into_iter().chain(self.stores.keys()).copied());
         voters.sort_by_key(|node| (!is_seed(node), !first.voters.contains(node), *node));
         voters.dedup();
+        voters.retain(|node| !decommissioned.contains(node));
         voters.truncate(first.voters.len());
 
         let replicas = self.by_range.get(&RangeId::DIRECTORY).map_or(&[][..], Vec::as_slice);

@@ -79,6 +79,7 @@ pub fn inspect(config: &Config) -> anyhow::Result<Inspected> {
             dir.owner()?
         );
         inspection.peers = dir.addresses()?.iter().map(|peer| peer.id).collect();
+        inspection.denylist = dir.decommissioned(&inspection.cluster)?;
         Ok(Inspected { inspection, nonce: NonceFile::of(config, &dir)?.read_or_draw()? })
     })
 }

@@ -38,7 +38,11 @@ impl World {
     /// Inspects the disk of a node that is stopped.
     pub fn inspect(&mut self, node: NodeId) -> Inspection {
         let (config, disk) = self.stopped_store(node);
-        Inspection::of(&config, &*disk.log, &disk.engine).expect("a disk in memory can be read")
+        let found = Inspection::of(&config, &*disk.log, &disk.engine);
+        Inspection {
+            denylist: disk.denylist.clone(),
+            ..found.expect("a disk in memory can be read")
+        }
     }
 
     /// Applies a plan to every disk that it was made from, and empties the others. No node is started.
@@ -68,6 +72,7 @@ impl World {
         if applied == Applied::Done {
             self.rename(node, &plan.cluster);
             self.machine(node).disk.is_known_copy = false;
+            self.machine(node).disk.denylist = Default::default();
         }
         applied
     }

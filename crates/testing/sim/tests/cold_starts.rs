@@ -109,6 +109,21 @@ fn a_decommissioned_node_stays_refused_for_as_long_as_the_directory_is_down() {
     assert!([N2, N3, N4].iter().all(|node| scene.refuses(*node, N1)));
 }
 
+#[test]
+fn a_decommissioned_node_stays_refused_after_a_recovery_until_it_is_recommissioned() {
+    for lost in [&[1, 3, 4][..], &[3, 4]] {
+        let mut scene = with_spare(3);
+        replace(&mut scene, N1, N4);
+        scene.recover(lost).unwrap();
+        scene.settle();
+        scene.run_for(ms(3000));
+        assert!([N2, N3, N4].iter().all(|node| scene.refuses(*node, N1)));
+        scene.client = scene.client(None);
+        replace(&mut scene, N4, N1);
+        scene.verify();
+    }
+}
+
 /// The leaver is off for good if any node has heard that it is decommissioned.
 #[test]
 fn a_blackout_at_any_moment_of_a_leavers_last_move_is_outlived() {

@@ -55,6 +55,7 @@ fn store(node: u16, replicas: &[&Replayed]) -> Inspection {
         node: NodeId(node),
         seeds: Vec::new(),
         peers: Vec::new(),
+        denylist: Default::default(),
         store: Some(StoreId::FOUNDING),
         is_current: true,
         stop_note: None,

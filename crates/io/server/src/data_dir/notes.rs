@@ -40,7 +40,8 @@ impl DataDir {
         self.write_note("token-path", &hex::encode(path.as_os_str().as_bytes()))
     }
 
-    /// The nodes that `cluster` last refused. A cluster that was recovered from it refuses none.
+    /// The nodes that `cluster` last refused. A cluster that was recovered from it begins with none, until its
+    /// own directory answers.
     pub fn decommissioned(&self, cluster: &str) -> io::Result<Denylist> {
         let is_recovered = self.last_plan()?.is_some();
         self.read_note("decommissioned", |text| {
