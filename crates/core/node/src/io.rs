@@ -59,6 +59,9 @@ pub enum Input {
     Placed(Box<Placed>),
     /// The connection to a node broke or was refused. Only a hint.
     Disconnected(NodeId),
+    /// More of a frame from this node has arrived, and the rest has yet to. Give it every
+    /// [`RECEIVING_EVERY`] while one frame takes that long, so that a slow link is not taken for a dead one.
+    Receiving(NodeId),
     /// Transfer every lease away and take no more, so that the process can stop gracefully.
     Drain,
     /// Give up the leases that are left. The process ends once the log has synced.
@@ -124,6 +127,9 @@ pub struct Output {
     /// two milliseconds away. A driver that ignores it loses only efficiency.
     pub gather_until: Uptime,
 }
+
+/// See [`Input::Receiving`].
+pub const RECEIVING_EVERY: Duration = Duration::from_millis(500);
 
 /// Why a node has stopped for good, and what its driver must do. In every case the next start must
 /// have [`Config::is_copy`](crate::Config::is_copy) set.

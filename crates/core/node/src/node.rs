@@ -257,6 +257,10 @@ impl Node {
                 self.router.disconnected(now.uptime, peer);
                 self.give_up_on(peer);
             }
+            Input::Receiving(peer) => {
+                let (snapshots, context) = &mut self.snapshots_and_context();
+                snapshots.receiver.note_traffic(peer, context);
+            }
             Input::Drain => {
                 self.timers.note_activity(self.host.uptime);
                 self.monitor.draining = true;

@@ -26,7 +26,7 @@ mod solitude;
 mod tests;
 
 use std::{
-    io,
+    io, mem,
     pin::pin,
     sync::{Arc, OnceLock},
     thread,
@@ -35,13 +35,13 @@ use std::{
 
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
-use tally_node::{ClusterId, Frame, Input};
+use tally_node::{ClusterId, Frame, Input, RECEIVING_EVERY};
 use tally_security::Identity;
 use tally_types::{Denylist, Map, Member, NodeId, limits::Sizes};
 use tokio::{
     runtime::Handle,
     sync::{Notify, mpsc},
-    time::sleep_until,
+    time::{MissedTickBehavior, interval, sleep_until},
 };
 
 use self::{
@@ -281,9 +281,24 @@ impl Peers {
         mut incoming: Incoming,
     ) -> io::Result<()> {
         let mut told_at = Instant::now();
+        let mut looks = interval(RECEIVING_EVERY);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let waiting_since = tokio::time::Instant::now();
-            let frame: Frame = match incoming.next().await {
+            let mut buffered = 0;
+            let received = loop {
+                tokio::select! {
+                    biased;
+                    received = incoming.next() => break received,
+                    _ = looks.tick() => {
+                        let before = mem::replace(&mut buffered, incoming.buffered());
+                        if 0 < before && before < buffered {
+                            self.inbox.post(Input::Receiving(from));
+                        }
+                    }
+                }
+            };
+            let frame: Frame = match received {
                 // The peer began to count a little sooner.
                 Err(error)
                     if error.kind() == io::ErrorKind::UnexpectedEof

@@ -96,19 +96,23 @@ impl Network {
         self.slow_links.insert((from, to), (bytes_per_second, Timestamp::ZERO));
     }
 
-    /// How long a frame that is sent `now` waits for its link.
+    /// How long a frame that is sent `now` waits for its link, and how long it then takes to cross.
     pub(crate) fn queueing_delay(
         &mut self,
         link: (NodeId, NodeId),
         frame: &Frame,
         now: Timestamp,
-    ) -> Duration {
-        let Some((rate, free_at)) = self.slow_links.get_mut(&link) else { return Duration::ZERO };
+    ) -> (Duration, Duration) {
+        let Some((rate, free_at)) = self.slow_links.get_mut(&link) else {
+            return Default::default();
+        };
         if self.splits_off_heartbeats && frame.clone().take_heartbeats().is_some() {
-            return Duration::ZERO;
+            return Default::default();
         }
-        *free_at = now.max(*free_at) + Duration::from_secs(wire::size(frame) as u64) / *rate;
-        *free_at - now
+        let (begins, crossing) =
+            (now.max(*free_at), Duration::from_secs(wire::size(frame) as u64) / *rate);
+        *free_at = begins + crossing;
+        (begins - now, crossing)
     }
 
     pub(crate) fn extra_delay(&self, from: NodeId, to: NodeId) -> Duration {

@@ -252,6 +252,21 @@ fn pay_fat(scene: &mut Scene, payments: usize) {
 }
 
 #[test]
+fn an_empty_node_catches_up_though_one_chunk_takes_many_seconds_to_reach_it() {
+    let mut scene = Scene::new(&Layout::plain(3), &[(ALICE, 1)]);
+    open(&mut scene, NEAR..NEAR + 1);
+    pay_fat(&mut scene, 300);
+    let empty = NodeId(3);
+    scene.swap_disk(empty, tally_sim::Disk::default());
+    scene.nodes().into_iter().for_each(|node| scene.network.limit_bandwidth(node, empty, 100_000));
+    scene.start(empty);
+    let is_ready =
+        scene.run_until(ms(100), ms(200_000), |world| world.status(empty).unwrap().ready);
+    assert!(is_ready, "the node never caught up");
+    scene.verify();
+}
+
+#[test]
 fn a_promotion_stops_no_payment_though_appends_overtake_each_other() {
     let limits = Limits { sizes: Layout::TINY, ..Limits::default() };
     let layout = Layout { limits, jitter: ms(3), ..Layout::plain(3) };

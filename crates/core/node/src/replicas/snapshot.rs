@@ -6,7 +6,7 @@
 //! work at once. Either node slows the chunks down while its commits suffer (`throttle.rs`). The
 //! receiver sets the chunks aside, so that a replica which it already has can go on voting, and
 //! swaps them in at the end. Nothing is ever resent: a snapshot that stalls is dropped, and the
-//! next heartbeat that finds the member behind starts another.
+//! next heartbeat that finds the member behind starts another. A chunk that is still arriving is no stall.
 //!
 //! A voter with no replica cannot vote, and its group may have no safe quorum without it. So a
 //! replica that has long had no leader offers snapshots too, which is called a *rescue*. The

@@ -108,7 +108,12 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         Self { socket, buffer: BytesMut::new() }
     }
 
-    /// Waits for the next message.
+    /// How many bytes have arrived that are in no message that was taken.
+    pub fn buffered(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Waits for the next message. To cancel the wait loses nothing.
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
             if self.buffer.len() >= HEADER {

@@ -91,6 +91,11 @@ pub struct Incoming {
 }
 
 impl Incoming {
+    /// See [`codec::Reader::buffered`].
+    pub fn buffered(&self) -> usize {
+        self.reader.buffered()
+    }
+
     /// Waits for the next message that no fault drops.
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {

@@ -251,6 +251,21 @@ impl Receiver {
         self.incoming.insert(key, incoming);
     }
 
+    /// The link from `sender` is carrying something large, behind which any of its chunks may be waiting.
+    /// So neither side gives up.
+    pub fn note_traffic(&mut self, sender: NodeId, context: &mut SnapshotContext) {
+        let now = context.host.uptime;
+        for ((_, id), incoming) in self.incoming.range_mut((sender, 0)..=(sender, u64::MAX)) {
+            incoming.awaited_since = now;
+            if !incoming.has_part_at(Step::Staging) {
+                incoming.staging.note_progress(now);
+            }
+            if incoming.staging.take_due(now) {
+                context.tell(sender, *id, SnapshotStep::Busy);
+            }
+        }
+    }
+
     pub fn stage(
         &mut self,
         key: SnapshotKey,
@@ -259,10 +274,7 @@ impl Receiver {
         state: Option<Bytes>,
         context: &mut SnapshotContext,
     ) {
-        // Other snapshots' chunks may have been waiting behind this one, on a slow link.
-        for (_, incoming) in self.incoming.range_mut((key.0, 0)..=(key.0, u64::MAX)) {
-            incoming.awaited_since = context.host.uptime;
-        }
+        self.note_traffic(key.0, context);
         if let Some(incoming) = self.incoming.get_mut(&key)
             && incoming.take_turn(chunk, state, context.host.uptime)
         {
