@@ -9,7 +9,7 @@ After a blackout every node needs the directory: for a lane of timestamps, for l
 
 | To | The directory needs | Which comes from |
 |---|---|---|
-| Start | Its voters' stores open, or are given up | Each node alone. One that cannot open its store asks its peers |
+| Start | Its voters' stores open, or are given up | Each node alone. One that cannot open its store asks its peers, and not only the directory. **This was [382](bug-382-unopenable-store-in-blackout.md)** |
 | | A clock | The time servers |
 | Connect | Its voters' addresses | The seeds, the file `addresses`, hellos, and any peer's list of members |
 | | Certificates | Files |

@@ -6,7 +6,8 @@ pub use tally_directory::{Placed, PlacementRound};
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
 use tally_types::{
-    Call, Denylist, Member, NodeId, OverloadCounts, PeerTiming, Position, Suitability, Uptime,
+    Call, Denylist, Descriptor, Member, NodeId, OverloadCounts, PeerTiming, Position, Suitability,
+    Uptime,
 };
 
 use crate::{ClientReplies, Frame, Layout, ReadList, Timings};
@@ -168,6 +169,8 @@ pub struct Status {
     pub engine_stuck: bool,
     /// How many replicas it holds.
     pub replicas: usize,
+    /// Its replicas of adopted ranges that know its store's lineage, in key order. Their votes are not blank.
+    pub known_replicas: Vec<Arc<Descriptor>>,
     /// Replicas that no leader has confirmed since the node started.
     pub unconfirmed: usize,
     /// Replicas that hear from no leader, on a store that their range has yet to admit.

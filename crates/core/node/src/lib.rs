@@ -121,6 +121,7 @@ pub use node::Node;
 pub use rejoin::{
     boot_token::BootToken,
     identity::{ClusterId, STORE_RECORD},
+    stand_in::may_stand_in,
     stop_note::StopNote,
     survey::Survey,
 };

@@ -12,6 +12,7 @@
 //! - [`directory_membership`] covers the one range that the directory cannot vouch for: its own.
 //! - [`rounds`] proves that a leader's word is newer than a restart, without trusting any clock.
 //! - [`stop_note`] lets a recovery tell that copies of disks are from one stop of the cluster.
+//! - [`stand_in`] decides whether a store that cannot be opened may be given up after a blackout.
 //!
 //! An *incarnation* is one run of a node's process. Every frame names its sender's incarnation with
 //! a random number, which is how peers notice a restart.
@@ -22,6 +23,7 @@ pub(crate) mod identity;
 pub(crate) mod lacking;
 pub(crate) mod recovery;
 pub(crate) mod rounds;
+pub(crate) mod stand_in;
 pub(crate) mod stop_note;
 pub(crate) mod survey;
 pub(crate) mod witness;

@@ -112,17 +112,19 @@ impl Driver {
         });
     }
 
-    /// Sets the store aside if every range is served without this node, and says whether it has.
-    /// Its leaseholder then has all that the range ever committed.
+    /// Sets the store aside if every range is served without this node, or would be with an empty one in
+    /// its place. Others then have all that was ever committed. Returns whether it has.
     fn give_up_if_spared(&self, reason: &str) -> bool {
         // A lease that this node helped to grant shows nothing: a majority may have stopped with it.
         thread::sleep(LEASES_EXPIRE);
         let (gateway, runtime) = &self.gateway;
         let ask = async { timeout(SPARE_CHECK_TIMEOUT, gateway.ranges()).await };
         let ranges = runtime.block_on(ask);
-        if !ranges.is_ok_and(|it| it.is_ok_and(|ranges| ranges.iter().all(|range| range.fresh))) {
+        let is_served = ranges.is_ok_and(|it| it.is_ok_and(|all| all.iter().all(|it| it.fresh)));
+        let me = self.config.member().id;
+        if !is_served && !tally_node::may_stand_in(me, &runtime.block_on(self.peers.census())) {
             tracing::error!(
-                "keeping a damaged store, since not every range is served without it. See \"A store \
+                "keeping a damaged store, since its ranges may not be able to spare it. See \"A store \
                  that cannot be opened\" in the runbook"
             );
             return false;

@@ -11,9 +11,10 @@
 //! `handshake` makes the connections, `link` adds TLS, `codec` delimits and checksums messages, and
 //! `book` knows the other nodes' addresses. `claim` keeps out a second process with a live node's
 //! id, and `solitude` finds out a lone store whose cluster has grown. `queue` cuts frames to size, and
-//! gives heartbeats priority. `idle` closes the connections that are not in use.
+//! gives heartbeats priority. `idle` closes the connections that are not in use. `census` asks every node what it has.
 
 mod book;
+mod census;
 mod claim;
 mod codec;
 mod connection;

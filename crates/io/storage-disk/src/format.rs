@@ -11,8 +11,8 @@ use tally_storage::{Error, Result};
 use crate::io_error;
 
 const MARKER: &str = "FORMAT";
-/// The same, in case that is damaged. It never overrules a marker that names a format. Whoever
-/// changes a directory's format must change this first.
+/// The same, in case that is damaged. It overrules a marker that names a format only if they differ in
+/// one bit. Whoever changes a directory's format must change this first.
 const COPY: &str = "FORMAT.copy";
 const DRAFT: &str = "FORMAT.new";
 /// Deleting a directory's files leaves these folders of second copies.
@@ -20,13 +20,12 @@ const LEFTOVERS: [&str; 2] = ["mirror", "spare"];
 
 /// Checks that `dir` is in `format`, and marks it so if it is missing or empty.
 pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
-    let is_right = |marker: &io::Result<Vec<u8>>| {
-        marker.as_ref().is_ok_and(|marker| marker.trim_ascii_end() == format.as_bytes())
-    };
+    refuse_another(dir, format)?;
+    let is_right = |marker: &io::Result<Vec<u8>>| marker.as_ref().is_ok_and(|it| names(it, format));
     let [marker, copy] = [MARKER, COPY].map(|name| fs::read(dir.join(name)));
     let found = match marker {
         _ if is_right(&marker) && is_right(&copy) => return Ok(()),
-        _ if is_right(&marker) || (is_right(&copy) && !marker.as_deref().is_ok_and(is_format)) => {
+        _ if is_right(&marker) || is_right(&copy) => {
             return mark(dir, format).map_err(io_error);
         }
         Ok(marker)
@@ -46,11 +45,17 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
 
 /// Fails if `dir` is marked with another format. It changes nothing.
 pub fn refuse_another(dir: &Path, format: &str) -> Result<()> {
-    let marker = fs::read(dir.join(MARKER)).unwrap_or_default();
-    if is_format(&marker) && marker.trim_ascii_end() != format.as_bytes() {
+    let [marker, copy] = [MARKER, COPY].map(|name| fs::read(dir.join(name)).unwrap_or_default());
+    let flipped: u32 = marker.iter().zip(&copy).map(|(a, b)| (a ^ b).count_ones()).sum();
+    let is_damaged = names(&copy, format) && marker.len() == copy.len() && flipped == 1;
+    if is_format(&marker) && !names(&marker, format) && !is_damaged {
         return Err(mismatch(dir, &describe(&marker), format));
     }
     Ok(())
+}
+
+fn names(marker: &[u8], format: &str) -> bool {
+    marker.trim_ascii_end() == format.as_bytes()
 }
 
 fn describe(marker: &[u8]) -> String {

@@ -238,6 +238,21 @@ fn a_manifest_or_a_marker_that_has_gone_is_brought_back() {
 }
 
 #[test]
+fn a_flipped_bit_in_a_markers_number_is_repaired_from_its_copy() {
+    let dir = TempDir::new().unwrap();
+    let marker = dir.path().join("FORMAT");
+    DiskEngine::open(&dir, SMALL).unwrap();
+    let sound = fs::read(&marker).unwrap();
+    for bit in 0..8 {
+        let mut flipped = sound.clone();
+        flipped[sound.len() - 2] ^= 1 << bit;
+        fs::write(&marker, flipped).unwrap();
+        DiskEngine::open(&dir, SMALL).unwrap();
+        assert_eq!(fs::read(&marker).unwrap(), sound);
+    }
+}
+
+#[test]
 fn a_marker_of_another_format_is_refused_whatever_its_copy_says() {
     let refuses = |kind: &str, open: &dyn Fn(&Path) -> Result<()>| {
         let dir = TempDir::new().unwrap();

@@ -55,6 +55,7 @@ impl Node {
             free_lanes: self.guard.lanes.free(),
             clock_quarantined: self.is_clock_quarantined(),
             replicas: self.replicas.len(),
+            known_replicas: self.replicas.of_known_lineage(),
             unconfirmed,
             unadmitted: self.replicas.iter().filter(is_unadmitted).count(),
             leaderless,

@@ -1,6 +1,6 @@
 //! The condition of a node's replicas, for its reports and its status. Nothing here changes anything.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tally_range::{Host, Replica, timing};
 use tally_types::{AdoptionStage, Contents, Descriptor, RangeId, Timestamp};
@@ -51,6 +51,15 @@ impl ReplicaTable {
     /// The replicas that lead, or hear from a leader. Any other may only be out of date.
     fn led_replicas(&self, host: &Host) -> impl Iterator<Item = &Replica> {
         self.iter().filter(|replica| replica.leaderless_for(host) < timing::MAX_ELECTION_TIMEOUT)
+    }
+
+    /// See [`Status::known_replicas`](crate::Status::known_replicas).
+    pub fn of_known_lineage(&self) -> Vec<Arc<Descriptor>> {
+        let known = self.iter().filter(|it| it.is_of_known_lineage() && it.diverged_in().is_none());
+        let mut ranges = Vec::from_iter(known.map(Replica::descriptor).cloned());
+        ranges.retain(|range| range.standing == AdoptionStage::Adopted);
+        ranges.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+        ranges
     }
 
     pub fn is_unverified(&self) -> bool {

@@ -59,6 +59,12 @@ impl AddressBook {
         record
     }
 
+    /// Every node that it has an address for, some more than once.
+    pub fn ids(&self) -> Vec<NodeId> {
+        let stored = self.seeds.iter().chain(&self.recalled).map(|it| it.id);
+        stored.chain(self.listed.keys().chain(self.heard.keys()).copied()).collect()
+    }
+
     pub fn recalled_address(&self, node: NodeId) -> Option<String> {
         self.recalled.iter().find(|it| it.id == node).map(|it| it.address.clone())
     }

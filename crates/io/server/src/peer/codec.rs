@@ -56,6 +56,8 @@ pub enum Purpose {
     Calls,
     /// The nodes that the other side knows of, once.
     Members,
+    /// The [replicas](tally_node::Status::known_replicas) that the other side has, once.
+    Replicas,
 }
 
 impl Hello {

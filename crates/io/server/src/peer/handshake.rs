@@ -194,6 +194,10 @@ impl Peers {
             Purpose::Members => {
                 path.attach(socket)?.1.send_all(stream::iter([Sent::now(self.members())])).await
             }
+            Purpose::Replicas => {
+                let replicas = self.inbox.status().await.unwrap_or_default().known_replicas;
+                path.attach(socket)?.1.send_all(stream::iter([Sent::now(replicas)])).await
+            }
             Purpose::Calls => {
                 let sessions = self.sessions.clone();
                 self.call_runtime.spawn(serve_gateway(path, socket, sessions)).await?
