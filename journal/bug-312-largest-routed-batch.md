@@ -20,7 +20,7 @@ A client refuses as `invalid` a transaction that no node would read, where it lo
 
 ## Test
 
-`crates/tallydb/tests/ports/limits.rs` and `tests/faults/ports/largest_routed_batch.py`.
+`crates/tallydb/tests/ports/limits.rs`. Its test of the largest batch, and `tests/faults/ports/largest_routed_batch.py`, pass with the fix of bug 295 alone, and guard only against the limits drifting apart again.
 
 ## Cost
 

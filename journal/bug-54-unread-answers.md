@@ -196,6 +196,10 @@ The budgets for reads had floors of 123 MiB together, and floods took a node of 
 They now have [one parent](memory-budget.md), and fit in 128 MiB beside the caches. But an idle node takes 53 more. In two runs of `tests/faults/sustained_reads.py 128`, which is expected to fail,
 the highest peaks were 170 and 209 MiB, on a crowded machine. Nodes of 256 MiB peaked at 182, where they had at about 200.
 
+The fixes of [bug 306](bug-306-archive-memory.md) and [bug 307](bug-307-write-memory.md) were tried on it too. The highest peak was 182 MiB on a debug build, where it had been 217. Of that, 48 are the program's own file,
+so what the node allocates is now within its fifth, but the whole process is not. A profile had 37 MiB of values on their way from the engine, and 12 in unsent answers. Their budgets are at the floors that the largest `Get` needs,
+so the next thing to try is to send that answer in pieces.
+
 A node could refuse to start with so little. It does not, since tests and labs run many nodes of 64 and 128 MiB on one machine.
 
 ## Attempts to break the limits on small nodes

@@ -148,7 +148,7 @@ impl Command {
             Self::Dev(args) => dev::run(args),
             Self::Start(ConfigArgs(config)) => {
                 let bytes = config.memory_mib << 20;
-                let ready = if config.is_small() { 0 } else { bytes.min(4 << 30) / 8 };
+                let ready = if config.keeps_nothing_spare() { 0 } else { bytes.min(4 << 30) / 8 };
                 memory::keep_ready(ready, memory::limit_for(bytes));
                 tally_server::outlive_hangups()?;
                 tally_server::run(config)
@@ -196,7 +196,9 @@ impl Command {
 fn main() -> ExitCode {
     let command = Command::parse();
     match &command {
-        Command::Start(ConfigArgs(config)) if config.is_small() => memory::keep_nothing_spare(),
+        Command::Start(ConfigArgs(config)) if config.keeps_nothing_spare() => {
+            memory::keep_nothing_spare()
+        }
         _ => memory::keep_freed(),
     }
     // Stores, backups, archives and logs all tell of the books. Certificates are for handing out,

@@ -5,7 +5,8 @@
 //! what it frees, and a thread of its own touches what the allocator will hand out next. Only a process
 //! that has outgrown its limit gives its free memory back.
 //!
-//! A small node has no room for that, and takes the page faults.
+//! A small node has no room for that, and takes the page faults. Here a node with an archive counts as small too, unless
+//! it is very large, since it has so many threads.
 
 #![allow(unsafe_code, reason = "the allocator and madvise have no safe interface")]
 
@@ -21,6 +22,7 @@ use std::{
     time::Duration,
 };
 
+use libmimalloc_sys::mi_option_t;
 use mimalloc::MiMalloc;
 use rustix::mm::{Advice, madvise};
 
@@ -45,6 +47,11 @@ const OWN_PAGE_BYTES: usize = (512 << 10) + 1;
 /// Every block of mimalloc's is aligned to a word. Asking for that would take its slow path for any size
 /// that is not a power of two, and get a larger block.
 const LEAST_ALIGNMENT: usize = size_of::<usize>();
+
+// Places in `mi_option_e`, in mimalloc.h.
+const PURGE_DELAY: mi_option_t = 15;
+const GENERIC_COLLECT: mi_option_t = 34;
+const PAGE_FULL_RETAIN: mi_option_t = 36;
 
 static KEEPS_NOTHING_SPARE: AtomicBool = AtomicBool::new(false);
 
@@ -151,22 +158,24 @@ unsafe impl GlobalAlloc for Allocator {
 pub fn keep_freed() {
     // If purging were turned off, the allocator would not note what it could give back when asked.
     const CENTURY_MS: c_long = 100 * 365 * 24 * 3600 * 1000;
-    set_purge_delay(CENTURY_MS);
+    set_option(PURGE_DELAY, CENTURY_MS);
 }
 
 /// Gives freed memory back at once, and does without huge pages. Call it before there are other
 /// threads. Part-used huge pages add about 60 MiB to a busy process of any size, and what a flood
 /// frees between two looks adds more. Either is more than a small node's fifth.
 pub fn keep_nothing_spare() {
-    set_purge_delay(0);
+    set_option(PURGE_DELAY, 0);
+    // Each thread soon gives up the pages that it has emptied, or filled.
+    set_option(GENERIC_COLLECT, 100);
+    set_option(PAGE_FULL_RETAIN, 0);
     KEEPS_NOTHING_SPARE.store(true, Relaxed);
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
-fn set_purge_delay(ms: c_long) {
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+fn set_option(option: mi_option_t, value: c_long) {
     // SAFETY: setting an option is only unsafe once there are other threads.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, ms) }
+    unsafe { libmimalloc_sys::mi_option_set(option, value) }
 }
 
 /// The size beyond which a node that aims for `bytes` gives its free memory back. A node has a fifth

@@ -3,6 +3,7 @@
 It may not take more than its memory and a fifth, and may refuse instead. With --control it has no archive.
 """
 
+import argparse
 import collections
 import random
 import subprocess
@@ -10,13 +11,17 @@ import threading
 import time
 
 from lab import BINARY, Lab, broken, holds, undecided
-from steps import CONTROL, memory_mib
+from steps import memory_mib
 
-ACCOUNTS, READERS, SECONDS, LIMIT_MIB = 10_000, 48, 120, 256 * 6 // 5
-archive = [] if CONTROL else ["--archive-after", "5s"]
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("--control", action="store_true")
+parser.add_argument("--memory-mib", type=int, default=256)
+args = parser.parse_args()
+ACCOUNTS, READERS, SECONDS, LIMIT_MIB = 10_000, 48, 120, args.memory_mib * 6 // 5
+archive = [] if args.control else ["--archive-after", "5s"]
 
 
-with Lab("--nodes", "1", "--zones", "1", "--memory-mib", "256", *archive) as lab:
+with Lab("--nodes", "1", "--zones", "1", "--memory-mib", args.memory_mib, *archive) as lab:
     load = (
         f"--workload history --ids uuid --rate 4000 --read-rate 1000 --seconds {SECONDS} --accounts {ACCOUNTS} --quiet"
     )

@@ -11,8 +11,8 @@ use tally_types::{
 use crate::{
     BootToken,
     admission::limits::{
-        MAX_COMMITS_PER_ACCOUNT, MAX_ENGINE_READS, MAX_OPEN_COMMITS, MAX_QUEUED,
-        MAX_QUEUED_PREPARES,
+        MAX_BACKLOG_BYTES, MAX_COMMITS_PER_ACCOUNT, MAX_ENGINE_READS, MAX_OPEN_COMMITS,
+        MAX_PAYLOAD_BYTES, MAX_QUEUED, MAX_QUEUED_PREPARES,
     },
 };
 
@@ -86,6 +86,8 @@ impl Config {
 pub struct Limits {
     /// Rows that the node's leaseholders keep in memory, together.
     pub cached_rows: usize,
+    /// Reservations that their indexes have, together.
+    pub indexed_reservations: usize,
     /// The weight of the commits that the node coordinates at once, not counting those in commit
     /// wait.
     pub open_commits: usize,
@@ -102,6 +104,11 @@ pub struct Limits {
     pub queued_prepares: usize,
     /// The weight of the unanswered commits that name one account. More wait their turn.
     pub commits_per_account: usize,
+    /// The bytes of metadata and values in the unanswered commits. More wait their turn.
+    pub payload_bytes: usize,
+    /// The bytes that may wait for the engine. The node takes less work from an eighth of this on. Half as much
+    /// again may stay in memory of the entries that its followers lack.
+    pub backlog_bytes: u64,
     /// Log kept for replicas that are behind, over all ranges. Beyond it they need snapshots.
     pub log_bytes: u64,
     /// The size of one piece of a snapshot.
@@ -131,12 +138,15 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             cached_rows: 4_000_000,
+            indexed_reservations: 4_000_000,
             open_commits: MAX_OPEN_COMMITS,
             queued_writes: MAX_QUEUED,
             queued_reads: MAX_QUEUED,
             engine_reads: MAX_ENGINE_READS,
             queued_prepares: MAX_QUEUED_PREPARES,
             commits_per_account: MAX_COMMITS_PER_ACCOUNT,
+            payload_bytes: MAX_PAYLOAD_BYTES,
+            backlog_bytes: MAX_BACKLOG_BYTES,
             log_bytes: 2 << 30,
             chunk_bytes: 1 << 20,
             snapshot_rate: 512 << 20,

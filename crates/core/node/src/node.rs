@@ -181,7 +181,7 @@ impl Node {
             calls: Calls::new(),
             feeds: Feeds::default(),
             log: LogQueue::default(),
-            engine: EngineQueue::new(config.limits.flush_bytes),
+            engine: EngineQueue::new(&config.limits),
             queries: Queries::default(),
             executor: Box::new(Serial::new(engine.record_filter())),
             turn_began: None,
@@ -502,7 +502,7 @@ impl Node {
     }
 
     fn take_raft(&mut self, from: Sender, messages: Vec<RaftMessage>) {
-        let backed_up = self.engine.backlog() > BACKLOG_STOPS_ENTRIES;
+        let backed_up = self.engine.is_backlog_over(BACKLOG_STOPS_ENTRIES);
         for message in messages.into_iter().filter(|it| !(backed_up && it.has_entries())) {
             if self.replicas.get(message.range).is_none() {
                 // A new range's first campaign comes in the same frame as the commit of its split.

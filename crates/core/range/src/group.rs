@@ -510,6 +510,12 @@ impl Group {
         self.node.apply_conf_change(&change).expect("a leader checked it")
     }
 
+    pub fn evict_applied(&mut self) {
+        let log = &self.node.raft.raft_log;
+        let index = log.applied.min(log.persisted);
+        self.log_mut().evict(index);
+    }
+
     pub fn applied(&mut self, index: u64) {
         self.node.advance_apply_to(index);
         let wanted_from = self.wanted_in_memory();

@@ -6,6 +6,7 @@ mod damage;
 mod divergence;
 mod follower_reads;
 mod heartbeats;
+mod memory;
 mod merge;
 mod serve;
 mod strong_reads;

@@ -246,6 +246,6 @@ pub use outbox::{
     RequestTag, Reveals,
 };
 pub use redo::Redo;
-pub use rows::WarmRows;
+pub use rows::{IndexClaim, Indexes, WarmRows};
 pub use tenure::{LeaseGuard, PREFETCH_GROUP, Tenure, TenureInput};
 pub use timestamps::{BLOCK_LENGTH, TimestampAllocator, TimestampBlocks};

@@ -41,6 +41,10 @@ impl Redo {
         // A copy, or a lock that lasts would keep its whole entry in memory.
         let segment = self.body.split_to(self.lock_bytes.min(self.body.len()));
         locks.extend(self.kept_segments, Bytes::copy_from_slice(&segment));
+        // So would the changes, while they wait for the engine.
+        if segment.len() > self.body.len().max(KEPT_CAPACITY) {
+            return Bytes::copy_from_slice(&self.body);
+        }
         self.body
     }
 

@@ -24,11 +24,11 @@ use tally_types::{
     Uptime, Vote, is_collected, limits::MAX_LOCK_BYTES, testhooks::reached,
 };
 
+pub use self::indexes::{IndexClaim, Indexes};
 pub use self::warm::WarmRows;
 use self::{
     cache::Cache,
     contention::ContendedRows,
-    indexes::Indexes,
     recent::Recent,
     stragglers::{Firmness, Stragglers},
     wait_queue::WaitQueues,

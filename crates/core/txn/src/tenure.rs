@@ -278,6 +278,7 @@ impl Tenure {
     /// applied up to the returned index, nothing at or below the timestamp will ever change.
     pub fn sweep(&mut self, guard: &mut LeaseGuard) -> (u64, Timestamp) {
         self.rows.check_timeouts(guard, &mut self.out);
+        self.rows.retry_with_room(guard, &mut self.out);
         self.coordinator.check_timeouts(guard.uptime, &mut self.out);
         self.count_local_votes(guard);
         let settled = self.rows.close(guard.clock.earliest - FLOOR_LAG);
@@ -344,6 +345,11 @@ impl Tenure {
     /// Takes an earlier tenure's rows, before any input. Nothing may have written them since.
     pub fn warm_up(&mut self, rows: WarmRows) {
         self.rows.warm_up(rows);
+    }
+
+    /// The indexes of its rows' reservations.
+    pub fn indexes(&mut self) -> &mut crate::Indexes {
+        self.rows.indexes()
     }
 
     /// How many rows are in memory.

@@ -89,12 +89,16 @@ pub fn transaction_weight(ops: usize, bytes: usize) -> usize {
 impl Transaction {
     /// See [`Request::weight`].
     pub fn weight(&self) -> usize {
+        let members = self.first_lead().map_or(0, |lead| usize::from(lead.0) + 1);
+        transaction_weight(self.ops.len().max(members * OPS_PER_WEIGHT), self.payload_bytes())
+    }
+
+    /// The bytes of its memo and of its values.
+    pub fn payload_bytes(&self) -> usize {
         // The legs of a transfer come before any operation with a value, so a payroll is weighed as
         // quickly as a plain transfer.
         let after_legs = self.ops.iter().rev().take_while(|op| op.action.delta() == 0);
-        let values: usize = after_legs.map(value_bytes).sum();
-        let members = self.first_lead().map_or(0, |lead| usize::from(lead.0) + 1);
-        transaction_weight(self.ops.len().max(members * OPS_PER_WEIGHT), self.memo.len() + values)
+        self.memo.len() + after_legs.map(value_bytes).sum::<usize>()
     }
 }
 

@@ -109,6 +109,11 @@ impl Head {
         row.is_some_and(|row| row.unreserved(at).is_none())
     }
 
+    /// The most reservations that were in force when the row was written.
+    pub fn max_reservations(&self) -> usize {
+        self.row.as_ref().map_or(0, |row| row.reserved.at(self.written, None).count)
+    }
+
     /// A moment up to `at` since which the row has not changed, whether by a write or because a
     /// reservation lapsed. A read at `at` reveals that this moment has passed.
     #[inline]

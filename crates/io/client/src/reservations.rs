@@ -68,7 +68,7 @@ impl<C: Cluster> Client<C> {
         let fetch = |request: DataRequest| async move {
             self.call(request).await.map_err(Error::at_picked_timestamp)
         };
-        if seen.count() > MAX_UNSHARED
+        if seen.head.max_reservations() > MAX_UNSHARED
             && let Some((indexes, deadline)) = self.cluster.shared_indexes()
         {
             let read =

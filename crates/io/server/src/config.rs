@@ -321,6 +321,7 @@ impl Config {
     /// What the state machine needs to know.
     pub(crate) fn node(&self) -> tally_node::Config {
         const BYTES_PER_CACHED_ROW: usize = 256;
+        const BYTES_PER_RESERVATION: usize = 200;
         let mut node = tally_node::Config::new(self.member(), self.seed_ids(), rand::random());
         node.cluster = self.cluster.clone();
         node.epsilon_limit = self.epsilon_limit;
@@ -338,6 +339,9 @@ impl Config {
         let memory = self.memory_mib << 20;
         node.limits.queued_reads = node.limits.queued_reads.min(memory / (8 << 10));
         node.limits.engine_reads = node.limits.engine_reads.min(memory / (16 << 10));
+        node.limits.payload_bytes = node.limits.payload_bytes.min(self.write_bytes() / 32);
+        node.limits.indexed_reservations = self.index_bytes() / BYTES_PER_RESERVATION;
+        node.limits.backlog_bytes = node.limits.backlog_bytes.min(self.write_bytes() as u64 / 4);
         node.limits.open_commits = self.weight_under_way() / 2;
         node
     }
@@ -486,7 +490,7 @@ mod tests {
             );
             config.weight_under_way() >> 10
         });
-        assert_eq!(weights, [16, 16, 32, 128, 128]);
+        assert_eq!(weights, [8, 16, 32, 128, 128]);
     }
 
     #[test]

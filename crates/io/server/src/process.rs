@@ -78,8 +78,13 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
 }
 
 pub fn runtime(name: &str, threads: usize) -> io::Result<Runtime> {
-    let name = format!("tally-{name}");
-    Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
+    runtime_builder(name, threads).build()
+}
+
+pub fn runtime_builder(name: &str, threads: usize) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).thread_name(format!("tally-{name}")).enable_all();
+    builder
 }
 
 /// Has the current runtime watch the socket, in place of the one that accepted it.

@@ -10,6 +10,7 @@ use tally_client::{
     AccountId, AtomicBatch, Client, Cluster as _, Error, Leg, NewAccount, Reference, Status,
     Timestamp, Transfer, TransferId, Via, When,
 };
+use tally_lab::Options;
 use tally_ledger::{
     MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSACTION_BYTES, MAX_BATCH_TRANSFERS, MAX_ID_BYTES,
     MAX_LEGS,
@@ -145,4 +146,16 @@ fn a_head_may_have_64_kib_and_not_a_byte_more() {
         // A node that leaves some of the head unread resets the connection.
         assert!(status((64 << 10) + 1).is_none_or(|status| status == "431"));
     }
+}
+
+/// The allocator keeps some megabytes for each thread that has read the archive.
+#[test]
+fn a_small_node_has_few_threads_for_its_archive() {
+    let archive_after = Some(Duration::from_secs(3600));
+    let cluster = Cluster::empty(1, Options { archive_after, ..Options::default() });
+    let process =
+        procfs::process::Process::new(cluster.node(1).process.pid.unwrap() as i32).unwrap();
+    let threads = process.tasks().unwrap().flat_map(|task| task?.stat());
+    let count = threads.filter(|thread| thread.comm == "tally-archive").count();
+    assert!((1..=16).contains(&count), "{count} threads");
 }

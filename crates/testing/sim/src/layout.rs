@@ -82,6 +82,9 @@ impl Layout {
         let cached_rows = rng.pick(&[0, 3, usual.cached_rows]);
         let limits = Limits {
             cached_rows,
+            indexed_reservations: cached_rows,
+            payload_bytes: if cached_rows == 3 { 2000 } else { usual.payload_bytes },
+            backlog_bytes: usual.backlog_bytes,
             open_commits: rng.pick(&[6, usual.open_commits, usual.open_commits]),
             queued_writes: usual.queued_writes,
             queued_reads: usual.queued_reads,

@@ -440,3 +440,26 @@ fn a_late_capture_is_told_of_the_final_one_even_by_a_node_that_is_behind() {
     });
     assert_eq!(declined(late), Some(Reason::HoldCaptured));
 }
+
+#[test]
+fn pools_whose_indexes_do_not_fit_together_take_turns() {
+    let mut layout = Layout::plain(1);
+    layout.limits.indexed_reservations = 50;
+    let mut scene = Scene::new(&layout, &[(ALICE, 1), (BOB, 1), (CAROL, 1)]);
+    for (pool, number) in
+        [ALICE, BOB, CAROL].into_iter().flat_map(|pool| (0..40).map(move |it| (pool, it)))
+    {
+        let legs = [Leg::new(AccountId(pool), -1), Leg::new(tally_sim::BANK, 1)];
+        let transfer = Transfer::new(id(&format!("{pool}/{number}")), legs).unwrap();
+        send(&mut scene, AccountOp::Hold(Hold::new(transfer, HOUR).unwrap()));
+    }
+    for number in 0..5 {
+        scene.run_for(ms(1000));
+        let voids = [ALICE, BOB, CAROL]
+            .map(|pool| AccountOp::Void(AccountId(pool), id(&format!("{pool}/{number}"))));
+        let voids = join_all(voids.map(|void| begin(&scene, ms(0), void)));
+        assert!(scene.finish(voids).iter().all(|receipt| receipt.status == Status::Committed));
+    }
+    assert!(testhooks::take_reached()["index of reservations rebuilt"] >= 10);
+    scene.verify();
+}

@@ -8,6 +8,9 @@
 //!
 //! Rows are hashed into a fixed number of compartments, as flows are in stochastic fair queuing
 //! (McKenney, 1990). One account in some thousands shares a crowded account's fate.
+//!
+//! All commits with large metadata or values also share one more compartment, which counts their bytes.
+//! Each replica keeps many copies of those bytes for a while, and a commit that waits here has only one.
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 
@@ -17,7 +20,9 @@ use tally_types::{DataRequest, Forward, Map, Overload, Request, Uptime, testhook
 
 use super::{
     lane::{Applicant, Lane, Refusals},
-    limits::{BULKHEAD_TIMEOUT, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD, MAX_WINDOW_GROWTH},
+    limits::{
+        BULKHEAD_TIMEOUT, FREE_PAYLOAD_BYTES, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD, MAX_WINDOW_GROWTH,
+    },
     window::Window,
 };
 
@@ -27,10 +32,15 @@ const ROWS_COUNTED: usize = 4;
 
 type Compartment = u16;
 
+/// The compartment of large payloads.
+const PAYLOADS: Compartment = COMPARTMENTS as Compartment;
+
 #[derive(Debug)]
 struct Permit {
     compartments: SmallVec<[Compartment; ROWS_COUNTED]>,
     weight: u32,
+    /// What it counts for among the large payloads.
+    bytes: u32,
     since: Uptime,
 }
 
@@ -39,7 +49,8 @@ pub(super) struct Bulkheads {
     /// The least and the most that a compartment's limit can be.
     min_limit: usize,
     max_limit: usize,
-    /// The weight of the permits in each compartment.
+    max_payload_bytes: usize,
+    /// The weight of the permits in each compartment, and last the bytes of large payloads.
     used: Box<[u32]>,
     windows: Box<[Window]>,
     /// The window of all compartments together.
@@ -55,14 +66,15 @@ pub(super) struct Bulkheads {
 }
 
 impl Bulkheads {
-    pub fn new(min_limit: usize, max_waiting: usize) -> Self {
+    pub fn new(min_limit: usize, max_waiting: usize, max_payload_bytes: usize) -> Self {
         Self {
+            max_payload_bytes,
             min_limit,
             // A node with little memory takes fewer commits, and one account must not have them all.
             max_limit: (min_limit * MAX_WINDOW_GROWTH).min(max_waiting / 8).max(min_limit),
             windows: vec![Window::default(); COMPARTMENTS as usize].into(),
             total: Window::default(),
-            used: vec![0; COMPARTMENTS as usize].into(),
+            used: vec![0; usize::from(PAYLOADS) + 1].into(),
             permits: Map::default(),
             next_sweep: Uptime::ZERO,
             lanes: BTreeMap::new(),
@@ -108,7 +120,9 @@ impl Bulkheads {
         let hashes = rows.map(|op| self.permits.hasher().hash_one(&op.key));
         let compartments: SmallVec<_> =
             hashes.map(|hash| (hash % COMPARTMENTS) as Compartment).collect();
-        if let Some(&full) = compartments.iter().find(|it| must_wait(self, **it)) {
+        let bytes = transaction.payload_bytes().saturating_sub(FREE_PAYLOAD_BYTES) as u32;
+        let mut all = compartments.iter().copied().chain((bytes > 0).then_some(PAYLOADS));
+        if let Some(full) = all.find(|it| must_wait(self, *it)) {
             self.wait(now, full, applicant, refusals);
             return None;
         }
@@ -117,7 +131,8 @@ impl Bulkheads {
         compartments.iter().for_each(|it| self.used[usize::from(*it)] += weight);
         applicant.is_sparse =
             compartments.iter().all(|it| self.used[usize::from(*it)] <= MAX_SPARSE);
-        let permit = Permit { compartments, weight, since: now };
+        self.used[usize::from(PAYLOADS)] += bytes;
+        let permit = Permit { compartments, weight, bytes, since: now };
         // A client may give two calls the same id.
         if let Some(replaced) = self.permits.insert(applicant.caller(), permit) {
             replaced.give_back(&mut self.used);
@@ -186,13 +201,18 @@ impl Bulkheads {
     fn is_full(&self, compartment: Compartment) -> bool {
         let index = usize::from(compartment);
         let used = self.used[index] as usize;
+        if compartment == PAYLOADS {
+            return used >= self.max_payload_bytes;
+        }
         used >= self.min_limit && used >= self.windows[index].size().min(self.max_limit)
     }
 
     /// Copies of commits that are in doubt do not wait for the window to grow. After a failover they
     /// all come at once, with little time left, and a refusal would tell their clients nothing.
     fn is_full_for_doubts(&self, compartment: Compartment) -> bool {
-        self.used[usize::from(compartment)] as usize >= self.max_limit
+        let limit =
+            if compartment == PAYLOADS { 2 * self.max_payload_bytes } else { self.max_limit };
+        self.used[usize::from(compartment)] as usize >= limit
     }
 
     /// Whether a new arrival must wait: it may not pass those that wait already.
@@ -209,13 +229,15 @@ impl Bulkheads {
         refusals: &mut Refusals,
     ) {
         reached("commit waits at a bulkhead");
-        if self.waiting >= self.max_waiting {
-            return refusals.push((applicant.caller(), Overload::CrowdedAccount));
+        let (reason, max_waiting) = match at {
+            // These leave room for a busy account's plain commits to wait.
+            PAYLOADS => (Overload::OpenCommits, self.max_waiting / 4 * 3),
+            _ => (Overload::CrowdedAccount, self.max_waiting),
+        };
+        if self.waiting >= max_waiting {
+            return refusals.push((applicant.caller(), reason));
         }
-        let lane = self
-            .lanes
-            .entry(at)
-            .or_insert_with(|| Lane::new(Overload::CrowdedAccount, self.max_waiting));
+        let lane = self.lanes.entry(at).or_insert_with(|| Lane::new(reason, max_waiting));
         self.waiting -= lane.weight();
         lane.push(now, applicant, refusals);
         self.waiting += lane.weight();
@@ -225,5 +247,6 @@ impl Bulkheads {
 impl Permit {
     fn give_back(self, used: &mut [u32]) {
         self.compartments.iter().for_each(|it| used[usize::from(*it)] -= self.weight);
+        used[usize::from(PAYLOADS)] -= self.bytes;
     }
 }

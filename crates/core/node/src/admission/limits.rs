@@ -51,6 +51,10 @@ pub const MAX_WEIGHT_AT_BULKHEAD: usize = MAX_COMMITS_PER_ACCOUNT / 8;
 /// A commit stops counting against its accounts after this long. It is then waiting for a failover,
 /// and a busy account's later commits should wait for that too, rather than be refused.
 pub const BULKHEAD_TIMEOUT: Duration = Duration::from_millis(500);
+/// The bytes of metadata and values in the commits that a node coordinates at once.
+pub const MAX_PAYLOAD_BYTES: usize = 32 << 20;
+/// This much of each commit's does not count, so plain transfers never wait for large ones.
+pub const FREE_PAYLOAD_BYTES: usize = 256;
 /// Replies in commit wait.
 pub const MAX_IN_COMMIT_WAIT: usize = 1 << 20;
 /// Bytes of users' keys and values a second, in the commits that a node takes.
@@ -64,12 +68,14 @@ pub const MAX_QUERIES: usize = 2048;
 pub const MAX_ENGINE_READS: usize = 1 << 16;
 /// A node whose engine has been behind for longer than this is not just working through a burst.
 pub const SATURATED_AFTER: Duration = Duration::from_millis(300);
-// As bytes pile up for the engine, the node stops taking leases, then calls, then commits, and at
-// last Raft entries.
-pub const BACKLOG_STOPS_LEASES: u64 = 16 << 20;
-pub const BACKLOG_STOPS_CALLS: u64 = 32 << 20;
-pub const BACKLOG_STOPS_COMMITS: u64 = 64 << 20;
-pub const BACKLOG_STOPS_ENTRIES: u64 = 128 << 20;
+/// The bytes that may pile up for the engine before the node takes no more Raft entries. A node with little
+/// memory lowers this and [`MAX_PAYLOAD_BYTES`], through `Limits`.
+pub const MAX_BACKLOG_BYTES: u64 = 128 << 20;
+// It stops taking leases, then calls, then commits, and at last entries, at so many eighths of that.
+pub const BACKLOG_STOPS_LEASES: u64 = 1;
+pub const BACKLOG_STOPS_CALLS: u64 = 2;
+pub const BACKLOG_STOPS_COMMITS: u64 = 4;
+pub const BACKLOG_STOPS_ENTRIES: u64 = 8;
 
 // Clients' scans. Audits' sums are counted apart from the rest.
 

@@ -91,7 +91,7 @@ impl AdmissionQueue {
         let Limits { commits_per_account, queued_writes, queued_reads, queued_prepares, .. } =
             *limits;
         Self {
-            bulkheads: Bulkheads::new(commits_per_account, queued_writes),
+            bulkheads: Bulkheads::new(commits_per_account, queued_writes, limits.payload_bytes),
             lanes: CLASSES.map(|class| match class {
                 Class::Control | Class::Read => {
                     Lane::new(Overload::NodeQueue, MAX_QUEUED).with_max_calls(queued_reads)

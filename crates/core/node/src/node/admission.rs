@@ -172,7 +172,7 @@ impl Node {
     /// Whether the engine's backlog is a reason to take less. It is not on a node that leads no
     /// range, such as one that is catching up after a restart: that node only redirects writes.
     fn is_backlog_over(&self, limit: u64) -> bool {
-        self.engine.backlog() > limit && self.replicas.iter().any(Replica::leads)
+        self.engine.is_backlog_over(limit) && self.replicas.iter().any(Replica::leads)
     }
 
     /// Whether other nodes' prepares alone keep the engine busy. Refusing those prepares passes the

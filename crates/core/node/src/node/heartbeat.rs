@@ -8,6 +8,8 @@
 //!
 //! The node's other periodic work runs on the same timer.
 
+mod memory;
+
 use std::{collections::BTreeMap, iter::repeat_n, time::Duration};
 
 use tally_range::{Fitness, Heartbeat, HeartbeatResponse, LogPressure, Renewal, Sender, timing};
@@ -93,7 +95,7 @@ impl Node {
         self.review_mark();
         self.gather_voters();
         // A node that refuses its calls reports little load, and would be given ever more leases.
-        if self.engine.backlog() > BACKLOG_STOPS_LEASES
+        if self.engine.is_backlog_over(BACKLOG_STOPS_LEASES)
             || self.is_saturated()
             || self.guard.recovery.lacks_ranges()
         {
@@ -113,6 +115,8 @@ impl Node {
             1 => LogPressure::High,
             _ => LogPressure::Critical,
         };
+        self.trim_cached_entries();
+        self.share_room_for_indexes();
         let cached_in = |replica: &tally_range::Replica| {
             replica.tenure().map_or(0, |(_, tenure)| tenure.cached_rows())
         };

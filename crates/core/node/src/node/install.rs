@@ -23,7 +23,7 @@ const SLOW_LOG_WRITE: Duration = Duration::from_millis(10);
 impl Node {
     pub(super) fn tick_snapshots(&mut self) {
         let is_strained = self.log.stalled(self.host.uptime) > SLOW_LOG_WRITE
-            || self.engine.backlog() > BACKLOG_STOPS_CALLS / 2
+            || self.engine.is_backlog_over(BACKLOG_STOPS_CALLS / 2)
             || self.is_overloaded();
         let is_learner = |it: &Replica| it.descriptor().learners.contains(&self.host.id);
         self.engine.holds_up_move =

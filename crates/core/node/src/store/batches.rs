@@ -11,7 +11,7 @@ use tally_storage::{LogWrite, Write};
 use tally_types::{Histogram, RangeId, Uptime};
 
 use crate::{
-    EngineBatch, LogBatch,
+    EngineBatch, Limits, LogBatch,
     cadence::{Cadence, TIME_SLOT},
     replicas::table::ReplicaTable,
 };
@@ -137,6 +137,14 @@ impl LogQueue {
     }
 }
 
+/// The size of a batch that is not yet written.
+#[derive(Debug)]
+struct Unwritten {
+    number: u64,
+    change_bytes: u64,
+    state_bytes: u64,
+}
+
 /// Engine batches, from being filled to being flushed.
 #[derive(Debug, Default)]
 pub(crate) struct EngineQueue {
@@ -144,8 +152,9 @@ pub(crate) struct EngineQueue {
     cut_at: Uptime,
     /// How much of the last batch was ranges' states.
     state_bytes: u64,
-    /// Sizes of the batches that are not yet written.
-    unwritten: VecDeque<(u64, u64)>,
+    unwritten: VecDeque<Unwritten>,
+    /// See [`Limits::backlog_bytes`].
+    backlog_bytes: u64,
     /// The last batch that asked for a flush, and when.
     flushing: (u64, Uptime),
     unflushed_bytes: u64,
@@ -162,8 +171,8 @@ pub(crate) struct EngineQueue {
 }
 
 impl EngineQueue {
-    pub fn new(flush_bytes: u64) -> Self {
-        Self { flush_bytes, ..Self::default() }
+    pub fn new(&Limits { flush_bytes, backlog_bytes, .. }: &Limits) -> Self {
+        Self { flush_bytes, backlog_bytes, ..Self::default() }
     }
 
     /// The number that the batch being filled will get.
@@ -176,14 +185,21 @@ impl EngineQueue {
         self.last
     }
 
-    /// Bytes that the engine has been given and has not written.
+    /// Bytes that the engine has been given and has not written. Each batch has a copy of its ranges' locks.
+    /// The largest does not count, since an engine that keeps up has that one too.
     pub fn backlog(&self) -> u64 {
-        self.unwritten.iter().map(|(_, bytes)| bytes).sum()
+        let all: u64 = self.unwritten.iter().map(|it| it.change_bytes + it.state_bytes).sum();
+        all - self.unwritten.iter().map(|it| it.state_bytes).max().unwrap_or(0)
+    }
+
+    /// Whether the backlog is over so many eighths of its limit.
+    pub fn is_backlog_over(&self, eighths: u64) -> bool {
+        self.backlog() > self.backlog_bytes / 8 * eighths
     }
 
     /// The first batch that is not yet written.
     pub fn first_unwritten(&self) -> Option<u64> {
-        self.unwritten.front().map(|(number, _)| *number)
+        self.unwritten.front().map(|it| it.number)
     }
 
     /// When to cut the next batch.
@@ -241,7 +257,11 @@ impl EngineQueue {
                 _ => {}
             }
         }
-        self.unwritten.push_back((self.last, bytes));
+        self.unwritten.push_back(Unwritten {
+            number: self.last,
+            change_bytes: bytes,
+            state_bytes: self.state_bytes,
+        });
         self.unflushed_bytes += bytes;
         if flush {
             (self.flushing, self.unflushed_bytes, self.flush_wanted) = ((self.last, now), 0, false);
@@ -251,6 +271,28 @@ impl EngineQueue {
     }
 
     pub fn written(&mut self, number: u64) {
-        while self.unwritten.pop_front_if(|next| next.0 <= number).is_some() {}
+        while self.unwritten.pop_front_if(|next| next.number <= number).is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admission::limits::{BACKLOG_STOPS_ENTRIES, BACKLOG_STOPS_LEASES};
+
+    #[test]
+    fn copies_of_locks_that_pile_up_are_a_backlog_but_one_copy_is_not() {
+        let mut queue = EngineQueue::new(&Limits { backlog_bytes: 1600, ..Limits::default() });
+        let save = |queue: &mut EngineQueue| {
+            let state = Write::State(RangeId(1), Some(vec![0; 1000].into()));
+            queue.cut(vec![state], false, Uptime::ZERO);
+        };
+        save(&mut queue);
+        assert!(!queue.is_backlog_over(BACKLOG_STOPS_LEASES));
+        save(&mut queue);
+        save(&mut queue);
+        assert!(queue.is_backlog_over(BACKLOG_STOPS_ENTRIES));
+        queue.written(2);
+        assert_eq!(queue.backlog(), 0);
     }
 }

@@ -85,6 +85,11 @@ impl RangeLog {
         self.bytes
     }
 
+    /// The size of the entries that are in memory.
+    pub fn cached_bytes(&self) -> u64 {
+        self.recent.iter().map(|entry| entry.data.len() as u64).sum()
+    }
+
     /// Whether entries that are still to be applied are damaged. The replica can then apply nothing
     /// more, and must not lead. It still knows each entry's term, and so can vote.
     pub fn is_unreadable(&self) -> bool {

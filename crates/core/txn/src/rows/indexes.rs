@@ -3,8 +3,11 @@
 //! A tenure rebuilds each from its row's history, which may lie in other ranges or in the archive. Only a write
 //! that cannot be judged without the index waits for that. Intents settle meanwhile, so no rebuild holds up
 //! the range's safe time.
+//!
+//! All of a node's indexes have one budget. If they would take more, the node ranks their [claims](IndexClaim), and
+//! denies room to the last. Those rows go by their summaries, until a write needs more.
 
-use std::{mem, time::Duration};
+use std::{cmp::Reverse, mem, time::Duration};
 
 use tally_types::{
     Action, Failure, Head, Key, Map, Rebuild, Rejection, ReservationIndex, Response, Timestamp,
@@ -25,8 +28,29 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// After a rebuild has failed, only a write that needs the index starts another sooner than this.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// One tenure's indexes of reservations.
 #[derive(Debug, Default)]
-pub(super) struct Indexes(Map<Key, Indexed>);
+pub struct Indexes(Map<Key, Indexed>);
+
+/// What an index asks of its node's memory. The lowest claim has the best right to it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IndexClaim {
+    need: Need,
+    /// Its row's.
+    pub key: Key,
+    /// How many reservations it has, or would have, at most.
+    pub size: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    /// Writes have waited for it since then.
+    Awaited(Uptime),
+    /// It is in memory, or on its way there, and was last used then.
+    Kept(Reverse<Uptime>),
+    /// It displaces no other, or rows would take turns to rebuild their indexes for nothing.
+    Wanted(Reverse<Uptime>),
+}
 
 #[derive(Debug, Default)]
 struct Indexed {
@@ -39,6 +63,11 @@ struct Indexed {
     /// When the row last needed the index; `None` if that was since the last sweep.
     used: Option<Uptime>,
     may_retry: Uptime,
+    /// When the first of the waiting writes came.
+    awaited_since: Option<Uptime>,
+    /// See [`IndexClaim::size`].
+    size: usize,
+    lacks_room: bool,
 }
 
 #[inline]
@@ -48,7 +77,8 @@ fn is_summarized(head: &Head) -> bool {
 
 impl Indexed {
     fn start_rebuild(&mut self, key: &Key, head: &Head, out: &mut Outbox) {
-        if self.index.is_none() && !self.is_asking {
+        self.size = head.max_reservations();
+        if self.index.is_none() && !self.is_asking && !self.lacks_room {
             self.rebuild = Rebuild::new(key, head);
             self.ask(key, out);
         }
@@ -64,13 +94,13 @@ impl Indexed {
 impl Indexes {
     /// The index of the row whose present head this is, if it has one.
     #[inline]
-    pub fn get(&self, key: &Key, head: &Head) -> Option<&ReservationIndex> {
+    pub(super) fn get(&self, key: &Key, head: &Head) -> Option<&ReservationIndex> {
         if is_summarized(head) { self.0.get(key)?.index.as_ref() } else { None }
     }
 
     /// Keeps the row's index, or starts to rebuild it.
     #[inline]
-    pub fn want(&mut self, key: &Key, head: &Head, now: Uptime, out: &mut Outbox) {
+    pub(super) fn want(&mut self, key: &Key, head: &Head, now: Uptime, out: &mut Outbox) {
         if is_summarized(head) {
             let indexed = self.0.entry(key.clone()).or_default();
             indexed.used = None;
@@ -81,16 +111,17 @@ impl Indexes {
     }
 
     /// Has a write wait for its row's index.
-    pub fn wait(&mut self, write: Write, head: &Head, out: &mut Outbox) {
+    pub(super) fn wait(&mut self, write: Write, head: &Head, now: Uptime, out: &mut Outbox) {
         reached("write waits for an index");
         let indexed = self.0.entry(write.op.key.clone()).or_default();
         indexed.start_rebuild(&write.op.key, head, out);
+        indexed.awaited_since.get_or_insert(now);
         indexed.waiting.push(write);
     }
 
     /// As [`perform`], which every write must reach through here.
     #[inline]
-    pub fn perform(
+    pub(super) fn perform(
         &mut self,
         key: &Key,
         head: &mut Head,
@@ -103,7 +134,8 @@ impl Indexes {
             let mut index = None;
             let version = perform(head, action, at, cause, &mut index);
             if index.is_some() {
-                self.0.entry(key.clone()).or_default().index = index;
+                let indexed = self.0.entry(key.clone()).or_default();
+                (indexed.index, indexed.size) = (index, head.max_reservations());
             }
             return version;
         };
@@ -112,16 +144,62 @@ impl Indexes {
         Some(version)
     }
 
-    pub fn forget(&mut self, now: Uptime) {
-        self.0.retain(|_, it| it.is_asking || now - *it.used.get_or_insert(now) < IDLE_TIMEOUT);
+    pub(super) fn forget(&mut self, now: Uptime) {
+        self.0.retain(|_, it| {
+            it.is_asking
+                || !it.waiting.is_empty()
+                || now - *it.used.get_or_insert(now) < IDLE_TIMEOUT
+        });
     }
 
-    pub fn into_writes(self) -> impl Iterator<Item = Write> {
+    /// How many reservations they would have together, if all had room.
+    pub fn size(&self) -> usize {
+        self.0.values().map(|indexed| indexed.size).sum()
+    }
+
+    /// Each one's claim to memory.
+    pub fn claims(&self) -> impl Iterator<Item = IndexClaim> {
+        self.0.iter().map(|(key, indexed)| {
+            let used = Reverse(indexed.used.unwrap_or(Uptime::MAX));
+            let need = match indexed.awaited_since {
+                Some(since) => Need::Awaited(since),
+                None if indexed.index.is_some() || indexed.rebuild.is_some() => Need::Kept(used),
+                None => Need::Wanted(used),
+            };
+            IndexClaim { need, key: key.clone(), size: indexed.size }
+        })
+    }
+
+    /// Drops the index of each row that `lacks_room`, and rebuilds none of those until the next call.
+    pub fn share_room(&mut self, lacks_room: impl Fn(&Key) -> bool) {
+        for (key, indexed) in &mut self.0 {
+            indexed.lacks_room = lacks_room(key);
+            if indexed.lacks_room {
+                reached("index of reservations lacks room");
+                (indexed.index, indexed.rebuild) = (None, None);
+            }
+        }
+    }
+
+    pub(super) fn into_writes(self) -> impl Iterator<Item = Write> {
         self.0.into_values().flat_map(|indexed| indexed.waiting)
     }
 }
 
 impl Rows {
+    pub fn indexes(&mut self) -> &mut Indexes {
+        &mut self.indexes
+    }
+
+    /// Tries the writes again whose indexes have been given room. That starts their rebuilds.
+    pub fn retry_with_room(&mut self, guard: &mut LeaseGuard, out: &mut Outbox) {
+        let is_due = |it: &Indexed| !it.waiting.is_empty() && !it.is_asking && !it.lacks_room;
+        let due = self.indexes.0.iter().filter(|(_, indexed)| is_due(indexed));
+        for key in Vec::from_iter(due.map(|(key, _)| key.clone())) {
+            self.end_wait(guard, &key, None, out);
+        }
+    }
+
     /// Takes a page of history that a rebuild asked for. After the last, the waiting writes are tried again.
     pub fn rebuild_index(
         &mut self,
@@ -146,7 +224,18 @@ impl Rows {
                 }
             }
         }
-        for write in mem::take(&mut indexed.waiting) {
+        self.end_wait(guard, key, failure, out);
+    }
+
+    fn end_wait(
+        &mut self,
+        guard: &mut LeaseGuard,
+        key: &Key,
+        failure: Option<Failure>,
+        out: &mut Outbox,
+    ) {
+        const KEPT: &str = "only a sweep forgets an index";
+        for write in mem::take(&mut self.indexes.0.get_mut(key).expect(KEPT).waiting) {
             self.waiters -= 1;
             match failure {
                 None => self.retry(guard, write, Closing::IfBusy, out),
@@ -156,5 +245,8 @@ impl Rows {
                 Some(_) => write.writer.reject(Rejection::Unavailable, out),
             }
         }
+        // Writes that must wait again keep their place in line.
+        let indexed = self.indexes.0.get_mut(key).expect(KEPT);
+        indexed.awaited_since.take_if(|_| indexed.waiting.is_empty());
     }
 }

@@ -181,7 +181,7 @@ impl Rows {
             }
             (Judgement::NeedsIndex, _) => {
                 self.waiters += 1;
-                self.indexes.wait(waiting(writer), head, out);
+                self.indexes.wait(waiting(writer), head, guard.uptime, out);
             }
             _ => self.wait(guard.uptime, waiting(writer), at, this.closing, out),
         }

@@ -60,13 +60,6 @@ struct Progress {
     aim: Option<(u64, Sighting)>,
 }
 
-impl Sighting {
-    /// The most reservations that the row's index can have.
-    pub fn count(&self) -> usize {
-        self.head.row.as_ref().map_or(0, |row| row.reserved.at(self.head.written, None).count)
-    }
-}
-
 impl SharedIndexes {
     /// Indexes that take about `max_bytes` together. One that is larger is read by itself.
     pub fn new(max_bytes: usize) -> Self {
@@ -82,7 +75,8 @@ impl SharedIndexes {
         fetch: impl Fn(DataRequest) -> F,
         look: impl FnOnce(&Sighting, &ReservationIndex) -> T,
     ) -> Result<T, Error> {
-        let bytes = (seen.count() * BYTES_PER_RESERVATION).min(self.max_bytes) as u32;
+        let bytes =
+            (seen.head.max_reservations() * BYTES_PER_RESERVATION).min(self.max_bytes) as u32;
         let (shared, number) =
             self.join((key.clone(), (!is_present).then_some(seen.head.written)), seen);
         let room = shared.room.get_or_try_init(|| self.room.clone().acquire_many_owned(bytes));

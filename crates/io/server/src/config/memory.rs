@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! memory ─┬─ caches: the engine's, the rows', the archive's
+//!         ├─ the archive's threads, indexes of holds, and the copies of writes under way
 //!         ├─ answers in commit wait, and in the gateway, which count their own bytes
 //!         └─ clients ─┬─ connections and open requests
 //!                     ├─ large bodies
@@ -19,6 +20,8 @@ use crate::{budget::Budget, inbox::MAX_WAITING_CALLS};
 const MIB: usize = 1 << 20;
 /// About what an idle node takes, with its code.
 const IDLE_BYTES: usize = 64 * MIB;
+/// About what all the archive's threads take on a large node.
+const ARCHIVE_THREADS_BYTES: usize = 288 * MIB;
 const MIN_CACHE_BYTES: usize = 40 * MIB;
 /// This has room for the largest request, or the largest read, by itself.
 const MIN_CLIENT_BYTES: usize = 54 * MIB;
@@ -42,8 +45,13 @@ pub struct Budgets {
 }
 
 impl Config {
-    /// Whether the node has so little memory that it must give up speed to stay within it.
-    pub fn is_small(&self) -> bool {
+    /// Whether the node's allocator must give up speed to stay within the memory. Huge pages and memory that is
+    /// kept ready cost about 30 MiB for each of the archive's threads, which only a very large node can spare.
+    pub fn keeps_nothing_spare(&self) -> bool {
+        self.is_small() || self.archive.is_some() && self.memory_mib < 32 << 10
+    }
+
+    fn is_small(&self) -> bool {
         self.memory_mib < 1024
     }
 
@@ -79,9 +87,9 @@ impl Config {
     /// The share for the engine and the cache of rows. A small node's is only what the rest leaves.
     pub(super) fn cache_bytes(&self) -> usize {
         if !self.is_small() {
-            return self.memory() / 8 * 5;
+            return self.memory() / 8 * 5 - self.archive_bytes();
         }
-        let rest = IDLE_BYTES + self.client_bytes() + 2 * self.stage_bytes();
+        let rest = IDLE_BYTES + self.client_bytes() + 2 * self.stage_bytes() + self.archive_bytes();
         self.memory().saturating_sub(rest).max(MIN_CACHE_BYTES)
     }
 
@@ -100,13 +108,37 @@ impl Config {
         self.memory() / 16
     }
 
+    /// What the archive takes, if there is one. Its threads take the most, since the allocator keeps pages for each.
+    fn archive_bytes(&self) -> usize {
+        self.archive
+            .as_ref()
+            .map_or(0, |_| self.archive_cache_bytes() + self.share_of(ARCHIVE_THREADS_BYTES))
+    }
+
+    /// How many threads a pool gets, or places a queue, if a node of 2 GiB or more has `most`.
+    pub(crate) fn share_of(&self, most: usize) -> usize {
+        (most * self.memory_mib.clamp(256, 2048)).div_ceil(2048)
+    }
+
+    /// About what the copies of large writes may take, between their admission and the engine.
+    pub(super) fn write_bytes(&self) -> usize {
+        (self.memory().saturating_sub(IDLE_BYTES) / 4)
+            .max(16 * MIB)
+            .min(self.memory() / 8 + 32 * MIB)
+    }
+
+    /// The share for leaseholders' indexes of holds.
+    pub(super) fn index_bytes(&self) -> usize {
+        (self.memory() / 4).min(self.memory() / 16 + 48 * MIB)
+    }
+
     /// The weight of the requests that may be under way at one stage, such as the gateway. This bounds
     /// only memory, and is as large as memory allows so that requests for a dead range leave room
     /// for the rest. The nodes' admission control bounds the delay.
     pub(crate) fn weight_under_way(&self) -> usize {
         /// A plain transfer takes about a quarter of this, in all its stages together.
         const BYTES_PER_WEIGHT: usize = 16 << 10;
-        (self.memory() / BYTES_PER_WEIGHT).clamp(1 << 14, 1 << 17)
+        (self.memory() / BYTES_PER_WEIGHT).clamp(1 << 13, 1 << 17)
     }
 
     /// The weight of the calls that may wait for the node's next turn. Further calls wait in their
@@ -157,6 +189,27 @@ mod tests {
         for mib in [1024, 4096, 65_536] {
             assert!(most_held(mib) <= mib * MIB / 100 * 107, "{mib} MiB");
         }
+    }
+
+    #[test]
+    fn the_limits_on_writes_and_on_indexes_of_holds_follow_the_memory() {
+        for memory_mib in [128, 256, 1024, 4096] {
+            let (limits, memory) =
+                (Config { memory_mib, ..Config::default() }.node().limits, memory_mib * MIB);
+            assert!(
+                limits.payload_bytes <= memory / 128
+                    && limits.backlog_bytes as usize <= memory / 16
+            );
+            assert!(limits.indexed_reservations * 150 <= memory / 5);
+        }
+    }
+
+    #[test]
+    fn an_archive_takes_its_memory_from_the_caches_and_from_what_is_kept_spare() {
+        let (plain, archiving) =
+            (Config::default(), Config { archive: Some("a".into()), ..Config::default() });
+        assert!(archiving.cache_bytes() + archiving.archive_cache_bytes() < plain.cache_bytes());
+        assert!(archiving.keeps_nothing_spare() && !plain.keeps_nothing_spare());
     }
 
     #[test]

@@ -21,12 +21,15 @@ use crate::{
 };
 
 /// A scan can take minutes, so the look-ups that retries wait for have threads of their own, and so do reads
-/// of one row. Those threads mostly wait for the store.
+/// of one row. Those threads mostly wait for the store. The allocator keeps some megabytes for each, so a
+/// node with little memory has only [its share](Config::share_of) of them.
 const LOOK_UP_THREADS: usize = 16;
 const ROW_THREADS: usize = 48;
 const SCAN_THREADS: usize = 8;
 /// So does work on whole files, which takes seconds: two uploads, a scrub, and peers' files.
 const UPLOAD_THREADS: usize = 4;
+/// The calls to a directory that may be under way at once. Each takes a thread.
+const FILE_THREADS: usize = 128;
 const MAX_QUEUED: usize = 16_384;
 /// A read that has waited this long for a thread fails, well before its caller would send another copy.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -55,7 +58,9 @@ impl ArchiveQueues {
     ) -> Self {
         let Some(url) = &config.archive else { return Self(None) };
         let bucket = Bucket::open(url).expect("the settings were validated");
-        let runtime = Arc::new(process::runtime("bucket", 1).expect("threads can be started"));
+        let mut runtime = process::runtime_builder("bucket", 1);
+        runtime.max_blocking_threads(config.share_of(FILE_THREADS) + UPLOAD_THREADS);
+        let runtime = Arc::new(runtime.build().expect("threads can be started"));
         let (cache_bytes, handle) = (config.archive_cache_bytes(), runtime.handle().clone());
         runtime.spawn(record_inheritance(
             bucket.clone(),
@@ -72,13 +77,13 @@ impl ArchiveQueues {
         runtime.spawn_blocking(move || first_look.is_there());
         let archive: Arc<dyn Archive> = Arc::new(archive);
         let pools = [
-            ("archive", LOOK_UP_THREADS),
-            ("archive", ROW_THREADS),
-            ("archive", SCAN_THREADS),
+            ("archive", config.share_of(LOOK_UP_THREADS).max(2)),
+            ("archive", config.share_of(ROW_THREADS).max(2)),
+            ("archive", config.share_of(SCAN_THREADS).max(2)),
             ("upload", UPLOAD_THREADS),
         ];
         Self(Some(pools.map(|(name, threads)| {
-            let (sender, queue) = bounded(MAX_QUEUED);
+            let (sender, queue) = bounded(config.share_of(MAX_QUEUED));
             for queue in vec![queue; threads] {
                 let (archive, store, inbox) = (archive.clone(), store.clone(), inbox.clone());
                 let (runtime, transit, mount) = (runtime.clone(), transit.clone(), mount.clone());

@@ -30,6 +30,9 @@ const RATE_PERIOD: i64 = 4_000;
 /// Only this much is with the disk at once. A disk's speed varies, so no fixed rate keeps its queue
 /// short, and the log's syncs wait behind whatever is in it.
 const WRITE_BYTES: u64 = 128 << 10;
+/// About the memory that RocksDB takes for each file that it has open. Together they get as much as the cache.
+const OPEN_FILE_BYTES: usize = 12 << 10;
+const MIN_OPEN_FILES: usize = 128;
 
 pub struct RocksStore {
     db: DB,
@@ -50,6 +53,7 @@ impl RocksStore {
         // RocksDB would start afresh if it had lost the file that names its manifest.
         let fresh = !format::holds(dir, |name| name.ends_with(".sst"))?;
         let mut options = database_options()?;
+        options.set_max_open_files((cache_bytes / OPEN_FILE_BYTES).max(MIN_OPEN_FILES) as i32);
         options.create_if_missing(fresh);
         options.create_missing_column_families(fresh);
         let families = || {
@@ -270,6 +274,10 @@ fn database_options() -> Result<Options> {
 fn family_options() -> Options {
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::None);
+    // A family would get a cache of 32 MiB, which old manifests fill.
+    let mut tables = BlockBasedOptions::default();
+    tables.disable_cache();
+    options.set_block_based_table_factory(&tables);
     options.set_num_levels(2);
     options.set_disable_auto_compactions(true);
     options.set_level_compaction_dynamic_level_bytes(false);
@@ -301,5 +309,30 @@ fn engine_error(error: rocksdb::Error) -> Error {
         Error::Corrupt(message)
     } else {
         Error::Io(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn neither_many_files_nor_old_manifests_stay_in_memory() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path(), 1 << 20, 1 << 20).unwrap();
+        (0..5).for_each(|_| store.save_manifest(&vec![0; 1 << 20]).unwrap());
+        let cached = store.db.property_int_value(properties::BLOCK_CACHE_USAGE).unwrap();
+
+        let tables = 0..MIN_OPEN_FILES as u64 + 50;
+        tables.clone().for_each(|table| store.append(table, 0, vec!["block".into()]).unwrap());
+        tables.for_each(|table| assert_eq!(store.read(table, 0, Access::Point).unwrap(), "block"));
+        let open = fs::read_dir("/proc/self/fd").unwrap().flat_map(|it| fs::read_link(it?.path()));
+        let open = open.filter(|file| file.starts_with(dir.path())).count();
+        assert!(
+            cached < Some(1 << 20) && open < MIN_OPEN_FILES + 20,
+            "{cached:?} bytes, {open} files"
+        );
     }
 }

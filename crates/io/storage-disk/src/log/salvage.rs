@@ -133,8 +133,10 @@ pub fn find_last_synced(dir: &Path, marked: &Marked) -> Result<Option<u64>> {
     if path.try_exists().map_err(io_error)? {
         mirror::repair(path, *number).map_err(io_error)?;
     }
+    // Each of these reads a file and its mirror, and a small node has room for only one pair.
+    let secret = find_secret(&appended)?;
     let copies = Copies::read(file)?;
-    let batches = copies.batches(find_secret(&appended)?);
+    let batches = copies.batches(secret);
     let is_unwritten = |at: usize| {
         let mut both = copies.own.iter().chain([&copies.mirror]);
         both.any(|bytes| bytes.get(at..).is_some_and(|rest| space.is_unwritten(rest, at)))
@@ -177,7 +179,9 @@ pub fn check_ends(dir: &Path, synced: u64) -> Result<()> {
         if beyond_recovery(&bytes, *number, None).is_empty() {
             break;
         }
-        let beyond = beyond_recovery(&bytes, *number, find_secret(&appended)?);
+        drop(bytes);
+        let (secret, bytes) = (find_secret(&appended)?, fs::read(path).map_err(io_error)?);
+        let beyond = beyond_recovery(&bytes, *number, secret);
         // A batch with entries is synced before the next is written.
         let was_synced = beyond.iter().rev().skip(1).any(Batch::has_entries)
             || beyond.iter().filter_map(trailer_of).any(|trailer| trailer.number <= synced);

@@ -342,3 +342,22 @@ fn a_list_weighs_as_much_as_its_reads_and_each_of_them_is_refused() {
     assert!(rig.refused.into_iter().eq(2 * TURN..3 * TURN));
     assert_eq!(rig.queue.waiting(), 0);
 }
+
+#[test]
+fn large_payloads_wait_for_each_other_and_plain_transfers_pass_them() {
+    let large = |number: u64| {
+        let Request::Data(DataRequest::Commit(plain)) = payment(2 * number, 2 * number + 1) else {
+            unreachable!()
+        };
+        let memo = Value::new(&[0; FREE_PAYLOAD_BYTES + 500]);
+        DataRequest::Commit(Transaction { memo, ..(*plain).clone() }.into()).into()
+    };
+    let mut rig = Rig::new(CLEAR);
+    rig.queue = AdmissionQueue::new(&Limits { payload_bytes: 5000, ..Limits::default() });
+    rig.offer(0..30, large);
+    rig.offer(30..31, |_| payment(100, 101));
+    assert!(rig.turns(2, Duration::ZERO).into_iter().eq((0..10).chain([30])));
+    rig.answer(0..4);
+    assert!(rig.turns(2, Duration::ZERO).into_iter().eq(10..14));
+    assert!(rig.refused.is_empty());
+}

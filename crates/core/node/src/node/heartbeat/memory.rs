@@ -1,0 +1,45 @@
+//! Holds what all the node's replicas keep in memory to the node's limits.
+
+use tally_range::Replica;
+use tally_types::{Set, testhooks::reached};
+
+use crate::Node;
+
+impl Node {
+    /// A leader keeps a certain number of entries in memory for a follower that lags, whatever their size.
+    pub(super) fn trim_cached_entries(&mut self) {
+        let bytes: u64 = self.replicas.iter().map(Replica::cached_log_bytes).sum();
+        if bytes > self.config.limits.backlog_bytes / 2 {
+            reached("entries left memory early");
+            self.replicas.iter_mut().for_each(|hosted| hosted.replica.evict_applied_entries());
+        }
+    }
+
+    /// The index with the best claim always gets room, however large it is.
+    pub(super) fn share_room_for_indexes(&mut self) {
+        let (Self { replicas, host, config, .. }, mut claims) = (self, Vec::new());
+        let mut room = config.limits.indexed_reservations;
+        let sizes = replicas.iter_mut().filter_map(|it| Some(it.replica.indexes(host)?.size()));
+        if sizes.sum::<usize>() > room {
+            for hosted in replicas.iter_mut() {
+                if let Some(indexes) = hosted.replica.indexes(host) {
+                    claims.extend(indexes.claims());
+                }
+            }
+        }
+        claims.sort_unstable();
+        let mut denied = Set::default();
+        for (place, claim) in claims.into_iter().enumerate() {
+            if place == 0 || claim.size <= room {
+                room = room.saturating_sub(claim.size);
+            } else {
+                denied.insert(claim.key);
+            }
+        }
+        for hosted in replicas.iter_mut() {
+            if let Some(indexes) = hosted.replica.indexes(host) {
+                indexes.share_room(|key| denied.contains(key));
+            }
+        }
+    }
+}

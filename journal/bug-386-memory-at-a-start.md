@@ -1,0 +1,23 @@
+# Bug 386: a start took a small node beyond its memory
+
+Found by: the fixer of bug 307 (a model), in a profile.
+
+## How it showed
+
+A node of 128 MiB took 177 MiB as it started, with a last log file of 41 MiB.
+
+## Cause
+
+To find the log's end, it held that file and its mirror in memory, and read both again to find the log's secret. A file has up to 64 MiB.
+
+## Fix
+
+It finds the secret first.
+
+## Test
+
+`opening_a_log_takes_no_more_than_one_file_and_its_mirror`.
+
+## Cost
+
+A start after a torn write reads the last file once more.
