@@ -33,7 +33,10 @@ The first version left three gaps:
 |---|---|
 | Heartbeats measure a zone only once it has a replica, so a sixth zone could give its region a third vote. Two zones with no range in common were never measured against each other | A node pings one node of each zone that its heartbeats do not reach (`crates/core/node/src/health/zone_timer.rs`), and an unmeasured zone gets no vote. Empty heartbeats would have needed no new message, but they make two nodes each other's witnesses |
 | A founder that never reported had no zone, so five zones counted as four | It counts as a zone of its own that was never measured |
-| Slow zones looked like regions: three of five in one place, or one of three in a region | Round trips do not rise if each has grown by just the sum of its two ends' delays |
+| Three slow zones of five in one place looked like regions | There, round trips do not rise if each has grown by just the sum of its two ends' delays |
+
+That last rule first held for every cluster. A tester of the fix (a model) then moved one zone of a cluster in two regions to a third. It passed for slow, and a payment was lost as before.
+Round trips cannot tell the two apart, so such a zone now counts as moved: `a_zone_that_leaves_one_of_two_regions_is_a_third_until_it_is_close_again`.
 
 ## Test
 
@@ -49,4 +52,5 @@ In a cluster of five zones or more, a node sends ten pings a second to each zone
 ## What is left
 
 - `init` and `recover` know no distances. If they give a region a majority, `status` fails until placement has moved a vote.
-- A running cluster that is spread out so that its round trips grow exactly as slow zones' would, as over links that all pass through one hub, is still taken for one place.
+- In two regions of three and two zones, a slow zone of the three looks like a third region until it is quick again. If it is lost meanwhile, it keeps its votes.
+- A cluster in one place that is spread out so that its round trips grow exactly as slow zones' would, as over links that all pass through one hub, is still taken for one place.

@@ -4,8 +4,8 @@
 //! neither an outage nor a slow node breaks up a region.
 //!
 //! Round trips rise in one case: the least ones show no regions, while the latest ones have shown
-//! the same regions for a while, and slow zones do not explain that. The cluster has then been spread out
-//! since it began.
+//! the same regions for a while, and slow zones in one place do not explain that. The cluster has then been
+//! spread out since it began.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -120,7 +120,10 @@ impl Distances {
     }
 
     fn look_for_regions(&mut self, now: Uptime, zones: &Zones) {
-        let may_rise = !self.regions.exist() && !self.are_zones_only_slow();
+        // A zone that moves from one of two regions to a third looks just like a slow one. To take it for
+        // moved only puts off repairs, until it is quick again.
+        let is_in_one_place = are_all_nearby(&self.least) && self.are_zones_only_slow();
+        let may_rise = !self.regions.exist() && !is_in_one_place;
         let shown =
             if may_rise { Regions::find(zones, &self.latest) } else { self.regions.clone() };
         let same = self.candidate.take().filter(|(candidate, _)| *candidate == shown);

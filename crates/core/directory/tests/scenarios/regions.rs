@@ -155,20 +155,30 @@ fn a_lost_zone_is_rebuilt_elsewhere_if_there_are_no_regions_to_keep_apart() {
 }
 
 #[test]
-fn slow_zones_do_not_become_regions() {
-    fn two_regions(a: u16, b: u16) -> u64 {
-        if (a <= 3) == (b <= 3) { 2 } else { 30 }
-    }
-    let three_are_slow = |a, b| 2 + 40 * (u64::from(a >= 3) + u64::from(b >= 3));
-    let one_is_slow = |a, b| two_regions(a, b) + 40 * u64::from(a == 3 || b == 3);
-    for [usual, slow] in [[|_, _| 2, three_are_slow], [two_regions, one_is_slow]] {
-        let mut toy = cluster(7, usual);
-        toy.distance = Some(slow);
-        toy.run(seconds(30));
-        set_zones(&mut toy, &[3], false);
-        toy.run(seconds(120));
-        assert_eq!((hazard(&mut toy), most_votes(&toy, &[3])), (None, 0));
-    }
+fn slow_zones_in_one_place_do_not_become_regions() {
+    let mut toy = cluster(7, |_, _| 2);
+    toy.distance = Some(|a, b| 2 + 40 * (u64::from(a >= 3) + u64::from(b >= 3)));
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[3], false);
+    toy.run(seconds(120));
+    assert_eq!((hazard(&mut toy), most_votes(&toy, &[3])), (None, 0));
+}
+
+#[test]
+fn a_zone_that_leaves_one_of_two_regions_is_a_third_until_it_is_close_again() {
+    let two_regions = |a, b| if matches!(a, 3 | 4) == matches!(b, 3 | 4) { 2 } else { 12 };
+    let mut toy = cluster(9, two_regions);
+    toy.distance = Some(three_regions);
+    toy.run(seconds(5));
+    set_zones(&mut toy, &[3, 4], false);
+    stays_spread(&mut toy);
+
+    set_zones(&mut toy, &[3, 4], true);
+    toy.distance = Some(two_regions);
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[5], false);
+    toy.run(seconds(120));
+    assert_eq!((hazard(&mut toy), most_votes(&toy, &[5])), (None, 0));
 }
 
 #[test]
