@@ -48,6 +48,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [timestamp-lanes.md](timestamp-lanes.md): each boot stamps in low bits of its own, which the directory grants
 - [one-name-one-history.md](one-name-one-history.md): founding on one node, and why nothing goes on in place after a lost majority
 - [recovery.md](recovery.md): making a new cluster of the survivors of a lost majority, offline and behind a gate
+- [what-the-directory-needs.md](what-the-directory-needs.md): nothing that the directory needs to serve may need the directory
 - [restart-time.md](restart-time.md): what a restarted node waits for, and why not longer
 - [undoing-merges.md](undoing-merges.md): a merge as a two-phase commit, and answers that rest on the log
 - [stalled-leaders.md](stalled-leaders.md): stepping down when heartbeats get through and entries do not
@@ -113,6 +114,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [ordinary-mistakes.md](ordinary-mistakes.md): the order of legs, moments in the wrong unit, and misspelt parameters
 - [counting-refusals.md](counting-refusals.md): one counter that no limit can miss
 - [slow-transfers.md](slow-transfers.md): request ids, deadlines, and the log of slow transfers
+- [health-judged-once.md](health-judged-once.md): one set of facts for `status`, `/readyz`, the console and the metrics
 - [watching.md](watching.md): metrics and the console, without slowing commits
 
 **Knowing that it is right**
