@@ -82,7 +82,7 @@ groups:
         expr: count by (job) (tallydb_tokens_age_seconds > 15) > count by (job) (tallydb_tokens_age_seconds) / 2
         labels: {severity: page}
         annotations:
-          summary: "Most nodes cannot read the list of tokens, and will refuse every client."
+          summary: "Most nodes cannot read the list of tokens, and will refuse every token but the root's."
       - alert: TallyDBRequestsFailing
         expr: |
           sum by (job) (rate(tallydb_request_problems_total{code=~"unavailable|clock_uncertain|outcome_unknown"}[2m]))

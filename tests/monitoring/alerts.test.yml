@@ -184,7 +184,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {severity: page, job: tallydb}
-            exp_annotations: {summary: "Most nodes cannot read the list of tokens, and will refuse every client."}
+            exp_annotations: {summary: "Most nodes cannot read the list of tokens, and will refuse every token but the root's."}
 
   - name: a's clock was set back, and b only restarts
     interval: 1m
