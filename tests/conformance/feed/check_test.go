@@ -71,3 +71,14 @@ func TestEachAnomalyIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageRunsOnInAGapForAMillisecondAtMost(t *testing.T) {
+	for overrun, isSound := range map[int64]bool{1e6: true, 1e6 + 1: false} {
+		late := transfer("late", 1, opened.Timestamp+overrun)
+		page := Op{history.Attempt{Call: 2e6, Result: history.Answered}, "HTTP", whole(0, 1), Page{changes(opened, late), 2e6}, true, 0, true}
+		found, _ := Check([]Op{page}, []history.Commit{{Change: late, Shown: 15e5}}, openings)
+		if found.Has(check.Feed) == isSound {
+			t.Errorf("%d ns: %v", overrun, found)
+		}
+	}
+}

@@ -124,6 +124,17 @@ fn a_page_of_large_transfers_ends_early() {
     assert_eq!((page.events.len(), page.through.0 / SLOT), (127, 127));
 }
 
+#[test]
+fn a_page_that_finds_no_mark_grows_by_an_eighth_at_most() {
+    let metadata = "x".repeat(16 << 10);
+    let stored: Vec<_> = (1..=300).map(|number| commit(number, number as u64, &metadata)).collect();
+    let mut cursor = Cursor::new(Timestamp::ZERO);
+    scan(&mut cursor, &stored, Timestamp(1000), usize::MAX);
+    let page = cursor.page(MAX_CHANGES, &history(Vec::new())).unwrap();
+    let count = page.events.len() as u64;
+    assert!((127..=143).contains(&count) && page.through == Timestamp(count), "{count}");
+}
+
 /// Reads changes at these moments, and gives each page's length. A cluster that was restored to before
 /// them, and has long been open, must refuse each page's cursor.
 fn lengths_of_marked_pages(
