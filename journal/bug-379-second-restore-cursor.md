@@ -21,3 +21,7 @@ The error gives one cursor to go on from only if the mark is known. Otherwise it
 ## Cost
 
 None.
+
+## A sibling's full page
+
+A later tester (a model) found that the dense mark of a parent's sibling passed for the parent's, since it only counts generations. Now only the first cluster's dense mark is trusted (`tests/faults/backups/niece_cursor.py`).

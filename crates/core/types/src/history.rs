@@ -204,9 +204,11 @@ impl History {
     /// Whether a cursor has the mark of an ancestor, or of this cluster while it was blank. Any other that
     /// is doubted may be a sibling's, which can share less than the parent does.
     pub fn knows_origin_of(&self, cursor: Timestamp) -> bool {
+        // Siblings have one dense mark, so only that of the very first cluster tells.
+        let first_has_mark = self.gaps.first().is_some_and(|gap| gap.parent != CursorMark::of(""));
         self.blank_mark().is_on(cursor)
             || self.gaps.iter().any(|gap| gap.parent.is_on(cursor))
-            || DenseMark::of_ancestors(&self.gaps).any(|(mark, _)| mark.is_on(cursor))
+            || (first_has_mark && DenseMark::FIRST.is_on(cursor))
     }
 
     /// The marked cursor of a full page whose last change is at `first`. It has the mark of the oldest
@@ -288,6 +290,15 @@ mod tests {
         assert_eq!(doubts(5), [None; 3]);
         assert_eq!([15, 30].map(doubts), [[Some(ms(10)), None, None]; 2]);
         assert_eq!([55, 70].map(doubts), [[Some(ms(10)), Some(ms(50)), None]; 2]);
+    }
+
+    #[test]
+    fn a_full_pages_cursor_of_the_parents_sibling_does_not_pass_for_the_parents() {
+        let first = history("a", vec![]);
+        let sibling = history("b", vec![gap("a", 10, 20)]);
+        let niece = history("d", gap("c", 50, 60).after(&[gap("a", 30, 40)]));
+        let cursors = [first, sibling].map(|it| it.cursor_from(ms(70)));
+        assert_eq!(cursors.map(|it| niece.knows_origin_of(it)), [true, false]);
     }
 
     #[test]
