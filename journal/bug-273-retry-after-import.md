@@ -41,4 +41,4 @@ Replaying it and extending the hold at once would lose the hold if the import pa
 
 No fix is possible for a file without the flag. A request that did nothing leaves no line, so the file is the same whether or not it was ever sent, and the new cluster must run it if it was not.
 Refusing such files would break the documented way to move books out of 05fafd51 and 0.1.0, which have no flag. So an export now ends with a line of its own, and `import` says what is missing from a feed that lacks it,
-as one that was cut short does too (`an_import_says_if_a_feed_lacks_its_declines`). That is a notice, and no fix. The fault case now always uses the flag.
+as one that was cut short does too (`an_import_says_if_a_feed_lacks_its_declines`). That is a notice, and no fix. Without the flag, the fault case is expected to fail.

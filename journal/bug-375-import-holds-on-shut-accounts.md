@@ -26,3 +26,8 @@ Setting the expiry just before the freeze would still have lost a forced capture
 ## Cost
 
 The new feed can have a `hold_adjusted` that extends a hold on a frozen account. The simulator never sends this write.
+
+## A hold with over a day left
+
+It got no provisional life, so a file that was mended a day later could never be finished (`tests/faults/imports/import_mended_after_a_day.py`, by a later tester, a model). It is still placed with its own expiry, and then at once gets that life.
+An import that is killed between those two writes must be run again before the hold expires.

@@ -1,28 +1,23 @@
-# Bug 376: after an import, a hold's retry said that it lasted 30 days
+# Bug 376: after an import, a hold's retry says that it lasts 30 days (open)
 
 Found by: a tester of the operator's tools (a model).
 
 ## How it showed
 
-The hold had an hour left. The retry of an adjustment of its legs said the same.
+The hold had an hour left. The retry of an adjustment of its legs said the same. A look-up has the true expiry.
+An adjustment that gave a life also counts it from its new timestamp, and a hold that was extended can tell of its last expiry.
 
 ## Cause
 
-Both records kept the import's provisional life.
+The records keep the import's provisional life, if the hold had ended or had under a day left.
 
-## Fix
+## What was tried
 
-A hold that stays open is placed with its own expiry, and then at once given the provisional life if later lines need it. An adjustment of only its legs is made between two such steps too.
+A hold with half an hour left was placed with its own expiry, and then at once given the provisional life. I took the window between those writes for small. But a round has thousands of holds in it at once.
+A tester (a model) killed an import and ran it again an hour later, and 952 of 3,000 captures came over. That is worse than the bug, so it is undone (`tests/faults/imports/import_resumed_after_an_hour.py`).
+
+Exact answers with no such risk need a record that holds another expiry than the one it sets, which is a new stored type.
 
 ## Test
 
-`a_hold_keeps_its_expiry_and_its_answers_whatever_became_of_its_accounts`, and `tests/faults/imports/import_retry_has_false_expiry.py`, which failed without the fix.
-
-## Cost
-
-Up to two more adjustments for each line of a hold that has under a day left. An import that is interrupted between two of those steps must be run again before the hold expires.
-
-## What is left
-
-That risk of a lost capture is why a hold with under half an hour left, or one that has ended, still answers with the provisional life (`import_retry_has_false_expiry.py brief`).
-An adjustment that gave a life counts it from its new timestamp. A look-up has the true expiry. Exact answers with no risk would need a record that holds another expiry than the one it sets, which is a new stored type.
+`tests/faults/imports/import_retry_has_false_expiry.py` is expected to fail.

@@ -1,5 +1,5 @@
-"""A cluster's `feed --for-import` is imported into a new one. A client then sends a request again, unchanged, that the
-old cluster had committed.
+"""A cluster's feed is imported into a new one. A client then sends a request again, unchanged, that the old cluster had
+committed.
 
     unfreeze     an unfreeze of an open account, which was frozen later
     freeze       a freeze of a frozen account, which was unfrozen later
@@ -7,6 +7,7 @@ old cluster had committed.
     adjustment   a hold's new expiry
 
 It must get its first status, and change nothing. --control moves the books with a backup.
+--for-import exports the feed with that flag.
 """
 
 import sys
@@ -34,7 +35,7 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
         done = new.cli("restore", "--from", place)
     else:
         with open(place, "w") as file:
-            file.write(old.cli("feed", "--for-import").stdout)
+            file.write(old.cli("feed", "--for-import" if "--for-import" in sys.argv else "--once").stdout)
         done = new.cli("import", place)
     if done.returncode:
         undecided(done.stderr[-300:])

@@ -14,7 +14,7 @@ use super::line::Line;
 /// The life of a hold that has expired already.
 const SHORTEST_LIFE: Duration = Duration::from_millis(1);
 /// A hold that later lines need is given its own expiry, for a moment, only if this much of it is left.
-const SHORTEST_EARLY_LIFE: Duration = Duration::from_secs(30 * 60);
+const SHORTEST_EARLY_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// A life is counted from its commit, so an expiry may be early by the clocks' error, and late by a request's time.
 pub const TOLERANCE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
 

@@ -19,8 +19,8 @@ use super::{
 const OWN_PREFIX: &str = "import-";
 /// An adjustment is given no shorter life than this while later lines need its hold.
 const SAFE_LIFE: Duration = Duration::from_secs(60);
-/// A hold with this much left is taken to outlast the import.
-const DISTANT: Duration = Duration::from_secs(24 * 3600);
+/// A hold with this much left would gain next to nothing from a provisional life.
+const DISTANT: Duration = Duration::from_secs(29 * 24 * 3600);
 
 /// Makes an adjustment as it was sent, as far as that is known.
 pub async fn adjust(

@@ -133,7 +133,7 @@ fn an_import_says_if_a_feed_lacks_its_declines() {
 #[test]
 fn a_hold_keeps_its_expiry_and_its_answers_whatever_became_of_its_accounts() {
     let mut old = Cluster::start(1);
-    let lasting = ("/v1/holds", hold("lasting", &[(1, -9), (300, 9)], DAY_MS / 2));
+    let lasting = ("/v1/holds", hold("lasting", &[(1, -9), (300, 9)], 2 * DAY_MS));
     let lowering = ("/v1/accounts/1/holds/lasting/adjust", transfer("less", 1, 300, 4));
     let closing = ("/v1/accounts/300/close", json!({"id": "goodbye", "sweep_to": 1}));
     let send = |to: &Cluster, (path, body): &(&str, Value)| to.post(path, body.clone()).ok();
