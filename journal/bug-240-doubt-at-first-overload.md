@@ -20,6 +20,8 @@ The flag could not live in the `Session`, as was first suggested: the simulator 
 
 `a_conflict_alone_leaves_a_capture_of_the_rest_in_no_doubt`, in `crates/testing/sim/tests/captures.rs`. The router's part has `a_request_of_a_call_that_is_in_doubt_outlasts_overloads` and `a_conflict_says_whether_another_copy_was_lost`.
 
+The cause of seeds 52002193 and 52008426 is `a_transfer_that_follows_a_lost_copy_of_its_sequence_outlasts_an_overload`, in `crates/testing/sim/tests/batches/sequences.rs`.
+
 ## Cost
 
 A call that is in doubt keeps trying under overload, where it used to give up.

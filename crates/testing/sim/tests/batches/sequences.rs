@@ -1,5 +1,13 @@
 //! Long ordered batches, which go as sequences.
 
+use std::cell::Cell;
+
+use futures::future::join_all;
+use tally_client::{Client, Cluster, Via};
+use tally_node::Limits;
+use tally_sim::SimClient;
+use tally_types::{Failure, Request, Response};
+
 use super::*;
 
 fn ordered(transfers: &[Transfer]) -> PaymentOp {
@@ -96,4 +104,46 @@ fn a_sequence_among_other_payments_is_paid_once_whichever_node_dies_and_whenever
 fn a_successor_settles_only_the_turns_that_are_left() {
     (10..34).for_each(|half_ms| pay_wages_through_failures(1000, ms(half_ms) / 2, &[4, 3]));
     assert!(testhooks::was_reached("turn settled before"));
+}
+
+/// Gives the first answer late, and as from a router that has lost another copy, or not.
+struct LateStop(SimClient, Cell<Option<bool>>);
+
+impl Cluster for LateStop {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        let mut response = self.0.call(request, via).await?;
+        if let (Response::Stopped { has_lost_copy, .. }, Some(is_lost)) =
+            (&mut response, self.1.take())
+        {
+            *has_lost_copy = is_lost;
+            self.0.sleep(ms(200)).await;
+        }
+        Ok(response)
+    }
+}
+
+/// Bug 240. A sequence is stopped by its first transfer, which then goes alone, and finds its payer crowded.
+#[test]
+fn a_transfer_that_follows_a_lost_copy_of_its_sequence_outlasts_an_overload() {
+    for is_lost in [false, true] {
+        let limits = Limits { commits_per_account: 1, queued_writes: 4, ..Limits::default() };
+        let layout = Layout { limits, ..Layout::plain(5) };
+        let mut scene = Scene::new(&layout, &[(ALICE, 2), (BOB, 3), (CAROL, 4)]);
+        let client = Client::over(LateStop(scene.client.runtime().clone(), Some(is_lost).into()));
+        let batch = [pay("dear", ALICE, BOB, 2 * ALL), pay("cheap", ALICE, BOB, 1)];
+        let sent = async move { client.transfers_in_sequences(&batch).await };
+        let sent = scene.client.runtime().spawn(sent);
+        scene.run_for(ms(50));
+        scene.network.delay_one_way(NodeId(2), NodeId(4), ms(400));
+        let mut crowd = Vec::new();
+        for _ in 0..1000 {
+            crowd.push(scene.begin_paying(ALICE, CAROL, 1));
+            scene.run_for(ms(2));
+        }
+        scene.network.delay_one_way(NodeId(2), NodeId(4), ms(0));
+        scene.finish(join_all(crowd));
+        let errors = Vec::from_iter(scene.finish(sent).into_iter().filter_map(Result::err));
+        let refused = vec![Error::Overloaded, Error::Unavailable];
+        assert_eq!(errors, if is_lost { Vec::new() } else { refused });
+    }
 }
