@@ -6,18 +6,23 @@ use rand::{Rng, RngExt, seq::IndexedRandom};
 use tally_checker::{Act, Fact, Links, Op, Request};
 use tally_client::{
     AccountId, Capture, CaptureOptions, Change, Client, Cluster, Error, Hold, HoldState, Leg,
-    Portion, Transfer, TransferId, When,
+    Portion, Transfer, TransferId, Via, When,
 };
+use tally_ledger::imported;
+use tally_types::{Outcome, Refusal};
 
 use super::{
     AccountOp, AccountOpResult, Draft, PaymentOp,
     account_op::{HOLD_DURATIONS_MS, only},
     identity, last_debited, moment,
-    payment_op::{answered, key, part_of, recall, remember},
+    payment_op::{answered, key, part_of, recall, remember, request},
     translate_legs,
 };
 
-/// A request that adjusts, exceeds or disputes a hold, or closes an account with a sweep.
+/// An account that is never opened.
+const NOBODY: AccountId = AccountId(u64::MAX);
+
+/// A request that adjusts, exceeds or disputes a hold, closes an account with a sweep, or is an import's.
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum CardOp {
@@ -31,6 +36,12 @@ pub enum CardOp {
     Close(Transfer),
     /// Looks up the terms of the hold of this transfer.
     Terms(Transfer, When),
+    /// Imports this sweep as one that asked for all there is, and so is capped.
+    ImportSweep(Transfer),
+    /// Imports the decline of this transfer, whose last leg is on an unknown account.
+    ImportDecline(Transfer),
+    /// The client's own retry of such a transfer. Like the import's record, it never gets a business date.
+    RetryImported(Transfer),
 }
 
 impl From<CardOp> for AccountOp {
@@ -90,6 +101,11 @@ impl CardOp {
                 answered(Request { id, act: Act::Pay, legs, links }, result.await)
             }
             Self::Close(between) => close(between, client).await,
+            Self::ImportSweep(capped) => import_sweep(capped, client).await,
+            Self::ImportDecline(declined) => import_decline(declined, client).await,
+            Self::RetryImported(sent) => {
+                answered(request(sent, Act::Pay), client.transfer(sent).await)
+            }
             Self::Terms(held, when) => {
                 let seen = terms(held, *when, client).await;
                 AccountOpResult {
@@ -118,6 +134,26 @@ async fn close<C: Cluster>(between: &Transfer, client: &Client<C>) -> AccountOpR
         Some(result) => answered(request, result),
         None => AccountOpResult { ops: Vec::new(), result: Ok(None) },
     }
+}
+
+async fn import_sweep<C: Cluster>(capped: &Transfer, client: &Client<C>) -> AccountOpResult {
+    let all =
+        capped.legs().iter().map(|leg| Leg { amount: leg.amount.signum() * i64::MAX, ..*leg });
+    let asked = with_legs(capped, all).up_to().expect("it has two legs");
+    let write = imported::capped_sweep(&asked, capped.legs()[1].amount);
+    let send = async { asked.receipt(client.cluster().call(write, Via::Route).await?) };
+    answered(request(capped, Act::Pay), send.await)
+}
+
+async fn import_decline<C: Cluster>(declined: &Transfer, client: &Client<C>) -> AccountOpResult {
+    let own = declined.transaction();
+    let claims =
+        own.ops.iter().filter_map(|op| Some((op.key.clone(), op.action.claimed_memo()?.clone())));
+    let outcome = Outcome::Refused { op: declined.legs().len() as u32 - 1, why: Refusal::Absent };
+    let records = claims.chain([(own.id.clone(), own.memo.clone())]).collect();
+    let write = imported::Decline::new(outcome, records).expect("those are its records").request();
+    let send = async { declined.receipt(client.cluster().call(write, Via::Route).await?) };
+    answered(request(declined, Act::Pay), send.await)
 }
 
 async fn terms<C: Cluster>(
@@ -194,6 +230,17 @@ impl CardOpGenerator {
                 let draft = self.draft(irregular(&fresh, &other, rng), rng);
                 remember(&mut self.originals, &draft.transfer);
                 AccountOp::Payment(PaymentOp::Send(draft))
+            }
+            (83..85, _) => {
+                let capped = part_of(&fresh, &fresh, 1, rng).up_to().expect("it has two legs");
+                AccountOp::from(CardOp::ImportSweep(capped))
+            }
+            (85..87, _) => {
+                let mut legs = fresh.legs().to_vec();
+                legs.last_mut().expect("it has legs").account = NOBODY;
+                let declined = with_legs(&fresh, legs);
+                remember(&mut self.sent, &CardOp::RetryImported(declined.clone()).into());
+                AccountOp::from(CardOp::ImportDecline(declined))
             }
             _ => {
                 let mut draft = self.draft(fresh, rng);
