@@ -18,6 +18,8 @@ The rows judge every capture that has an id, so it is declined as `exceeds_hold`
 
 `a_named_capture_above_its_hold_is_declined_for_good`, in `crates/testing/sim/tests/declines/endings.rs`, which failed without the fix.
 
+The simulator missed it, since its history took `invalid` for any other refusal. The checker now objects to one for a named capture whose legs run as its hold's do.
+
 ## Cost
 
 Such a capture now uses up its id. One that fits only a raised hold meets a conflict before it reads the new terms, as every smaller capture of an adjusted hold does.

@@ -80,16 +80,19 @@ func (s *story) judge() check.Violations {
 	return append(found, check.Order(moments, nil)...)
 }
 
+// An anomaly breaks a promise by changing the operation that has this name.
+type anomaly struct {
+	broken check.Promise
+	in     string
+	plant  func(*Op)
+}
+
 func TestPlantedAnomalies(t *testing.T) {
 	if found := newStory().judge(); len(found) > 0 {
 		t.Fatalf("a sound history has %v", found)
 	}
 	setAmount := func(op *Op, amount int64) { op.Write.Legs[0].Amount, op.Write.Legs[1].Amount = -amount, amount }
-	for name, anomaly := range map[string]struct {
-		broken check.Promise
-		in     string
-		plant  func(*Op)
-	}{
+	for name, anomaly := range map[string]anomaly{
 		"a raise that overdraws":            {check.Holds, "raise", func(op *Op) { setAmount(op, 101) }},
 		"a raise that moves the expiry":     {check.Holds, "raise", func(op *Op) { op.Receipt.ExpiresAt++ }},
 		"a hold shown as it was placed":     {check.Holds, "raised", func(op *Op) { op.View.Legs[1].Amount = 40 }},
@@ -116,6 +119,45 @@ func TestPlantedAnomalies(t *testing.T) {
 		"a retry with another outcome":      {check.Once, "second", func(op *Op) { op.Write.ID = "first" }},
 	} {
 		s := newStory()
+		if anomaly.plant(s.named[anomaly.in]); !s.judge().Has(anomaly.broken) {
+			t.Errorf("%s went unnoticed", name)
+		}
+	}
+}
+
+func TestFalseDeclines(t *testing.T) {
+	alice, shop := member(0, 0), member(1, 0)
+	sound := func() *story {
+		s := &story{named: map[string]*Op{}}
+		retry := func(name string) {
+			receipt := *s.named[name].Receipt
+			s.add(name+" again", Op{Write: s.named[name].Write, Receipt: &receipt})
+		}
+		s.write("committed", Write{Verb: Pay, ID: "sale", Legs: between(bank, alice, 10)})
+		s.write("committed", Write{Verb: Pay, ID: "gift", Legs: between(bank, alice, 1)})
+		s.write("declined", Write{Verb: Pay, ID: "refund", Legs: between(alice, bank, 99), UpTo: true, Reverses: &api.Identity{ID: "sale"}}).Reason = "exceeds_original"
+		placed := s.write("held", Write{Verb: Hold, ID: "hold", Legs: between(alice, shop, 5), Value: 2})
+		placed.ExpiresAt = placed.Timestamp + 2*tick
+		s.write("adjusted", Write{Verb: Adjust, ID: "longer", Hold: "hold", Value: 2}).ExpiresAt = placed.ExpiresAt + tick
+		s.write("declined", Write{Verb: Capture, ID: "more", Hold: "hold", Legs: between(alice, shop, 6)}).Reason = "exceeds_hold"
+		s.write("declined", Write{Verb: Void, ID: "void", Hold: "hold"}).Reason = "hold_expired"
+		s.write("declined", Write{Verb: Capture, ID: "rest", Hold: "hold"}).Reason = "hold_expired"
+		retry("void")
+		retry("rest")
+		return s
+	}
+	if found := sound().judge(); len(found) > 0 {
+		t.Fatalf("a sound history has %v", found)
+	}
+	for name, anomaly := range map[string]anomaly{
+		"an extended hold called expired":    {check.Holds, "more", func(op *Op) { op.Receipt.Reason = "hold_expired" }},
+		"a void declined before the expiry":  {check.Holds, "void", func(op *Op) { op.Receipt.Timestamp-- }},
+		"a reason that changes":              {check.Once, "void again", func(op *Op) { op.Receipt.Reason = "hold_captured" }},
+		"a sweep declined where it fitted":   {check.Reversals, "refund", func(op *Op) { op.Receipt.Timestamp -= tick + 1 }},
+		"too large a capture called invalid": {check.Interface, "more", func(op *Op) { op.Result, op.Receipt = history.Invalid, nil }},
+		"a conflict, and then a decline":     {check.Interface, "rest", func(op *Op) { op.Result, op.Receipt = history.Conflict, nil }},
+	} {
+		s := sound()
 		if anomaly.plant(s.named[anomaly.in]); !s.judge().Has(anomaly.broken) {
 			t.Errorf("%s went unnoticed", name)
 		}

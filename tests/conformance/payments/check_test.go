@@ -156,6 +156,12 @@ func TestEachAnomalyIsFound(t *testing.T) {
 		"a stale statement":               {check.RealTime, func(s story) { s["statement"].Read.At = 0 }},
 		"a later commit restored":         {check.NoEffect, func(s story) { s["find"].Restored = 9 }},
 		"a new id that needs the archive": {check.Archive, func(s story) { s["more"].Detail = "the archive cannot be reached" }},
+		"a later refund blamed": {check.Batches, func(s story) {
+			refunds := []Write{pay("g", 2, 1, 501), pay("h", 2, 1, 41)}
+			refunds[0].Reverses, refunds[1].Reverses = &api.Identity{Payer: 1, ID: "more"}, &api.Identity{Payer: 1, ID: "order"}
+			s.put("refunds", 200, Op{Request: &Request{Mode: Atomic, Writes: refunds},
+				Outcomes: []Outcome{outcome(200, "batch_declined"), outcome(200, "exceeds_original")}})
+		}},
 		"a second outcome": {check.Once, func(s story) {
 			s.put("again", 200, Op{Request: s["more"].Request, Outcomes: []Outcome{outcome(200, "committed")}})
 		}},

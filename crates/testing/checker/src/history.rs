@@ -66,6 +66,8 @@ pub enum Op {
     Sequence { timestamps: Vec<(TransferId, u64)> },
     /// Using an index.
     Index(Box<crate::IndexOp>),
+    /// A request was refused as invalid, which no retry should change. Its sending has an operation of its own.
+    Invalid(Box<Request>),
 }
 
 /// A transfer, a hold, or a capture that has an id of its own.

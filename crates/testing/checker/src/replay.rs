@@ -18,7 +18,8 @@ use self::{
     links::Linked,
 };
 use crate::{
-    Act, Entry, LatestStart, Leg, Legs, Links, Reason, Report, State, Terms, TransferId, Violation,
+    Act, Entry, LatestStart, Leg, Legs, Links, Reason, Report, Request, State, Terms, TransferId,
+    Violation,
     step::{Assertion, Context, Step},
     survey::Survey,
 };
@@ -114,6 +115,8 @@ pub struct Replay {
     links: Links,
     /// What each sweep has moved.
     swept: HashMap<TransferId, i64, FixedState>,
+    /// These have no timestamps, and are judged last.
+    invalid: Vec<Request>,
 }
 
 impl Replay {
@@ -128,6 +131,7 @@ impl Replay {
             mut untouched,
             mut tainted,
             originals,
+            invalid,
             ..
         } = survey;
         untouched.sort_unstable();
@@ -148,6 +152,7 @@ impl Replay {
             dates: Dates::new(dated),
             links: Links::default(),
             swept: HashMap::default(),
+            invalid,
         };
         for (account, terms, balance) in inherited {
             replay.insert(account, Account { terms, balance, ..Account::default() });
@@ -168,6 +173,11 @@ impl Replay {
 
     pub fn finish(mut self) -> Report {
         self.feeds.pass(u64::MAX, &mut self.report);
+        for request in &self.invalid {
+            if self.is_owed_an_outcome(request) {
+                self.report.add(Violation::WronglyInvalid { id: request.id });
+            }
+        }
         self.report
     }
 

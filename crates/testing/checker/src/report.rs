@@ -63,6 +63,8 @@ pub enum Violation {
     IdReused { id: TransferId, account: u64, owner: TransferId },
     #[error("transfer {id} was told of a conflict, but no other legs took its identity")]
     FalseConflict { id: TransferId },
+    #[error("capture {id} was refused as invalid, where it had to commit or be declined")]
+    WronglyInvalid { id: TransferId },
     #[error("transfer {id} was acknowledged at {acknowledged}, but not found at {asked}")]
     Forgotten { id: TransferId, acknowledged: u64, asked: u64 },
     #[error("transfer {id} has the outcome {outcome:?}, though every request for it was refused")]
@@ -140,7 +142,7 @@ impl Violation {
             DisorderlyFeed { .. } | NotFed { .. } | WronglyFed { .. } => Promise::Snapshots,
             MissingAccount { .. } | PhantomAccount { .. } | OpenedTwice { .. } => Promise::Keys,
             WrongCount { .. } | NeverSent { .. } | FalseConflict { .. } => Promise::Keys,
-            WrongIndex(_) => Promise::Keys,
+            WrongIndex(_) | WronglyInvalid { .. } => Promise::Keys,
             RefusedButDone { .. } => Promise::NoGuessing,
         }
     }

@@ -27,6 +27,8 @@ pub struct Survey {
     pub dated: Vec<u64>,
     /// Each with its start and its end.
     pub index_ops: Vec<(u64, u64, IndexOp)>,
+    /// The requests that were refused as invalid.
+    pub invalid: Vec<Request>,
 }
 
 impl Survey {
@@ -136,6 +138,7 @@ impl Survey {
                 assertion(after.saturating_add(1), 0, Assertion::Feed(page));
             }
             Op::Index(op) => self.index_ops.push((start, end, *op)),
+            Op::Invalid(request) => self.invalid.push(*request),
             Op::Baseline { timestamp, accounts } => {
                 self.baseline = self.baseline.max(Some(timestamp));
                 self.inherited.extend(accounts);
@@ -168,6 +171,7 @@ impl Survey {
         self.tainted.extend(other.tainted);
         self.originals.extend(other.originals);
         self.dated.extend(other.dated);
+        self.invalid.extend(other.invalid);
     }
 }
 

@@ -1,7 +1,9 @@
 //! The model of adjustments, captures that exceed their holds, forced writes and sweeps.
 
 use super::{Decline, Replay, lifecycle::over};
-use crate::{Act, Leg, Legs, Links, Reason, State, TransferId, Violation, step::Assertion};
+use crate::{
+    Act, Leg, Legs, Links, Reason, Request, State, TransferId, Violation, step::Assertion,
+};
 
 impl Links {
     /// Whether `reason` is no obstacle to its write.
@@ -111,6 +113,18 @@ impl Replay {
 
     fn below_captured(&self, id: TransferId, legs: &[Leg]) -> Option<Leg> {
         self.against(id, legs).find(|(new, _, taken)| new.amount.abs() < taken.abs()).map(|it| it.0)
+    }
+
+    /// Whether this is a capture with an id of its own, whose legs run as its hold's do. Whatever its amounts, it must
+    /// commit or be declined for good. Otherwise its retry could take the money once the hold had been raised.
+    pub(super) fn is_owed_an_outcome(&self, Request { id, act, legs, links }: &Request) -> bool {
+        let (Act::Pay, Some((hold, is_final))) = (act, links.captures) else { return false };
+        let runs_as_held = |(own, held, _): &(Leg, Leg, i64)| {
+            own.currency == held.currency && own.amount.signum() * held.amount.signum() > 0
+        };
+        id.id != hold.id
+            && (!links.is_over || is_final && !links.is_rest)
+            && self.against(hold, legs).filter(runs_as_held).count() == legs.len()
     }
 
     /// Whether a decline may have been true of an adjustment of `hold`, or of a capture that may exceed it.

@@ -64,3 +64,49 @@ fn a_batch_blames_its_earliest_transfer_at_fault() {
     passes(&[closing(), batch([Reason::InsufficientFunds, Reason::BatchDeclined])]);
     finds!(WrongDecline { .. }, [closing(), batch([Reason::BatchDeclined, Reason::PeriodClosed])]);
 }
+
+#[test]
+fn a_hold_that_was_extended_has_not_expired() {
+    let extension = || write(40, Act::Adjust { lasts: 500 }, legs(1, 2, 60), of_hold(false), None);
+    let capture = |at| write(at, Act::Pay, legs(1, 2, 5), of_hold(true), Some(Reason::HoldExpired));
+    let void = |at| ending(at, Act::Void, declined(at, Reason::HoldExpired));
+    passes(&[held(), extension(), capture(600), void(610)]);
+    finds!(WrongDecline { .. }, [held(), extension(), capture(200)]);
+    finds!(WrongDecline { .. }, [held(), extension(), void(200)]);
+}
+
+/// A void, or a capture with no id, of [`held`].
+fn ending(at: u64, act: Act, answer: Result<Outcome, Failure>) -> Event {
+    let (id, _) = of_hold(true).captures.unwrap();
+    let legs = legs(1, 2, if act == Act::Void { 0 } else { 60 });
+    event([at - 1, at + 1], Op::Act { id, act, legs, answer })
+}
+
+#[test]
+fn a_declines_reason_never_changes() {
+    let void = |at, reason| ending(at, Act::Void, declined(200, reason));
+    let first = || void(200, Reason::HoldExpired);
+    passes(&[held(), first(), void(300, Reason::HoldExpired)]);
+    finds!(TwoOutcomes { .. }, [held(), first(), void(300, Reason::HoldCaptured)]);
+}
+
+#[test]
+fn a_capture_that_was_a_conflict_is_not_declined_when_it_is_sent_again() {
+    let expired = || ending(200, Act::Capture, declined(200, Reason::HoldExpired));
+    passes(&[held(), expired()]);
+    let conflict = ending(150, Act::Capture, Err(Failure::Conflict));
+    finds!(FalseConflict { .. }, [held(), conflict, expired()]);
+}
+
+#[test]
+fn a_named_capture_is_not_invalid_for_its_amount() {
+    let invalid = |legs| {
+        let id = TransferId { payer: 1, id: 40 };
+        event(
+            [39, 41],
+            Op::Invalid(Request { id, act: Act::Pay, legs, links: of_hold(true) }.into()),
+        )
+    };
+    passes(&[held(), invalid(legs(2, 1, 5)), invalid(legs(1, MINT, 5))]);
+    finds!(WronglyInvalid { .. }, [held(), invalid(legs(1, 2, 61))]);
+}

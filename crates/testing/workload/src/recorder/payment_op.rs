@@ -125,6 +125,9 @@ pub(super) fn answered(request: Request, result: Result<Receipt, Error>) -> Acco
                 (check::When::At(timestamp.0), Fact::Swept { id: request.id, amount });
             vec![sent(request, &result), Op::Seen { when, timestamp: timestamp.0, fact }]
         }
+        (Err(Error::Invalid(_)), Some(_)) => {
+            vec![sent(request.clone(), &result), Op::Invalid(request.into())]
+        }
         _ => vec![sent(request, &result)],
     };
     AccountOpResult { ops, result: result.map(Some) }
