@@ -137,6 +137,8 @@ impl<C: Runtime> Client<C> {
             (Source::Records, keys::span()),
             (Source::Records, Span::of_prefix(user_keys::keys::RECORD_PREFIX)),
             (Source::Versions, ledger),
+            // The last are asked first.
+            (of_users, users),
         ] {
             for Span { start, end } in self.pieces(span).await {
                 let whole_rows =
@@ -146,8 +148,6 @@ impl<C: Runtime> Client<C> {
                 }
             }
         }
-        // The last is asked first.
-        scans.push((of_users, users));
         loop {
             self.fill_window(&mut check, scans.clone()).await?;
             if let Some(findings) = check.finish_window() {

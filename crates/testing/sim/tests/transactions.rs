@@ -539,3 +539,19 @@ fn large_values_in_commit_wait_are_held_to_a_budget() {
     assert_eq!(served(), limits.commit_wait_bytes);
     assert_eq!(served(), 200 * VALUE_BYTES, "reads that need not wait are not counted");
 }
+
+/// Each page of users' rows waits until its timestamp has passed, and each window of old history reads them all.
+#[test]
+fn a_cross_check_does_not_wait_for_each_range_of_users_keys_in_turn() {
+    const RANGES: u8 = 48;
+    let epsilon = ms(30);
+    let mut scene = scene_with(Layout { epsilon, retention: ms(1000), ..Layout::plain(3) });
+    for key in 0..RANGES {
+        scene.ask(async move |client| client.raw.split_at_key(&[b'k', key]).await);
+    }
+    scene.run_for(ms(5000));
+    let start = scene.time();
+    let findings = scene.ask(async |client| client.raw.cross_check(1 << 20).await);
+    let took = scene.time() - start;
+    assert!(findings.earliest.is_empty() && took < epsilon * RANGES.into(), "{took:?}");
+}
