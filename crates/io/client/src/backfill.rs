@@ -46,7 +46,7 @@ pub struct Backfill(Arc<State>);
 #[derive(Debug)]
 struct State {
     client: Client,
-    /// Set once `accounts.progress` is `Done`. A look at this is all that a request costs from then on.
+    /// Set once `accounts.progress` covers all accounts. A look at this is all that a request costs from then on.
     done: SetOnce<()>,
     accounts: Mutex<Accounts>,
     pages: Semaphore,
@@ -150,7 +150,7 @@ impl Backfill {
         let is_any_absent = fill_all().await?.contains(&Filled::Absent);
         if is_any_absent && request.may_write() && self.0.accounts.lock().progress.is_none() {
             // The books may be blank, and a restore could come before the request. After any write it cannot.
-            self.call(Progress::running(None, keys::span().start).replacing(None)).await?;
+            self.call(Progress::first().replacing(None)).await?;
             fill_all().await?;
         }
         Ok(())
@@ -249,7 +249,7 @@ impl Backfill {
         if accounts.progress == Some(Progress::Done) {
             return;
         }
-        if progress == Some(Progress::Done) {
+        if progress.as_ref().is_some_and(Progress::covers_all) && !self.0.done.initialized() {
             (accounts.short, accounts.long) = Default::default();
             self.0.done.set(()).expect("it was not done before");
         }

@@ -12,7 +12,8 @@
 //!
 //! The same scan writes the [corrections](Correction) of dated transfers, and a read by business date waits until it is done.
 //!
-//! A decline gets no pointers. It has moved no money, and must not hide a commit with the same id.
+//! Declines get their pointers in a second [pass](Pass), so that none hides a commit with the same id. No request waits
+//! for that: a decline has moved no money, and is in no account's history.
 
 use std::{
     cmp::Ordering::{self, Equal, Less},
@@ -21,13 +22,14 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, Committed, CommittedBody, DataRequest, Expect, Key, Op, Position, Request, Response,
-    Transaction, Value, Version, When, wire,
+    Action, Committed, CommittedBody, DataRequest, Expect, Key, Op, Outcome, Position, Record,
+    Request, Response, Transaction, Value, Version, When, wire,
 };
 
 use super::target;
 use crate::{
     AccountId, Error, TransferId,
+    cross_check::ledger_ops,
     dates::Correction,
     feed::{Event, Kind},
     keys,
@@ -44,8 +46,28 @@ pub enum Progress {
         /// Rises with each write of the row, which shows that a node is at work.
         heartbeat: u64,
     },
-    /// Every commit has its pointers.
+    /// Every commit has its pointers. This is where format 10 stopped.
+    #[serde(rename = "Done")]
+    CommitsDone,
+    /// As `Running`, for the declines. Every commit has its pointers.
+    Declines {
+        /// Every decline whose record lies before this position has its pointers.
+        next: Position,
+        /// As in `Running`.
+        heartbeat: u64,
+    },
+    /// Every record has its pointers.
+    #[serde(rename = "AllDone")]
     Done,
+}
+
+/// What the scan looks for. It goes over the books once for each, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pass {
+    /// What took effect.
+    Commits,
+    /// What did not.
+    Declines,
 }
 
 impl Progress {
@@ -60,19 +82,47 @@ impl Progress {
         head.row.map(|row| wire::decode(&row.value).or(Err(Error::Unintelligible))).transpose()
     }
 
-    /// Whether `account` has all its pointers. Each names a payer with a lower number.
+    /// Whether `account` has all its pointers to commits. Each names a payer with a lower number.
     pub fn covers(&self, account: AccountId) -> bool {
         match self {
             Self::Running { next, .. } => keys::start_of(account) <= *next,
-            Self::Done => true,
+            Self::CommitsDone | Self::Declines { .. } | Self::Done => true,
         }
     }
 
+    /// Whether every commit has its pointers and its corrections.
+    pub fn covers_all(&self) -> bool {
+        !matches!(self, Self::Running { .. })
+    }
+
+    /// Where the scan goes on from, unless it is done.
+    pub fn next(progress: Option<&Self>) -> Option<(Pass, Position)> {
+        match progress {
+            None => Some((Pass::Commits, keys::span().start)),
+            Some(Self::Running { next, .. }) => Some((Pass::Commits, next.clone())),
+            Some(Self::CommitsDone) => Some((Pass::Declines, keys::span().start)),
+            Some(Self::Declines { next, .. }) => Some((Pass::Declines, next.clone())),
+            Some(Self::Done) => None,
+        }
+    }
+
+    /// What is stored before any node is at work.
+    pub fn first() -> Self {
+        Self::running(None, (Pass::Commits, keys::span().start))
+    }
+
     /// What follows `old`, once the scan is at `next`.
-    pub fn running(old: Option<&Self>, next: Position) -> Self {
-        let heartbeats =
-            if let Some(Self::Running { heartbeat, .. }) = old { *heartbeat } else { 0 };
-        Self::Running { next, heartbeat: heartbeats + 1 }
+    pub fn running(old: Option<&Self>, (pass, next): (Pass, Position)) -> Self {
+        let heartbeat = match old {
+            Some(Self::Running { heartbeat, .. } | Self::Declines { heartbeat, .. }) => {
+                heartbeat + 1
+            }
+            _ => 1,
+        };
+        match pass {
+            Pass::Commits => Self::Running { next, heartbeat },
+            Pass::Declines => Self::Declines { next, heartbeat },
+        }
     }
 
     /// The compare-and-swap that stores it in place of `old`.
@@ -110,6 +160,18 @@ pub fn requests_of_commit(committed: &Committed) -> Result<Vec<Request>, Error> 
         requests.extend(Correction::requests(transfer, &committed.key, event.timestamp));
     }
     Ok(requests)
+}
+
+/// The same for the record with this `key`, if it is a decline.
+pub fn requests_of_decline(key: &Key, record: &Record) -> Result<Vec<Request>, Error> {
+    let is_decline = record.outcome != Outcome::Committed && target(&record.memo).is_none();
+    let Some((payer, id)) = keys::parse_transfer(key).filter(|_| is_decline) else {
+        return Ok(Vec::new());
+    };
+    let (ops, _) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
+    let claims = ops.iter().filter(|op| op.action.is_claim());
+    let claimed = claims.filter_map(|op| keys::parse_transfer(&op.key));
+    Ok(claimed.map(|(account, _)| request(account, payer, &id)).collect())
 }
 
 /// The requests that give `account` its pointers to the debits in one version of its row.

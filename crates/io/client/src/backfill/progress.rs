@@ -19,17 +19,20 @@ struct Stored {
 impl Backfill {
     /// Has the scan begin again if its progress is from a gap.
     pub(super) async fn read_progress(&self) -> Result<Option<Progress>, Error> {
-        // Any other `Done` stays true, so a stale read may tell of it. That needs no majority of the row's range.
+        // Any other progress stays true, so a stale read may let requests pass. That needs no majority of the row's range.
         let stale = self.read_stored(When::Within(Duration::MAX), Via::RouteBriefly).await;
-        if let Ok(Stored { progress: done @ Some(Progress::Done), is_from_gap: false }) = stale {
-            return Ok(done);
+        if let Ok(Stored { progress: Some(progress), is_from_gap: false }) = stale
+            && progress.covers_all()
+            && !self.0.done.initialized()
+        {
+            return Ok(Some(progress));
         }
         let Stored { progress, is_from_gap } = self.read_stored(When::Now, Via::Route).await?;
         if !is_from_gap {
             return Ok(progress);
         }
         // If this is refused, another node has done the same.
-        let first = Progress::running(None, keys::span().start);
+        let first = Progress::first();
         self.call(first.replacing(progress.as_ref())).await?;
         Ok(Some(first))
     }

@@ -1,16 +1,19 @@
-//! The backfill's scan of all commits: which node runs it, and how it stores its progress.
+//! The backfill's scan of all records: which node runs it, and how it stores its progress.
 
 use std::time::Duration;
 
 use futures::future::join;
-use tally_ledger::{AccountId, Error, keys, pointer::backfill::Progress};
-use tally_types::{Position, Response};
+use tally_ledger::{AccountId, Error, pointer::backfill::Progress};
+use tally_types::Response;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout_at},
 };
 
-use super::{Backfill, cursor::Cursor};
+use super::{
+    Backfill,
+    cursor::{Cursor, Place},
+};
 
 /// How often a node looks whether there is a backfill to do.
 const POLL: Duration = Duration::from_millis(250);
@@ -20,17 +23,17 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Backfill {
-    /// Returns once every commit has its pointers. Every node runs this, and one does the work. `on_error`
+    /// Returns once every record has its pointers. Every node runs this, and one does the work. `on_error`
     /// hears of each error in that work, which then goes on.
     pub async fn run(self, on_error: impl Fn(&Error)) {
         let mut worker = Worker { backfill: &self, stored: None, may_start: Instant::now() };
         let mut cursor = None;
-        while !self.0.done.initialized() {
+        while worker.stored != Some(Progress::Done) {
             match self.read_progress().await {
                 Ok(progress) if progress != worker.stored => {
                     self.note_progress(progress.clone());
                     // A new cluster's first write stores this, though no node is at work yet.
-                    let is_first = progress == Some(Progress::running(None, keys::span().start));
+                    let is_first = progress == Some(Progress::first());
                     let patience = if is_first { Duration::ZERO } else { TAKEOVER_TIMEOUT };
                     (worker.stored, worker.may_start) = (progress, Instant::now() + patience);
                 }
@@ -67,10 +70,7 @@ impl Worker<'_> {
     /// `kept` is where this node's last try ended.
     async fn run(&mut self, kept: &mut Option<Cursor>) -> Result<(), Error> {
         let (backfill, client) = (self.backfill, &self.backfill.0.client);
-        let next = match &self.stored {
-            Some(Progress::Running { next, .. }) => next.clone(),
-            _ => keys::span().start,
-        };
+        let Some(next) = Progress::next(self.stored.as_ref()) else { return Ok(()) };
         let cursor = match kept.take().filter(|cursor| cursor.has_reached(&next)) {
             Some(cursor) => kept.insert(cursor),
             None => kept.insert(Cursor::new(client, next).await),
@@ -93,7 +93,7 @@ impl Worker<'_> {
     /// Stores the latest position at each heartbeat, however long a step takes, and when the work has ended.
     async fn keep_storing(
         &mut self,
-        mut positions: watch::Receiver<Option<Position>>,
+        mut positions: watch::Receiver<Option<Place>>,
     ) -> Result<(), Error> {
         let mut has_ended = false;
         loop {

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tally_client::*;
-use tally_ledger::{keys, pointer::backfill::Progress};
+use tally_ledger::{
+    keys,
+    pointer::{self, backfill::Progress},
+};
 use tally_types::*;
 use tokio::{
     task::JoinHandle,
@@ -21,6 +24,7 @@ const WINDOW: usize = 1024;
 #[derive(Default)]
 struct Books {
     commits: Vec<Committed>,
+    declines: Vec<(Key, Record)>,
     page_size: usize,
     /// If not empty, history is archived in periods with these ends.
     periods: Vec<Timestamp>,
@@ -95,11 +99,14 @@ impl Books {
                 if self.writes.is_multiple_of(self.refuse_every) {
                     return Err(Rejection::Invalid("not just now".into()));
                 }
-                self.pointers.insert(it.id.clone(), it.memo.clone());
+                self.pointers.entry(it.id.clone()).or_insert(it.memo.clone());
                 Response::Done
             }
             DataRequest::Scan { span, at, kind: ScanKind::Commits(after) } => {
                 self.scan(&span, after, at)
+            }
+            DataRequest::Scan { kind: ScanKind::Records(_), .. } => {
+                Response::Scanned { result: Scanned::Records(self.declines.clone()), next: None }
             }
             DataRequest::Scan { .. } => {
                 let Request::Data(DataRequest::Write(op)) = NewAccount::new(AccountId(1)).request()
@@ -171,7 +178,7 @@ async fn wait_until(books: &Mutex<Books>, is_reached: impl Fn(&Books) -> bool) {
                 Some(Progress::Running { next, .. }) => {
                     books.commits.partition_point(|it| it.key < next.key)
                 }
-                Some(Progress::Done) => COMMITS,
+                Some(_) => COMMITS,
             };
             for commit in &books.commits[..claimed] {
                 let (_, id) = keys::parse_transfer(&commit.key).unwrap();
@@ -212,4 +219,33 @@ async fn the_scan_ends_though_every_full_window_has_a_write_that_fails() {
         let (books, _nodes) = start(Books { periods, refuse_every: 1000, ..Books::new(3000) });
         wait_until(&books, is_done).await;
     }
+}
+
+/// The second books are as format 10 left them, with pointers to commits only.
+#[tokio::test(start_paused = true)]
+async fn a_decline_gets_its_pointer_unless_a_commit_has_that_id() {
+    let decline = |id| {
+        let legs = [(0, -1), (2, -1), (3, 2)].map(|(id, sum)| Leg::new(AccountId(id), sum));
+        let sent = Transfer::new(TransferId::new(id).unwrap(), legs).unwrap().transaction();
+        let outcome = Outcome::Refused { op: 0, why: Refusal::BelowMinimum };
+        (
+            sent.id,
+            Record { timestamp: Timestamp(1), attempt: Attempt::OLDEST, outcome, memo: sent.memo },
+        )
+    };
+    let payer_of = |books: &Mutex<Books>, id| {
+        let key = keys::transfer(AccountId(2), &TransferId::new(id).unwrap());
+        books.lock().pointers.get(&key).and_then(|memo| pointer::target(memo))
+    };
+    let declines = vec![decline("9999"), decline("declined")];
+    let (books, _nodes) = start(Books { declines, ..Books::new(3000) });
+    wait_until(&books, is_done).await;
+    assert_eq!(payer_of(&books, "9999"), Some(AccountId(1)));
+    assert_eq!(payer_of(&books, "declined"), Some(AccountId(0)));
+
+    let progress = Some(Value::new(&wire::encode(&Progress::CommitsDone)));
+    let old = std::mem::take(&mut *books.lock());
+    let (books, _nodes) = start(Books { progress, declines: vec![decline("passed over")], ..old });
+    wait_until(&books, is_done).await;
+    assert_eq!(payer_of(&books, "passed over"), Some(AccountId(0)));
 }
