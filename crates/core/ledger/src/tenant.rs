@@ -10,8 +10,10 @@
 //! | Tags | Any. It sees the postings that debit its accounts |
 //! | Outsiders' transfers and holds | [Excerpts](crate::excerpt) of those that debit its accounts |
 //! | Users' keys | Those that start with [its prefix](Tenant::key_prefix) |
+//! | The bounds of ranges | [Redacted](Tenant::redact) ones |
 
 mod namespaces;
+mod routes;
 
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 

@@ -40,7 +40,12 @@ async fn call_for(
 ) -> Result<Response, Failure> {
     let agent = Agent { tenant, cluster, via };
     match (tenant.access(&request), request) {
-        (Access::Direct, request) => cluster.call(request, via).await,
+        (Access::Direct, mut request) => {
+            tenant.readdress(&mut request);
+            let mut response = cluster.call(request, via).await?;
+            tenant.redact(&mut response);
+            Ok(response)
+        }
         (Access::Mediated, Request::Data(request)) => match request {
             DataRequest::Commit(transaction) => agent.commit(transaction).await,
             DataRequest::Find(key) => agent.find(key).await,

@@ -112,6 +112,7 @@ impl Session {
 
     fn access(&self, request: &Request) -> Access {
         match self.tenant {
+            Some(_) if Tenant::asks_for_ranges(request) => Access::Mediated,
             Some(tenant) => tenant.access(request),
             None if self.lane.mediator().get().is_some() => Access::of_unconfined(request),
             None => Access::Direct,

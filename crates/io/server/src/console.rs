@@ -20,6 +20,7 @@ use axum::{
     routing::{get, put},
 };
 use clap::ValueEnum;
+use tally_security::Permission;
 use tokio::sync::Mutex;
 
 use self::overview::Overview;
@@ -55,17 +56,21 @@ const FILES: &[(&str, &str)] = files![
     "vendor/uPlot.LICENSE",
 ];
 
+/// An overview, and when it was made.
+type Surveyed = (Instant, Result<Bytes, Problem>);
+
 struct Console {
     api: Arc<Api>,
     cluster: String,
     node: u16,
     acts: Option<Acts>,
-    latest: Mutex<Option<(Instant, Result<Bytes, Problem>)>>,
+    /// The first is for those who may not see the keys at which ranges begin.
+    latest: [Mutex<Option<Surveyed>>; 2],
 }
 
 pub fn routes(api: Arc<Api>, config: &Config) -> Router {
     let acts = config.file.as_deref().filter(|_| config.lab).and_then(Acts::of_config_file);
-    let (cluster, node, latest) = (config.cluster.clone(), config.id, Mutex::new(None));
+    let (cluster, node, latest) = (config.cluster.clone(), config.id, Default::default());
     Router::new()
         .route("/", get(async || file("index.html")))
         .route("/console/files/{*name}", get(async |Segments::<String>(name)| file(&name)))
@@ -97,12 +102,16 @@ fn file(name: &str) -> Result<impl IntoResponse + use<>, Problem> {
     Ok((headers, *text))
 }
 
-async fn overview(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
-    let mut latest = console.latest.lock().await;
+async fn overview(
+    State(console): State<Arc<Console>>,
+    caller: Caller,
+) -> Result<impl IntoResponse, Problem> {
+    let shows_keys = caller.tenant.is_none() && caller.role.may(Permission::Read);
+    let mut latest = console.latest[usize::from(shows_keys)].lock().await;
     let (_, answer) = match &mut *latest {
         Some(recent) if recent.0.elapsed() < REUSE_FOR => recent,
         stale => {
-            let answer = console.survey().await;
+            let answer = console.survey(shows_keys).await;
             stale.insert((Instant::now(), answer))
         }
     };
@@ -147,12 +156,15 @@ impl Console {
         self.acts.as_ref().ok_or_else(|| Problem::not_found("this node is not in a lab"))
     }
 
-    async fn survey(&self) -> Result<Bytes, Problem> {
+    async fn survey(&self, shows_keys: bool) -> Result<Bytes, Problem> {
         let (at, nodes, ranges) = self.api.survey().await?;
         let (cluster, node, lab) = (self.cluster.clone(), self.node, self.acts.is_some());
         // Thousands of ranges take milliseconds, which calls on this thread should not wait for.
         let encode = move || {
-            let overview = Overview { cluster, node, lab, ..Overview::of(at, &nodes, &ranges) };
+            let mut overview = Overview { cluster, node, lab, ..Overview::of(at, &nodes, &ranges) };
+            if !shows_keys {
+                overview.hide_keys(&ranges);
+            }
             serde_json::to_vec(&overview).expect("it is plain data")
         };
         Ok(tokio::task::spawn_blocking(encode).await.expect("a panic ends the process").into())

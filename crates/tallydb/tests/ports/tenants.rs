@@ -1,6 +1,7 @@
 //! Tokens that are confined to a span of accounts, and the role `monitor`.
 
 mod excerpts;
+mod routes;
 mod transactions;
 
 use tally_client::{

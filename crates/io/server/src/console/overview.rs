@@ -1,9 +1,10 @@
 //! The whole cluster as the directory last heard of it. Times are in milliseconds.
 
-use std::{fmt::Write, time::Duration};
+use std::{collections::BTreeMap, fmt::Write, time::Duration};
 
 use serde::Serialize;
 use tally_client::RangeInfo;
+use tally_ledger::Tenant;
 use tally_ledger::{AccountId, keys};
 use tally_types::{
     Duty, Health, Histogram, Key, NodeId, NodeStatus, Position, RangeId, Set, Suitability,
@@ -89,6 +90,19 @@ pub struct Range {
 }
 
 impl Overview {
+    /// Numbers the places that would show somebody's text, such as a name. It was made of these `ranges`.
+    pub fn hide_keys(&mut self, ranges: &[RangeInfo]) {
+        let mut counts = BTreeMap::<String, u32>::new();
+        for (shown, range) in self.ranges.iter_mut().zip(ranges) {
+            if let Some(opaque) = Tenant::NOBODY.opaque_around(&range.span().start) {
+                let start = place(&opaque.start);
+                let count = counts.entry(start.clone()).or_default();
+                *count += 1;
+                shown.place = format!("{start}.{count:08x}");
+            }
+        }
+    }
+
     pub fn of(at: Timestamp, nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Self {
         let silent = nodes.iter().filter(|node| node.health.is_none());
         let silent: Set<_> = silent.map(|node| node.member.id).collect();

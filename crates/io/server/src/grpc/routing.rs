@@ -72,6 +72,7 @@ impl routing_server::Routing for Routing {
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
         let span =
             grant.as_ref().zip(from).map_or_else(Span::none, |(grant, from)| grant.span(from.0));
+        let tenant = caller.tenant;
         let guard = SessionGuard { caller, span, connection };
         let receiver = runtime.spawn(async move {
             let session = async {
@@ -85,7 +86,12 @@ impl routing_server::Routing for Routing {
             calls.close();
             ending?.err()
         });
-        let replies = replies.map(|sent| Batch { payload: wire::encode(&sent.message).into() });
+        let replies = replies.map(move |mut sent| {
+            if let Some(tenant) = tenant {
+                sent.message.iter_mut().for_each(|reply| tenant.redact_reply(&mut reply.result));
+            }
+            Batch { payload: wire::encode(&sent.message).into() }
+        });
         let error = stream::once(receiver).filter_map(async |ending| ending.ok()?.map(Err));
         let mut response = Response::new(error.boxed());
         set_replies_aside(response.extensions_mut(), replies);
@@ -227,9 +233,14 @@ fn admit(
 ) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
     for _ in 0..count {
-        let call = take_call(bytes, &guard.caller)?;
+        let mut call = take_call(bytes, &guard.caller)?;
         match guard.permit(&call.request) {
-            Ok(()) => admitted.push(call),
+            Ok(()) => {
+                if let Some(tenant) = guard.caller.tenant {
+                    tenant.readdress(&mut call.request);
+                }
+                admitted.push(call);
+            }
             Err(rejection) => refused.push(Reply { id: call.id, result: Err(rejection) }),
         }
     }
