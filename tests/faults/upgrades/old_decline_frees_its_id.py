@@ -23,6 +23,8 @@ with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 256) as lab:
     lab.cli("lab up")
     if not until(lambda: lab.call("/v1/accounts/2?effective_through=2026-01-01")[0] == 200, 90):
         undecided("the scan after the upgrade did not end")
+    # Reads by date wait only for the scan's first pass, and declines are in its second.
+    until(lambda: lab.call("/v1/accounts/2/transfers/split")[0] == 200, 30)
     found = lab.call("/v1/accounts/2/transfers/split")[0]
     reply = lab.call("/v1/transfers", transfer("split", 2, 3, 10))[1]
     if found != 200 or reply.get("code") != "id_conflict":
