@@ -156,6 +156,11 @@ func TestEachAnomalyIsFound(t *testing.T) {
 		"a stale statement":               {check.RealTime, func(s story) { s["statement"].Read.At = 0 }},
 		"a later commit restored":         {check.NoEffect, func(s story) { s["find"].Restored = 9 }},
 		"a new id that needs the archive": {check.Archive, func(s story) { s["more"].Detail = "the archive cannot be reached" }},
+		"a lack of money that hides a reference": {check.References, func(s story) {
+			poor := pay("poor", 2, 3, 9000)
+			poor.Reference = "r"
+			s.write(200, poor, "insufficient_funds")
+		}},
 		"a later refund blamed": {check.Batches, func(s story) {
 			refunds := []Write{pay("g", 2, 1, 501), pay("h", 2, 1, 41)}
 			refunds[0].Reverses, refunds[1].Reverses = &api.Identity{Payer: 1, ID: "more"}, &api.Identity{Payer: 1, ID: "order"}
