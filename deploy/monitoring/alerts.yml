@@ -18,13 +18,14 @@ groups:
           summary: "{{ $labels.instance }} is running, but not serving."
       # A node that is down does not tell its zone, so this carries it forward for as long as the node is a
       # target, also across a day without Prometheus. A node that was never heard counts as a zone of its own.
+      # The value is when the node last told that zone, so that the latest one wins.
       - record: instance:tallydb:zone
         expr: |
           max by (job, instance, zone) (
-            tallydb_info
+            timestamp(tallydb_info)
               or on (job, instance) instance:tallydb:zone
-              or on (job, instance) max_over_time(instance:tallydb:zone[1d])
-              or on (job, instance) label_replace(up{job=~"tallydb.*"} * 0 + 1, "zone", "$1", "instance", "(.*)")
+              or on (job, instance) topk by (job, instance) (1, max_over_time(instance:tallydb:zone[1d]))
+              or on (job, instance) label_replace(up{job=~"tallydb.*"} * 0, "zone", "$1", "instance", "(.*)")
           ) and on (job, instance) up
       - alert: TallyDBTwoZonesImpaired
         expr: |

@@ -9,7 +9,7 @@ fail() { echo "monitoring: $*" >&2; exit 1; }
 
 promtool check config deploy/monitoring/prometheus.yml
 promtool check rules --lint-fatal $alerts
-promtool test rules $alert_tests
+promtool test rules $alert_tests tests/monitoring/gaps.test.yml
 for alert in $(grep -oP 'alert: \K\w+' $alerts); do
     grep -qw "$alert" $alert_tests || fail "$alert has no test"
     grep -qw "${alert#TallyDB}" $guide || fail "$alert is not explained"
