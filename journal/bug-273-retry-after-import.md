@@ -37,6 +37,9 @@ Replaying it and extending the hold at once would lose the hold if the import pa
 
 `an_adjustment_with_a_short_life_keeps_its_outcome_and_does_not_end_its_hold` failed without this.
 
+Its retry still gave a false `expires_at`, and an adjustment of over a minute was replayed, so an interruption could lose its hold. The fix of [bug 376](bug-376-import-retry-false-expiry.md) has replaced all this: every imported adjustment
+commits, and gives another life than it asks for. The same test now checks the expiry.
+
 ## A plain feed
 
 No fix is possible for a file without the flag. A request that did nothing leaves no line, so the file is the same whether or not it was ever sent, and the new cluster must run it if it was not.

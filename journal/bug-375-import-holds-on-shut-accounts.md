@@ -14,7 +14,7 @@ The import sets an expiry by an adjustment, which a frozen or closed account dec
 
 ## Fix
 
-The import's own adjustments check no account's state (`HoldTerms::set_imported_life`). They change no amounts, and only an admin may send them. Their records are those of any adjustment, so no stored type changes, and a later import knows them by their ids.
+The import's own adjustments check no account's state. They change no amounts, and only an admin may send them. Their records are those of any adjustment, so no stored type changes, and a later import knows them by their ids.
 Both ways around are gone. Every hold gets its expiry at its last line, and whether it needs a provisional life is decided when a line is sent, and not in the first pass.
 
 Setting the expiry just before the freeze would still have lost a forced capture that came during it.
@@ -29,5 +29,4 @@ The new feed can have a `hold_adjusted` that extends a hold on a frozen account.
 
 ## A hold with over a day left
 
-It got no provisional life, so a file that was mended a day later could never be finished (`tests/faults/imports/import_mended_after_a_day.py`, by a later tester, a model). It is still placed with its own expiry, and then at once gets that life.
-An import that is killed between those two writes must be run again before the hold expires.
+It got no provisional life, so a file that was mended a day later could never be finished (`tests/faults/imports/import_mended_after_a_day.py`, by a later tester, a model). Since the fix of [bug 376](bug-376-import-retry-false-expiry.md), it is placed with that life.

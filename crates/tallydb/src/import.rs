@@ -22,7 +22,8 @@ use anyhow::Context;
 use futures::{StreamExt, future::join, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use tally_client::{Client, Error, with_retries};
+use tally_client::{Client, Error, TransferKey, with_retries};
+use tally_types::Map;
 
 use self::{
     expiry::Clock,
@@ -58,7 +59,7 @@ impl Verb for Import {
         let path = if self.file == *"-" { "/dev/stdin".as_ref() } else { &*self.file };
         let mut file = ChangeFile::new(open_input(path)?).with_context(cannot_read)?;
         let (clock, mut holds) = (Clock::read(client).await?, Holds::default());
-        let Survey { writes, changes, expiries } =
+        let Survey { writes, changes, expiries, short_lived } =
             survey(client, clock, &mut file, &mut holds).await?;
         if file.is_plain_feed() {
             eprintln!(
@@ -67,6 +68,7 @@ impl Verb for Import {
                  that, import a whole `tallydb feed --for-import`"
             );
         }
+        keep_in_force(client, clock, short_lived).await?;
         holds.rewind();
         file.rewind()?;
 
@@ -101,7 +103,19 @@ impl Verb for Import {
     }
 }
 
-/// Sends a round, and reports the earliest of its lines that failed.
+/// Readies the holds of earlier imports. It comes before any line, since those may use what such a hold has let go.
+async fn keep_in_force(
+    client: &Client,
+    clock: Clock,
+    holds: Map<TransferKey, u64>,
+) -> anyhow::Result<()> {
+    let results = stream::iter(holds).map(async |(hold, number)| {
+        let result = with_retries(|| lives::keep_in_force(client, clock, &hold)).await;
+        result.map_err(|error| (number, error))
+    });
+    report(results.buffer_unordered(PARALLEL_WRITES).collect::<Vec<_>>().await)
+}
+
 async fn send(
     client: &Client,
     clock: Clock,
@@ -116,8 +130,13 @@ async fn send(
     });
     let others = others.buffer_unordered(PARALLEL_WRITES).collect::<Vec<_>>();
     let (in_order, others) = join(in_order, others).await;
-    let failures = others.into_iter().chain([in_order]).filter_map(Result::err);
-    let Some((number, error)) = failures.min_by_key(|it: &(u64, Error)| it.0) else {
+    report(others.into_iter().chain([in_order]))
+}
+
+/// Reports the earliest line that failed.
+fn report(results: impl IntoIterator<Item = Result<(), (u64, Error)>>) -> anyhow::Result<()> {
+    let failures = results.into_iter().filter_map(Result::err);
+    let Some((number, error)) = failures.min_by_key(|it| it.0) else {
         return Ok(());
     };
     Err(unfinished(error).context(format!("stopped at line {number}")))

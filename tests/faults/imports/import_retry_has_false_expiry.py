@@ -1,15 +1,17 @@
 """After an import of `feed --for-import`, the retry of a hold or an adjustment must give its first expiry.
 
-A hold of an hour is placed and lowered. Both requests are sent again to the new cluster.
---control gives the hold two days, so that the import needs no provisional life for it.
+A hold of an hour, or with `brief` of ten minutes, is placed and lowered.
+Both requests are sent again to the new cluster.
+--control gives the hold 60 days, which is more than the import's provisional life.
 """
 
 from lab import Lab, transfer, undecided
-from steps import CONTROL, conclude, must
+from steps import CONTROL, PART, conclude, must
 
 FLAGS = "--nodes", 3, "--zones", 3, "--memory-mib", 256
+MINUTES = 60 * 24 * 60 if CONTROL else 10 if PART == "brief" else 60
 REQUESTS = {
-    "/v1/holds": transfer("order", 1, 2, 100, expires_in_ms=(48 if CONTROL else 1) * 3_600_000),
+    "/v1/holds": transfer("order", 1, 2, 100, expires_in_ms=MINUTES * 60_000),
     "/v1/accounts/1/holds/order/adjust": transfer("less", 1, 2, 40),
 }
 

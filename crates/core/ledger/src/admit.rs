@@ -52,7 +52,7 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
         }
-        DataRequest::Commit(transaction) if crate::imported::is_imported(transaction) => {
+        DataRequest::Commit(transaction) if crate::imported::has_other_ops(transaction) => {
             crate::imported::admit(transaction)
         }
         DataRequest::Commit(transaction) if transaction.first_lead().is_some() => {
@@ -155,8 +155,8 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
     let (account, id, _) =
         keys::parse_record(id).ok_or_else(|| Invalid::new("id", "does not name a record"))?;
     let honest = match Special::decode(memo).ok_or_else(memo::malformed)? {
-        Special::Hold { lasts, transfer } => {
-            let hold = Hold::from_memo(id, lasts, &transfer)?;
+        memo @ (Special::Hold { .. } | Special::ImportedHold { .. }) => {
+            let hold = Hold::of(id, memo)?;
             hold.transfer().check_sent()?;
             hold.transaction()
         }
@@ -166,8 +166,8 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
             ending.transaction()
         }
         Special::Period(through) => PeriodClosing { id, through }.transaction(),
-        Special::Adjustment(memo) => {
-            let adjustment = Adjustment::from_memo(memo)?;
+        memo @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. }) => {
+            let adjustment = Adjustment::of(memo)?;
             adjustment.before().hold().transfer().check_whole()?;
             adjustment.transaction()
         }

@@ -346,12 +346,16 @@ pub(crate) fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Tra
         return Ok((ops, Some(transfer).filter(|it| it.place_in_batch().is_some())));
     }
     let transaction = match Special::decode(memo).ok_or_else(memo::malformed)? {
-        Special::Hold { lasts, transfer } => Hold::from_memo(id, lasts, &transfer)?.transaction(),
+        memo @ (Special::Hold { .. } | Special::ImportedHold { .. }) => {
+            Hold::of(id, memo)?.transaction()
+        }
         ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
             HoldEnding::of(id, ending)?.transaction()
         }
         Special::Period(through) => PeriodClosing { id, through }.transaction(),
-        Special::Adjustment(memo) => Adjustment::from_memo(memo)?.transaction(),
+        memo @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. }) => {
+            Adjustment::of(memo)?.transaction()
+        }
         Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
         Special::Opening(opening) => Opening::from_memo(account, opening)?.transaction(&id),
         Special::Pointer { .. } => return Err(memo::malformed()),

@@ -88,7 +88,9 @@ impl Tenant {
             |held: &mut Value| Cut::of(self, id, held).inspect(|it| *held = it.memo.clone());
         let mut special = Special::decode(memo)?;
         match &mut special {
-            Special::Hold { transfer, .. } => drop(replace(transfer)?),
+            Special::Hold { transfer, .. } | Special::ImportedHold { transfer, .. } => {
+                drop(replace(transfer)?)
+            }
             Special::Ending(ending) => replace(&mut ending.transfer)?.apply_to_ending(ending),
             Special::EndingWith(ending, adjusted, options) => {
                 let cut = replace(&mut ending.transfer)?;
@@ -96,7 +98,8 @@ impl Tenant {
                 cut.apply_to_terms(adjusted);
                 options.over &= !ending.is_rest;
             }
-            Special::Adjustment(adjustment) => {
+            Special::Adjustment(adjustment)
+            | Special::ImportedAdjustment { memo: adjustment, .. } => {
                 let cut = replace(&mut adjustment.transfer)?;
                 cut.apply_to_terms(&mut adjustment.adjusted);
                 cut.apply(&mut adjustment.captured);
@@ -109,7 +112,11 @@ impl Tenant {
 
     /// The excerpt of the row with the `terms` of the hold whose record has this key and memo.
     pub fn excerpt_of_terms(self, key: &[u8], memo: &[u8], terms: &[u8]) -> Option<Value> {
-        let Special::Hold { transfer, .. } = Special::decode(memo)? else { return None };
+        let (Special::Hold { transfer, .. } | Special::ImportedHold { transfer, .. }) =
+            Special::decode(memo)?
+        else {
+            return None;
+        };
         let mut terms: NewTerms = wire::decode(terms).ok()?;
         Cut::of(self, keys::parse_transfer(key)?.1, &transfer)?.apply(&mut terms.amounts);
         Some(Value::new(&wire::encode(&terms)))

@@ -20,8 +20,11 @@ pub use self::{
     terms::HoldTerms,
 };
 use crate::{
-    Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged, Transfer, TransferId, keys,
-    memo::Special, pointer, retry,
+    Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged, Transfer, TransferId,
+    imported::ImportedLife,
+    keys,
+    memo::{self, Special},
+    pointer, retry,
 };
 
 /// The longest that a hold can last.
@@ -32,6 +35,8 @@ pub const MAX_HOLD_DURATION: Duration = Duration::from_secs(366 * 24 * 3600);
 pub struct Hold {
     transfer: Transfer,
     lasts: Duration,
+    /// See [`Self::imported`].
+    first_expiry: Option<Timestamp>,
 }
 
 impl Hold {
@@ -44,8 +49,18 @@ impl Hold {
         let dated = transfer.effective_at().map(|_| "effective_at".into());
         match dated.or(transfer.check_shares().err().map(|invalid| invalid.field)) {
             Some(field) => Err(Invalid::new(field, "is not for a hold")),
-            None => Ok(Self { transfer: transfer.netted()?, lasts }),
+            None => Ok(Self { transfer: transfer.netted()?, lasts, first_expiry: None }),
         }
+    }
+
+    /// A hold that was placed in other books, as [an import](crate::imported) places it.
+    pub fn imported(transfer: Transfer, life: ImportedLife) -> Result<Self, Invalid> {
+        Ok(Self { first_expiry: Some(life.first_expiry), ..Self::new(transfer, life.lasts)? })
+    }
+
+    /// If an import placed it, the expiry that it was placed with in the other books.
+    pub fn first_expiry(&self) -> Option<Timestamp> {
+        self.first_expiry
     }
 
     /// What a capture of the whole would do.
@@ -65,7 +80,7 @@ impl Hold {
 
     /// The transaction that it stands for, whatever its metadata.
     pub fn transaction(&self) -> Transaction {
-        let Self { transfer, lasts } = self;
+        let Self { transfer, lasts, .. } = self;
         let (owner, is_all_zero) = (self.owner(), transfer.legs()[0].amount == 0);
         let mut ops = transfer.ops(|leg| match leg.amount < 0 || is_all_zero {
             true => leg.doing(Action::Reserve {
@@ -82,12 +97,19 @@ impl Hold {
         }
         ops.extend(transfer.tagging(Tagged::Holds, Timestamp::MAX));
         ops.extend(transfer.claims());
-        let memo = Special::Hold { lasts: *lasts, transfer: transfer.memo() }.encode();
         Transaction {
             id: keys::transfer(transfer.payer(), transfer.id()),
-            memo,
+            memo: self.memo().encode(),
             ops,
             scanned: None,
+        }
+    }
+
+    fn memo(&self) -> Special {
+        let (lasts, transfer) = (self.lasts, self.transfer.memo());
+        match self.first_expiry {
+            Some(first_expiry) => Special::ImportedHold { lasts, transfer, first_expiry },
+            None => Special::Hold { lasts, transfer },
         }
     }
 
@@ -125,6 +147,18 @@ impl Hold {
     pub(crate) fn from_memo(id: TransferId, lasts: Duration, memo: &[u8]) -> Result<Self, Invalid> {
         Self::new(Transfer::from_memo(id, memo)?, lasts)
     }
+
+    /// Reads the memo of a hold's own record.
+    pub(crate) fn of(id: TransferId, memo: Special) -> Result<Self, Invalid> {
+        match memo {
+            Special::Hold { lasts, transfer } => Self::from_memo(id, lasts, &transfer),
+            Special::ImportedHold { lasts, transfer, first_expiry } => {
+                let life = ImportedLife { lasts, first_expiry };
+                Self::imported(Transfer::from_memo(id, &transfer)?, life)
+            }
+            _ => Err(memo::malformed()),
+        }
+    }
 }
 
 fn check_duration(lasts: Duration) -> Result<(), Invalid> {
@@ -147,17 +181,20 @@ impl Placed {
     /// Reads the answer to [`Transfer::find_request`]: `None` unless the id is that of a hold.
     pub fn found(id: &TransferId, response: Response) -> Result<Option<Self>, Error> {
         let Some(record) = record(response)? else { return Ok(None) };
-        let Some(Special::Hold { lasts, transfer }) = Special::decode(&record.memo) else {
+        let Some(memo @ (Special::Hold { .. } | Special::ImportedHold { .. })) =
+            Special::decode(&record.memo)
+        else {
             return Ok(None);
         };
-        let hold = Hold::from_memo(id.clone(), lasts, &transfer).or(Err(Error::Unintelligible))?;
+        let hold = Hold::of(id.clone(), memo).or(Err(Error::Unintelligible))?;
         let receipt = hold.transfer.receipt_from(&record)?;
         Ok(Some(Self { hold, receipt }))
     }
 
-    /// The first timestamp at which it has expired, unless it has ended or been adjusted by then.
+    /// The first timestamp at which it has expired, unless it has ended or been adjusted by then. That of an
+    /// imported hold is its [first](Hold::first_expiry).
     pub fn expires(&self) -> Timestamp {
-        self.receipt.timestamp + self.hold.lasts
+        self.hold.first_expiry.unwrap_or(self.receipt.timestamp + self.hold.lasts)
     }
 
     /// What had become of the hold by `at`, given its `terms` then, and its captures and its void as
@@ -174,7 +211,7 @@ impl Placed {
             (Status::Declined { reason, .. }, _) => HoldState::Declined(reason),
             (_, Some((ending, end))) if ending.is_void() => HoldState::Voided(end.timestamp),
             (_, Some((_, end))) => HoldState::Captured(end.timestamp),
-            _ if at >= terms.expires() => HoldState::Expired,
+            _ if at >= terms.deadline() => HoldState::Expired,
             _ => HoldState::Held,
         };
         let captures = done_by(at, endings).filter_map(|(it, receipt)| it.captured(*receipt));

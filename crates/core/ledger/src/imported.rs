@@ -1,14 +1,16 @@
-//! The three writes that only an import makes, so that a retry gets the outcome that it had in other books.
+//! The writes that only an import makes, so that a retry gets the outcome that it had in other books.
 //!
 //! A [`Decline`] takes ids without running their request. Its one operation is always refused, so it can change
 //! no row. It leaves the very records that the request left, so nothing that reads records can tell.
 //!
 //! A [capped sweep](capped_sweep) keeps the amount that was asked for, and moves no more than it once did.
 //!
-//! An [imported life](crate::HoldTerms::set_imported_life) sets a hold's expiry whatever state its accounts are in.
+//! An imported hold or adjustment has an [`ImportedLife`]. So a hold can wait for its later lines, while retries are told
+//! its first expiry.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Timestamp,
     Transaction, Value,
@@ -24,6 +26,15 @@ use crate::{
 
 /// More than the memo of any request.
 const MAX_MEMO_BYTES: usize = 384 << 10;
+
+/// What an imported hold or adjustment does about the hold's expiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportedLife {
+    /// How long the hold lasts in these books, from this write on.
+    pub lasts: Duration,
+    /// The expiry that it had in the other books at this point, which is what a retry is told.
+    pub first_expiry: Timestamp,
+}
 
 /// The outcome of a request that was declined, or that found nothing to change.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,13 +89,6 @@ impl Decline {
             return Err(Invalid::new("memo", "is not with just the other records of its request"));
         }
         Ok(Self { outcome, records })
-    }
-
-    /// Has the retries of an adjustment succeed, and leaves its hold as it is. This is for one that committed in
-    /// other books, but whose short life would end the hold before the rest of it is imported.
-    pub fn superseded(adjustment: &Adjustment) -> Self {
-        let Transaction { id, memo, .. } = adjustment.transaction();
-        Self { outcome: Adjustment::SUPERSEDED, records: vec![(id, memo)] }
     }
 
     /// The keys of the records that it takes.
@@ -175,32 +179,25 @@ fn uncapped(transaction: &Transaction) -> Option<(Transfer, i64)> {
     Some((Transfer::from_memo(id, &memo).ok()?, most))
 }
 
-/// If a transaction gives a hold a life and checks no account, the ordinary adjustment with its memo.
-fn unchecked_adjustment(transaction: &Transaction) -> Option<Adjustment> {
-    let Op { expect: Expect::Anything, action: Action::Revise(revision), .. } =
-        transaction.ops.first()?
-    else {
-        return None;
-    };
-    match (revision.lasts, Special::decode(&transaction.memo)?) {
-        (Some(_), Special::Adjustment(memo)) => Adjustment::from_memo(memo).ok(),
-        _ => None,
-    }
-}
-
 /// Whether it is one of these writes, which only an admin may make.
 #[inline]
 pub fn is_imported(transaction: &Transaction) -> bool {
-    transaction.given_refusal().is_some()
-        || uncapped(transaction).is_some()
-        || unchecked_adjustment(transaction).is_some()
+    has_other_ops(transaction)
+        || memo::is_special(&transaction.memo)
+            && matches!(
+                Special::decode(&transaction.memo),
+                Some(Special::ImportedHold { .. } | Special::ImportedAdjustment { .. })
+            )
+}
+
+/// Whether it is a decline or a capped sweep, whose operations are not those that its memo stands for.
+#[inline]
+pub(crate) fn has_other_ops(transaction: &Transaction) -> bool {
+    transaction.given_refusal().is_some() || uncapped(transaction).is_some()
 }
 
 /// The ordinary request whose [premises](crate::Premise) such a write has, if there is one.
 pub(crate) fn ordinary(transaction: &Transaction) -> Option<Request> {
-    if let Some(adjustment) = unchecked_adjustment(transaction) {
-        return Some(adjustment.request());
-    }
     Some(DataRequest::Commit(uncapped(transaction)?.0.transaction().into()).into())
 }
 
@@ -213,10 +210,6 @@ pub(crate) fn admit(transaction: &Transaction) -> Result<(), Invalid> {
                 claims.filter_map(|op| Some((op.key.clone(), op.action.claimed_memo()?.clone())));
             let own = (transaction.id.clone(), transaction.memo.clone());
             Decline::new(outcome, claims.chain([own]).collect())?.transaction()
-        }
-        None if let Some(adjustment) = unchecked_adjustment(transaction) => {
-            crate::admit(&adjustment.request())?;
-            adjustment.imported().ok_or_else(memo::malformed)?.transaction()
         }
         None => {
             let (mut sweep, most) = uncapped(transaction).ok_or_else(memo::malformed)?;

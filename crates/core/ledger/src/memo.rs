@@ -19,6 +19,7 @@ use crate::{
     AccountId, CaptureOptions, Change, Currency, Day, Invalid, Leg, Legs, MAX_LEGS, TransferId,
     extras::{Extras, Options},
     hold::Adjusted,
+    imported::ImportedLife,
     opening::OpeningMemo,
 };
 
@@ -148,6 +149,8 @@ pub(crate) enum Special {
     EndingWith(EndingMemo, Option<Adjusted>, CaptureOptions),
     Adjustment(AdjustmentMemo),
     Period(Day),
+    ImportedHold { lasts: Duration, transfer: Value, first_expiry: Timestamp },
+    ImportedAdjustment { memo: AdjustmentMemo, life: ImportedLife, renews: bool },
 }
 
 /// The memo of an adjustment. It begins with the hold, and the terms that it replaces.

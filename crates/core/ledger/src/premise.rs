@@ -35,7 +35,7 @@ impl Premise {
     pub fn of(request: &Request) -> Vec<Self> {
         match request {
             Request::Data(DataRequest::Commit(transaction))
-                if imported::is_imported(transaction) =>
+                if imported::has_other_ops(transaction) =>
             {
                 imported::ordinary(transaction).as_ref().map(Self::of).unwrap_or_default()
             }
@@ -64,13 +64,15 @@ impl Premise {
             Some(Special::Pointer { .. } | Special::Opening(_)) => {
                 return None;
             }
-            Some(Special::Hold { transfer, .. }) => return Self::of_memo(key, &transfer),
+            Some(Special::Hold { transfer, .. } | Special::ImportedHold { transfer, .. }) => {
+                return Self::of_memo(key, &transfer);
+            }
             Some(it @ (Special::Ending(_) | Special::EndingWith(..))) => {
                 Write::OfHold(HoldEnding::of(id, it).expect(ADMITTED).terms().clone())
             }
             Some(Special::Period(through)) => Write::Period(PeriodClosing { id, through }),
-            Some(Special::Adjustment(it)) => {
-                Write::OfHold(Adjustment::from_memo(it).expect(ADMITTED).before().clone())
+            Some(it @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. })) => {
+                Write::OfHold(Adjustment::of(it).expect(ADMITTED).before().clone())
             }
             Some(Special::Change { .. }) => {
                 Write::Amendment(Amendment::from_memo(account, id, memo).expect(ADMITTED))
@@ -124,7 +126,9 @@ impl Premise {
             Write::OfHold(terms) => {
                 let placed = Placed::found(terms.hold().transfer().id(), response).ok().flatten();
                 let held = placed.filter(|placed| placed.receipt.status == Status::Committed);
-                held.is_some_and(|it| it.hold == terms.hold && it.receipt.timestamp == terms.since)
+                held.is_some_and(|it| {
+                    it.terms().hold == terms.hold && it.receipt.timestamp == terms.since
+                })
             }
             Write::Period(closing) => closing.check_has_ended(&response).is_ok(),
             Write::OfTerms(terms) => terms.as_read(response).as_ref() == Ok(terms),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use tally_ledger::{
     AccountId, Adjustment, Error, HoldTerms, Invalid, Leg, MAX_CAPTURES, Receipt, Status,
-    TransferId,
+    TransferId, imported::ImportedLife,
 };
 use tally_types::When;
 
@@ -34,14 +34,15 @@ impl<C: Cluster> Client<C> {
         self.adjust_by(hold, |terms| terms.adjust(id.clone(), legs, lasts)).await
     }
 
-    /// The same for [the adjustment](HoldTerms::set_imported_life) that only an admin's import makes.
-    pub async fn set_imported_life(
+    /// The same for [the adjustment](Adjustment::imported) that only an admin's import makes.
+    pub async fn import_adjustment(
         &self,
         hold: (AccountId, &TransferId),
         id: &TransferId,
-        lasts: Duration,
+        (legs, lasts): (Option<&[Leg]>, Option<Duration>),
+        life: ImportedLife,
     ) -> Result<Adjusted, Error> {
-        self.adjust_by(hold, |terms| terms.set_imported_life(id.clone(), lasts)).await
+        self.adjust_by(hold, |terms| terms.adjust(id.clone(), legs, lasts)?.imported(life)).await
     }
 
     async fn adjust_by(
@@ -73,7 +74,7 @@ impl<C: Cluster> Client<C> {
                 let (first, mut receipt) = adjustment.receipt(response)?;
                 self.explain(hold, &mut receipt).await.map_err(Error::after_decline)?;
                 let terms = (receipt.status == Status::Committed)
-                    .then(|| first.terms_at(receipt.timestamp));
+                    .then(|| first.answer_at(receipt.timestamp));
                 return Ok(Adjusted { receipt, terms });
             }
             let (terms, captures) = self.standing(adjustment.before()).await?;

@@ -67,6 +67,9 @@ pub struct Sent {
     /// Of an adjustment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_in: Option<Duration>,
+    /// Of a hold or an adjustment that was itself imported: what its retries are told, in decimal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_expiry: Option<String>,
 }
 
 impl Added {
@@ -133,7 +136,11 @@ async fn sent(client: &Client, event: &Event) -> Result<Sent, Error> {
             // A line with no metadata would get its hold's.
             sent.text = transfer.metadata().is_empty().then(String::new);
         }
-        Kind::Adjustment(it) => (sent.no_legs, sent.expires_in) = (!it.has_legs(), it.lasts()),
+        Kind::Hold(it) => sent.first_expiry = it.first_expiry().map(|at| at.0.to_string()),
+        Kind::Adjustment(it) => {
+            (sent.no_legs, sent.expires_in) = (!it.has_legs(), it.lasts());
+            sent.first_expiry = it.first_expiry().map(|at| at.0.to_string());
+        }
         Kind::Amendment(amendment) => {
             if let Change::CloseInto(to) = amendment.change() {
                 sent.sweep_to = Some(to.0.to_string());

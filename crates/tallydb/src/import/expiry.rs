@@ -1,58 +1,44 @@
 //! Planning each hold's expiry, if the file does not end that hold.
 //!
 //! A hold gets its expiry at its last line, so that it cannot expire before its captures are in. Until then it has
-//! a provisional life, unless its own is sure to outlast the import. [`lives`](super::lives) makes the writes.
+//! a provisional life, which no retry is told of. [`lives`](super::lives) makes the writes.
 
 use std::time::{Duration, Instant};
 
 use tally_client::{Client, Error, Invalid, Timestamp, TransferKey, with_retries};
-use tally_ledger::MAX_HOLD_DURATION;
+use tally_ledger::{MAX_HOLD_DURATION, imported::ImportedLife};
 use tally_types::Map;
 
 use super::line::Line;
 
 /// The life of a hold that has expired already.
 const SHORTEST_LIFE: Duration = Duration::from_millis(1);
-/// A hold that later lines need is given its own expiry, for a moment, only if this much of it is left.
-const SHORTEST_EARLY_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// A life is counted from its commit, so an expiry may be early by the clocks' error, and late by a request's time.
 pub const TOLERANCE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
 
 /// What a line does about its hold's expiry.
 #[derive(Clone, Copy)]
 pub enum Expiry {
-    /// A later line ends the hold.
+    /// A later line needs the hold.
     Provisional,
-    /// A later line gives the hold this expiry. This one's retries should tell of it too.
-    Early(Timestamp),
     /// It must leave the hold with this expiry.
     Final(Timestamp),
+    /// The file gives the hold no expiry, so it must leave the one that an earlier file gave.
+    Earlier,
 }
 
 impl Expiry {
-    /// A hold that later lines need lasts this long, so that an import can be resumed.
+    /// A hold that later lines need lasts at least this long, so that an import can be resumed.
     pub const PROVISIONAL_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 
-    /// How long a hold that is placed now is to last.
-    pub fn life(self, clock: Clock) -> Duration {
-        let expiry = match self {
-            Self::Final(at) => Some(at),
-            _ => self.safe_early(clock),
+    /// The life that a write gives its hold, if it is sent now, and left this expiry in the old books.
+    pub fn life(self, first_expiry: Timestamp, clock: Clock) -> ImportedLife {
+        let (expiry, shortest) = match self {
+            Self::Final(at) => (at, SHORTEST_LIFE),
+            Self::Provisional | Self::Earlier => (first_expiry, Self::PROVISIONAL_LIFE),
         };
-        expiry.map_or(Self::PROVISIONAL_LIFE, |at| {
-            Duration::from_nanos(at.0.saturating_sub(clock.now().0))
-                .clamp(SHORTEST_LIFE, MAX_HOLD_DURATION)
-        })
-    }
-
-    /// The hold's own expiry, if it may have that while a write is still to come.
-    pub fn safe_early(self, clock: Clock) -> Option<Timestamp> {
-        match self {
-            Self::Provisional => None,
-            Self::Early(at) | Self::Final(at) => {
-                (at > clock.now() + SHORTEST_EARLY_LIFE).then_some(at)
-            }
-        }
+        let left = Duration::from_nanos(expiry.0.saturating_sub(clock.now().0));
+        ImportedLife { lasts: left.clamp(shortest, MAX_HOLD_DURATION), first_expiry }
     }
 }
 
@@ -78,8 +64,8 @@ pub struct Planner {
 
 #[derive(Default)]
 struct OpenHold {
-    /// The numbers of its lines.
-    lines: Vec<u64>,
+    /// The number of its last line.
+    last: u64,
     /// Its latest expiry, and the number of the line that gave it that.
     expiry: Option<(Timestamp, u64)>,
 }
@@ -92,7 +78,7 @@ impl Planner {
             return;
         }
         let hold = self.holds.entry(of_hold.key.clone()).or_default();
-        hold.lines.push(line.number);
+        hold.last = line.number;
         if let Some(at) = of_hold.expires_at.filter(|at| hold.expiry.is_none_or(|it| it.0 != *at)) {
             hold.expiry = Some((at, line.number));
         }
@@ -110,14 +96,7 @@ impl Planner {
 
     /// By the numbers of lines, each expiry that is not provisional.
     pub fn finish(&self) -> Map<u64, Expiry> {
-        let mut plan = Map::default();
-        for OpenHold { lines, expiry } in self.holds.values() {
-            let (Some((at, _)), Some((last, earlier))) = (*expiry, lines.split_last()) else {
-                continue;
-            };
-            plan.extend(earlier.iter().map(|number| (*number, Expiry::Early(at))));
-            plan.insert(*last, Expiry::Final(at));
-        }
-        plan
+        let of = |hold: &OpenHold| hold.expiry.map_or(Expiry::Earlier, |(at, _)| Expiry::Final(at));
+        self.holds.values().map(|hold| (hold.last, of(hold))).collect()
     }
 }

@@ -11,11 +11,15 @@ use tally_client::{
 };
 use tally_ledger::{
     check_new_date,
-    imported::{Decline, closing_sweep},
+    imported::{Decline, ImportedLife, closing_sweep},
 };
 use tally_server::proto;
 
-use super::{expiry::Expiry, holds::HoldAccounts, metadata};
+use super::{
+    expiry::{Clock, Expiry},
+    holds::HoldAccounts,
+    metadata,
+};
 use crate::feed::for_import::Sent;
 
 pub struct Line {
@@ -32,7 +36,9 @@ pub struct Line {
 /// What a line has to do with its hold.
 pub struct OfHold {
     pub key: TransferKey,
+    /// The expiry that a hold or an adjustment left, and the one that its retries are told.
     pub expires_at: Option<Timestamp>,
+    pub first_expiry: Option<Timestamp>,
     pub repeated: Repeated,
     /// Empty until [`Holds`](super::holds::Holds) has found the hold.
     pub accounts: Rc<HoldAccounts>,
@@ -40,6 +46,13 @@ pub struct OfHold {
     /// Whether its request named no amounts, and the life that its request gave the hold, if those are known.
     pub no_legs: bool,
     pub expires_in: Option<Duration>,
+}
+
+impl OfHold {
+    /// The life that the line of a hold or an adjustment gives, if it is sent now.
+    pub fn life(&self, clock: Clock) -> ImportedLife {
+        self.expiry.life(self.first_expiry.expect("such a line has an expiry"), clock)
+    }
 }
 
 /// The fields that a capture or a void only repeats from its hold. Each may be left out.
@@ -118,12 +131,17 @@ impl Fields {
             let expires_at = required(self.0.expires_at.take(), "expires_at")?;
             (Some(moment(expires_at, "expires_at")?), Repeated::default())
         };
+        let first_expiry = match self.1.first_expiry.take_if(|_| !is_ending) {
+            Some(text) => Some(moment(number(&text, "first_expiry")?, "first_expiry")?),
+            None => expires_at,
+        };
         let expiry = Expiry::Provisional;
         let no_legs = mem::take(&mut self.1.no_legs);
         let expires_in = self.1.expires_in.take_if(|_| self.0.kind == "hold_adjusted");
         Ok(Some(Box::new(OfHold {
             key,
             expires_at,
+            first_expiry,
             repeated,
             accounts: Rc::default(),
             expiry,

@@ -5,11 +5,11 @@
 use std::{fmt::Display, time::Duration};
 
 use tally_client::{
-    Client, Cluster, Error, FoundHold, HoldState, Invalid, Leg, Receipt, Timestamp, TransferId,
-    TransferKey, Via, When,
+    Client, Cluster, Error, FoundHold, HoldEnding, HoldState, Invalid, Leg, Reason, Receipt,
+    Status, Timestamp, Transfer, TransferId, TransferKey, Via, When,
 };
-use tally_ledger::{Adjustment, HoldTerms, imported::Decline, keys};
-use tally_types::{DataRequest, Key, Response};
+use tally_ledger::{Adjustment, HoldTerms};
+use tally_types::{DataRequest, Key, Request, Response};
 
 use super::{
     expiry::{Clock, Expiry, TOLERANCE},
@@ -17,10 +17,90 @@ use super::{
 };
 
 const OWN_PREFIX: &str = "import-";
-/// An adjustment is given no shorter life than this while later lines need its hold.
-const SAFE_LIFE: Duration = Duration::from_secs(60);
-/// A hold with this much left would gain next to nothing from a provisional life.
-const DISTANT: Duration = Duration::from_secs(29 * 24 * 3600);
+/// A hold with this much left is taken to outlast one run of the command.
+const SAFE_LIFE: Duration = Duration::from_secs(15 * 24 * 3600);
+
+/// What must be done about a line's hold before the line is sent.
+pub enum Need {
+    Nothing,
+    /// An earlier import placed this hold, which has expired or soon will. See [`keep_in_force`].
+    Life(TransferKey),
+    /// The hold has expired, and is these books' own.
+    TooLate,
+}
+
+/// Looks up what a capture, an adjustment or a void needs.
+pub async fn need(client: &Client, clock: Clock, line: &Line) -> Result<Need, Error> {
+    let key @ TransferKey { payer, id } = &line.hold.as_ref().expect("it is about a hold").key;
+    let found = client.find_hold_now(*payer, id).await?.map(|it| it.value);
+    let Some(hold) = found.filter(|it| is_short_lived(it, clock)) else { return Ok(Need::Nothing) };
+    let need = match hold.state {
+        _ if is_imported(&hold) => Need::Life(key.clone()),
+        HoldState::Expired => Need::TooLate,
+        _ => return Ok(Need::Nothing),
+    };
+    let record = match &line.write {
+        Write::Adjustment(id, _) => find_adjustment(&hold, id)?,
+        Write::Capture(capture, ..) => match capture.id() {
+            Some(id) => Transfer::find_request(*payer, id),
+            None => HoldEnding::find_capture(*payer, id),
+        },
+        _ => HoldEnding::find_void(*payer, id),
+    };
+    Ok(if is_found(client, record).await? { Need::Nothing } else { need })
+}
+
+/// What is wrong with a line whose hold has expired for good.
+pub fn too_late() -> Invalid {
+    let problem = "the hold has run out in these books, and no mending of the line brings it back. \
+                   Import one whole export into an empty cluster";
+    Invalid::new("hold_expired", problem)
+}
+
+/// Gives the hold of an earlier import a provisional life again, unless it has ended.
+pub async fn keep_in_force(client: &Client, clock: Clock, key: &TransferKey) -> Result<(), Error> {
+    loop {
+        let read = client.find_hold_now(key.payer, &key.id).await?.ok_or(Error::Unintelligible)?;
+        let hold = read.value;
+        if !is_short_lived(&hold, clock) {
+            return Ok(());
+        }
+        // Each try has its own id, so that no decline is final. At most one can commit on these terms.
+        let life = Expiry::Provisional.life(true_expiry(client, &hold).await?, clock);
+        let adjustment = hold.keep_in_force(own_id(read.timestamp)?, life)?;
+        let response = client.cluster().call(adjustment.request(), Via::Route).await?;
+        if matches!(response, Response::Conflict | Response::Stopped { .. }) {
+            continue;
+        }
+        match adjustment.receipt(response)?.1.status {
+            Status::Committed => return Ok(()),
+            Status::Declined { account, reason } if hold.state == HoldState::Expired => {
+                let problem = format!(
+                    "the hold has run out since an earlier import, and account {account} cannot set \
+                     its money aside again: {}. Mend that, or import one whole export into an \
+                     empty cluster",
+                    reason.as_str()
+                );
+                return Err(Invalid::new("hold_expired", problem).into());
+            }
+            Status::Declined { reason: Reason::HoldExpired, .. } => {}
+            declined => declined.require_commit()?,
+        }
+    }
+}
+
+/// Gives an imported hold its true expiry back, if the file does not say what that is.
+pub async fn end_provisional_life(
+    client: &Client,
+    clock: Clock,
+    key: &TransferKey,
+) -> Result<(), Error> {
+    let hold = find(client, key, When::Now).await?;
+    if !is_imported(&hold) {
+        return Ok(());
+    }
+    settle(client, clock, key, changed_at(&hold), true_expiry(client, &hold).await?).await
+}
 
 /// Makes an adjustment as it was sent, as far as that is known.
 pub async fn adjust(
@@ -31,91 +111,13 @@ pub async fn adjust(
     legs: &[Leg],
 ) -> Result<Receipt, Error> {
     let key = (hold.key.payer, &hold.key.id);
-    let sent_legs = Some(legs).filter(|_| !hold.no_legs);
-    match (hold.expires_in, hold.expiry.safe_early(clock)) {
-        (Some(life), _) if life < SAFE_LIFE && !matches!(hold.expiry, Expiry::Final(_)) => {
-            supersede(client, &hold.key, id, sent_legs, Some(life)).await?;
-        }
-        (None, Some(wanted)) => set_early(client, clock, &hold.key, id, wanted).await?,
-        _ => {}
-    }
-    let as_sent = match (sent_legs, hold.expires_in) {
-        // The old books were imported too.
-        (None, Some(life)) if is_own(id) => client.set_imported_life(key, id, life).await,
-        (legs, life) => client.adjust(key, id, legs, life).await,
-    };
-    let adjusted = match as_sent {
+    let send = |asked| client.import_adjustment(key, id, asked, hold.life(clock));
+    let adjusted = match send((Some(legs).filter(|_| !hold.no_legs), hold.expires_in)).await {
         // An import of a plain feed did not know the request.
-        Err(Error::IdConflict(_)) => client.adjust(key, id, Some(legs), None).await?,
+        Err(Error::IdConflict(_)) => send((Some(legs), None)).await?,
         adjusted => adjusted?,
     };
-    if let Some(terms) = &adjusted.terms {
-        keep_in_force(client, clock, hold, terms).await?;
-    }
     Ok(adjusted.receipt)
-}
-
-/// Gives a hold its `wanted` expiry ahead of the adjustment `id`, whose answer repeats the expiry that it finds.
-async fn set_early(
-    client: &Client,
-    clock: Clock,
-    hold: &TransferKey,
-    id: &TransferId,
-    wanted: Timestamp,
-) -> Result<(), Error> {
-    let found = find(client, hold, When::Now).await?;
-    if !is_near(&found, wanted) && !is_used(client, &found, id).await? {
-        let own_id = own_id(format_args!("early-{}", changed_at(&found)))?;
-        set_life(client, hold, &own_id, Expiry::Final(wanted).life(clock)).await?;
-    }
-    Ok(())
-}
-
-/// Gives a hold a provisional life, if a line has left it with these `terms`, and little time for its later lines.
-pub async fn keep_in_force(
-    client: &Client,
-    clock: Clock,
-    hold: &OfHold,
-    terms: &HoldTerms,
-) -> Result<(), Error> {
-    if matches!(hold.expiry, Expiry::Final(_)) || terms.expires() > clock.now() + DISTANT {
-        return Ok(());
-    }
-    let found = find(client, &hold.key, When::Now).await?;
-    if found.state == HoldState::Held && found.terms.adjusted_at() == terms.adjusted_at() {
-        set_life(client, &hold.key, &own_id(changed_at(&found))?, Expiry::PROVISIONAL_LIFE).await?;
-    }
-    Ok(())
-}
-
-/// Takes the id of an adjustment, unless that is in use, without giving the hold its life. Any legs are
-/// set under another id.
-async fn supersede(
-    client: &Client,
-    key @ TransferKey { payer, id: hold }: &TransferKey,
-    id: &TransferId,
-    legs: Option<&[Leg]>,
-    life: Option<Duration>,
-) -> Result<(), Error> {
-    let found = find(client, key, When::Now).await?;
-    if is_used(client, &found, id).await? {
-        return Ok(());
-    }
-    let sent = found.terms.adjust(id.clone(), legs, life)?;
-    if legs.is_some() {
-        // Its own id may be too long to add to, but its record's key has a digest.
-        let record = sent.find_request();
-        let (_, digest, _) = keys::split_record(record.target().0).ok_or(Error::Unintelligible)?;
-        let own_id = own_id(format_args!("legs-{digest}"))?;
-        client
-            .adjust((*payer, hold), &own_id, legs, None)
-            .await?
-            .receipt
-            .status
-            .require_commit()?;
-    }
-    client.cluster().call(Decline::superseded(&sent).request(), Via::Route).await?;
-    Ok(())
 }
 
 /// Sees that the line which committed at `written` has left its hold with the `wanted` expiry. It undoes
@@ -137,15 +139,16 @@ pub async fn settle(
     if is_right {
         return Ok(());
     }
-    let life = Expiry::Final(wanted).life(clock);
+    let life = Expiry::Final(wanted).life(wanted, clock);
     let mut id = own_id(format_args!("{wanted}-{written}"))?;
-    let was_set = is_used(client, &hold, &id).await?;
+    let was_set = is_found(client, find_adjustment(&hold, &id)?).await?;
     let adjusted_at = changed_at(&hold);
     if adjusted_at > written
         && !is_near(&hold, wanted)
-        && !has_only_own_expiries(client, key, written).await?
+        && !has_only_own_expiries(client, &hold, written).await?
     {
-        if was_set || is_near(&find(client, key, When::At(written)).await?, wanted) {
+        let then = find(client, key, When::At(written)).await?;
+        if was_set || is_near(&then, wanted) || true_expiry(client, &then).await? == wanted {
             return Ok(());
         }
         let problem = "is not the expiry of the hold, which has been adjusted since this line";
@@ -155,9 +158,14 @@ pub async fn settle(
     if was_set {
         id = own_id(format_args!("{wanted}-{written}-{adjusted_at}"))?;
     }
-    set_life(client, key, &id, life).await?;
+    match client.import_adjustment((key.payer, &key.id), &id, (None, Some(life.lasts)), life).await
+    {
+        // An earlier try was made when more of the life was left.
+        Ok(_) | Err(Error::IdConflict(_)) => {}
+        Err(error) => return Err(error),
+    }
     if has_passed {
-        tokio::time::sleep(life).await;
+        tokio::time::sleep(life.lasts).await;
     } else if changed_at(&find(client, key, When::Now).await?) == adjusted_at {
         return Err(Invalid::new("expires_at", "cannot be set: the hold has ended").into());
     }
@@ -167,80 +175,65 @@ pub async fn settle(
 /// Whether each adjustment of a hold after this moment is one by which an import set its expiry.
 async fn has_only_own_expiries(
     client: &Client,
-    hold: &TransferKey,
+    hold: &FoundHold,
     after: Timestamp,
 ) -> Result<bool, Error> {
-    let call = |request: DataRequest| client.cluster().call(request.into(), Via::Route);
-    let mut when = When::Now;
-    let key = Key::new(HoldTerms::request(hold.payer, &hold.id, when).target().0);
-    loop {
-        let read = call(DataRequest::History { key: key.clone(), when, limit: 1 }).await?;
-        let Response::History { versions, next, .. } = read else {
-            return Err(Error::Unintelligible);
-        };
-        for version in versions.iter().filter(|it| it.head.written > after) {
-            let cause =
-                version.writes().find_map(|(_, cause)| cause).ok_or(Error::Unintelligible)?;
-            let Response::Record(Some(record)) = call(DataRequest::Find(cause.clone())).await?
-            else {
-                return Err(Error::Unintelligible);
-            };
-            let (adjustment, _) = Adjustment::from_record(&record)?.ok_or(Error::Unintelligible)?;
-            if adjustment.has_legs() || !is_own(adjustment.id()) {
-                return Ok(false);
-            }
+    let mut adjusted_at = hold.terms.adjusted_at();
+    while let Some(at) = adjusted_at.filter(|at| *at > after) {
+        let adjustment = adjustment_at(client, hold, at).await?;
+        if adjustment.has_legs() || !is_own(adjustment.id()) {
+            return Ok(false);
         }
-        match next.filter(|next| *next > after) {
-            Some(next) => when = When::At(next),
-            None => return Ok(true),
-        }
+        adjusted_at = adjustment.before().adjusted_at();
     }
+    Ok(true)
 }
 
-/// Whether a line has yet to be made, and needs a hold that has expired in these books.
-pub async fn is_too_late(client: &Client, line: &Line) -> Result<bool, Error> {
-    let Some(TransferKey { payer, id }) = line.hold.as_ref().map(|it| &it.key) else {
-        return Ok(false);
-    };
-    let found = client.find_hold_now(*payer, id).await?.map(|it| it.value);
-    let Some(hold) = found.filter(|it| it.state == HoldState::Expired) else { return Ok(false) };
-    Ok(match &line.write {
-        Write::Adjustment(id, _) => !is_used(client, &hold, id).await?,
-        Write::Capture(capture, ..) => {
-            hold.captures.iter().all(|(made, _)| Some(made.id()) != capture.id())
-        }
-        write => matches!(write, Write::Void),
+/// The expiry that the write which gave a hold these terms answers with. That is no provisional one.
+async fn true_expiry(client: &Client, hold: &FoundHold) -> Result<Timestamp, Error> {
+    Ok(match hold.terms.adjusted_at() {
+        Some(at) => adjustment_at(client, hold, at).await?.answer_at(at).expires(),
+        None => hold.placed.expires(),
     })
 }
 
-/// What is wrong with such a line.
-pub fn too_late() -> Invalid {
-    let problem = "the hold has run out in these books, as it may after an earlier import, and no \
-                   mending of the line brings it back. Import one whole export into an empty cluster";
-    Invalid::new("hold_expired", problem)
-}
-
-async fn set_life(
+/// The adjustment of a hold that committed at this timestamp.
+async fn adjustment_at(
     client: &Client,
-    hold: &TransferKey,
-    id: &TransferId,
-    life: Duration,
-) -> Result<(), Error> {
-    match client.set_imported_life((hold.payer, &hold.id), id, life).await {
-        // An earlier try was made when more of the life was left.
-        Err(Error::IdConflict(_)) => Ok(()),
-        adjusted => adjusted.map(drop),
-    }
+    hold: &FoundHold,
+    at: Timestamp,
+) -> Result<Adjustment, Error> {
+    let call = |request: DataRequest| client.cluster().call(request.into(), Via::Route);
+    let (held, when) = (hold.placed.hold.transfer(), When::At(at));
+    let key = Key::new(HoldTerms::request(held.payer(), held.id(), when).target().0);
+    let read = call(DataRequest::History { key, when, limit: 1 }).await?;
+    let Response::History { versions, .. } = read else { return Err(Error::Unintelligible) };
+    let cause = versions.iter().flat_map(|it| it.writes()).find_map(|(_, cause)| cause);
+    let found = call(DataRequest::Find(cause.ok_or(Error::Unintelligible)?.clone())).await?;
+    let Response::Record(Some(record)) = found else { return Err(Error::Unintelligible) };
+    Ok(Adjustment::from_record(&record)?.ok_or(Error::Unintelligible)?.0)
 }
 
 async fn find(client: &Client, hold: &TransferKey, when: When) -> Result<FoundHold, Error> {
     client.find_hold(hold.payer, &hold.id, when).await?.value.ok_or(Error::Unintelligible)
 }
 
-/// Whether an adjustment of the hold has this id.
-async fn is_used(client: &Client, hold: &FoundHold, id: &TransferId) -> Result<bool, Error> {
-    let any = hold.terms.adjust(id.clone(), None, Some(SAFE_LIFE))?;
-    Ok(client.cluster().call(any.find_request(), Via::Route).await? != Response::Record(None))
+/// The request that looks up the hold's adjustment with this id.
+fn find_adjustment(hold: &FoundHold, id: &TransferId) -> Result<Request, Invalid> {
+    Ok(hold.terms.adjust(id.clone(), None, Some(SAFE_LIFE))?.find_request())
+}
+
+async fn is_found(client: &Client, look_up: Request) -> Result<bool, Error> {
+    Ok(client.cluster().call(look_up, Via::Route).await? != Response::Record(None))
+}
+
+fn is_imported(hold: &FoundHold) -> bool {
+    hold.placed.hold.first_expiry().is_some()
+}
+
+fn is_short_lived(hold: &FoundHold, clock: Clock) -> bool {
+    hold.state == HoldState::Expired
+        || hold.state == HoldState::Held && hold.terms.expires() < clock.now() + SAFE_LIFE
 }
 
 fn own_id(rest: impl Display) -> Result<TransferId, Invalid> {

@@ -17,12 +17,12 @@ use super::{
 pub async fn send(client: &Client, clock: Clock, line: &Line) -> Result<(), Error> {
     let Some(receipt) = write(client, clock, line).await? else { return Ok(()) };
     require_commit(receipt.status)?;
-    if let Some(hold) = &line.hold
-        && let Expiry::Final(wanted) = hold.expiry
-    {
-        lives::settle(client, clock, &hold.key, receipt.timestamp, wanted).await?;
+    let Some(hold) = &line.hold else { return Ok(()) };
+    match hold.expiry {
+        Expiry::Provisional => Ok(()),
+        Expiry::Final(at) => lives::settle(client, clock, &hold.key, receipt.timestamp, at).await,
+        Expiry::Earlier => lives::end_provisional_life(client, clock, &hold.key).await,
     }
-    Ok(())
 }
 
 async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Receipt>, Error> {
@@ -40,11 +40,9 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
         }
         Write::Hold(transfer, original) => {
             let transfer = reversing(client, transfer, original.as_ref()).await?;
-            let wanted = Hold::new(transfer, hold().expiry.life(clock))?;
+            let wanted = Hold::imported(transfer, hold().life(clock))?;
             let placed = client.hold(&wanted).await?;
             compare(wanted.transfer(), line.is_dated, placed.hold.transfer())?;
-            placed.receipt.status.require_commit()?;
-            lives::keep_in_force(client, clock, hold(), &placed.terms()).await?;
             placed.receipt
         }
         Write::Sweep(sweep, original, moved) => {

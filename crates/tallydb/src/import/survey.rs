@@ -18,7 +18,7 @@ use super::{
     file::ChangeFile,
     holds::Holds,
     line::{Line, Write},
-    lives,
+    lives::{self, Need},
 };
 
 /// It stops at this many bad lines.
@@ -33,6 +33,8 @@ pub struct Survey {
     pub changes: u64,
     /// See [`Planner::finish`].
     pub expiries: Map<u64, Expiry>,
+    /// The holds that [need a longer life](Need::Life), each with the number of its first line to come.
+    pub short_lived: Map<TransferKey, u64>,
 }
 
 pub async fn survey(
@@ -44,6 +46,7 @@ pub async fn survey(
     let (mut writes, mut changes, mut problems) = (0, 0, Vec::new());
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
     let (is_blank, mut of_holds) = (with_retries(|| client.history()).await?.is_blank, Vec::new());
+    let mut short_lived = Map::default();
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
     {
@@ -66,10 +69,12 @@ pub async fn survey(
         };
         problems.extend(checked.err().map(|problem| (file.number(), problem)));
         if of_holds.len() == PARALLEL_LOOKUPS {
-            problems.extend(too_late(client, mem::take(&mut of_holds)).await?);
+            problems.extend(
+                check_lives(client, clock, &mem::take(&mut of_holds), &mut short_lived).await?,
+            );
         }
     }
-    problems.extend(too_late(client, of_holds).await?);
+    problems.extend(check_lives(client, clock, &of_holds, &mut short_lived).await?);
     if problems.is_empty() {
         problems.extend(planner.too_distant(clock).map(|(number, it)| (number, it.to_string())));
     }
@@ -81,14 +86,26 @@ pub async fn survey(
         let problem = format!("nothing was imported{}{more}", String::from_iter(lines));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
-    Ok(Survey { writes, changes, expiries: planner.finish() })
+    Ok(Survey { writes, changes, expiries: planner.finish(), short_lived })
 }
 
-/// The problems of those lines whose holds have expired in the cluster.
-async fn too_late(client: &Client, lines: Vec<Line>) -> Result<Vec<(u64, String)>, Error> {
-    let checks = lines.iter().map(|line| with_retries(|| lives::is_too_late(client, line)));
-    let late = lines.iter().zip(try_join_all(checks).await?).filter(|(_, is_late)| *is_late);
-    Ok(late.map(|(line, _)| (line.number, lives::too_late().to_string())).collect())
+/// Notes which of these lines' holds need a longer life, and returns the problems of those that can get none.
+async fn check_lives(
+    client: &Client,
+    clock: Clock,
+    lines: &[Line],
+    short_lived: &mut Map<TransferKey, u64>,
+) -> Result<Vec<(u64, String)>, Error> {
+    let needs = lines.iter().map(|line| with_retries(move || lives::need(client, clock, line)));
+    let mut problems = Vec::new();
+    for (line, need) in lines.iter().zip(try_join_all(needs).await?) {
+        match need {
+            Need::Nothing => {}
+            Need::Life(hold) => _ = short_lived.entry(hold).or_insert(line.number),
+            Need::TooLate => problems.push((line.number, lives::too_late().to_string())),
+        }
+    }
+    Ok(problems)
 }
 
 /// What only one line can have. The cluster would take a second for a retry of the first, or decline it.

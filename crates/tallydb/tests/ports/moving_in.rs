@@ -1,6 +1,7 @@
 //! `tallydb import`, and the digest of history.
 
 mod lines;
+mod lives;
 mod retries;
 
 use std::process::Output;

@@ -129,9 +129,13 @@ impl Kind {
             return Ok(Self::Transfer(Transfer::from_memo(id, memo)?));
         }
         Ok(match Special::decode(memo).ok_or_else(memo::malformed)? {
-            Special::Hold { lasts, transfer } => Self::Hold(Hold::from_memo(id, lasts, &transfer)?),
+            memo @ (Special::Hold { .. } | Special::ImportedHold { .. }) => {
+                Self::Hold(Hold::of(id, memo)?)
+            }
             Special::Period(through) => Self::Period(PeriodClosing { id, through }),
-            Special::Adjustment(memo) => Self::Adjustment(Adjustment::from_memo(memo)?.into()),
+            memo @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. }) => {
+                Self::Adjustment(Adjustment::of(memo)?.into())
+            }
             ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
                 let ending = HoldEnding::of(id, ending)?;
                 match ending.transfer() {

@@ -3,20 +3,24 @@
 //! An adjustment revises each of the hold's reservations in place, so no debit can come between the old
 //! and the new. It also replaces the hold's [terms](super::terms). Like a capture of the rest, it quotes
 //! what has been captured, and is worked out again if that has changed.
+//!
+//! One that [an import](crate::imported) makes gives the hold another life than it asks for. That can be a
+//! *renewal*, which sets aside again what was left of a hold that has expired.
 
 use std::{sync::Arc, time::Duration};
 
 use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Response, Revision,
-    Timestamp, Transaction, wire,
+    Action, DataRequest, Expect, Key, Op, Record, Renewal, Request, Response, Revision, Timestamp,
+    Transaction, wire,
 };
 
 use super::{
-    Hold, HoldEnding, HoldTerms, check_duration, record,
+    FoundHold, Hold, HoldEnding, HoldState, HoldTerms, check_duration, record,
     terms::{Expiry, NewTerms},
 };
 use crate::{
-    Difference, Error, Invalid, Leg, Reason, Receipt, Status, TransferId,
+    Difference, Error, Invalid, Leg, Reason, Receipt, TransferId,
+    imported::ImportedLife,
     keys::{self, Step},
     memo::{self, AdjustmentMemo, Special},
     receipt::Blame,
@@ -32,8 +36,10 @@ pub struct Adjustment {
     lasts: Option<Duration>,
     /// What has been captured of each leg.
     captured: Vec<u64>,
-    /// See [`HoldTerms::set_imported_life`]. Its record does not say so.
-    is_imported: bool,
+    /// See [`Self::imported`].
+    life: Option<ImportedLife>,
+    /// See [`FoundHold::keep_in_force`].
+    renews: bool,
 }
 
 impl HoldTerms {
@@ -48,31 +54,29 @@ impl HoldTerms {
     ) -> Result<Adjustment, Invalid> {
         let amounts = legs.map(|legs| self.hold.amounts_of(legs)).transpose()?;
         let captured = vec![0; self.hold.transfer.legs().len()];
-        Adjustment { before: self.clone(), id, amounts, lasts, captured, is_imported: false }
+        Adjustment { before: self.clone(), id, amounts, lasts, captured, life: None, renews: false }
             .checked()
     }
+}
 
-    /// The adjustment by which [an import](crate::imported) gives the hold its life. No frozen or closed account
-    /// declines it, and only an admin may send it.
-    pub fn set_imported_life(
-        &self,
-        id: TransferId,
-        lasts: Duration,
-    ) -> Result<Adjustment, Invalid> {
-        Ok(Adjustment { is_imported: true, ..self.adjust(id, None, Some(lasts))? })
+impl FoundHold {
+    /// The [imported](Adjustment::imported) adjustment that gives it this life, even if it has expired. A renewal is
+    /// judged as a debit. It rests on this look-up, so it must not be worked out again after a conflict.
+    pub fn keep_in_force(&self, id: TransferId, life: ImportedLife) -> Result<Adjustment, Invalid> {
+        let taken = self.captures.iter().flat_map(|(capture, _)| capture.legs());
+        let captured = self.terms.hold.total(taken).map(|leg| leg.amount.unsigned_abs()).collect();
+        let adjustment = self.terms.adjust(id, None, Some(life.lasts))?.imported(life)?;
+        Ok(Adjustment { captured, renews: self.state == HoldState::Expired, ..adjustment })
     }
 }
 
 impl Adjustment {
-    /// The outcome of an adjustment that committed in other books, and that an import
-    /// [only records](crate::imported::Decline::superseded). No adjustment is ever refused for this reason.
-    pub(crate) const SUPERSEDED: Outcome = Outcome::Refused { op: 0, why: Refusal::NotEmpty };
-
     fn checked(self) -> Result<Self, Invalid> {
         if self.amounts.is_none() && self.lasts.is_none() {
             return Err(Invalid::new("legs", "are required unless `expires_in_ms` is given"));
         }
         self.lasts.map_or(Ok(()), check_duration)?;
+        self.life.map_or(Ok(()), |life| check_duration(life.lasts))?;
         Ok(self)
     }
 
@@ -83,9 +87,14 @@ impl Adjustment {
         Self { before: terms, captured, ..self.clone() }
     }
 
-    /// The same as an import would send it, if it changes no amounts.
-    pub(crate) fn imported(self) -> Option<Self> {
-        self.amounts.is_none().then_some(Self { is_imported: true, ..self })
+    /// The same as [an import](crate::imported) makes it. Unless it has legs, no frozen or closed account declines it.
+    pub fn imported(self, life: ImportedLife) -> Result<Self, Invalid> {
+        Self { life: Some(life), ..self }.checked()
+    }
+
+    /// If an import made it, the expiry that it left in the other books.
+    pub fn first_expiry(&self) -> Option<Timestamp> {
+        Some(self.life?.first_expiry)
     }
 
     /// Its id, which is unique among the adjustments of its hold.
@@ -113,10 +122,33 @@ impl Adjustment {
         self.before.revised(self.new_terms(), at)
     }
 
+    /// Those terms as its sender is told them: an imported adjustment repeats its [first expiry](Self::first_expiry).
+    pub fn answer_at(&self, at: Timestamp) -> HoldTerms {
+        HoldTerms { first_expiry: self.first_expiry(), ..self.terms_at(at) }
+    }
+
+    /// The life that it gives the hold in these books, if any.
+    fn new_life(&self) -> Option<Duration> {
+        self.life.map(|life| life.lasts).or(self.lasts)
+    }
+
     fn new_terms(&self) -> NewTerms {
         let old = || self.before.legs().iter().map(|leg| leg.amount).collect();
-        let expiry = self.lasts.map_or(Expiry::At(self.before.expires()), Expiry::After);
+        let expiry = self.new_life().map_or(Expiry::At(self.before.deadline()), Expiry::After);
         NewTerms { amounts: self.amounts.clone().unwrap_or_else(old), expiry }
+    }
+
+    /// Reads the memo of an adjustment's record.
+    pub(crate) fn of(memo: Special) -> Result<Self, Invalid> {
+        match memo {
+            Special::Adjustment(memo) => Self::from_memo(memo),
+            Special::ImportedAdjustment { memo, life, renews }
+                if !renews || memo.amounts.is_none() =>
+            {
+                Self { renews, ..Self::from_memo(memo)? }.imported(life)
+            }
+            _ => Err(memo::malformed()),
+        }
     }
 
     pub(crate) fn from_memo(memo: AdjustmentMemo) -> Result<Self, Invalid> {
@@ -136,19 +168,14 @@ impl Adjustment {
         if captured.len() != before.hold.transfer.legs().len() {
             return Err(memo::malformed());
         }
-        Self { before, id, amounts, lasts: now_lasts, captured, is_imported: false }.checked()
+        Self { before, id, amounts, lasts: now_lasts, captured, life: None, renews: false }
+            .checked()
     }
 
-    fn memo(&self) -> AdjustmentMemo {
-        let Self {
-            before: HoldTerms { hold, since, adjusted },
-            id,
-            amounts,
-            lasts,
-            captured,
-            is_imported: _,
-        } = self.clone();
-        AdjustmentMemo {
+    fn memo(&self) -> Special {
+        let Self { before, id, amounts, lasts, captured, life, renews } = self.clone();
+        let HoldTerms { hold, since, adjusted, .. } = before;
+        let memo = AdjustmentMemo {
             hold: hold.transfer.id().clone(),
             since,
             lasts: hold.lasts,
@@ -158,6 +185,10 @@ impl Adjustment {
             amounts,
             now_lasts: lasts,
             captured,
+        };
+        match life {
+            Some(life) => Special::ImportedAdjustment { memo, life, renews },
+            None => Special::Adjustment(memo),
         }
     }
 
@@ -175,30 +206,35 @@ impl Adjustment {
         let rises =
             |place: usize| new[place].amount.unsigned_abs() > old[place].amount.unsigned_abs();
         let revise = |place: usize| {
-            Action::Revise(Box::new(Revision {
-                reservation: before.reservation(&old[place]),
-                taken: self.captured[place],
-                amount: new[place].amount.unsigned_abs(),
-                lasts: self.lasts,
-            }))
+            let (reservation, taken) = (before.reservation(&old[place]), self.captured[place]);
+            let amount = new[place].amount.unsigned_abs();
+            match self.new_life() {
+                Some(lasts) if self.renews => {
+                    Action::Renew(Renewal { reservation, taken, lasts }.into())
+                }
+                lasts => Action::Revise(Revision { reservation, taken, amount, lasts }.into()),
+            }
         };
         let blame = |place: usize, if_it_rises| Blame {
             account: new[place].account,
-            shortfall: if rises(place) { if_it_rises } else { Reason::ExceedsHold },
+            shortfall: if rises(place) || self.renews { if_it_rises } else { Reason::ExceedsHold },
         };
         // Even a frozen account gets its own money back.
         let only_lowers = self.lasts.is_none() && !(0..new.len()).any(rises);
+        let is_unchecked = only_lowers || self.life.is_some() && self.amounts.is_none();
         let (debits, mut ops) = (before.hold.transfer.debits().len(), Vec::new());
         for (place, leg) in new.iter().enumerate() {
             let blame = blame(place, Reason::InsufficientFunds);
-            match (place < debits, only_lowers) {
+            match (place < debits, is_unchecked) {
+                // The account may have been closed since the hold expired.
+                (true, _) if self.renews => ops.push((leg.forcing(revise(place)), blame)),
                 (true, true) => {
                     ops.push((Op { expect: Expect::Anything, ..leg.doing(revise(place)) }, blame))
                 }
                 (true, false) => ops.push((leg.doing(revise(place)), blame)),
                 (false, true) => {}
                 (false, false) => {
-                    ops.push((leg.doing(Action::CheckBefore(before.expires())), blame))
+                    ops.push((leg.doing(Action::CheckBefore(before.deadline())), blame))
                 }
             }
             if place >= debits
@@ -207,9 +243,6 @@ impl Adjustment {
             {
                 ops.push((before.capturing(leg, 0), blame));
             }
-        }
-        if self.is_imported {
-            ops.iter_mut().for_each(|(op, _)| op.expect = Expect::Anything);
         }
         for (place, key, _) in before.hold.transfer.allowances() {
             let op = Op { key, expect: Expect::Anything, action: revise(place) };
@@ -220,7 +253,7 @@ impl Adjustment {
     }
 
     pub(crate) fn transaction(&self) -> Transaction {
-        let (memo, ops) = (Special::Adjustment(self.memo()).encode(), self.ops().into_iter());
+        let (memo, ops) = (self.memo().encode(), self.ops().into_iter());
         Transaction { id: self.key(), memo, ops: ops.map(|(op, _)| op).collect(), scanned: None }
     }
 
@@ -245,19 +278,17 @@ impl Adjustment {
         DataRequest::Find(self.key()).into()
     }
 
-    /// Reads any record: `None` unless it is that of an adjustment. It has changed its hold only if the
-    /// record's own outcome is [`Outcome::Committed`].
+    /// Reads any record: `None` unless it is that of an adjustment.
     pub fn from_record(record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
-        let Some(Special::Adjustment(memo)) = Special::decode(&record.memo) else {
+        let Some(memo @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. })) =
+            Special::decode(&record.memo)
+        else {
             return Ok(None);
         };
-        let adjustment = Self::from_memo(memo).or(Err(Error::Unintelligible))?;
+        let adjustment = Self::of(memo).or(Err(Error::Unintelligible))?;
         let blames = adjustment.ops().into_iter().map(|(_, blame)| blame);
         let payer = adjustment.before.hold.transfer.payer();
-        let receipt = match record.outcome == Self::SUPERSEDED {
-            true => Receipt::new(payer, record.timestamp, Status::Committed),
-            false => Receipt::from_record(record, payer, blames)?,
-        };
+        let receipt = Receipt::from_record(record, payer, blames)?;
         Ok(Some((adjustment, receipt)))
     }
 }

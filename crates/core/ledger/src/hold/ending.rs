@@ -279,7 +279,7 @@ impl HoldEnding {
     }
 
     fn memo(&self) -> Special {
-        let HoldTerms { hold: Hold { transfer, lasts }, since, adjusted } = &self.terms;
+        let HoldTerms { hold: Hold { transfer, lasts, .. }, since, adjusted, .. } = &self.terms;
         let memo = EndingMemo {
             hold: self.capture.id().map(|_| transfer.id().clone()),
             since: *since,
@@ -394,7 +394,7 @@ impl HoldEnding {
     /// new kind must go last.
     fn ops(&self) -> Vec<(Op, Blame)> {
         let (terms, held, is_forced) = (&self.terms, &self.hold().transfer, self.options.force);
-        let (legs, debits, deadline) = (terms.legs(), held.debits().len(), terms.expires());
+        let (legs, debits, deadline) = (terms.legs(), held.debits().len(), terms.deadline());
         let blame = |leg: &Leg, if_over| Blame {
             account: leg.account,
             shortfall: if self.options.over { if_over } else { Reason::ExceedsHold },

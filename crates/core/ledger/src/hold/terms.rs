@@ -25,6 +25,8 @@ pub struct HoldTerms {
     pub(crate) hold: Hold,
     pub(crate) since: Timestamp,
     pub(crate) adjusted: Option<Adjusted>,
+    /// Set only in [the answer](super::Adjustment::answer_at) to an imported adjustment.
+    pub(super) first_expiry: Option<Timestamp>,
 }
 
 /// What the last adjustment made of a hold.
@@ -52,7 +54,8 @@ pub(crate) enum Expiry {
 impl Placed {
     /// Its terms, before any adjustment.
     pub fn terms(&self) -> HoldTerms {
-        HoldTerms { hold: self.hold.clone(), since: self.receipt.timestamp, adjusted: None }
+        let hold = Hold { first_expiry: None, ..self.hold.clone() };
+        HoldTerms { hold, since: self.receipt.timestamp, adjusted: None, first_expiry: None }
     }
 }
 
@@ -64,7 +67,7 @@ impl HoldTerms {
         adjusted: Option<Adjusted>,
     ) -> Result<Self, Invalid> {
         adjusted.as_ref().map_or(Ok(()), |it| hold.check_amounts(&it.amounts))?;
-        Ok(Self { hold, since, adjusted })
+        Ok(Self { hold, since, adjusted, first_expiry: None })
     }
 
     /// The hold, as it was placed.
@@ -89,6 +92,11 @@ impl HoldTerms {
 
     /// The first timestamp at which it has expired, unless it has ended or been adjusted by then.
     pub fn expires(&self) -> Timestamp {
+        self.first_expiry.unwrap_or(self.deadline())
+    }
+
+    /// The expiry that its rows have.
+    pub(super) fn deadline(&self) -> Timestamp {
         self.adjusted.as_ref().map_or(self.since + self.hold.lasts, |it| it.expires)
     }
 
@@ -105,7 +113,9 @@ impl HoldTerms {
     /// The same hold, with the terms in an answer to [`Self::request`].
     pub fn as_read(&self, response: Response) -> Result<Self, Error> {
         let Response::Row { head, .. } = response else { return Err(Error::Unintelligible) };
-        let Some(row) = head.row else { return Ok(Self { adjusted: None, ..self.clone() }) };
+        let Some(row) = head.row else {
+            return Ok(Self { adjusted: None, first_expiry: None, ..self.clone() });
+        };
         Ok(self.revised(wire::decode(&row.value).or(Err(Error::Unintelligible))?, head.written))
     }
 
@@ -114,7 +124,8 @@ impl HoldTerms {
             Expiry::At(expires) => expires,
             Expiry::After(lasts) => at + lasts,
         };
-        Self { adjusted: Some(Adjusted { at, amounts, expires }), ..self.clone() }
+        let adjusted = Some(Adjusted { at, amounts, expires });
+        Self { adjusted, first_expiry: None, ..self.clone() }
     }
 
     pub(super) fn key_of(&self, row: Allowance) -> Key {
@@ -138,7 +149,7 @@ impl HoldTerms {
     /// What is set aside for one of [its legs](Self::legs), in its account or in an allowance.
     pub(super) fn reservation(&self, leg: &Leg) -> Reservation {
         let (owner, amount) = (self.hold.owner(), leg.amount.unsigned_abs());
-        Reservation { owner, since: self.since, until: self.expires(), amount }
+        Reservation { owner, since: self.since, until: self.deadline(), amount }
     }
 
     /// Counts `amount` as captured of a credit, which is refused if the captures would then exceed `leg`.
@@ -146,7 +157,7 @@ impl HoldTerms {
         let action = Action::Spend {
             amount,
             allowance: leg.amount.unsigned_abs(),
-            deadline: self.expires(),
+            deadline: self.deadline(),
         };
         Op { key: self.key_of(Allowance::Captured(leg.account)), expect: Expect::Anything, action }
     }

@@ -244,12 +244,19 @@ fn only_an_admin_may_make_the_writes_of_an_import() {
     let requests = [sweep.request(), imported::capped_sweep(&sweep, 4), decline.request()];
     assert_eq!(requests.each_ref().map(of_request), [Write, Administer, Administer]);
 
-    let (id, life) = (TransferId::new("b").unwrap(), std::time::Duration::from_secs(1));
-    let hold = Hold::new(Transfer::new(id.clone(), legs).unwrap(), life).unwrap();
-    let terms =
-        Placed { hold, receipt: Receipt::new(AccountId(1), Timestamp(1), Status::Committed) }
-            .terms();
-    let adjustments =
-        [terms.adjust(id.clone(), None, Some(life)), terms.set_imported_life(id, life)];
-    assert_eq!(adjustments.map(|it| of_request(&it.unwrap().request())), [Write, Administer]);
+    let (id, lasts) = (TransferId::new("b").unwrap(), std::time::Duration::from_secs(1));
+    let life = imported::ImportedLife { lasts, first_expiry: Timestamp(1) };
+    let hold = Hold::new(Transfer::new(id.clone(), legs).unwrap(), lasts).unwrap();
+    let holds = [hold.clone(), Hold::imported(hold.transfer().clone(), life).unwrap()];
+    assert_eq!(holds.map(|it| of_request(&it.request())), [Write, Administer]);
+
+    let receipt = Receipt::new(AccountId(1), Timestamp(1), Status::Committed);
+    let placed = Placed { hold, receipt };
+    let expired = placed.clone().as_of(Timestamp::MAX, placed.terms(), &[]).unwrap();
+    let plain = placed.terms().adjust(id.clone(), None, Some(lasts)).unwrap();
+    let adjustments = [Ok(plain.clone()), plain.imported(life), expired.keep_in_force(id, life)];
+    assert_eq!(
+        adjustments.map(|it| of_request(&it.unwrap().request())),
+        [Write, Administer, Administer]
+    );
 }

@@ -85,7 +85,7 @@ const PLACED: Table<FoundHold> = Table {
 
 /// A declined hold has none.
 fn expiry(placed: &Placed) -> Option<Timestamp> {
-    (placed.receipt.status == Status::Committed).then(|| placed.expires())
+    (placed.receipt.status == Status::Committed).then(|| placed.terms().expires())
 }
 
 pub fn placed(key: Key, record: Record) -> Result<Option<Placed>, Error> {

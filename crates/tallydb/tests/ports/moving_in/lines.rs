@@ -5,7 +5,7 @@ use super::*;
 pub const DAY_MS: u64 = 24 * 3_600_000;
 
 impl Cluster {
-    fn import(&self, lines: &[Value]) -> (i32, String) {
+    pub fn import(&self, lines: &[Value]) -> (i32, String) {
         let text = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
         self.run_on(&["import"], text.as_bytes())
     }
@@ -25,7 +25,7 @@ impl Cluster {
         self.get("/v1/accounts/99").problem(404, "not_found");
     }
 
-    fn in_days(&self, days: u64) -> u64 {
+    pub fn in_days(&self, days: u64) -> u64 {
         nanos(&self.get("/v1/clock").ok()["latest"]) + days * DAY_MS * 1_000_000
     }
 
@@ -34,7 +34,7 @@ impl Cluster {
         with(&payment("h"), json!({"kind": "hold", "payer": 1, "expires_at": self.in_days(7)}))
     }
 
-    fn expiry(&self, id: &str) -> u64 {
+    pub fn expiry(&self, id: &str) -> u64 {
         nanos(&self.get(&format!("/v1/accounts/1/holds/{id}")).ok()["expires_at"])
     }
 }
@@ -354,12 +354,13 @@ fn a_sweep_draws_on_no_credit() {
 }
 
 #[test]
-fn a_line_whose_hold_has_run_out_since_an_earlier_import_refuses_the_file() {
+fn a_line_whose_hold_was_never_imported_and_has_run_out_refuses_the_file() {
     let cluster = Cluster::start(1);
+    cluster.post("/v1/holds", hold("h", &[(1, -5), (2, 5)], DAY_MS)).ok();
     let placing = with(&cluster.placing(), json!({"expires_at": "2020-01-01T00:00:00Z"}));
     let adjusting = |id| with(&placing, json!({"kind": "hold_adjusted", "hold": "h", "id": id}));
     let part = with(&with(&capture(), transfer("part", 1, 2, 1)), json!({"final": false}));
-    let earlier = [placing.clone(), adjusting("first"), part];
+    let earlier = [adjusting("first"), part];
     assert_eq!([(); 2].map(|()| cluster.import(&earlier).0), [0, 0]);
     for late in [capture(), adjusting("second"), json!({"kind": "void", "payer": 1, "id": "h"})] {
         cluster.refuses_file(&[&earlier[..], &[late]].concat(), "hold_expired");

@@ -53,12 +53,14 @@ fn requests() -> Vec<(&'static str, Value)> {
     ]
 }
 
-/// An answer without its times.
+/// An answer without its timestamp.
 fn outcome(mut answer: Value) -> Value {
     if let Some(results) = answer["results"].as_array() {
         return results.iter().cloned().map(outcome).collect();
     }
-    ["status", "code", "reason", "account", "amount"].map(|field| answer[field].take()).into()
+    ["status", "code", "reason", "account", "amount", "expires_at"]
+        .map(|field| answer[field].take())
+        .into()
 }
 
 #[test]
@@ -87,6 +89,14 @@ fn every_retry_gets_its_first_outcome_after_an_import_and_changes_nothing() {
     assert_eq!(import(), imported);
     assert_eq!([1, 2, 300].map(|id| new.balance(id)), [1, 2, 300].map(|id| old.balance(id)));
     assert_eq!(stored_metadata(&new, "some"), "\"quoted\"");
+
+    let third = Cluster::empty(1, Options::default());
+    let (code, printed) =
+        third.run_on(&["import"], &new.output_of(&["feed", "--for-import"]).stdout);
+    assert_eq!(code, 0, "{printed}");
+    for request in &requests() {
+        assert_eq!(send(&third, request), send(&old, request), "{request:?}");
+    }
 }
 
 #[test]
@@ -111,6 +121,7 @@ fn an_adjustment_with_a_short_life_keeps_its_outcome_and_does_not_end_its_hold()
                 .post("/v1/accounts/1/holds/h/adjust", hold("brief", &[(1, -9), (2, 9)], lasts_ms))
         };
         assert_eq!(retry(1).ok()["status"], "adjusted");
+        assert_eq!(retry(1).ok()["expires_at"], "1577836800000000000");
         retry(2).problem(409, "id_conflict");
         assert_eq!(cluster.balance(2), "1008");
         export = cluster.output_of(&["feed", "--for-import"]).stdout;
@@ -133,7 +144,7 @@ fn an_import_says_if_a_feed_lacks_its_declines() {
 #[test]
 fn a_hold_keeps_its_expiry_and_its_answers_whatever_became_of_its_accounts() {
     let mut old = Cluster::start(1);
-    let lasting = ("/v1/holds", hold("lasting", &[(1, -9), (300, 9)], 2 * DAY_MS));
+    let lasting = ("/v1/holds", hold("lasting", &[(1, -9), (300, 9)], DAY_MS / 2));
     let lowering = ("/v1/accounts/1/holds/lasting/adjust", transfer("less", 1, 300, 4));
     let closing = ("/v1/accounts/300/close", json!({"id": "goodbye", "sweep_to": 1}));
     let send = |to: &Cluster, (path, body): &(&str, Value)| to.post(path, body.clone()).ok();
