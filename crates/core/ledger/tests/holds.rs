@@ -64,6 +64,19 @@ fn a_capture_takes_no_more_than_was_held_on_any_leg() {
     assert_eq!(placed().capture(&Portion::Amount(5)).unwrap_err().field, "amount");
 }
 
+#[test]
+fn a_capture_of_too_much_is_told_what_is_held_without_a_sign() {
+    let problem = |taken| capture(taken).unwrap_err().problem;
+    assert_eq!(problem(&[(1, -71), (3, 71)]), "must be -70 to 0, since 70 is held for account 1");
+    assert_eq!(problem(&[(1, -6), (4, 6)]), "must be 0 to 5, since 5 is held for account 4");
+
+    let (id, less) = (TransferId::new("less").unwrap(), legs(&[(1, -60), (3, 60)]));
+    let lowered = placed().terms().adjust(id, Some(&less), None).unwrap().terms_at(Timestamp(10));
+    let late = capture(&[(1, -70), (3, 70)]).unwrap().after(lowered, &[]);
+    let refusal = late.receipt(Response::Record(None)).unwrap_err().to_string();
+    assert!(refusal.ends_with("exceed the 60 that is now held for account 1"), "{refusal}");
+}
+
 /// A look-up of a hold loads every capture's record, and each of those repeats the hold.
 #[test]
 fn a_large_hold_has_fewer_captures() {

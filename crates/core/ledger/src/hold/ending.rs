@@ -181,11 +181,15 @@ impl HoldTerms {
 
 /// Blames a portion that does not lie within this leg of its hold.
 fn not_within(portion: &Portion, held: &Leg) -> Invalid {
-    let most = held.amount;
+    let (most, lowest, highest) =
+        (held.amount.unsigned_abs(), held.amount.min(0), held.amount.max(0));
     match portion {
         Portion::Legs(legs) => Invalid::new(
             leg_field(legs, held, ".amount"),
-            format!("must lie between 0 and the {most} that was held"),
+            format!(
+                "must be {lowest} to {highest}, since {most} is held for account {}",
+                held.account
+            ),
         ),
         Portion::Whole => Invalid::new(
             "legs",
@@ -194,9 +198,7 @@ fn not_within(portion: &Portion, held: &Leg) -> Invalid {
         Portion::Amount(_) if most == 0 => {
             Invalid::new("amount", "is more than is held, which is nothing")
         }
-        Portion::Amount(_) => {
-            Invalid::new("amount", format!("must be 1 to {}", most.unsigned_abs()))
-        }
+        Portion::Amount(_) => Invalid::new("amount", format!("must be 1 to {most}")),
     }
 }
 
