@@ -28,3 +28,15 @@ A page may exceed `limit` by the changes of under a millisecond. No cursor can b
 ## Since then
 
 The overrun was [bug 357](bug-357-page-over-its-limit.md). Its fix gives full pages another mark, also those that are full by size, and says what is left.
+
+That was a page whose limit falls between two nodes' changes with no mark between them. Only a poll without `wait_ms` is promised a full page. Any other page now goes back to its last marked cursor
+(`Cursor::page_to_a_mark`), and that covers streams, the libraries and `tallydb feed`. It keeps its commits until it has ended; that cost was not measured.
+The tests are `a_page_that_may_be_short_has_a_mark_though_five_nodes_stamp_at_once` and `tests/faults/backups/crowded_page_cursor.py waiting`, which failed without the fix.
+
+## What stays open
+
+A poll without `wait_ms` can still get a cursor with no mark (`crowded_page_cursor.py at-once`). So can a page whose changes all lie within 1,024 ns, such as one with a `limit` of 1
+(`known_issue_279_a_page_that_ends_between_adjacent_nanoseconds_has_a_mark`). Such a page must have exactly `limit` changes, so if the next is a nanosecond later, there is only one cursor that it can have.
+The restored cluster knows nothing of that change. It could refuse the cursor only by refusing every time that a commit might have, which is nearly all of them ([bug 394](bug-394-plain-time-has-a-mark.md)).
+
+Either of two weaker promises would end it: that a page may exceed its limit by the changes of one microsecond, or that a consumer must name its history.

@@ -135,6 +135,12 @@ fn a_page_that_finds_no_mark_grows_by_an_eighth_at_most() {
     assert!((127..=143).contains(&count) && page.through == Timestamp(count), "{count}");
 }
 
+fn restored_to_zero(parent: &History) -> History {
+    let fork =
+        Gap { intact_through: Timestamp::ZERO, resumed: Timestamp(1), parent: parent.mark() };
+    History { cluster: "child".into(), ..history(vec![fork]) }
+}
+
 /// Reads changes at these moments, and gives each page's length. A cluster that was restored to before
 /// them, and has long been open, must refuse each page's cursor.
 fn lengths_of_marked_pages(
@@ -145,9 +151,7 @@ fn lengths_of_marked_pages(
 ) -> Vec<usize> {
     let stored = Vec::from_iter(moments.iter().map(|at| commit(*at as usize, *at, metadata)));
     let parent = history(Vec::new());
-    let fork =
-        Gap { intact_through: Timestamp::ZERO, resumed: Timestamp(1), parent: parent.mark() };
-    let child = History { cluster: "child".into(), ..history(vec![fork]) };
+    let child = restored_to_zero(&parent);
     let (mut cursor, mut lengths) = (Cursor::new(Timestamp::ZERO), Vec::new());
     let end = Timestamp(10 * MILLISECOND);
     while lengths.iter().sum::<usize>() < moments.len() {
@@ -182,6 +186,25 @@ fn a_page_that_is_full_by_size_has_a_mark_though_five_nodes_stamp_at_once() {
     let moments = Vec::from_iter((0..300).map(|number| number / 5 * SLOT + number % 5 + 1));
     let lengths = lengths_of_marked_pages(&moments, &"x".repeat(16 << 10), MAX_CHANGES, usize::MAX);
     assert_eq!(lengths, [130, 130, 40]);
+}
+
+#[test]
+fn a_page_that_may_be_short_has_a_mark_though_five_nodes_stamp_at_once() {
+    let moments = Vec::from_iter((0..60).map(|number| number / 5 * SLOT + number % 5 + 1));
+    let stored = Vec::from_iter(moments.iter().map(|at| commit(*at as usize, *at, "")));
+    let parent = history(Vec::new());
+    for limit in 5..30 {
+        let (mut cursor, mut seen) = (Cursor::new(Timestamp::ZERO), Vec::new());
+        scan(&mut cursor, &stored, Timestamp(10 * MILLISECOND), usize::MAX);
+        while cursor.has_changes() {
+            let page = cursor.page_to_a_mark(limit, &parent).unwrap();
+            assert_eq!(page.events.len(), (limit as usize / 5 * 5).min(moments.len() - seen.len()));
+            assert!(restored_to_zero(&parent).doubt_of_cursor(page.through).is_some());
+            seen.extend(page.events.iter().map(|event| event.timestamp.0));
+            assert!(moments.iter().filter(|at| **at <= page.through.0).eq(&seen));
+        }
+        assert_eq!((seen.len(), cursor.bytes()), (moments.len(), 0));
+    }
 }
 
 #[test]

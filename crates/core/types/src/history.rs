@@ -309,6 +309,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "plain times are refused")]
+    fn known_issue_394_outside_a_gap_no_plain_nanosecond_is_doubted() {
+        let second = history("b", vec![gap("a", 10, 20)]);
+        let moments = (ms(30).0..ms(31).0).map(Timestamp);
+        let doubted = moments.filter_map(|at| second.doubt_of_cursor(at)).count();
+        // One has the parent's six digits.
+        assert!(doubted <= 1, "{doubted} of a million plain times are refused");
+    }
+
+    #[test]
     fn going_back_before_an_earlier_gap_leaves_less_in_common_with_every_ancestor() {
         let unopened = Gap { resumed: Timestamp::MAX, ..gap("a", 10, 0) };
         assert_eq!(gap("b", 5, 60).after(&[unopened]), [gap("a", 5, 60), gap("b", 5, 60)]);

@@ -144,7 +144,7 @@ impl<C: Detach> Feed<C> {
             history = self.check_history().await?;
         }
         self.is_unfinished = false;
-        self.reader().page(limit, &history)
+        self.reader().page(limit, &history, !wait.is_zero())
     }
 
     /// Reads until the cursor has enough, or until it has reached the present after `wait`.

@@ -119,9 +119,13 @@ impl<C: Cluster> Client<C> {
                  and its own restored moment. Undo the changes beyond, and go on from there"
             )
         };
+        let if_plain = match history.gap_at(after) {
+            Some(_) => "",
+            None => ". If it is a time of your own, round it to a microsecond",
+        };
         let problem = format!(
             "may be from before a restore or a recovery, and its consumer may have other changes than \
-             these books do. {advice}. If it is of these books, name their history, {}",
+             these books do. {advice}{if_plain}. If it is of these books, name their history, {}",
             history.id(),
         );
         Err(Error::HistoryChanged(Invalid::new("after", problem)))

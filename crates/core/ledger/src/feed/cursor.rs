@@ -174,7 +174,22 @@ impl Cursor {
     /// If [`Self::can_end_page`], the cursor has a mark, unless the page has to end between two changes
     /// that are too close for one. Those are of different nodes, and less than 1,024 ns apart.
     pub fn page(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
-        let limit = limit as usize;
+        self.take_page(limit, history, false)
+    }
+
+    /// The same for a consumer that was not promised full pages. One that would have no mark ends at an earlier
+    /// cursor that has, if any lies among its changes.
+    pub fn page_to_a_mark(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
+        self.take_page(limit, history, true)
+    }
+
+    fn take_page(
+        &mut self,
+        limit: u32,
+        history: &History,
+        may_be_short: bool,
+    ) -> Result<Page, Error> {
+        let (limit, mut taken) = (limit as usize, Vec::new());
         let mut events = Vec::with_capacity(self.ahead.len().min(limit));
         let (mut last, mut bytes) = (self.after, 0);
         let through = loop {
@@ -193,7 +208,15 @@ impl Cursor {
                     && history.gap_at(oldest).is_none()
                     && history.doubt_of_cursor(last).is_none()
                 {
-                    break last;
+                    let Some((count, marked)) = last_mark_among(&taken, history) else {
+                        break last;
+                    };
+                    events.truncate(count);
+                    for commit in taken.drain(count..) {
+                        self.ahead_bytes += commit.bytes();
+                        self.ahead.push(OldestFirst(commit));
+                    }
+                    break marked;
                 }
             }
             let commit = self.pop().expect("it was just seen");
@@ -201,6 +224,7 @@ impl Cursor {
             let event = Event::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
             (last, bytes) = (oldest, bytes + event.bytes());
             events.push(event);
+            taken.extend(may_be_short.then_some(commit));
         };
         // The transfers of an atomic batch share a timestamp, and go in the batch's order.
         events.sort_by_key(|event| (event.timestamp, event.place_in_batch()));
@@ -230,6 +254,13 @@ impl Cursor {
         self.ahead_bytes -= commit.bytes();
         Some(commit)
     }
+}
+
+/// The last marked cursor that lies between two of these commits, and how many come before it.
+fn last_mark_among(commits: &[Committed], history: &History) -> Option<(usize, Timestamp)> {
+    (1..commits.len())
+        .map(|count| (count, history.cursor_from(commits[count - 1].timestamp)))
+        .rfind(|(count, marked)| *marked < commits[*count].timestamp)
 }
 
 /// The feed's order, reversed for a max-heap. Of commits with one timestamp, openings come first,

@@ -89,9 +89,17 @@ impl<C: Detach> Reader<C> {
             + self.own_scan.as_ref().map_or(0, |_| SCAN_BYTES)
     }
 
-    pub fn page(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
+    pub fn page(
+        &mut self,
+        limit: u32,
+        history: &History,
+        may_be_short: bool,
+    ) -> Result<Page, Error> {
+        let page = match may_be_short {
+            true => self.cursor.page_to_a_mark(limit, history),
+            false => self.cursor.page(limit, history),
+        };
         // A cursor that fails forgets what was read ahead.
-        let page = self.cursor.page(limit, history);
         page.inspect_err(|_| *self = Self::new(self.span.clone(), self.cursor.after(), self.named))
     }
 
