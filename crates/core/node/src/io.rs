@@ -169,7 +169,7 @@ pub struct Status {
     pub engine_stuck: bool,
     /// How many replicas it holds.
     pub replicas: usize,
-    /// Its replicas of adopted ranges that know its store's lineage, in key order. Their votes are not blank.
+    /// Its undamaged replicas of adopted ranges that know its store's lineage, in key order. Their votes are not blank.
     pub known_replicas: Vec<Arc<Descriptor>>,
     /// Replicas that no leader has confirmed since the node started.
     pub unconfirmed: usize,

@@ -202,7 +202,8 @@ impl Node {
         for state in states {
             let range = state.descriptor.id;
             let (log, trust) = (node.stopped.take(range), ReplicaTrust::Doubted);
-            let replica = Replica::open(state, log, trust, &mut node.host);
+            let mut replica = Replica::open(state, log, trust, &mut node.host);
+            replica.check_tail(&node.host);
             node.replicas.insert(replica);
         }
         node.replicas.lay_out();

@@ -70,6 +70,8 @@ pub struct Replica {
     subsumed_at: Uptime,
     /// The engine cannot read all of the range's data.
     is_damaged: bool,
+    /// An entry that could not be read when the replica opened, and was not then known to be committed.
+    damaged_tail: Option<LogPoint>,
     /// When the replica last began to hold its proposals back for a repair.
     paused_at: Option<Uptime>,
     /// See [`Self::diverged_in`].
@@ -121,6 +123,7 @@ impl Replica {
             stall: StallDetector::default(),
             subsumed_at: host.uptime,
             is_damaged: false,
+            damaged_tail: None,
             paused_at: None,
             diverged_in: None,
         }

@@ -118,9 +118,14 @@ impl Driver {
         // A lease that this node helped to grant shows nothing: a majority may have stopped with it.
         thread::sleep(LEASES_EXPIRE);
         let (gateway, runtime) = &self.gateway;
-        let ask = async { timeout(SPARE_CHECK_TIMEOUT, gateway.ranges()).await };
-        let ranges = runtime.block_on(ask);
-        let is_served = ranges.is_ok_and(|it| it.is_ok_and(|all| all.iter().all(|it| it.fresh)));
+        let ask = async {
+            let (ranges, nodes) = tokio::try_join!(gateway.ranges(), gateway.nodes()).ok()?;
+            // Damaged replicas serve what they can read, and this store may have the rest.
+            let is_sound = nodes.iter().flat_map(|it| &it.health).all(|it| it.damaged.is_none());
+            Some(is_sound && ranges.iter().all(|it| it.fresh))
+        };
+        let answer = runtime.block_on(async { timeout(SPARE_CHECK_TIMEOUT, ask).await });
+        let is_served = answer == Ok(Some(true));
         let me = self.config.member().id;
         if !is_served && !tally_node::may_stand_in(me, &runtime.block_on(self.peers.census())) {
             tracing::error!(

@@ -388,6 +388,35 @@ fn a_damaged_entry_is_not_given_up_while_a_voter_that_may_have_it_is_away() {
     assert_eq!(scene.balance(ALICE), Scene::FUNDS - 21);
 }
 
+/// Node 1 is down as if it could not open its store. Node 3 has missed a payment, and node 2 may not be able to read it.
+#[test]
+fn a_store_is_not_given_up_for_a_replica_with_a_damaged_entry() {
+    // Node 2 reads the entry by itself only if a later one has told its disk of the commit.
+    for (is_damaged, later_payments) in [(false, 0), (false, 3), (true, 3), (true, 0)] {
+        let mut scene = scene(3, &[(ALICE, 1)]);
+        let range = scene.range_of(ALICE);
+        scene.hang_part_of_disk(N2, DiskPart::Writes);
+        scene.cut_power(N3);
+        let applied = |scene: &Scene| scene.serving(ALICE).unwrap().1.state().applied.index;
+        let (index, _payment) = (applied(&scene) + 1, scene.begin_paying(ALICE, BANK.0, 1));
+        while applied(&scene) < index {
+            scene.run_for(Duration::from_micros(50));
+        }
+        if later_payments > 0 {
+            scene.keep_paying(ALICE, BANK.0, later_payments, ms(300));
+        }
+        [N1, N2].into_iter().for_each(|node| scene.cut_power(node));
+        if is_damaged {
+            scene.damage_entry(N2, range, index);
+        }
+        [N2, N3].into_iter().for_each(|node| scene.start(node));
+        scene.run_for(ms(3000));
+        let census = [N2, N3].map(|node| (node, scene.status(node).unwrap().known_replicas));
+        let is_given_up = tally_node::may_stand_in(N1, &census.into());
+        assert_eq!(is_given_up, !is_damaged, "with {later_payments} later payments");
+    }
+}
+
 /// No one of them can apply all its log, and the other two nodes have none of it.
 #[test]
 fn payments_that_only_three_nodes_hold_outlive_damage_to_a_different_entry_on_each() {

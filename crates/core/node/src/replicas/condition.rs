@@ -56,7 +56,8 @@ impl ReplicaTable {
     /// See [`Status::known_replicas`](crate::Status::known_replicas).
     pub fn of_known_lineage(&self) -> Vec<Arc<Descriptor>> {
         let known = self.iter().filter(|it| it.is_of_known_lineage() && it.diverged_in().is_none());
-        let mut ranges = Vec::from_iter(known.map(Replica::descriptor).cloned());
+        let mut ranges =
+            Vec::from_iter(known.filter(|it| it.is_whole()).map(Replica::descriptor).cloned());
         ranges.retain(|range| range.standing == AdoptionStage::Adopted);
         ranges.sort_by(|a, b| a.span.start.cmp(&b.span.start));
         ranges

@@ -7,7 +7,7 @@ use tally_storage::LogPoint;
 use tally_types::{Descriptor, NodeId, testhooks::reached};
 
 use super::Replica;
-use crate::{Disk, Host, RangeState, timing::HEARTBEAT_INTERVAL};
+use crate::{Disk, Host, RangeState, replay::read_up_to_damage, timing::HEARTBEAT_INTERVAL};
 
 /// Long enough for a follower to hear what is committed, and then to be offered a snapshot.
 const PAUSE: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
@@ -26,6 +26,31 @@ impl Replica {
     /// Whether the replica waits for a snapshot to replace data that it cannot read.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged
+    }
+
+    /// Whether it could pass on all that it has acknowledged, for all that it has read.
+    pub fn is_whole(&self) -> bool {
+        let is_needed =
+            |entry: LogPoint| entry.index > self.state.applied.index && self.holds(entry);
+        !self.is_damaged && !self.damaged_tail.is_some_and(is_needed)
+    }
+
+    /// Nothing else reads the entries above the commit index until the range has a leader. Call this only
+    /// at a start, when the whole log is on the disk.
+    pub fn check_tail(&mut self, host: &Host) {
+        self.damaged_tail = self.find_damaged_tail(host);
+    }
+
+    fn find_damaged_tail(&self, host: &Host) -> Option<LogPoint> {
+        let (range, stored) = (self.state.descriptor.id, self.group.log().stored());
+        let (mut index, end) = (stored.hard_state.commit + 1, stored.last_index + 1);
+        while index < end {
+            match read_up_to_damage(&*host.stores.log, range, index, end) {
+                Ok(Some(entries)) if !entries.is_empty() => index += entries.len() as u64,
+                _ => return Some(LogPoint { index, term: stored.term_at(index)? }),
+            }
+        }
+        None
     }
 
     /// Whether the replica wants a snapshot of `range` at `point`, although its log reaches that
