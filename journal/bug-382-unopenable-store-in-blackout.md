@@ -28,4 +28,8 @@ A marker that differs in one bit from a copy which names this release's format i
 
 One more kind of connection between nodes.
 
-A node still stops for bytes that pass their checksum and do not decode, which no fault of a disk makes. It also stays down if one of the small files beside its store is damaged, and after a blackout the others then wait for an operator.
+A node still stops for bytes that pass their checksum and do not decode, which no fault of a disk makes. Damaged small files are [bug 391](bug-391-damaged-small-files.md).
+
+## Attempts to break it
+
+A tester of recovery (a model) found that damaged replicas were counted. That is [bug 397](bug-397-store-given-up-for-a-damaged-replica.md).

@@ -2,7 +2,8 @@
 
 format     One bit of the number in store/log/FORMAT is flipped. FORMAT.copy is sound.
 engine     The engine's manifests are gone, with their spares.
---control  For `format`, the bit is in a letter. For `engine`, the whole disk is emptied, which is a greater loss.
+files F…   These files of the data dir are overwritten with junk.
+--control  For `format`, the bit is in a letter. Otherwise the whole disk is emptied, which is a greater loss.
 """
 
 import sys
@@ -28,6 +29,9 @@ with Rig(5, fs=None) as rig:
         (store / "log/FORMAT").write_bytes(marker)
     elif CONTROL:
         rig[5].empty()
+    elif "files" in sys.argv:
+        for name in sys.argv[sys.argv.index("files") + 1 :]:
+            Path(rig[5].data, name).write_text("junk")
     else:
         manifests = [path for path in (store / "engine").rglob("*") if "manifest" in path.name.lower()]
         for path in manifests or undecided("the engine has no manifest"):

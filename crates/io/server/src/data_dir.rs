@@ -10,6 +10,7 @@
 //! | `archive-folder` | The cluster's folder in the archive, once the node has seen it. |
 //! | `decommissioned` | The cluster's name, and the nodes that it refuses. |
 //! | `drains` | The ids of the latest orders to drain the node. |
+//! | `decommissioned.copy`, `drains.copy` | The same, in case those are damaged. |
 //! | `token-path` | Where the last process kept its [boot token](crate::boot_token). |
 //! | `replaced` | Another process has taken this node's id, so the node does not start. |
 //! | `store/` | The log and the engine. |
@@ -53,6 +54,7 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use tally_types::{Formats, STORED_FORMATS};
 
+pub(crate) use self::notes::recall;
 use crate::store::check_formats;
 
 /// The copy guard lies inside the store, so that a store that is restored alone is detected too.
@@ -125,6 +127,7 @@ impl DataDir {
             dir.check_identity(&owner(cluster, node), STORED_FORMATS)?;
             if !dir.store().try_exists()? {
                 dir.remove(CORRUPT)?;
+                dir.forget_lost_plan()?;
             }
             anyhow::Ok(dir)
         };
@@ -215,7 +218,8 @@ impl DataDir {
         let is_unowned = self.path.join(PROPOSED_IDENTITY).try_exists()?;
         let unowned = "both `identity` files are missing or damaged. If the store is certainly this \
                        node's, rename `identity.proposed` to `identity`";
-        Ok(read(&self.path.join(CORRUPT))?.or(is_unowned.then(|| unowned.into())))
+        let marked = read(&self.path.join(CORRUPT))?.or(is_unowned.then(|| unowned.into()));
+        Ok(marked.or_else(|| self.lost_plan()))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

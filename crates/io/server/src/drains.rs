@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tally_ledger::TransferId;
 use tally_types::MAX_PAST_ORDERS;
 
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, recall};
 
 #[derive(Clone)]
 pub struct Drains {
@@ -17,8 +17,9 @@ pub struct Drains {
 }
 
 impl Drains {
-    pub fn read(dir: Arc<DataDir>) -> io::Result<Self> {
-        Ok(Self { ids: Arc::new(Mutex::new(dir.drains()?)), dir })
+    pub fn read(dir: Arc<DataDir>) -> Self {
+        let ids = recall(dir.drains(), |ids| dir.write_drains(ids));
+        Self { ids: Arc::new(Mutex::new(ids)), dir }
     }
 
     pub fn has(&self, id: &TransferId) -> bool {

@@ -59,7 +59,7 @@ pub use self::{
 };
 use crate::{
     Config, NetworkFaults,
-    data_dir::DataDir,
+    data_dir::{DataDir, recall},
     inbox::{BUSY_AFTER, Inbox},
     process,
     sent::Sent,
@@ -169,10 +169,11 @@ impl Peers {
     /// cluster that restarts needs no seed. They are only hints, and a failure to write them is ignored.
     ///
     /// Likewise for the nodes that are decommissioned, which must be refused before the directory answers.
-    pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) -> io::Result<()> {
+    pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) {
         let mut written = dir.addresses().unwrap_or_default();
         self.book.write().recall(&self.me, written.clone());
-        let mut refused = dir.decommissioned(&self.cluster)?;
+        let write = |list: &Denylist| dir.write_decommissioned(&self.cluster, list);
+        let mut refused = recall(dir.decommissioned(&self.cluster), write);
         self.refuse(refused.clone());
         let (peers, dir) = (Arc::downgrade(self), Arc::downgrade(dir));
         process::spawn("addresses", move || {
@@ -190,7 +191,6 @@ impl Peers {
                 }
             }
         });
-        Ok(())
     }
 
     /// Takes the directory's list of members.

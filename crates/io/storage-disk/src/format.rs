@@ -11,8 +11,8 @@ use tally_storage::{Error, Result};
 use crate::io_error;
 
 const MARKER: &str = "FORMAT";
-/// The same, in case that is damaged. It overrules a marker that names a format only if they differ in
-/// one bit. Whoever changes a directory's format must change this first.
+/// The same, in case that is damaged. It overrules a marker that names a format only if the two are of
+/// one length, as damage leaves them. Whoever changes a directory's format must change this first.
 const COPY: &str = "FORMAT.copy";
 const DRAFT: &str = "FORMAT.new";
 /// Deleting a directory's files leaves these folders of second copies.
@@ -23,21 +23,20 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
     refuse_another(dir, format)?;
     let is_right = |marker: &io::Result<Vec<u8>>| marker.as_ref().is_ok_and(|it| names(it, format));
     let [marker, copy] = [MARKER, COPY].map(|name| fs::read(dir.join(name)));
+    let lost = || Error::Corrupt(format!("{} has lost what its marker said", dir.display()));
+    let is_content = |name: &str| name != DRAFT && !LEFTOVERS.contains(&name);
+    let is_second_copy = |name: &str| name == COPY || LEFTOVERS.contains(&name);
     let found = match marker {
         _ if is_right(&marker) && is_right(&copy) => return Ok(()),
         _ if is_right(&marker) || is_right(&copy) => {
             return mark(dir, format).map_err(io_error);
         }
-        Ok(marker)
-            if marker.iter().all(|byte| *byte == 0) && !copy.as_deref().is_ok_and(is_format) =>
-        {
-            return Err(Error::Corrupt(format!("{} has lost what its marker said", dir.display())));
-        }
-        Ok(marker) => describe(&marker),
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(io_error(error)),
-        Err(_) if holds(dir, |name| name != DRAFT && !LEFTOVERS.contains(&name))? => {
-            "holds files but no marker".into()
-        }
+        _ if copy.as_deref().is_ok_and(is_format) => describe(&copy.unwrap_or_default()),
+        Ok(_) => return Err(lost()),
+        // Only a store has these beside its own files.
+        Err(_) if holds(dir, is_content)? && holds(dir, is_second_copy)? => return Err(lost()),
+        Err(_) if holds(dir, is_content)? => "holds files but no marker".into(),
         Err(_) => return clear(dir).and_then(|()| mark(dir, format)).map_err(io_error),
     };
     Err(mismatch(dir, &found, format))
@@ -46,8 +45,7 @@ pub fn check_or_mark(dir: &Path, format: &str) -> Result<()> {
 /// Fails if `dir` is marked with another format. It changes nothing.
 pub fn refuse_another(dir: &Path, format: &str) -> Result<()> {
     let [marker, copy] = [MARKER, COPY].map(|name| fs::read(dir.join(name)).unwrap_or_default());
-    let flipped: u32 = marker.iter().zip(&copy).map(|(a, b)| (a ^ b).count_ones()).sum();
-    let is_damaged = names(&copy, format) && marker.len() == copy.len() && flipped == 1;
+    let is_damaged = names(&copy, format) && marker.len() == copy.len();
     if is_format(&marker) && !names(&marker, format) && !is_damaged {
         return Err(mismatch(dir, &describe(&marker), format));
     }

@@ -238,6 +238,41 @@ fn a_manifest_or_a_marker_that_has_gone_is_brought_back() {
 }
 
 #[test]
+fn a_marker_whose_number_has_turned_into_any_other_byte_is_repaired_from_its_copy() {
+    let dir = TempDir::new().unwrap();
+    let marker = dir.path().join("FORMAT");
+    DiskEngine::open(&dir, SMALL).unwrap();
+    let sound = fs::read(&marker).unwrap();
+    for byte in *b"0123456789 x\0" {
+        let mut damaged = sound.clone();
+        damaged[sound.len() - 2] = byte;
+        fs::write(&marker, damaged).unwrap();
+        DiskEngine::open(&dir, SMALL).unwrap();
+        assert_eq!(fs::read(&marker).unwrap(), sound);
+    }
+}
+
+#[test]
+fn a_store_with_no_sound_marker_is_damaged_and_not_of_another_format() {
+    let is_damaged = |open: &dyn Fn(&Path) -> Result<()>| {
+        for junk in [[true, true], [true, false], [false, true], [false, false]] {
+            let dir = TempDir::new().unwrap();
+            open(dir.path()).unwrap();
+            for (name, is_junk) in ["FORMAT", "FORMAT.copy"].into_iter().zip(junk) {
+                fs::remove_file(dir.path().join(name)).unwrap();
+                if is_junk {
+                    fs::write(dir.path().join(name), "junk").unwrap();
+                }
+            }
+            let opened = open(dir.path());
+            assert!(matches!(opened, Err(Error::Corrupt(_))), "{junk:?}: {opened:?}");
+        }
+    };
+    is_damaged(&|dir| DiskLog::open(dir).map(drop));
+    is_damaged(&|dir| DiskEngine::open(dir, SMALL).map(drop));
+}
+
+#[test]
 fn a_flipped_bit_in_a_markers_number_is_repaired_from_its_copy() {
     let dir = TempDir::new().unwrap();
     let marker = dir.path().join("FORMAT");

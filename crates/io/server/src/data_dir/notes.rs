@@ -1,7 +1,9 @@
 //! The small files in which a process leaves word for the next.
 //!
-//! Only a file that is absent says "none". One that is damaged, or cannot be read, is an error. A node
-//! ignores that error for `addresses` and `token-path`, which it can write again from what it knows.
+//! Only a file that is absent says "none". One that is damaged, or cannot be read, is an error, at which
+//! `recover` stops. A node goes on without what the note said, as it would on an old or an empty disk, since
+//! after a blackout all others wait for it. The notes that it cannot write again from what it knows are
+//! therefore kept twice.
 
 use std::{
     ffi::OsString,
@@ -43,8 +45,8 @@ impl DataDir {
     /// The nodes that `cluster` last refused. A cluster that was recovered from it begins with none, until its
     /// own directory answers.
     pub fn decommissioned(&self, cluster: &str) -> io::Result<Denylist> {
-        let is_recovered = self.last_plan()?.is_some();
-        self.read_note("decommissioned", |text| {
+        let is_recovered = self.last_plan().is_ok_and(|plan| plan.is_some());
+        self.read_note_or_copy("decommissioned", |text| {
             let Some(text) = text.strip_prefix(&format!("{cluster:?}\n")) else {
                 return (is_recovered && text.starts_with('"')).then(Denylist::default);
             };
@@ -61,18 +63,18 @@ impl DataDir {
     pub fn write_decommissioned(&self, cluster: &str, list: &Denylist) -> io::Result<()> {
         let Denylist { version: (tenure, changes), nodes } = list;
         let ids: String = nodes.iter().map(|node| format!("{node}\n")).collect();
-        self.write_note(
+        self.write_note_and_copy(
             "decommissioned",
             &format!("{cluster:?}\n{ids}version {tenure}.{changes}\n"),
         )
     }
 
     pub fn drains(&self) -> io::Result<Vec<String>> {
-        self.read_note("drains", |text| serde_json::from_str(text).ok())
+        self.read_note_or_copy("drains", |text| serde_json::from_str(text).ok())
     }
 
     pub fn write_drains(&self, ids: &[String]) -> io::Result<()> {
-        self.write_note("drains", &serde_json::to_string(ids)?)
+        self.write_note_and_copy("drains", &serde_json::to_string(ids)?)
     }
 
     /// Keeps the node from starting here again, until an operator has deleted the mark.
@@ -122,6 +124,40 @@ impl DataDir {
     fn write_note(&self, name: &str, text: &str) -> io::Result<()> {
         self.write(name, &as_stored(text))
     }
+
+    /// The copy stands in for a note that is damaged, and not for one that an operator has deleted.
+    fn read_note_or_copy<T: Default>(
+        &self,
+        name: &str,
+        parse: impl Fn(&str) -> Option<T>,
+    ) -> io::Result<T> {
+        self.read_note(name, &parse).or_else(|error| {
+            let copy = self.read_note(&format!("{name}.copy"), |text| parse(text).map(Some));
+            copy.ok().flatten().ok_or(error)
+        })
+    }
+
+    /// The copy comes first, so that it is never the older.
+    fn write_note_and_copy(&self, name: &str, text: &str) -> io::Result<()> {
+        self.write_note(&format!("{name}.copy"), text)?;
+        self.write_note(name, text)
+    }
+}
+
+/// What a node that starts makes of a note. It is given to `write` unless it says nothing, which mends
+/// whichever of its two files is damaged.
+pub fn recall<T: Default + PartialEq>(
+    note: io::Result<T>,
+    write: impl FnOnce(&T) -> io::Result<()>,
+) -> T {
+    if note.as_ref().is_ok_and(|it| *it == T::default()) {
+        return T::default();
+    }
+    let note = note.inspect_err(|error| tracing::warn!(%error, "going on without a lost note"));
+    let note = note.unwrap_or_default();
+    // On a full disk the files stay as they are.
+    drop(write(&note));
+    note
 }
 
 fn as_stored(text: &str) -> String {
@@ -169,6 +205,7 @@ mod tests {
         assert_eq!(dir.decommissioned("east").unwrap(), list);
         dir.write_drains(&["a".into()]).unwrap();
         for path in ["token-path", "decommissioned", "drains"].map(|it| home.path().join(it)) {
+            drop(fs::remove_file(path.with_extension("copy")));
             let sound = fs::read(&path).unwrap();
             for bit in 0..8 * sound.len() {
                 let mut damaged = sound.clone();
@@ -179,6 +216,29 @@ mod tests {
             fs::write(&path, sound).unwrap();
             read_all(&dir).unwrap();
         }
+    }
+
+    #[test]
+    fn a_start_mends_a_note_or_its_copy_and_goes_on_without_both() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(home.path(), "east", 1).unwrap();
+        let list = Denylist { version: (17, 2), nodes: vec![NodeId(4)] };
+        dir.write_decommissioned("east", &list).unwrap();
+        dir.write_drains(&["a".into()]).unwrap();
+        let start_without = |ends: &[&str]| {
+            for (name, end) in ends.iter().flat_map(|it| [("decommissioned", it), ("drains", it)]) {
+                fs::write(home.path().join(format!("{name}{end}")), "damaged").unwrap();
+            }
+            (
+                recall(dir.decommissioned("east"), |it| dir.write_decommissioned("east", it)),
+                recall(dir.drains(), |it| dir.write_drains(it)),
+            )
+        };
+        for end in ["", ".copy", ""] {
+            assert_eq!(start_without(&[end]), (list.clone(), vec!["a".into()]));
+        }
+        assert_eq!(start_without(&["", ".copy"]), Default::default());
+        read_all(&dir).unwrap();
     }
 
     #[test]

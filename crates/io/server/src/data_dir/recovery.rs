@@ -7,7 +7,7 @@
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, ensure};
-use rustix::process::geteuid;
+use rustix::{io::Errno, process::geteuid};
 use tally_storage::Inheritance;
 use tally_types::{Member, STORED_FORMATS, wire};
 
@@ -88,8 +88,26 @@ impl DataDir {
         Ok(Some(LastPlan { parent: parent.into(), is_finished }))
     }
 
+    /// Says so if damage hides whether the last plan was finished. The store then counts as damaged.
+    pub(super) fn lost_plan(&self) -> Option<String> {
+        let is_damage = |error: &io::Error| {
+            let read_again = fs::read(self.path.join(FILE));
+            error.kind() == io::ErrorKind::InvalidData
+                || read_again.is_err_and(|it| Errno::from_io_error(&it) == Some(Errno::IO))
+        };
+        self.last_plan().err().filter(is_damage).map(|_| DAMAGED.into())
+    }
+
+    /// Call this only once the store is gone.
+    pub(super) fn forget_lost_plan(&self) -> io::Result<()> {
+        self.lost_plan().map_or(Ok(()), |_| self.remove(FILE))
+    }
+
     /// Fails if a plan is half applied.
     pub(super) fn refuse_unfinished_plan(&self) -> anyhow::Result<()> {
+        if self.lost_plan().is_some() {
+            return Ok(());
+        }
         let is_whole = self.last_plan()?.is_none_or(|plan| plan.is_finished);
         ensure!(is_whole, "`recover apply` was cut short here; run it again");
         Ok(())
