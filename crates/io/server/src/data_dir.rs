@@ -9,8 +9,9 @@
 //! | `addresses` | Where the cluster's nodes last were, in case no seed answers. |
 //! | `archive-folder` | The cluster's folder in the archive, once the node has seen it. |
 //! | `decommissioned` | The cluster's name, and the nodes that it refuses. |
+//! | `decommissioned-by-plan` | The same for a recovered cluster, until a node has run in that. |
 //! | `drains` | The ids of the latest orders to drain the node. |
-//! | `decommissioned.copy`, `drains.copy` | The same, in case those are damaged. |
+//! | `decommissioned*.copy`, `drains.copy` | The same, in case those are damaged. |
 //! | `token-path` | Where the last process kept its [boot token](crate::boot_token). |
 //! | `replaced` | Another process has taken this node's id, so the node does not start. |
 //! | `store/` | The log and the engine. |

@@ -131,6 +131,7 @@ pub fn apply(config: &Config, BoundPlan { plan, nonces }: &BoundPlan) -> anyhow:
         })?;
         ensure!(applied == Applied::Done, "it has changed while it was locked");
         dir.write_inheritance(&plan.cluster, &plan.inheritance)?;
+        dir.inherit_decommissioned(&plan.cluster, &plan.decommissioned)?;
         dir.relabel(&plan.cluster, &config.member())?;
         nonce_file.remove()?;
         Ok(dir.finish_plan(&plan.parent)?)

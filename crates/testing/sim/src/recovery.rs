@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tally_client::Verification;
 use tally_node::Config;
 use tally_recovery::{Applied, Inspection, Orders, Plan, Refusal};
-use tally_types::NodeId;
+use tally_types::{Denylist, NodeId};
 
 use crate::{Disk, World, ms};
 
@@ -72,7 +72,8 @@ impl World {
         if applied == Applied::Done {
             self.rename(node, &plan.cluster);
             self.machine(node).disk.is_known_copy = false;
-            self.machine(node).disk.denylist = Default::default();
+            self.machine(node).disk.denylist =
+                Denylist { version: (0, 1), nodes: plan.decommissioned.clone() };
         }
         applied
     }

@@ -19,6 +19,7 @@ use crate::{IdInUse, Seed};
 
 /// How the last line of a note begins. Formats 9 and 10 had no such line.
 const CHECKSUM: &str = "\ncrc32 ";
+const PLANS_DENYLIST: &str = "decommissioned-by-plan";
 
 impl DataDir {
     /// The nodes' last known addresses. A wrong one does no harm, since a node checks who answers.
@@ -42,31 +43,45 @@ impl DataDir {
         self.write_note("token-path", &hex::encode(path.as_os_str().as_bytes()))
     }
 
-    /// The nodes that `cluster` last refused. A cluster that was recovered from it begins with none, until its
-    /// own directory answers.
+    /// The nodes that `cluster` last refused. A recovered cluster begins with those of its plan.
     pub fn decommissioned(&self, cluster: &str) -> io::Result<Denylist> {
+        let own = self.read_denylist("decommissioned", cluster)?;
+        let list = if own.is_some() { own } else { self.read_denylist(PLANS_DENYLIST, cluster)? };
+        Ok(list.unwrap_or_default())
+    }
+
+    pub fn write_decommissioned(&self, cluster: &str, list: &Denylist) -> io::Result<()> {
+        self.write_denylist("decommissioned", cluster, list)
+    }
+
+    /// The parent's list stays as it is, since another plan may yet be made of the parent.
+    pub fn inherit_decommissioned(&self, cluster: &str, nodes: &[NodeId]) -> io::Result<()> {
+        // Newer than an empty node's list, and older than any directory's.
+        let list = Denylist { version: (0, 1), nodes: nodes.to_vec() };
+        self.write_denylist(PLANS_DENYLIST, cluster, &list)
+    }
+
+    /// `None` if there is no such note, or it is left from before a recovery.
+    fn read_denylist(&self, name: &str, cluster: &str) -> io::Result<Option<Denylist>> {
         let is_recovered = self.last_plan().is_ok_and(|plan| plan.is_some());
-        self.read_note_or_copy("decommissioned", |text| {
+        self.read_note_or_copy(name, |text| {
             let Some(text) = text.strip_prefix(&format!("{cluster:?}\n")) else {
-                return (is_recovered && text.starts_with('"')).then(Denylist::default);
+                return (is_recovered && text.starts_with('"')).then_some(None);
             };
             // Format 10 had no version.
             let (ids, version) = text.split_once("version ").unwrap_or((text, "0.0"));
             let (tenure, changes) = version.trim_end().split_once('.')?;
-            Some(Denylist {
+            Some(Some(Denylist {
                 version: (tenure.parse().ok()?, changes.parse().ok()?),
                 nodes: ids.lines().map(|id| id.parse().ok().map(NodeId)).collect::<Option<_>>()?,
-            })
+            }))
         })
     }
 
-    pub fn write_decommissioned(&self, cluster: &str, list: &Denylist) -> io::Result<()> {
+    fn write_denylist(&self, name: &str, cluster: &str, list: &Denylist) -> io::Result<()> {
         let Denylist { version: (tenure, changes), nodes } = list;
         let ids: String = nodes.iter().map(|node| format!("{node}\n")).collect();
-        self.write_note_and_copy(
-            "decommissioned",
-            &format!("{cluster:?}\n{ids}version {tenure}.{changes}\n"),
-        )
+        self.write_note_and_copy(name, &format!("{cluster:?}\n{ids}version {tenure}.{changes}\n"))
     }
 
     pub fn drains(&self) -> io::Result<Vec<String>> {
@@ -239,6 +254,20 @@ mod tests {
         }
         assert_eq!(start_without(&["", ".copy"]), Default::default());
         read_all(&dir).unwrap();
+    }
+
+    #[test]
+    fn a_recovered_cluster_refuses_its_plans_nodes_until_it_has_a_list_of_its_own() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = DataDir::open(home.path(), "east", 1).unwrap();
+        let list = Denylist { version: (17, 2), nodes: vec![NodeId(4)] };
+        dir.write_decommissioned("east", &list).unwrap();
+        dir.inherit_decommissioned("west", &[NodeId(5)]).unwrap();
+        dir.finish_plan("east").unwrap();
+        assert_eq!(dir.decommissioned("east").unwrap(), list);
+        assert_eq!(dir.decommissioned("west").unwrap().nodes, [NodeId(5)]);
+        dir.write_decommissioned("west", &Denylist::default()).unwrap();
+        assert_eq!(dir.decommissioned("west").unwrap().nodes, []);
     }
 
     #[test]
