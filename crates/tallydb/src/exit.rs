@@ -86,9 +86,10 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
         None if error.is::<No>() => 3,
         None if error.is::<IdInUse>() => IdInUse::EXIT_CODE,
         None if error.is::<Unfinished>() => 5,
-        None => match error.downcast_ref().map(ConnectError::denial) {
-            Some(Some(_)) => 6,
-            Some(None) => 4,
+        None => match error.downcast_ref::<ConnectError>() {
+            Some(error) if error.is_tls_mismatch() => 2,
+            Some(error) if error.denial().is_some() => 6,
+            Some(_) => 4,
             None => 1,
         },
     })

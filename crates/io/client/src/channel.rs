@@ -3,6 +3,7 @@
 use std::{io, os::fd::AsRawFd, time::Duration};
 
 use hyper_util::rt::TokioIo;
+use tally_security::TlsMismatch;
 use tally_types::{FORMATS, NodeId};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -91,7 +92,7 @@ pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result
     if let Some(Credentials { ca, token }) = credentials {
         let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&**ca));
         let tls = tls.domain_name(&host).timeout(CONNECT_TIMEOUT);
-        endpoint = endpoint.tls_config(tls)?;
+        endpoint = endpoint.tls_config(tls).map_err(|_| TlsMismatch::Malformed)?;
         // No real token is unfit for a header, so the node may as well refuse this one.
         let value = token.bearer().parse().unwrap_or(AsciiMetadataValue::from_static("Bearer ?"));
         bearer.insert(value).set_sensitive(true);
@@ -99,7 +100,10 @@ pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result
     let default_port = if credentials.is_some() { 443 } else { 80 };
     let port = endpoint.uri().port_u16().unwrap_or(default_port);
     let connector = tower::service_fn(move |_| connect(host.clone(), port));
-    Ok(InterceptedService::new(endpoint.connect_with_connector(connector).await?, Bearer(bearer)))
+    match endpoint.connect_with_connector(connector).await {
+        Ok(channel) => Ok(InterceptedService::new(channel, Bearer(bearer))),
+        Err(error) => Err(TlsMismatch::behind(&error).map_or(error.into(), Trouble::from)),
+    }
 }
 
 fn without_scheme(address: &str) -> &str {

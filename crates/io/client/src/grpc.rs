@@ -18,6 +18,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use parking_lot::Mutex;
+use tally_security::TlsMismatch;
 use tally_types::{
     Call, Denial, Map, NodeId, Rejection, Reply, Set,
     limits::{MAX_BATCH_BYTES, MAX_MESSAGE_BYTES},
@@ -82,11 +83,17 @@ impl ConnectError {
         denial(self.source.downcast_ref()?)
     }
 
+    /// Whether the client's settings for TLS do not fit a node, so that it is no use to try again.
+    pub fn is_tls_mismatch(&self) -> bool {
+        self.source.is::<TlsMismatch>()
+    }
+
     fn summary(&self) -> &'static str {
         match self.source.downcast_ref().map(Status::code) {
             Some(Code::Unauthenticated | Code::PermissionDenied) => "the token was refused",
             Some(Code::FailedPrecondition) => "this client's release was refused",
             _ if self.source.is::<NeedsTls>() => "a token is needed",
+            _ if self.is_tls_mismatch() => "no node can be trusted",
             _ => "no node answered",
         }
     }
@@ -156,6 +163,8 @@ struct Book {
     cluster: OnceLock<Option<Vec<u8>>>,
     /// The last time that the nodes were asked, some answered for another cluster, and none for this.
     is_replaced: AtomicBool,
+    /// Why some node could not be trusted. That says more than the silence of another.
+    mismatch: OnceLock<TlsMismatch>,
 }
 
 impl Book {
@@ -190,7 +199,9 @@ impl Book {
 
     /// Why no node could be reached. To a client in the clear, a secure node looks like one that died in mid-call.
     async fn explain(&self, mut source: Trouble) -> ConnectError {
-        if self.credentials.is_none() && !source.is::<Elapsed>() {
+        if let Some(&mismatch) = self.mismatch.get().filter(|_| !source.is::<Status>()) {
+            source = mismatch.into();
+        } else if self.credentials.is_none() && !source.is::<Elapsed>() {
             let probes = FuturesUnordered::from_iter(self.given.iter().map(|it| speaks_tls(it)));
             let any_does = probes.any(|speaks| ready(speaks.unwrap_or(false)));
             if timeout(CONNECT_TIMEOUT, any_does).await == Ok(true) {
@@ -245,7 +256,11 @@ impl Book {
     }
 
     async fn dial(&self, address: &str) -> Result<RoutingClient<Channel>, Trouble> {
-        let channel = channel(address, self.credentials.as_ref()).await?;
+        let channel = channel(address, self.credentials.as_ref()).await.inspect_err(|error| {
+            if let Some(&mismatch) = error.downcast_ref() {
+                _ = self.mismatch.set(mismatch);
+            }
+        })?;
         Ok(RoutingClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 }

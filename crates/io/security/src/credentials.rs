@@ -1,8 +1,9 @@
 //! What a client brings to a secure cluster.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{error::Error, fmt, fs, io, iter, path::Path, sync::Arc};
 
 use anyhow::Context;
+use rustls::{CertificateError, InvalidMessage};
 
 use crate::Token;
 
@@ -23,3 +24,52 @@ impl Credentials {
         Ok(Self { ca: pem.into(), token })
     }
 }
+
+/// Why a client cannot trust a port. Unlike other failures to connect, no retry mends these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TlsMismatch {
+    /// The client's certificate of the authority is not well-formed.
+    Malformed,
+    /// Another authority has signed the node's certificate.
+    Authority,
+    /// The node's certificate is for other hosts.
+    Host,
+    /// The port answered in the clear.
+    NoTls,
+}
+
+impl TlsMismatch {
+    /// The mismatch that has failed a handshake, if one has.
+    pub fn behind(error: &(dyn Error + 'static)) -> Option<Self> {
+        use CertificateError::{
+            BadSignature, NotValidForName, NotValidForNameContext, UnknownIssuer,
+        };
+        // The `source` of an I/O error skips the error that it wraps.
+        let mut causes = iter::successors(Some(error), |&error| error.source());
+        match causes.find_map(|it| it.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref())? {
+            rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature) => {
+                Some(Self::Authority)
+            }
+            rustls::Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. }) => {
+                Some(Self::Host)
+            }
+            rustls::Error::InvalidMessage(InvalidMessage::InvalidContentType) => Some(Self::NoTls),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for TlsMismatch {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Malformed => {
+                "the authority's certificate (--ca), or the host's name, is malformed"
+            }
+            Self::Authority => "the node's certificate is not from the given authority (--ca)",
+            Self::Host => "the node's certificate is not for the host in its address",
+            Self::NoTls => "the port does not speak TLS, so it takes no authority (--ca) or token",
+        })
+    }
+}
+
+impl Error for TlsMismatch {}

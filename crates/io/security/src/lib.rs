@@ -17,7 +17,7 @@ mod role;
 mod token;
 
 pub use authority::{Authority, CA_FILE, Subject};
-pub use credentials::Credentials;
+pub use credentials::{Credentials, TlsMismatch};
 pub use identity::{Identity, provider};
 pub use role::{Permission, Role};
 pub use token::{Token, TokenHash};

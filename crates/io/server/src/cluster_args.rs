@@ -72,7 +72,8 @@ impl ClusterArgs {
         match (&self.ca, lab, token) {
             (Some(ca), _, token) => {
                 let token = token.ok_or(Error::Denied(Denial::Unauthenticated));
-                Credentials::new(ca, token.context("--ca needs --token")?).map(Some)
+                let credentials = Credentials::new(ca, token.context("--ca needs --token")?);
+                Ok(Some(credentials.map_err(|error| Invalid::new("--ca", format!("{error:#}")))?))
             }
             (None, Some(lab), Some(token)) => Ok(Some(Credentials { token, ..lab })),
             (None, _, token) => {

@@ -10,6 +10,7 @@ use std::{
 
 use serde_json::{Value, json};
 use tally_lab::Options;
+use tally_security::{Authority, Role};
 use tally_server::proto::stream_request::Call;
 use tally_types::NodeId;
 
@@ -206,6 +207,37 @@ fn a_command_without_credentials_is_told_of_tls() {
     let (code, said) = tallydb(&format!("status --address {address}"));
     assert!(code == 4 && !said.contains("TLS"), "{said}");
     assert_eq!(tallydb(&format!("status --address {},{address}", secure.0.node(1).grpc)).0, 6);
+}
+
+#[test]
+fn a_command_with_the_wrong_authority_is_not_told_to_try_again() {
+    let (secure, plain) = (Secure::start(1), Cluster::start(1));
+    let (address, token) = (secure.0.node(1).grpc.to_string(), secure.token(Role::Admin));
+    let path = |name| secure.0.dir.path().join(name);
+    let status = |ca, addresses: &str| {
+        let ca = path(ca);
+        tallydb(&format!("range list --address {addresses} --token {token} --ca {}", ca.display()))
+    };
+    Authority::create(&path("other"), Duration::from_secs(3600)).unwrap();
+    let right = secure.credentials(&token).ca;
+    for (name, text) in [("right", &*right), ("cut", &right[..100]), ("empty", "")] {
+        std::fs::write(path(name), text).unwrap();
+    }
+    let dying = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let down = dying.local_addr().unwrap().to_string();
+    std::thread::spawn(move || dying.incoming().for_each(drop));
+
+    for ca in ["other/ca.pem", "cut", "empty", "missing", "other"] {
+        for addresses in [&address, &format!("{down},{address}")] {
+            let (code, said) = status(ca, addresses);
+            assert!(code == 2 && said.contains("--ca"), "{ca} gave {code}: {said}");
+        }
+    }
+    let (code, said) = status("right", &plain.node(1).grpc.to_string());
+    assert!(code == 2 && said.contains("does not speak TLS"), "{code}: {said}");
+    assert_eq!(status("right", &down).0, 4);
+    let all = format!("{down},{},{address}", plain.node(1).grpc);
+    eventually(|| (status("right", &all).0 == 0).then_some(()));
 }
 
 #[test]
