@@ -103,7 +103,7 @@ impl Verb for Import {
     }
 }
 
-/// Readies the holds of earlier imports. It comes before any line, since those may use what such a hold has let go.
+/// Extends the holds of earlier imports, so that none runs out while the lines above its own are sent.
 async fn keep_in_force(
     client: &Client,
     clock: Clock,

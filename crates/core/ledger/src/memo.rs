@@ -150,7 +150,7 @@ pub(crate) enum Special {
     Adjustment(AdjustmentMemo),
     Period(Day),
     ImportedHold { lasts: Duration, transfer: Value, first_expiry: Timestamp },
-    ImportedAdjustment { memo: AdjustmentMemo, life: ImportedLife, renews: bool },
+    ImportedAdjustment { memo: AdjustmentMemo, life: ImportedLife },
 }
 
 /// The memo of an adjustment. It begins with the hold, and the terms that it replaces.

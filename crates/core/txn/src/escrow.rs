@@ -83,7 +83,7 @@ impl Escrow {
 }
 
 fn reserves(action: &Action) -> bool {
-    matches!(action, Action::Reserve { .. } | Action::ReserveAllowance { .. } | Action::Renew(_))
+    matches!(action, Action::Reserve { .. } | Action::ReserveAllowance { .. })
 }
 
 /// An intent's share of `worst` and of `best`. A reservation's effect depends on whether it has
@@ -98,7 +98,6 @@ fn bounds(action: &Action, committed: bool) -> (i128, i128) {
             (delta, reservation.amount.into())
         }
         Action::Revise(it) => (-i128::from(it.amount), it.reservation.amount.into()),
-        Action::Renew(it) => (-i128::from(it.reservation.amount), 0),
         Action::Take { .. } => (delta, 0),
         // Any number of the turns may be in the row already.
         Action::InTurn(turns) => {

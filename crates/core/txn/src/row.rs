@@ -2,9 +2,8 @@
 //! ahead, and the version that it leaves.
 
 use tally_types::{
-    Action, Expect, Head, Key, MAX_RESERVATIONS, Note, Op, Refusal, Renewal, Reservation,
-    ReservationIndex, Reserved, Revision, Row, Swing, Timestamp, TurnAction, Value, Version,
-    is_collected,
+    Action, Expect, Head, Key, MAX_RESERVATIONS, Note, Op, Refusal, Reservation, ReservationIndex,
+    Reserved, Revision, Row, Swing, Timestamp, TurnAction, Value, Version, is_collected,
     testhooks::{Bug, Limit, limit, planted},
 };
 
@@ -177,7 +176,6 @@ fn judge_given(
             Judgement::of(false, escrow.reserving > 0, Refusal::NotReserved)
         }
         (Action::Revise(revision), Some(row)) => judge_revision(revision, held, row, escrow),
-        (Action::Renew(renewal), Some(row)) => judge_renewal(renewal, at, held, row, escrow),
         (Action::Release { taking, .. } | Action::Take { taking, .. }, Some(_))
             if held.left < Some(*taking) =>
         {
@@ -315,21 +313,6 @@ fn judge_revision(revision: &Revision, held: Held, row: &Row, escrow: &Escrow) -
     judge_addition(-i128::from(increase), held, row, escrow)
 }
 
-fn judge_renewal(
-    renewal: &Renewal,
-    at: Timestamp,
-    held: Held,
-    row: &Row,
-    escrow: &Escrow,
-) -> Judgement {
-    match renewal.reservation.amount.checked_sub(renewal.taken) {
-        Some(left) if at >= renewal.reservation.until => {
-            judge_room(held, escrow).and(|| judge_addition(-i128::from(left), held, row, escrow))
-        }
-        _ => Judgement::Refuse(Refusal::Changed),
-    }
-}
-
 /// Whether the action's reservation, if it has one, is in force, with the rest that it [quotes](Action::quoted_rest).
 /// This comes before its other conditions, which do not apply to a reservation that is gone or has another rest.
 fn judge_reservation(action: &Action, held: Held, escrow: &Escrow) -> Judgement {
@@ -455,11 +438,6 @@ fn change(
                 Reservation { amount, until: lasts.map_or(old.until, |lasts| at + lasts), ..old };
             (note, is_debit, is_tied) = (Some(Note::Stands(new, taken)), amount > old.amount, true);
         }
-        Action::Renew(renewal) => {
-            let Renewal { reservation: old, taken, lasts } = *renewal;
-            let new = Reservation { until: at + lasts, ..old };
-            (note, is_debit) = (Some(Note::Stands(new, taken)), new.amount > taken);
-        }
         Action::Overrun { reservation, .. } => note = Some(Note::Released(reservation, 0)),
         Action::Sweep { relabel: Some(value), .. } => row.value = value,
         Action::Sweep { relabel: None, .. } | Action::Force(_) | Action::CheckBefore(_) => {}
@@ -551,28 +529,6 @@ mod tests {
         assert_eq!(on(&[RESERVED], &[], RELEASE, 9), Judgement::Admit);
         assert_eq!(on(&[RESERVED], &[], Action::Add(-100), 10), Judgement::Admit);
         assert_eq!(on(&[RESERVED], &[], RELEASE, 10), Judgement::Refuse(Refusal::TooLate));
-    }
-
-    #[test]
-    fn a_renewal_reserves_what_was_left_and_only_after_the_lapse() {
-        let lasts = Duration::from_nanos(20);
-        let renew = |taken| Action::Renew(Renewal { reservation: RESERVED, taken, lasts }.into());
-        let rival = Reservation { owner: 2, until: Timestamp::MAX, ..RESERVED };
-        let judged = |taken, at| on(&[RESERVED, rival], &[], renew(taken), at);
-        assert_eq!(judged(20, 10), Judgement::Admit);
-        assert_eq!(judged(19, 10), Judgement::Refuse(Refusal::BelowMinimum));
-        assert_eq!(judged(60, 9), Judgement::Refuse(Refusal::Changed));
-        assert_eq!(judged(61, 10), Judgement::Refuse(Refusal::Changed));
-
-        let reservation = Reservation { until: Timestamp(30), ..RESERVED };
-        let release = Action::Release { reservation, taking: 40, is_rest: true };
-        for follower in [release, Action::Add(-61)] {
-            assert_eq!(on(&[RESERVED], &[renew(20)], follower, 11), Judgement::Wait);
-        }
-        let mut row = Row::new(Value::default(), 100, 0);
-        row.reserved = Reservations::listing(vec![(RESERVED, 20)]);
-        change(&mut row, renew(20), (Timestamp(10), false), &mut None);
-        assert_eq!(row.reserved, Reservations::listing(vec![(reservation, 20)]));
     }
 
     #[test]

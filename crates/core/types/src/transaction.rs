@@ -275,20 +275,6 @@ pub enum Action {
         /// What to add, and the cause of each.
         additions: Box<[(i64, Key)]>,
     },
-    /// Puts a reservation that has lapsed back in force, and is judged as a `Reserve` of what is left of it. The row
-    /// has forgotten that reservation, so the author answers for its not having been released or renewed.
-    Renew(Box<Renewal>),
-}
-
-/// A new life for a reservation that has lapsed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Renewal {
-    /// The reservation, as it last stood. It is a conflict if that has not lapsed.
-    pub reservation: Reservation,
-    /// How much had been taken from it.
-    pub taken: u64,
-    /// How long it is to last from the commit timestamp.
-    pub lasts: Duration,
 }
 
 /// A change to a reservation. An increase is judged as a subtraction is.

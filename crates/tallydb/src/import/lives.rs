@@ -5,15 +5,16 @@
 use std::{fmt::Display, time::Duration};
 
 use tally_client::{
-    Client, Cluster, Error, FoundHold, HoldEnding, HoldState, Invalid, Leg, Reason, Receipt,
-    Status, Timestamp, Transfer, TransferId, TransferKey, Via, When,
+    Client, Cluster, Error, FoundHold, HoldState, Invalid, Leg, Receipt, Timestamp, TransferId,
+    TransferKey, Via, When,
 };
 use tally_ledger::{Adjustment, HoldTerms};
-use tally_types::{DataRequest, Key, Request, Response};
+use tally_types::{DataRequest, Key, Response};
 
 use super::{
     expiry::{Clock, Expiry, TOLERANCE},
     line::{Line, OfHold, Write},
+    send::require_commit,
 };
 
 const OWN_PREFIX: &str = "import-";
@@ -23,9 +24,9 @@ const SAFE_LIFE: Duration = Duration::from_secs(15 * 24 * 3600);
 /// What must be done about a line's hold before the line is sent.
 pub enum Need {
     Nothing,
-    /// An earlier import placed this hold, which has expired or soon will. See [`keep_in_force`].
+    /// An earlier import placed this hold, which will soon expire. See [`keep_in_force`].
     Life(TransferKey),
-    /// The hold has expired, and is these books' own.
+    /// The hold has expired, and nothing revives one.
     TooLate,
 }
 
@@ -35,58 +36,37 @@ pub async fn need(client: &Client, clock: Clock, line: &Line) -> Result<Need, Er
     let found = client.find_hold_now(*payer, id).await?.map(|it| it.value);
     let Some(hold) = found.filter(|it| is_short_lived(it, clock)) else { return Ok(Need::Nothing) };
     let need = match hold.state {
-        _ if is_imported(&hold) => Need::Life(key.clone()),
         HoldState::Expired => Need::TooLate,
+        _ if is_imported(&hold) => Need::Life(key.clone()),
         _ => return Ok(Need::Nothing),
     };
-    let record = match &line.write {
-        Write::Adjustment(id, _) => find_adjustment(&hold, id)?,
-        Write::Capture(capture, ..) => match capture.id() {
-            Some(id) => Transfer::find_request(*payer, id),
-            None => HoldEnding::find_capture(*payer, id),
-        },
-        _ => HoldEnding::find_void(*payer, id),
+    let is_made = match &line.write {
+        Write::Adjustment(id, _) => is_used(client, &hold, id).await?,
+        Write::Capture(capture, ..) => {
+            hold.captures.iter().any(|(made, _)| Some(made.id()) == capture.id())
+        }
+        _ => false,
     };
-    Ok(if is_found(client, record).await? { Need::Nothing } else { need })
+    Ok(if is_made { Need::Nothing } else { need })
 }
 
-/// What is wrong with a line whose hold has expired for good.
+/// What is wrong with a line whose hold has expired.
 pub fn too_late() -> Invalid {
-    let problem = "the hold has run out in these books, and no mending of the line brings it back. \
-                   Import one whole export into an empty cluster";
+    let problem = "the hold has run out in these books, as it may after an earlier import, and no \
+                   mending of the line brings it back. Import one whole export into an empty cluster";
     Invalid::new("hold_expired", problem)
 }
 
-/// Gives the hold of an earlier import a provisional life again, unless it has ended.
+/// Gives the hold of an earlier import a provisional life again, unless it has been captured or voided.
 pub async fn keep_in_force(client: &Client, clock: Clock, key: &TransferKey) -> Result<(), Error> {
-    loop {
-        let read = client.find_hold_now(key.payer, &key.id).await?.ok_or(Error::Unintelligible)?;
-        let hold = read.value;
-        if !is_short_lived(&hold, clock) {
-            return Ok(());
-        }
-        // Each try has its own id, so that no decline is final. At most one can commit on these terms.
-        let life = Expiry::Provisional.life(true_expiry(client, &hold).await?, clock);
-        let adjustment = hold.keep_in_force(own_id(read.timestamp)?, life)?;
-        let response = client.cluster().call(adjustment.request(), Via::Route).await?;
-        if matches!(response, Response::Conflict | Response::Stopped { .. }) {
-            continue;
-        }
-        match adjustment.receipt(response)?.1.status {
-            Status::Committed => return Ok(()),
-            Status::Declined { account, reason } if hold.state == HoldState::Expired => {
-                let problem = format!(
-                    "the hold has run out since an earlier import, and account {account} cannot set \
-                     its money aside again: {}. Mend that, or import one whole export into an \
-                     empty cluster",
-                    reason.as_str()
-                );
-                return Err(Invalid::new("hold_expired", problem).into());
-            }
-            Status::Declined { reason: Reason::HoldExpired, .. } => {}
-            declined => declined.require_commit()?,
-        }
+    let hold = find(client, key, When::Now).await?;
+    if !is_short_lived(&hold, clock) {
+        return Ok(());
     }
+    let life = Expiry::Provisional.life(true_expiry(client, &hold).await?, clock);
+    let (id, asked) = (own_id(changed_at(&hold))?, (None, Some(Expiry::PROVISIONAL_LIFE)));
+    let adjusted = client.import_adjustment((key.payer, &key.id), &id, asked, life).await?;
+    Ok(require_commit(adjusted.receipt.status)?)
 }
 
 /// Gives an imported hold its true expiry back, if the file does not say what that is.
@@ -141,7 +121,7 @@ pub async fn settle(
     }
     let life = Expiry::Final(wanted).life(wanted, clock);
     let mut id = own_id(format_args!("{wanted}-{written}"))?;
-    let was_set = is_found(client, find_adjustment(&hold, &id)?).await?;
+    let was_set = is_used(client, &hold, &id).await?;
     let adjusted_at = changed_at(&hold);
     if adjusted_at > written
         && !is_near(&hold, wanted)
@@ -218,13 +198,10 @@ async fn find(client: &Client, hold: &TransferKey, when: When) -> Result<FoundHo
     client.find_hold(hold.payer, &hold.id, when).await?.value.ok_or(Error::Unintelligible)
 }
 
-/// The request that looks up the hold's adjustment with this id.
-fn find_adjustment(hold: &FoundHold, id: &TransferId) -> Result<Request, Invalid> {
-    Ok(hold.terms.adjust(id.clone(), None, Some(SAFE_LIFE))?.find_request())
-}
-
-async fn is_found(client: &Client, look_up: Request) -> Result<bool, Error> {
-    Ok(client.cluster().call(look_up, Via::Route).await? != Response::Record(None))
+/// Whether an adjustment of the hold has this id.
+async fn is_used(client: &Client, hold: &FoundHold, id: &TransferId) -> Result<bool, Error> {
+    let any = hold.terms.adjust(id.clone(), None, Some(SAFE_LIFE))?;
+    Ok(client.cluster().call(any.find_request(), Via::Route).await? != Response::Record(None))
 }
 
 fn is_imported(hold: &FoundHold) -> bool {

@@ -88,7 +88,7 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
     }))
 }
 
-fn require_commit(status: Status) -> Result<(), Invalid> {
+pub fn require_commit(status: Status) -> Result<(), Invalid> {
     if let Status::Declined { reason: Reason::HoldExpired, .. } = status {
         return Err(lives::too_late());
     }

@@ -4,18 +4,17 @@
 //! and the new. It also replaces the hold's [terms](super::terms). Like a capture of the rest, it quotes
 //! what has been captured, and is worked out again if that has changed.
 //!
-//! One that [an import](crate::imported) makes gives the hold another life than it asks for. That can be a
-//! *renewal*, which sets aside again what was left of a hold that has expired.
+//! One that [an import](crate::imported) makes gives the hold another life than it asks for.
 
 use std::{sync::Arc, time::Duration};
 
 use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Record, Renewal, Request, Response, Revision, Timestamp,
+    Action, DataRequest, Expect, Key, Op, Record, Request, Response, Revision, Timestamp,
     Transaction, wire,
 };
 
 use super::{
-    FoundHold, Hold, HoldEnding, HoldState, HoldTerms, check_duration, record,
+    Hold, HoldEnding, HoldTerms, check_duration, record,
     terms::{Expiry, NewTerms},
 };
 use crate::{
@@ -38,8 +37,6 @@ pub struct Adjustment {
     captured: Vec<u64>,
     /// See [`Self::imported`].
     life: Option<ImportedLife>,
-    /// See [`FoundHold::keep_in_force`].
-    renews: bool,
 }
 
 impl HoldTerms {
@@ -54,19 +51,7 @@ impl HoldTerms {
     ) -> Result<Adjustment, Invalid> {
         let amounts = legs.map(|legs| self.hold.amounts_of(legs)).transpose()?;
         let captured = vec![0; self.hold.transfer.legs().len()];
-        Adjustment { before: self.clone(), id, amounts, lasts, captured, life: None, renews: false }
-            .checked()
-    }
-}
-
-impl FoundHold {
-    /// The [imported](Adjustment::imported) adjustment that gives it this life, even if it has expired. A renewal is
-    /// judged as a debit. It rests on this look-up, so it must not be worked out again after a conflict.
-    pub fn keep_in_force(&self, id: TransferId, life: ImportedLife) -> Result<Adjustment, Invalid> {
-        let taken = self.captures.iter().flat_map(|(capture, _)| capture.legs());
-        let captured = self.terms.hold.total(taken).map(|leg| leg.amount.unsigned_abs()).collect();
-        let adjustment = self.terms.adjust(id, None, Some(life.lasts))?.imported(life)?;
-        Ok(Adjustment { captured, renews: self.state == HoldState::Expired, ..adjustment })
+        Adjustment { before: self.clone(), id, amounts, lasts, captured, life: None }.checked()
     }
 }
 
@@ -142,11 +127,7 @@ impl Adjustment {
     pub(crate) fn of(memo: Special) -> Result<Self, Invalid> {
         match memo {
             Special::Adjustment(memo) => Self::from_memo(memo),
-            Special::ImportedAdjustment { memo, life, renews }
-                if !renews || memo.amounts.is_none() =>
-            {
-                Self { renews, ..Self::from_memo(memo)? }.imported(life)
-            }
+            Special::ImportedAdjustment { memo, life } => Self::from_memo(memo)?.imported(life),
             _ => Err(memo::malformed()),
         }
     }
@@ -168,12 +149,11 @@ impl Adjustment {
         if captured.len() != before.hold.transfer.legs().len() {
             return Err(memo::malformed());
         }
-        Self { before, id, amounts, lasts: now_lasts, captured, life: None, renews: false }
-            .checked()
+        Self { before, id, amounts, lasts: now_lasts, captured, life: None }.checked()
     }
 
     fn memo(&self) -> Special {
-        let Self { before, id, amounts, lasts, captured, life, renews } = self.clone();
+        let Self { before, id, amounts, lasts, captured, life } = self.clone();
         let HoldTerms { hold, since, adjusted, .. } = before;
         let memo = AdjustmentMemo {
             hold: hold.transfer.id().clone(),
@@ -187,7 +167,7 @@ impl Adjustment {
             captured,
         };
         match life {
-            Some(life) => Special::ImportedAdjustment { memo, life, renews },
+            Some(life) => Special::ImportedAdjustment { memo, life },
             None => Special::Adjustment(memo),
         }
     }
@@ -206,18 +186,16 @@ impl Adjustment {
         let rises =
             |place: usize| new[place].amount.unsigned_abs() > old[place].amount.unsigned_abs();
         let revise = |place: usize| {
-            let (reservation, taken) = (before.reservation(&old[place]), self.captured[place]);
-            let amount = new[place].amount.unsigned_abs();
-            match self.new_life() {
-                Some(lasts) if self.renews => {
-                    Action::Renew(Renewal { reservation, taken, lasts }.into())
-                }
-                lasts => Action::Revise(Revision { reservation, taken, amount, lasts }.into()),
-            }
+            Action::Revise(Box::new(Revision {
+                reservation: before.reservation(&old[place]),
+                taken: self.captured[place],
+                amount: new[place].amount.unsigned_abs(),
+                lasts: self.new_life(),
+            }))
         };
         let blame = |place: usize, if_it_rises| Blame {
             account: new[place].account,
-            shortfall: if rises(place) || self.renews { if_it_rises } else { Reason::ExceedsHold },
+            shortfall: if rises(place) { if_it_rises } else { Reason::ExceedsHold },
         };
         // Even a frozen account gets its own money back.
         let only_lowers = self.lasts.is_none() && !(0..new.len()).any(rises);
@@ -226,8 +204,6 @@ impl Adjustment {
         for (place, leg) in new.iter().enumerate() {
             let blame = blame(place, Reason::InsufficientFunds);
             match (place < debits, is_unchecked) {
-                // The account may have been closed since the hold expired.
-                (true, _) if self.renews => ops.push((leg.forcing(revise(place)), blame)),
                 (true, true) => {
                     ops.push((Op { expect: Expect::Anything, ..leg.doing(revise(place)) }, blame))
                 }

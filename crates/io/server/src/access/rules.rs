@@ -252,11 +252,7 @@ fn only_an_admin_may_make_the_writes_of_an_import() {
 
     let receipt = Receipt::new(AccountId(1), Timestamp(1), Status::Committed);
     let placed = Placed { hold, receipt };
-    let expired = placed.clone().as_of(Timestamp::MAX, placed.terms(), &[]).unwrap();
-    let plain = placed.terms().adjust(id.clone(), None, Some(lasts)).unwrap();
-    let adjustments = [Ok(plain.clone()), plain.imported(life), expired.keep_in_force(id, life)];
-    assert_eq!(
-        adjustments.map(|it| of_request(&it.unwrap().request())),
-        [Write, Administer, Administer]
-    );
+    let plain = placed.terms().adjust(id, None, Some(lasts)).unwrap();
+    let adjustments = [Ok(plain.clone()), plain.imported(life)];
+    assert_eq!(adjustments.map(|it| of_request(&it.unwrap().request())), [Write, Administer]);
 }

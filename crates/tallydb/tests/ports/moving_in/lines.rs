@@ -354,13 +354,12 @@ fn a_sweep_draws_on_no_credit() {
 }
 
 #[test]
-fn a_line_whose_hold_was_never_imported_and_has_run_out_refuses_the_file() {
+fn a_line_whose_hold_has_run_out_since_an_earlier_import_refuses_the_file() {
     let cluster = Cluster::start(1);
-    cluster.post("/v1/holds", hold("h", &[(1, -5), (2, 5)], DAY_MS)).ok();
     let placing = with(&cluster.placing(), json!({"expires_at": "2020-01-01T00:00:00Z"}));
     let adjusting = |id| with(&placing, json!({"kind": "hold_adjusted", "hold": "h", "id": id}));
     let part = with(&with(&capture(), transfer("part", 1, 2, 1)), json!({"final": false}));
-    let earlier = [adjusting("first"), part];
+    let earlier = [placing.clone(), adjusting("first"), part];
     assert_eq!([(); 2].map(|()| cluster.import(&earlier).0), [0, 0]);
     for late in [capture(), adjusting("second"), json!({"kind": "void", "payer": 1, "id": "h"})] {
         cluster.refuses_file(&[&earlier[..], &[late]].concat(), "hold_expired");
