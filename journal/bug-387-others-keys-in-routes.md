@@ -15,6 +15,7 @@ and in the console's overview. A range's status even names its busiest key, with
 
 To a tenant, each span of keys with others' text seems to lie whole in the range that holds its start (`crates/core/ledger/src/tenant/routes.rs`). The routing port and the gateway both redact their answers so,
 and turn a question about such a position to that range. The console's overview numbers those ranges instead, for a `monitor` too.
+A `monitor` must be able to page through every range, so a cursor of `/v1/ranges` inside such a span names ranges by their ids, for everybody.
 
 | Other option | Why not |
 |---|---|
@@ -25,12 +26,10 @@ and turn a question about such a position to that range. The console's overview 
 ## Test
 
 `no_bound_of_a_range_shows_a_tenant_anothers_key`, in `crates/tallydb/tests/ports/tenants/routes.rs`, which failed without the fix.
+`a_monitor_pages_through_every_range_and_sees_no_key` is beside it. `tests/faults/access/tenant_sees_names_in_routes.py` was given four names before, and none after.
 
 ## Cost
 
 A tenant's Rust client sends all its look-ups of names to one node, which passes them on. So it does for references, for tags, and for transactions with no transfer.
 If the first range of such a span has no leader, they wait for it. A tenant's list of ranges leaves out those that lie wholly inside such a span. No format changes.
-
-## What is left
-
-By reading, a `monitor` that pages through `/v1/ranges` still gets a range's bound in each cursor. It must see every range, so this remedy does not fit it.
+A page of ranges that begins inside such a span first looks through that span's earlier ranges. An older release's cursor into one is `invalid`, so a list that spans the upgrade must begin again.

@@ -18,6 +18,7 @@ Once every commit has its pointers, the scan goes over the records again for the
 
 `an_old_decline_takes_its_id_under_its_second_debited_account`, in `crates/tallydb/tests/fixtures/backfill.rs`, which failed without the fix.
 `a_decline_gets_its_pointer_unless_a_commit_has_that_id` has the order of the passes, and the books of 05fafd51.
+`tests/faults/upgrades/old_decline_frees_its_id.py` is broken without the fix, and holds with it.
 
 ## Cost
 

@@ -1,11 +1,13 @@
 //! The `Cluster` service.
 
+mod cursor;
+
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tally_client::{AccountId, Cluster, Error, Invalid, NodeId, RangeId, RangeInfo, Via};
 use tally_ledger::{MAX_PAGE, TransferId, actions::Operation, keys};
-use tally_types::{Duty, NodeStatus, Order, Position, Request, Timestamp, wire};
+use tally_types::{Duty, NodeStatus, Order, Position, Request, Timestamp};
 
 use super::{Api, LONG_TIMEOUT_FACTOR, Result};
 use crate::{access::Caller, advice, proto::*};
@@ -32,11 +34,17 @@ impl Api {
         if limit.is_some_and(|limit| !(1..=MAX_PAGE).contains(&limit)) {
             return Err(Problem::invalid("limit", format!("must be from 1 to {MAX_PAGE}")));
         }
-        let from = cursor.map_or(Ok(Position::first()), |cursor| decode_cursor(&cursor))?;
+        let client = self.client();
+        let from = match cursor {
+            Some(cursor) => cursor::position(&client, &cursor).await?,
+            None => Position::first(),
+        };
         let limit = limit.map_or(usize::MAX, |limit| limit as usize);
-        let ranges = self.client().ranges_from(from, limit).await?;
-        let end = ranges.last().map(|last| &last.span().end).filter(|end| **end < Position::last());
-        let next = end.map(|end| hex::encode(wire::encode(end)));
+        let ranges = client.ranges_from(from, limit).await?;
+        let next = match ranges.last().filter(|last| last.span().end < Position::last()) {
+            Some(last) => Some(cursor::after(&client, last).await?),
+            None => None,
+        };
         Ok(Ranges { ranges: ranges.into_iter().map(range).collect(), next })
     }
 
@@ -160,12 +168,6 @@ fn node_id(field: &str, id: u32) -> Result<NodeId> {
 }
 
 /// A cursor in the list of ranges is the position at which the page before ended.
-fn decode_cursor(cursor: &str) -> Result<Position> {
-    let position = hex::decode(cursor).ok().and_then(|bytes| wire::decode(&bytes).ok());
-    let position = position.filter(|position| *position < Position::last());
-    position.ok_or_else(|| Problem::invalid("cursor", "is not the `next` of a page of ranges"))
-}
-
 fn range(range: RangeInfo) -> Range {
     Range {
         id: range.id.0,

@@ -39,7 +39,7 @@ async fn no_bound_of_a_range_shows_a_tenant_anothers_key() {
             assert!(!cursors.contains(&query), "the pages go round");
             cursors += &query;
         }
-        assert_eq!(cursors.contains(SECRET_IN_HEX), sees);
+        assert!(!cursors.contains(SECRET_IN_HEX));
         let overview = it.lab.ask(1, token, "GET /console/overview", Value::Null).ok();
         assert_eq!(overview.to_string().contains(SECRET_IN_HEX), sees);
 
@@ -49,4 +49,34 @@ async fn no_bound_of_a_range_shows_a_tenant_anothers_key() {
         }
         assert_eq!(client.begin().scan(KeyRange::default(), 100).await.unwrap().len(), 2);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_monitor_pages_through_every_range_and_sees_no_key() {
+    let it = Platform::start();
+    let admin = it.lab.connect(&it.admin).await.unwrap();
+    let monitor = it.lab.0.run("token create watcher --role monitor").unwrap();
+    let monitor = monitor["token"].as_str().unwrap();
+    for key in ["secret/1", "secret/2", "secret/3"] {
+        admin.split_at_key(key.as_bytes()).await.unwrap();
+    }
+    let page = |cursor: &str| {
+        let page = it.get(monitor, &format!("ranges?limit=1&cursor={cursor}")).ok();
+        (page["ranges"][0]["id"].clone(), page["next"].as_str().map(str::to_owned))
+    };
+    let all = it.get(monitor, "ranges").ok();
+    let all = Vec::from_iter(all["ranges"].as_array().unwrap().iter().map(|it| it["id"].clone()));
+    let mut cursors = vec![String::new()];
+    for expected in &all {
+        let (id, next) = page(cursors.last().unwrap());
+        assert_eq!(id, *expected);
+        cursors.extend(next);
+    }
+    assert_eq!(cursors.len(), all.len());
+    assert!(!cursors.concat().contains(SECRET_IN_HEX), "{cursors:?}");
+    let guess = wire::encode(&Position::of(tally_ledger::user_keys::keys::row(b"t").unwrap()));
+    it.get(monitor, &format!("ranges?cursor={}", hex::encode(guess))).problem(400, "invalid");
+
+    admin.merge(admin.ranges().await.unwrap().last().unwrap().id).await.unwrap();
+    assert_eq!(page(cursors.last().unwrap()), (all[all.len() - 2].clone(), None));
 }
