@@ -1,6 +1,7 @@
 //! Random runs in which history moves to an archive that fails, and proof that they can fail.
 
 mod inheritance;
+mod large_payer;
 
 use std::{sync::Arc, thread, time::Duration};
 

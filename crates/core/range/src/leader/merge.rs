@@ -44,6 +44,8 @@ pub(crate) struct UndoneMerge {
     /// The generation at which the range was subsumed.
     pub generation: u64,
     failure: MergeFailure,
+    /// The estimate of the range's size at that time.
+    bytes: u64,
     /// The range will not be subsumed again before then.
     retry_at: Uptime,
     /// The time from the failure to `retry_at`.
@@ -51,6 +53,15 @@ pub(crate) struct UndoneMerge {
 }
 
 impl UndoneMerge {
+    /// Whether the range proved too large, and has neither changed nor shrunk since. Its estimate leaves out the
+    /// archived ids of a payer that it cuts through, so placement would go on asking for ever.
+    pub fn is_still_too_large(self, generation: u64, bytes: u64) -> bool {
+        // Undoing the merge took one generation.
+        self.failure == MergeFailure::TooLarge
+            && generation == self.generation + 1
+            && bytes >= self.bytes
+    }
+
     /// Why the range will not be subsumed again yet, if it is still backing off. Without the
     /// back-off, each retry of one merge request would stop the range anew.
     pub fn backoff_reason(self, now: Uptime) -> Option<&'static str> {
@@ -89,7 +100,8 @@ impl Leader {
                 None => MERGE_BACKOFF,
             };
             let retry_at = ctx.host.uptime + backoff;
-            self.undone_merge = Some(UndoneMerge { generation, failure, retry_at, backoff });
+            let bytes = self.size.as_ref().map_or(0, |size| size.bytes);
+            self.undone_merge = Some(UndoneMerge { generation, failure, bytes, retry_at, backoff });
         }
         if is_idle {
             tracing::warn!(node = %ctx.host.id, %range, ?failure, "undoing a merge");

@@ -207,13 +207,18 @@ impl Planner<'_> {
         if let Some(reason) = self.undone_merge.and_then(|it| it.backoff_reason(self.host.uptime)) {
             return invalid(reason);
         }
+        let is_too_large = |bytes| {
+            let undone = self.undone_merge.filter(|_| !ordered);
+            bytes > MERGE_LIMIT
+                || undone.is_some_and(|it| it.is_still_too_large(descriptor.generation, bytes))
+        };
         // The size estimate only avoids stopping the range in vain. The data is counted exactly
         // once it can no longer change.
         match self.size {
             _ if descriptor.id <= RangeId::FIRST_DATA => invalid("the directory never merges"),
             _ if descriptor.is_unverified() => invalid("the recovery has yet to be verified"),
             _ if descriptor.pinned && !ordered => invalid("the range is pinned"),
-            Some(size) if size.bytes > MERGE_LIMIT => invalid("the range is too large to merge"),
+            Some(size) if is_too_large(size.bytes) => invalid("the range is too large to merge"),
             Some(_) if settled && self.state.locks.bytes() < MAX_MERGED_LOCK_BYTES => {
                 log(Command::Subsume)
             }

@@ -169,7 +169,8 @@ impl Merges {
             Answer::IdsRebuilt => {
                 return read_chunk(id, view, merge_data, None, chunk_bytes, context);
             }
-            _ if *is_rebuilt || matches!(answer, Answer::Chunk { .. }) => {
+            Answer::Failed if !*is_rebuilt => Data::Failed(MergeFailure::TimedOut),
+            Answer::Chunk { .. } | Answer::Failed => {
                 reached("range too large to merge after all");
                 Data::Failed(MergeFailure::TooLarge)
             }
