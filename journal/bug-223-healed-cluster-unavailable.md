@@ -40,3 +40,19 @@ The seed was run again on its own commit, with a closing that repeats after any 
 ## Cost
 
 A commit that meets a rival, and then a range with no majority, is `overloaded` and not `unavailable`. Both mean that nothing happened. `tallydb_overloads_total` does not count these refusals, since the router decides them.
+
+## Attempts on the contention
+
+Three small changes to the coordinator's policy were tried later, as switches that were not kept. These are the batches of that scenario that got an outcome, of 100, on three world seeds:
+
+| Policy | Outcomes |
+|---|---|
+| As it is | 6, 9, 11 |
+| 1. Claims do not count against the attempts allowed | 6, 9, 10 |
+| 2. The lower of two contended rows always stays first | 8, 9, 9 |
+| 3. Every retry begins with its lowest row | 2, 6, 14 |
+| 1 and 2 | 8, 9, 10 |
+| 1 and 3 | 5, 13, 24 |
+
+None cures it. A batch may wait at only one row, so it must find the three others free at once, and any rival's first attempt can spoil that. A cure would take scarce rows one by one, and wait while it holds them.
+That is the convoy which [the design](convoys.md) avoids, and it can deadlock with a closed queue. The other batches are refused as `overloaded`, which promise 5 allows for this very load.

@@ -319,7 +319,10 @@ impl Coordinator {
                 self.conclude(vote_id.open, conclusion, context);
             }
             Ok(Vote::Barred(_) | Vote::Unprepared) | Err(_) if round.excuses(vote_id.op) => {}
-            Ok(Vote::Barred(bar)) => self.retry_above(vote_id.open, bar, context),
+            Ok(Vote::Barred(bar)) => {
+                self.open[vote_id.open].contention.note_bar(vote_id.attempt);
+                self.retry_above(vote_id.open, bar, context);
+            }
             Ok(Vote::Unprepared) if round.is_recovery() => self.abort(vote_id.open, None, context),
             Ok(Vote::Unprepared) => self.abort_and_retry(&vote_id, context),
             // Silence is not a "no": the client may have been told that this attempt committed.

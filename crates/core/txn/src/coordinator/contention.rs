@@ -69,6 +69,8 @@ pub(super) struct Contention {
     last_aborted: Option<Attempt>,
     /// How many attempts have done so.
     aborts: u32,
+    /// When the first attempt began that was barred, since the last that aborted rather than wait.
+    barred_since: Option<Timestamp>,
     /// How many attempts were barred, or passed a deadline.
     restamps: u8,
     /// How far ahead of the clock the attempt after such a one is stamped.
@@ -89,7 +91,8 @@ impl Contention {
         let first_op = contended.or(leads.then_some(0));
         // A transfer keeps its age, or it could be turned away for ever. An attempt that may wait
         // with intents does not, since it is the younger that may wait.
-        let since = self.since.filter(|_| never_waits_with_intents(ops)).unwrap_or(began);
+        let since = self.since.filter(|_| never_waits_with_intents(ops));
+        let since = since.or(self.barred_since).unwrap_or(began);
         // An attempt that is stamped ahead is as old as if it were not, or it could close no queue until then.
         let since = since.min(began - self.ahead);
         let backdated_millis = u16::try_from((began - since).as_millis()).unwrap_or(u16::MAX);
@@ -102,9 +105,16 @@ impl Contention {
         if !self.keeps_first_op(blocked, ops) {
             self.first_op = Some(blocked.op);
         }
-        self.since.get_or_insert(blocked.attempt.began);
+        let began = self.barred_since.take().unwrap_or(blocked.attempt.began);
+        self.since.get_or_insert(began);
         self.last_aborted = Some(blocked.attempt);
         self.aborts += 1;
+    }
+
+    /// Notes that a range has barred `attempt`. The next keeps its age, and so its place in its first row's queue. At the
+    /// back it would wait as long again, and could be barred each time.
+    pub fn note_bar(&mut self, attempt: Attempt) {
+        self.barred_since.get_or_insert(attempt.began);
     }
 
     /// Notes that a reservation lapsed between a sweep's measuring and its last vote, which was stamped this `late` after

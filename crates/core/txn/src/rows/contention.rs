@@ -41,7 +41,8 @@ const BUSY_INTENTS: u32 = 6;
 const MIN_GAP: Duration = Duration::from_millis(3);
 const MAX_GAP: Duration = Duration::from_millis(40);
 
-/// A write that needs its row to itself goes ahead of those that have waited up to this much longer.
+/// A write that needs its row to itself goes ahead of those that have waited up to this much longer. A retry
+/// that has kept its age counts as having waited since then.
 const EXCLUSIVE_HEAD_START: Duration = Duration::from_millis(50);
 /// A row counts as contended for this long after a write had to wait for it.
 const CONTENTION_MEMORY: Duration = Duration::from_millis(200);
@@ -162,9 +163,17 @@ impl Rows {
         // A write that needs the row to itself can have it now, and otherwise needs another drain.
         let oldest = writes.iter().map(|write| write.since).min().expect("no queue is empty");
         let goes_first = |write: &mut Write| {
-            !uses_counter(&write.op.action) && write.since - oldest < EXCLUSIVE_HEAD_START
+            let backdated = Duration::from_millis(write.writer.priority().backdated_millis.into());
+            !uses_counter(&write.op.action)
+                && write.since - oldest < EXCLUSIVE_HEAD_START + backdated
         };
-        for write in writes.extract_if(.., goes_first) {
+        // But it passes no older credit whose attempt has intents, since that attempt would have to abort.
+        // Sweeps in opposite directions could then abort each other for ever.
+        let would_abort = |Write { writer, op, .. }: &Write| {
+            uses_counter(&op.action) && writer.priority().patience == Patience::Older
+        };
+        let end = writes.iter().position(would_abort).unwrap_or(writes.len());
+        for write in writes.extract_if(..end, goes_first) {
             self.retry(guard, write, Closing::Always, out);
         }
         let row = self.cache.get(key).expect("a row with a wait queue stays cached");
