@@ -9,7 +9,7 @@ Found by: the simulator (seed 62001194 with `--archive --stores --cold-starts`, 
 ## Cause
 
 Shrunken limits had made about 150 ranges, each with many archived periods. The closing scan read their pages one after another, at some 30 ms each.
-The trace shows steady progress, and the scan's end after 115 s. The look-ups that follow it then ran out of time.
+The trace shows steady progress, and the scan's end after about 115 s. The look-ups that follow it then ran out of time.
 
 ## Fix
 
@@ -17,7 +17,7 @@ The closing scan reads eight ranges at a time. Its time limit and its checks are
 
 ## Test
 
-Every seed and every scenario ends with this scan. It has no scenario of its own.
+Every seed and every scenario ends with this scan. It has no scenario of its own. In one build, that seed failed with the old scan and passed with the new.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Found by: the simulator (seed 62004277 with `--archive --indexes --cards`, on a 
 
 ## How it showed
 
-In a healthy cluster, four sweeps from one account to another met one the other way. For four seconds about one in thirty attempts committed, and each call was `overloaded` again and again. No answer was wrong.
+In a healthy cluster, four sweeps from one account to another met one the other way. For four seconds 2 of some 80 attempts committed, and each call was `overloaded` again and again. No answer was wrong.
 
 ## Cause
 
@@ -27,6 +27,7 @@ In the simulator, with 10 ms between nodes, on four world seeds each:
 ## Test
 
 `sweeps_in_opposite_directions_do_not_abort_each_other_for_ever`, in `crates/testing/sim/tests/sweep_queues.rs`, which failed without the fix.
+On three real nodes 20 ms apart, `tests/faults/ledger/opposite_sweeps.py` had 20 of 80 sweeps commit before, and 38 on 05fafd51. With the fix all did, in three runs.
 
 ## Cost
 
