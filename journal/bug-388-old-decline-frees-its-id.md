@@ -28,3 +28,4 @@ One more read of all records in the background, archived ones too, after an upgr
 
 Until the second pass has come to a decline, its id is still free under its other accounts, and a transfer that takes it there keeps it.
 A decline is in no account's history, so the only way to close that window is to have every write wait for the whole scan. That would stop all payments for an id that charged nobody.
+`known_issue_388_no_transfer_takes_an_old_declines_id_before_the_second_pass`, in `crates/io/client/tests/client/backfill.rs`, is expected to fail.

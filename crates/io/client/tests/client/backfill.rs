@@ -221,22 +221,26 @@ async fn the_scan_ends_though_every_full_window_has_a_write_that_fails() {
     }
 }
 
+/// A decline under account 0, which also debits account 2.
+fn decline(id: &str) -> (Key, Record) {
+    let legs = [(0, -1), (2, -1), (3, 2)].map(|(id, sum)| Leg::new(AccountId(id), sum));
+    let sent = Transfer::new(TransferId::new(id).unwrap(), legs).unwrap().transaction();
+    let outcome = Outcome::Refused { op: 0, why: Refusal::BelowMinimum };
+    (
+        sent.id,
+        Record { timestamp: Timestamp(1), attempt: Attempt::OLDEST, outcome, memo: sent.memo },
+    )
+}
+
+/// Where this id points under account 2.
+fn payer_of(books: &Mutex<Books>, id: &str) -> Option<AccountId> {
+    let key = keys::transfer(AccountId(2), &TransferId::new(id).unwrap());
+    books.lock().pointers.get(&key).and_then(|memo| pointer::target(memo))
+}
+
 /// The second books are as format 10 left them, with pointers to commits only.
 #[tokio::test(start_paused = true)]
 async fn a_decline_gets_its_pointer_unless_a_commit_has_that_id() {
-    let decline = |id| {
-        let legs = [(0, -1), (2, -1), (3, 2)].map(|(id, sum)| Leg::new(AccountId(id), sum));
-        let sent = Transfer::new(TransferId::new(id).unwrap(), legs).unwrap().transaction();
-        let outcome = Outcome::Refused { op: 0, why: Refusal::BelowMinimum };
-        (
-            sent.id,
-            Record { timestamp: Timestamp(1), attempt: Attempt::OLDEST, outcome, memo: sent.memo },
-        )
-    };
-    let payer_of = |books: &Mutex<Books>, id| {
-        let key = keys::transfer(AccountId(2), &TransferId::new(id).unwrap());
-        books.lock().pointers.get(&key).and_then(|memo| pointer::target(memo))
-    };
     let declines = vec![decline("9999"), decline("declined")];
     let (books, _nodes) = start(Books { declines, ..Books::new(3000) });
     wait_until(&books, is_done).await;
@@ -248,4 +252,25 @@ async fn a_decline_gets_its_pointer_unless_a_commit_has_that_id() {
     let (books, _nodes) = start(Books { progress, declines: vec![decline("passed over")], ..old });
     wait_until(&books, is_done).await;
     assert_eq!(payer_of(&books, "passed over"), Some(AccountId(0)));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an old decline's id is free under its second account")]
+async fn known_issue_388_no_transfer_takes_an_old_declines_id_before_the_second_pass() {
+    let progress = Some(Value::new(&wire::encode(&Progress::CommitsDone)));
+    // No pointer can be written, so the second pass never gets past this decline.
+    let books =
+        Books { progress, declines: vec![decline("old")], refuse_every: 1, ..Books::default() };
+    let books = Arc::new(Mutex::new(books));
+    let settings = Settings { seeds: vec![NodeId(1)], ..Settings::default() };
+    let backfill = Backfill::new(Client::start(settings, |inbox| Link(0, books.clone(), inbox)));
+    let _node = tokio::spawn(backfill.clone().run(|_| ()));
+    sleep(Duration::from_secs(10)).await;
+
+    let legs = [Leg::new(AccountId(2), -1), Leg::new(AccountId(3), 1)];
+    let rival = Transfer::new(TransferId::new("old").unwrap(), legs).unwrap().request();
+    assert!(
+        backfill.holds_back(&rival) || payer_of(&books, "old").is_some(),
+        "an old decline's id is free under its second account"
+    );
 }
