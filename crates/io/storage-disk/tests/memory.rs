@@ -1,6 +1,6 @@
 //! How much memory a start takes. This is the only test here, since it measures the whole process.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use tally_storage::{Entry, Log, LogWrite};
 use tally_storage_disk::DiskLog;
@@ -22,10 +22,22 @@ fn opening_a_log_takes_no_more_than_one_file_and_its_mirror() {
         let entry = Entry { index, term: 1, data: noise.clone().into(), ..Entry::default() };
         log.write(&[(RangeId(1), LogWrite::Append(vec![entry]))], true).unwrap();
     }
+    // Only a start after a crash has to look for the log's end.
+    let last = Entry { index: FILE_MIB + 1, term: 1, ..Entry::default() };
+    log.write(&[(RangeId(1), LogWrite::Append(vec![last]))], true).unwrap();
+    let crashed = tempfile::tempdir().unwrap();
+    assert!(
+        Command::new("cp")
+            .arg("-rT")
+            .args([dir.path(), crashed.path()])
+            .status()
+            .unwrap()
+            .success()
+    );
     drop(log);
     let file_mib = dir.path().join(format!("{:016}.raftlog", 1)).metadata().unwrap().len() >> 20;
     let before = peak_mib();
-    DiskLog::open(&dir).unwrap();
+    DiskLog::open(&crashed).unwrap();
     let taken = peak_mib() - before;
     assert!(taken < 3 * file_mib, "it took {taken} MiB for a file of {file_mib}");
 }

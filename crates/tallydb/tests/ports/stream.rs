@@ -351,19 +351,43 @@ async fn a_stream_that_asks_for_heartbeats_gets_them_while_an_answer_is_slow() {
 #[tokio::test]
 async fn a_message_ends_before_an_answer_that_does_not_fit() {
     let cluster = Cluster::start(1);
-    let mut payment = crate::transfer("large", 1, 2, 1);
-    payment["metadata"] = "x".repeat(16_000).into();
-    cluster.post("/v1/transfers", payment).ok();
-    let find = GetTransferRequest { payer: 1, id: "large".into() };
-    let mut exchange = Exchange::open(&cluster.node(1), None).await;
-    let mut left = 1000;
-    exchange.send(0, vec![Call::GetTransfer(find); left]);
+    let payees = 1000..2000;
+    let accounts = Vec::from_iter(payees.clone().map(|id| json!({"id": id})));
+    let legs = |each: i64| {
+        let credits = payees.clone().map(|account| json!({"account": account, "amount": each}));
+        Vec::from_iter([json!({"account": 1, "amount": -1000 * each})].into_iter().chain(credits))
+    };
+    crate::eventually(|| {
+        let opened = cluster.post("/v1/accounts/batch", json!({"accounts": accounts})).ok();
+        (!opened.to_string().contains(r#""code""#)).then_some(())
+    });
+    cluster
+        .post("/v1/holds", json!({"id": "large", "legs": legs(60), "expires_in_ms": 3_600_000}))
+        .ok();
+    for id in 0..55 {
+        let capture = json!({"id": id.to_string(), "legs": legs(1), "final": false});
+        cluster.post("/v1/accounts/1/holds/large/capture", capture).ok();
+    }
+    let find = GetHoldRequest { payer: 1, id: "large".into(), at: None };
+    let (node, mut left) = (cluster.node(1), 12);
+    let mut exchange = Exchange::open(&node, None).await;
+    exchange.send(0, vec![Call::GetHold(find); left]);
+    // Answers gather while none is read, since they are more than the transport takes.
+    let answered = r#"tallydb_request_seconds_count{operation="get_hold"}"#;
+    let gathered = async {
+        while node.metric(answered).unwrap_or(0.0) < left as f64 {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(100), gathered).await.unwrap();
     while left > 0 {
-        // Answers gather while none is read.
-        sleep(Duration::from_millis(50)).await;
         let answers = exchange.answers.message().await.unwrap().unwrap().answers;
         left -= answers.len();
         let found = answers.iter().filter(|it| !matches!(it.reply, Some(Reply::Problem(_))));
-        assert!(found.map(prost::Message::encoded_len).sum::<usize>() <= 1 << 20);
+        let sizes = Vec::from_iter(found.map(prost::Message::encoded_len));
+        assert!(
+            sizes.len() <= 1 && sizes.iter().all(|size| (1 << 19..1 << 20).contains(size)),
+            "{sizes:?}"
+        );
     }
 }

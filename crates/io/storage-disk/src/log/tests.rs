@@ -190,7 +190,7 @@ fn files_that_were_kept_for_reuse_before_a_gap_are_deleted_at_a_start() {
 }
 
 /// The most files' worth that a log takes, if range 1 keeps these entries for good, while range 2 logs
-/// six files between restarts and keeps none.
+/// a few files between restarts and keeps none.
 fn most_files_beside(kept: Vec<Entry>) -> u64 {
     let (dir, end) = (TempDir::new().unwrap(), kept.len() as u64 + 1);
     let run = |number: u64| {
@@ -207,7 +207,7 @@ fn most_files_beside(kept: Vec<Entry>) -> u64 {
         log.store.engine.get_used_size() as u64 / OPTIONS.file_bytes
     };
     let run = |number| thread::scope(|scope| scope.spawn(|| run(number)).join().unwrap());
-    (0..12).map(run).max().unwrap()
+    (0..24).map(run).max().unwrap()
 }
 
 #[test]
