@@ -19,7 +19,7 @@ So the index follows the account's history, and a listing may be answered as of 
 
 Sixteen rebuilds at once had also taken a node of 256 MiB to 323. The indexes now share a budget of bytes that follows `memory_mib`, and one that finds no room within a second is `overloaded`.
 
-An index lasts only while it has readers, so one client that pages through a pool still rebuilds it for each page. Keeping it would take up to 37 MB for each pool.
+An index lasted only while it had readers, which was [bug 403](bug-403-paging-through-a-pool.md).
 
 ## Test
 

@@ -121,3 +121,36 @@ async fn a_stream_of_listings_leaves_another_pool_its_turn() {
     });
     assert_eq!(join_all(listings).await, vec![Ok(()); 600]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_client_that_pages_through_a_pool_reads_its_history_once() {
+    let client = &Pool::client(20);
+    for _ in 0..100 {
+        list(client, 1).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    let read = client.cluster().versions_read.take();
+    assert!(read < HOLDS + 500, "{read} versions were read");
+
+    // An index that nobody uses is given up.
+    sleep(Duration::from_secs(60)).await;
+    list(client, 1).await.unwrap();
+    assert!(client.cluster().versions_read.get() >= HOLDS / 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_goes_on_from_where_the_last_try_had_got() {
+    let client = &Pool::client(900);
+    assert_eq!(list(client, 1).await, Err(Error::Unavailable));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(list(client, 1).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_with_no_reader_makes_room_at_once() {
+    let (client, began) = (&Pool::client(0), Instant::now());
+    for account in [1, 2, 1] {
+        assert_eq!(list(client, account).await, Ok(()));
+    }
+    assert_eq!(began.elapsed(), Duration::ZERO);
+}
