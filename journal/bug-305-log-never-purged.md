@@ -26,6 +26,7 @@ may also belong to a member that waits for a snapshot, whose entries others coun
 
 `a_short_log_that_is_never_truncated_holds_no_files_back_across_restarts`, `a_long_log_that_is_never_truncated_holds_only_so_many_files_back_across_restarts`,
 `a_restarted_node_knows_about_how_large_its_logs_are` and `tests/faults/growth/log_never_purged.py`.
+The second passed without the fix at first, since its twelve restarts logged only 38 files. With twice as many it fails.
 
 ## Cost
 

@@ -16,7 +16,8 @@ A message ends before an answer that would take it past 1 MiB. That answer begin
 
 ## Test
 
-`a_message_ends_before_an_answer_that_does_not_fit`, in `crates/tallydb/tests/ports/stream.rs`.
+`a_message_ends_before_an_answer_that_does_not_fit`, in `crates/tallydb/tests/ports/stream.rs`. It passed without the fix at first, since a small node's window held under 1 MiB of its answers.
+It now leaves twelve answers of 686 KB unread, and without the fix two came in one message.
 
 ## Cost
 

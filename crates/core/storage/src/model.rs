@@ -204,7 +204,7 @@ impl Data {
 
     fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Answer {
         let mut gathered = match kind {
-            ScanKind::Sum => Gathered::Sums(BTreeMap::new()),
+            ScanKind::Sum => Gathered::Sums(BTreeMap::new(), 0),
             ScanKind::Rows(limit) => Gathered::Rows(Vec::new(), limit, 0),
             ScanKind::LastChange(_) => Gathered::LastChange(Timestamp::ZERO),
             ScanKind::Checksum => return self.checksum(span, at),

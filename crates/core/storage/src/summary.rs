@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A list of rows or versions is full once their values take this much.
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
+/// A sum does not count this much of each value, so that accounts, whose values are smaller, fill no page.
+const SMALL_VALUE_BYTES: usize = 32;
 
 /// How many of the versions fill a page, if they do.
 pub fn filling_page(versions: &[Version]) -> Option<usize> {
@@ -31,8 +33,8 @@ pub(crate) fn first_page(mut versions: Vec<Version>) -> Vec<Version> {
 /// Gathers the rows that a scan passes.
 #[derive(Debug)]
 pub enum Gathered {
-    /// How many rows have each value, and the sum of their counters.
-    Sums(BTreeMap<Value, (u64, i128)>),
+    /// How many rows have each value, and the sum of their counters. Then the size of the large values passed.
+    Sums(BTreeMap<Value, (u64, i128)>, usize),
     /// The rows themselves, how many are wanted, and the size of their values.
     Rows(Vec<(Key, Head)>, u32, usize),
     /// The newest write or deletion.
@@ -46,7 +48,8 @@ impl Gathered {
         match (self, row) {
             (Self::LastChange(last), _) => *last = written.max(*last),
             (_, None) => {}
-            (Self::Sums(sums), Some(row)) => {
+            (Self::Sums(sums, bytes), Some(row)) => {
+                *bytes += row.value.len().saturating_sub(SMALL_VALUE_BYTES);
                 let (rows, total) = match sums.get_mut(&row.value) {
                     Some(sum) => sum,
                     None => sums.entry(row.value.clone()).or_default(),
@@ -63,15 +66,18 @@ impl Gathered {
 
     /// Whether the scan must stop.
     pub fn is_full(&self) -> bool {
-        let Self::Rows(rows, limit, bytes) = self else { return false };
-        rows.len() >= *limit as usize || *bytes >= PAGE_BYTES
+        match self {
+            Self::Sums(_, bytes) => *bytes >= PAGE_BYTES,
+            Self::Rows(rows, limit, bytes) => rows.len() >= *limit as usize || *bytes >= PAGE_BYTES,
+            Self::LastChange(_) => false,
+        }
     }
 
     /// The scan's result.
     pub fn finish(self) -> Scanned {
         let sum = |(value, (rows, total))| Sum { value, rows, total };
         match self {
-            Self::Sums(sums) => Scanned::Sums(sums.into_iter().map(sum).collect()),
+            Self::Sums(sums, _) => Scanned::Sums(sums.into_iter().map(sum).collect()),
             Self::Rows(rows, ..) => Scanned::Rows(rows),
             Self::LastChange(last) => Scanned::LastChange(last),
         }

@@ -165,3 +165,26 @@ fn a_history_of_large_versions_ends_once_it_fills_a_page() {
         assert!(found.iter().cloned().eq((1..=30).rev().take(found.len()).map(version)));
     }
 }
+
+/// A sum groups rows by their values, and accounts' metadata has a large one in each row.
+#[test]
+fn a_sum_of_many_large_values_comes_in_pages() {
+    let counted = Counted::empty();
+    let version = |number: u64| {
+        let row = Some(Row::new(Value::new(&number.to_be_bytes().repeat(2048)), 1, 0));
+        let head = Head { written: Timestamp(1), row };
+        Change::Version(key(number, 1, ""), Version::new(head, 1, None))
+    };
+    counted.engine.write(&[Write::Changes(Changes::encode((0..ROWS).map(version)))]).unwrap();
+    let (mut from, mut total) = (Some(Span::of_prefix(1).start), 0);
+    while let Some(start) = from {
+        let span = Span { start, ..Span::of_prefix(1) };
+        let (answer, _) = counted.ask(Query::Scan { span, at: Timestamp(1), kind: ScanKind::Sum });
+        let Answer::Scanned { result: Scanned::Sums(sums), next } = answer else { panic!() };
+        let bytes: usize = sums.iter().map(|sum| sum.value.len()).sum();
+        assert!(bytes <= (1 << 20) + (16 << 10), "a page has {bytes} bytes");
+        total += sums.iter().map(|sum| sum.total).sum::<i128>();
+        from = next;
+    }
+    assert_eq!(total, ROWS.into());
+}

@@ -84,7 +84,7 @@ impl View {
     pub fn scan(&self, span: &Span, at: Timestamp, kind: ScanKind) -> Result<Answer> {
         let since = |after: Timestamp| Wanted { from: after.next(), through: at, ..Wanted::ALL };
         let wanted = match kind {
-            ScanKind::Sum => return self.rows(span, at, Gathered::Sums(BTreeMap::new())),
+            ScanKind::Sum => return self.rows(span, at, Gathered::Sums(BTreeMap::new(), 0)),
             ScanKind::Rows(it) => return self.rows(span, at, Gathered::Rows(Vec::new(), it, 0)),
             ScanKind::LastChange(_) => {
                 return self.rows(span, at, Gathered::LastChange(Timestamp::ZERO));

@@ -103,7 +103,7 @@ pub fn scan(
     Ok(match kind {
         ScanKind::History(_) => unreachable!("it has no answer but that"),
         ScanKind::Files(_) => Scanned::Files(Vec::new()),
-        ScanKind::Sum => Gathered::Sums(sums).finish(),
+        ScanKind::Sum => Gathered::Sums(sums, 0).finish(),
         ScanKind::Rows(_) => Scanned::Rows(rows),
         ScanKind::Checksum | ScanKind::ChecksumAfter(_) => Scanned::Checksum(checksum),
         ScanKind::LastChange(_) => Scanned::LastChange(last),
