@@ -11,6 +11,7 @@
 //!
 //! All commits with large metadata or values also share one more compartment, which counts their bytes.
 //! Each replica keeps many copies of those bytes for a while, and a commit that waits here has only one.
+//! So that a crowded row cannot fill it, each row's part of those bytes is counted too, and held to a multiple of what is free.
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 
@@ -34,6 +35,15 @@ type Compartment = u16;
 
 /// The compartment of large payloads.
 const PAYLOADS: Compartment = COMPARTMENTS as Compartment;
+/// A row may have this many bytes of large payloads for each that is free,
+const PAYLOAD_PER_FREE: usize = 3;
+/// and always one part in this many of the limit.
+const MIN_PAYLOAD_SHARE: usize = 8;
+
+/// The compartment that counts the large payloads of this one's rows.
+fn payloads_of(rows: &Compartment) -> Compartment {
+    PAYLOADS + 1 + rows
+}
 
 #[derive(Debug)]
 struct Permit {
@@ -50,7 +60,7 @@ pub(super) struct Bulkheads {
     min_limit: usize,
     max_limit: usize,
     max_payload_bytes: usize,
-    /// The weight of the permits in each compartment, and last the bytes of large payloads.
+    /// The weight of the permits in each compartment, and from [`PAYLOADS`] on the bytes of large payloads.
     used: Box<[u32]>,
     windows: Box<[Window]>,
     /// The window of all compartments together.
@@ -74,7 +84,7 @@ impl Bulkheads {
             max_limit: (min_limit * MAX_WINDOW_GROWTH).min(max_waiting / 8).max(min_limit),
             windows: vec![Window::default(); COMPARTMENTS as usize].into(),
             total: Window::default(),
-            used: vec![0; usize::from(PAYLOADS) + 1].into(),
+            used: vec![0; 2 * usize::from(PAYLOADS) + 1].into(),
             permits: Map::default(),
             next_sweep: Uptime::ZERO,
             lanes: BTreeMap::new(),
@@ -121,8 +131,12 @@ impl Bulkheads {
         let compartments: SmallVec<_> =
             hashes.map(|hash| (hash % COMPARTMENTS) as Compartment).collect();
         let bytes = transaction.payload_bytes().saturating_sub(FREE_PAYLOAD_BYTES) as u32;
-        let mut all = compartments.iter().copied().chain((bytes > 0).then_some(PAYLOADS));
-        if let Some(full) = all.find(|it| must_wait(self, *it)) {
+        let full = compartments
+            .iter()
+            .copied()
+            .chain(counting_bytes(&compartments, bytes))
+            .find(|it| must_wait(self, *it));
+        if let Some(full) = full {
             self.wait(now, full, applicant, refusals);
             return None;
         }
@@ -131,7 +145,7 @@ impl Bulkheads {
         compartments.iter().for_each(|it| self.used[usize::from(*it)] += weight);
         applicant.is_sparse =
             compartments.iter().all(|it| self.used[usize::from(*it)] <= MAX_SPARSE);
-        self.used[usize::from(PAYLOADS)] += bytes;
+        counting_bytes(&compartments, bytes).for_each(|it| self.used[usize::from(it)] += bytes);
         let permit = Permit { compartments, weight, bytes, since: now };
         // A client may give two calls the same id.
         if let Some(replaced) = self.permits.insert(applicant.caller(), permit) {
@@ -204,6 +218,11 @@ impl Bulkheads {
         if compartment == PAYLOADS {
             return used >= self.max_payload_bytes;
         }
+        if compartment > PAYLOADS {
+            let all = self.used[usize::from(PAYLOADS)] as usize;
+            let share = PAYLOAD_PER_FREE * self.max_payload_bytes.saturating_sub(all);
+            return used > share.max(self.max_payload_bytes / MIN_PAYLOAD_SHARE);
+        }
         used >= self.min_limit && used >= self.windows[index].size().min(self.max_limit)
     }
 
@@ -211,7 +230,7 @@ impl Bulkheads {
     /// all come at once, with little time left, and a refusal would tell their clients nothing.
     fn is_full_for_doubts(&self, compartment: Compartment) -> bool {
         let limit =
-            if compartment == PAYLOADS { 2 * self.max_payload_bytes } else { self.max_limit };
+            if compartment >= PAYLOADS { 2 * self.max_payload_bytes } else { self.max_limit };
         self.used[usize::from(compartment)] as usize >= limit
     }
 
@@ -232,6 +251,7 @@ impl Bulkheads {
         let (reason, max_waiting) = match at {
             // These leave room for a busy account's plain commits to wait.
             PAYLOADS => (Overload::OpenCommits, self.max_waiting / 4 * 3),
+            _ if at > PAYLOADS => (Overload::CrowdedAccount, self.max_waiting / 4 * 3),
             _ => (Overload::CrowdedAccount, self.max_waiting),
         };
         if self.waiting >= max_waiting {
@@ -244,9 +264,15 @@ impl Bulkheads {
     }
 }
 
+/// The compartments that count the large payload, of this many `bytes`, of a commit with these `rows`.
+fn counting_bytes(rows: &[Compartment], bytes: u32) -> impl Iterator<Item = Compartment> {
+    rows.iter().map(payloads_of).chain([PAYLOADS]).take_while(move |_| bytes > 0)
+}
+
 impl Permit {
     fn give_back(self, used: &mut [u32]) {
         self.compartments.iter().for_each(|it| used[usize::from(*it)] -= self.weight);
-        used[usize::from(PAYLOADS)] -= self.bytes;
+        counting_bytes(&self.compartments, self.bytes)
+            .for_each(|it| used[usize::from(it)] -= self.bytes);
     }
 }

@@ -343,15 +343,27 @@ fn a_list_weighs_as_much_as_its_reads_and_each_of_them_is_refused() {
     assert_eq!(rig.queue.waiting(), 0);
 }
 
+fn large_payment(payer: u64, payee: u64) -> Request {
+    let Request::Data(DataRequest::Commit(plain)) = payment(payer, payee) else { unreachable!() };
+    let memo = Value::new(&[0; FREE_PAYLOAD_BYTES + 500]);
+    DataRequest::Commit(Transaction { memo, ..(*plain).clone() }.into()).into()
+}
+
+#[test]
+fn a_crowded_accounts_large_payloads_leave_room_for_those_of_others() {
+    let mut rig = Rig::new(CLEAR);
+    rig.queue = AdmissionQueue::new(&Limits { payload_bytes: 10_000, ..Limits::default() });
+    rig.offer(0..100, |_| large_payment(1, 2));
+    rig.offer(100..101, |_| large_payment(3, 4));
+    assert_eq!(rig.turns(2, Duration::ZERO), Vec::from_iter((0..16).chain([100])));
+    rig.answer(100..101);
+    rig.answer(0..4);
+    assert_eq!(rig.turns(2, Duration::ZERO), Vec::from_iter(16..20));
+}
+
 #[test]
 fn large_payloads_wait_for_each_other_and_plain_transfers_pass_them() {
-    let large = |number: u64| {
-        let Request::Data(DataRequest::Commit(plain)) = payment(2 * number, 2 * number + 1) else {
-            unreachable!()
-        };
-        let memo = Value::new(&[0; FREE_PAYLOAD_BYTES + 500]);
-        DataRequest::Commit(Transaction { memo, ..(*plain).clone() }.into()).into()
-    };
+    let large = |number: u64| large_payment(2 * number, 2 * number + 1);
     let mut rig = Rig::new(CLEAR);
     rig.queue = AdmissionQueue::new(&Limits { payload_bytes: 5000, ..Limits::default() });
     rig.offer(0..30, large);
