@@ -35,8 +35,8 @@ These are the highest peaks of three nodes in `tests/faults/growth/write_memory.
 | 1,024 | 1,228 | | | 986 |
 | 4,096 | 4,915 | | | 1,543 |
 
-**Not changed.** `flush_bytes` bounds no memory, since the engine flushes by itself when its buffer is full. A range may still have 32 MiB of locks on any node, because credits behind a transfer in doubt are promised that room.
-By reading, a small node whose range gets that far goes beyond its memory. That was not run.
+**Not changed.** `flush_bytes` bounds no memory, since the engine flushes by itself when its buffer is full. A range could still have 32 MiB of locks on any node, because credits behind a transfer in doubt are promised that room.
+That became [bug 407](bug-407-credits-behind-a-doubt-memory.md).
 
 ## Test
 

@@ -23,4 +23,4 @@ The same load now peaked at 252 MiB, on a debug build.
 
 ## Cost
 
-On a node with more holds than its budget, a capture or a void may wait for its pool's index to be rebuilt, behind other pools'. A row with no index makes no checkpoint, so its next rebuild reads all that was written meanwhile.
+On a node with more holds than its budget, a capture or a void may wait for its pool's index to be rebuilt, behind other pools'. A row with no index makes no checkpoint, which led to [bug 406](bug-406-pool-without-checkpoint.md).

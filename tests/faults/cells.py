@@ -7,8 +7,8 @@ from lab import Lab, undecided, until
 class Cells(Lab):
     """`here` is the directory's cell, and `there` is the other."""
 
-    def __init__(self, *flags):
-        super().__init__("--nodes", "10", "--memory-mib", "512", *flags)
+    def __init__(self, memory_mib: int) -> None:
+        super().__init__("--nodes", "10", "--memory-mib", memory_mib)
 
     def __enter__(self):
         super().__enter__()

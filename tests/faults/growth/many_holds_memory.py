@@ -8,7 +8,8 @@ import argparse
 import time
 
 from lab import Lab, broken, holds, undecided
-from wire import Connection, field, rss_mib, unvar
+from pools import count_answers
+from wire import Connection, field, rss_mib
 
 MEMORY_MIB, POOLS, SHOP, BATCH, WINDOW = 256, 16, 100, 250, 1000
 parser = argparse.ArgumentParser(description=__doc__)
@@ -24,14 +25,6 @@ TERMS = [  # Each pool's legs, of -1 and 1 in zigzag.
 
 def hold(number: int) -> bytes:
     return field(1, field(8, field(1, b"%08d" % number) + TERMS[number % POOLS]))
-
-
-def count_answers(message: bytes) -> int:
-    count = at = 0
-    while at < len(message):
-        size, at = unvar(message, at + 1)
-        count, at = count + 1, at + size
-    return count
 
 
 with Lab("--nodes", 1, "--zones", 1, "--memory-mib", MEMORY_MIB) as lab:

@@ -128,6 +128,8 @@ pub struct Limits {
     /// A range takes no new writes while its intents and staging records are larger than this. They
     /// are saved with its state ten times a second, and every new tenure decodes them.
     pub lock_bytes: usize,
+    /// While all replicas' locks together are larger than this, a row with an intent in doubt takes no more.
+    pub piled_up_bytes: usize,
     /// The bytes of rows and pages that replies may keep in commit wait. Large ones beyond it are shed.
     pub commit_wait_bytes: usize,
     /// How many lanes of timestamps a new cluster has for its stores.
@@ -157,6 +159,7 @@ impl Default for Limits {
             merge_data_bytes: 2 * MERGE_LIMIT as usize,
             absorb_timeout: Duration::from_secs(5),
             lock_bytes: MAX_LOCK_BYTES,
+            piled_up_bytes: 2 * MAX_LOCK_BYTES,
             commit_wait_bytes: 256 << 20,
             timestamp_lanes: TimestampLane::COUNT - 1,
         }

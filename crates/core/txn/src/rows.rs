@@ -95,6 +95,8 @@ pub(crate) struct Rows {
     deferred: BTreeSet<Key>,
     /// The rows that were stuck at the last sweep: each had an intent that was long undecided.
     in_doubt: Set<Key>,
+    /// The node has no memory for more intents on those rows.
+    pub is_node_full: bool,
 }
 
 impl Rows {

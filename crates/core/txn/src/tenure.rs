@@ -347,6 +347,11 @@ impl Tenure {
         self.rows.warm_up(rows);
     }
 
+    /// Says whether the node has so many locks that no more may pile up behind an intent in doubt.
+    pub fn set_node_full(&mut self, is_full: bool) {
+        self.rows.is_node_full = is_full;
+    }
+
     /// The indexes of its rows' reservations.
     pub fn indexes(&mut self) -> &mut crate::Indexes {
         self.rows.indexes()

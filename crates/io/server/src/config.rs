@@ -342,6 +342,7 @@ impl Config {
         node.limits.payload_bytes = node.limits.payload_bytes.min(self.write_bytes() / 32);
         node.limits.indexed_reservations = self.index_bytes() / BYTES_PER_RESERVATION;
         node.limits.backlog_bytes = node.limits.backlog_bytes.min(self.write_bytes() as u64 / 4);
+        node.limits.piled_up_bytes = self.piled_up_bytes();
         node.limits.open_commits = self.weight_under_way() / 2;
         node
     }

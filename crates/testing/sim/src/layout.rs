@@ -101,6 +101,7 @@ impl Layout {
             // So short that the request to refuse races with the merge data.
             absorb_timeout: rng.pick(&[Duration::ZERO, ms(20), usual.absorb_timeout]),
             lock_bytes: usual.lock_bytes,
+            piled_up_bytes: if cached_rows == 3 { 500 } else { usual.piled_up_bytes },
             commit_wait_bytes: usual.commit_wait_bytes,
             timestamp_lanes: usual.timestamp_lanes,
         };

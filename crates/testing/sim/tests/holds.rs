@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::{RemoteHandle, join_all};
 use tally_client::{
-    Account, AccountId, Capture, Change, Client, Cluster, Error, Hold, Leg, Portion, Reason,
-    Receipt, Status, Transfer, TransferId, Via,
+    Account, AccountId, Capture, Change, Client, Cluster, Error, Hold, Leg, NewAccount, Portion,
+    Reason, Receipt, Status, Transfer, TransferId, Via,
 };
 use tally_ledger::keys;
 use tally_sim::{Layout, Scene, SimClient, ms};
@@ -462,4 +462,56 @@ fn pools_whose_indexes_do_not_fit_together_take_turns() {
     }
     assert!(testhooks::take_reached()["index of reservations rebuilt"] >= 10);
     scene.verify();
+}
+
+#[test]
+fn payments_from_a_pool_with_no_room_for_its_index_do_not_make_its_rebuild_ever_longer() {
+    let mut layout = Layout::plain(1);
+    layout.limits.indexed_reservations = 50;
+    let mut scene = Scene::new(&layout, &[(ALICE, 1), (BOB, 1)]);
+    for (pool, number) in
+        [ALICE, BOB].into_iter().flat_map(|pool| (0..40).map(move |it| (pool, it)))
+    {
+        let legs = [Leg::new(AccountId(pool), -1), Leg::new(tally_sim::BANK, 1)];
+        let transfer = Transfer::new(id(&format!("{pool}/{number}")), legs).unwrap();
+        send(&mut scene, AccountOp::Hold(Hold::new(transfer, HOUR).unwrap()));
+    }
+    let payments =
+        [(ALICE, BOB), (BOB, ALICE)].map(|(from, to)| scene.keep_paying(from, to, 750, ms(10)));
+    let times =
+        Vec::from_iter(payments.into_iter().flatten().map(|paid| paid.result.unwrap().timestamp));
+    for pool in [ALICE, BOB] {
+        let client = scene.client.runtime().clone();
+        let read = DataRequest::Read { key: keys::account(AccountId(pool)), when: When::Now };
+        let read = scene.finish(async move { client.call(read.into(), Via::Route).await });
+        let Ok(Response::Row { head, .. }) = read else { panic!("{read:?}") };
+        let from = head.row.unwrap().reserved.logged_from().unwrap();
+        let versions = times.iter().filter(|at| **at >= from).count();
+        assert!(versions < 500, "a rebuild of {pool} reads {versions} versions");
+    }
+    scene.verify();
+}
+
+#[test]
+#[should_panic(expected = "voids got no answer")]
+fn known_issue_409_every_void_is_answered_however_many_pools_wait_for_their_indexes() {
+    let mut layout = Layout::plain(1);
+    layout.limits.indexed_reservations = 20;
+    let mut scene = Scene::new(&layout, &[(ALICE, 1)]);
+    let mut voids = Vec::new();
+    for pool in (100..400).map(AccountId) {
+        let account = NewAccount { allow_negative: true, ..NewAccount::new(pool) };
+        scene.ask(async move |client| client.open(account).await);
+        let holds = (0..17).map(|number| {
+            let legs = [Leg::new(pool, -1), Leg::new(AccountId(ALICE), 1)];
+            let transfer = Transfer::new(id(&number.to_string()), legs).unwrap();
+            begin(&scene, ms(0), AccountOp::Hold(Hold::new(transfer, HOUR).unwrap()))
+        });
+        let holds = join_all(holds);
+        scene.finish(holds);
+        let client = scene.client.clone();
+        voids.push(async move { client.run_account_op(&AccountOp::Void(pool, id("0"))).await });
+    }
+    let failed = scene.finish(join_all(voids)).iter().filter(|void| void.is_err()).count();
+    assert!(failed == 0, "{failed} voids got no answer");
 }

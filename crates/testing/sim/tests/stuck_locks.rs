@@ -178,3 +178,20 @@ fn payrolls_in_doubt_stop_no_other_write_after_a_restart_although_they_are_sent_
         send_payrolls(&scene);
     }
 }
+
+#[test]
+fn credits_pile_up_behind_a_doubt_only_as_far_as_their_node_has_memory() {
+    let mut scene = two_cells(usize::MAX);
+    for node in ALICES_CELL {
+        scene.machine(node).config.limits.piled_up_bytes = 5000;
+    }
+    restart_alices_cell(&mut scene);
+    scene.settle();
+    leave_a_credit_in_doubt(&mut scene);
+    scene.run_for(ms(2000));
+    let credits = scene.keep_paying(ALICE, AMY, 500, ms(20));
+    let committed = credits.iter().filter(|paid| paid.result.is_ok()).count();
+    assert!(credits[..10].iter().all(|paid| paid.result.is_ok()));
+    assert!(committed < 350, "{committed} credits committed");
+    assert_eq!(scene.pay(ANN, ALICE, 1).result.unwrap().status, Status::Committed);
+}

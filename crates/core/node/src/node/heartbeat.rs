@@ -116,6 +116,7 @@ impl Node {
             _ => LogPressure::Critical,
         };
         self.trim_cached_entries();
+        self.limit_piled_up_locks();
         self.share_room_for_indexes();
         let cached_in = |replica: &tally_range::Replica| {
             replica.tenure().map_or(0, |(_, tenure)| tenure.cached_rows())

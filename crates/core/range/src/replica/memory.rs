@@ -1,4 +1,4 @@
-//! What a replica keeps in memory only to save time, and gives up when its node has too much.
+//! What a replica gives up, or refuses, when its node has too much in memory.
 
 use tally_txn::Indexes;
 
@@ -14,6 +14,13 @@ impl Replica {
     /// Frees the entries that are in memory only for followers. Those are then read back from the disk.
     pub fn evict_applied_entries(&mut self) {
         self.group.evict_applied();
+    }
+
+    /// See [`Tenure::set_node_full`](tally_txn::Tenure::set_node_full).
+    pub fn set_node_full(&mut self, is_full: bool, host: &mut Host) {
+        if let Some((tenure, _)) = self.act(host) {
+            tenure.set_node_full(is_full);
+        }
     }
 
     /// Its tenure's indexes of reservations, if it is serving.

@@ -6,6 +6,9 @@
 //!
 //! All of a node's indexes have one budget. If they would take more, the node ranks their [claims](IndexClaim), and
 //! denies room to the last. Those rows go by their summaries, until a write needs more.
+//!
+//! A row with no index makes no checkpoint, so each of its writes makes every rebuild longer. Once it is in *arrears*
+//! by as many versions as it has reservations, it gets a turn in memory too, and makes up for them at 64 times the pace.
 
 use std::{cmp::Reverse, mem, time::Duration};
 
@@ -27,6 +30,10 @@ const PAGE: u32 = 8192;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// After a rebuild has failed, only a write that needs the index starts another sooner than this.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long an index that was rebuilt for its checkpoint is sure to stay.
+const TURN: Duration = Duration::from_millis(500);
+/// A row has at least this many writes between two such turns.
+const MIN_ARREARS: usize = 256;
 
 /// One tenure's indexes of reservations.
 #[derive(Debug, Default)]
@@ -44,7 +51,7 @@ pub struct IndexClaim {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
-    /// Writes have waited for it since then.
+    /// Writes have waited for it since then, or its checkpoint has.
     Awaited(Uptime),
     /// It is in memory, or on its way there, and was last used then.
     Kept(Reverse<Uptime>),
@@ -68,6 +75,11 @@ struct Indexed {
     /// See [`IndexClaim::size`].
     size: usize,
     lacks_room: bool,
+    /// For how many versions the row's checkpoint has yet to make up.
+    arrears: usize,
+    /// When that became too many, until it has had its turn.
+    overdue_since: Option<Uptime>,
+    turn_ends: Option<Uptime>,
 }
 
 #[inline]
@@ -88,6 +100,20 @@ impl Indexed {
         let rebuild = self.rebuild.as_ref().expect("only a summary needs an index");
         out.ask(Asked::Reservations(key.clone()), rebuild.request(PAGE));
         self.is_asking = true;
+    }
+
+    /// Joins the line for a turn to make up arrears, or ends that turn.
+    fn check_arrears(&mut self, now: Uptime) {
+        if self.arrears >= self.size + MIN_ARREARS {
+            self.overdue_since.get_or_insert(now);
+        }
+        if self.overdue_since.is_none() || self.lacks_room || self.is_asking {
+            self.turn_ends = None;
+        } else if now >= *self.turn_ends.get_or_insert(now + TURN) {
+            // A checkpoint that has repeated every reservation is up to date.
+            (self.overdue_since, self.turn_ends) = (None, None);
+            self.arrears = self.arrears.min(self.size);
+        }
     }
 }
 
@@ -130,7 +156,7 @@ impl Indexes {
         cause: Option<Key>,
     ) -> Option<Version> {
         let known = if is_summarized(head) { self.0.get_mut(key) } else { None };
-        let Some(Indexed { index, rebuild, .. }) = known else {
+        let Some(Indexed { index, rebuild, arrears, lacks_room, .. }) = known else {
             let mut index = None;
             let version = perform(head, action, at, cause, &mut index);
             if index.is_some() {
@@ -139,13 +165,19 @@ impl Indexes {
             }
             return version;
         };
+        if let Some(index) = index.as_mut().filter(|_| *arrears > 0) {
+            *arrears = arrears.saturating_sub(index.hurry_checkpoint());
+        }
         let version = perform(head, action, at, cause, index)?;
+        *arrears += usize::from(*lacks_room && index.is_none());
         rebuild.take_if(|rebuild| !rebuild.add_write(head));
         Some(version)
     }
 
-    pub(super) fn forget(&mut self, now: Uptime) {
+    /// Drops the idle ones, and keeps the time of turns.
+    pub(super) fn sweep(&mut self, now: Uptime) {
         self.0.retain(|_, it| {
+            it.check_arrears(now);
             it.is_asking
                 || !it.waiting.is_empty()
                 || now - *it.used.get_or_insert(now) < IDLE_TIMEOUT
@@ -161,7 +193,7 @@ impl Indexes {
     pub fn claims(&self) -> impl Iterator<Item = IndexClaim> {
         self.0.iter().map(|(key, indexed)| {
             let used = Reverse(indexed.used.unwrap_or(Uptime::MAX));
-            let need = match indexed.awaited_since {
+            let need = match indexed.awaited_since.into_iter().chain(indexed.overdue_since).min() {
                 Some(since) => Need::Awaited(since),
                 None if indexed.index.is_some() || indexed.rebuild.is_some() => Need::Kept(used),
                 None => Need::Wanted(used),
@@ -176,7 +208,11 @@ impl Indexes {
             indexed.lacks_room = lacks_room(key);
             if indexed.lacks_room {
                 reached("index of reservations lacks room");
-                (indexed.index, indexed.rebuild) = (None, None);
+                if indexed.rebuild.take().is_some() {
+                    // An earlier tenure may have left arrears.
+                    indexed.arrears = indexed.arrears.max(indexed.size);
+                }
+                indexed.index = None;
             }
         }
     }

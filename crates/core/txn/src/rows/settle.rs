@@ -283,7 +283,7 @@ impl Rows {
         let now = guard.uptime;
         self.intents.shrink();
         self.contended.forget(now);
-        self.indexes.forget(now);
+        self.indexes.sweep(now);
         let mut in_doubt = Set::default();
         self.intents.for_each_mut(|(attempt, key), state| {
             if state.status == Status::Undecided && now - state.since >= QUERY_DECISION_AFTER {

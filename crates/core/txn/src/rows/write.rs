@@ -54,6 +54,7 @@ impl Rows {
     /// No intent settles behind one that is in doubt. Such rows must not use up the range's limits.
     fn has_room_for_intent(&mut self, key: &Key, lock_bytes: usize) -> bool {
         match self.intents.len() {
+            _ if self.is_node_full && self.in_doubt.contains(key) => false,
             ..MAX_PILED_UP_INTENTS if lock_bytes < MAX_PILED_UP_BYTES => true,
             MAX_INTENTS.. => false,
             _ if self.in_doubt.contains(key) => false,

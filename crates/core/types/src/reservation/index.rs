@@ -3,6 +3,7 @@
 use std::{
     cell::Cell,
     collections::{BTreeMap, VecDeque},
+    mem,
     ops::Bound::{Excluded, Included, Unbounded},
 };
 
@@ -127,6 +128,13 @@ impl ReservationIndex {
     /// Frees what only the row's writer needs.
     pub(super) fn forget_checkpoint(&mut self) {
         self.noted.clear();
+    }
+
+    /// Has the next version repeat reservations, although it is not their turn. Returns how many versions' share
+    /// that makes up for.
+    pub fn hurry_checkpoint(&mut self) -> usize {
+        let due = REPEATED_TOGETHER - 1;
+        due.saturating_sub(mem::replace(&mut self.versions, due))
     }
 
     /// Does the share of the rolling checkpoint that falls to the version at `at`.

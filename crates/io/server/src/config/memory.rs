@@ -127,6 +127,12 @@ impl Config {
             .min(self.memory() / 8 + 32 * MIB)
     }
 
+    /// The encoded size of the locks that may pile up behind transfers in doubt. With their intents and their
+    /// copies in saved states, they take up to twenty times that.
+    pub(super) fn piled_up_bytes(&self) -> usize {
+        self.memory() / 64
+    }
+
     /// The share for leaseholders' indexes of holds.
     pub(super) fn index_bytes(&self) -> usize {
         (self.memory() / 4).min(self.memory() / 16 + 48 * MIB)

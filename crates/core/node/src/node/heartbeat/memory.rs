@@ -15,6 +15,15 @@ impl Node {
         }
     }
 
+    /// Followers keep locks too, and copy them as often, so theirs count.
+    pub(super) fn limit_piled_up_locks(&mut self) {
+        let bytes: usize = self.replicas.iter().map(|replica| replica.state().locks.bytes()).sum();
+        let is_full = bytes > self.config.limits.piled_up_bytes;
+        for hosted in self.replicas.iter_mut() {
+            hosted.replica.set_node_full(is_full, &mut self.host);
+        }
+    }
+
     /// The index with the best claim always gets room, however large it is.
     pub(super) fn share_room_for_indexes(&mut self) {
         let (Self { replicas, host, config, .. }, mut claims) = (self, Vec::new());
