@@ -15,7 +15,7 @@ Each command printed stored text itself, and only `actions` escaped it.
 `tallydb/src/output.rs` escapes control characters, and those that reorder a line, in all text, in errors and in `--json`. It uses JSON's escapes, so `--json` means the same as before.
 Line breaks are escaped too in every cell of a table, and in the sentences that quote an id, a reference or metadata.
 
-`tallydb feed` is unchanged, since the digest hashes its bytes. Its lines are JSON, which has no raw escape character or line break.
+`tallydb feed` is unchanged, since the digest hashes its bytes. Its lines are JSON, which has no raw escape character or line break. That left [bug 405](bug-405-feed-on-a-terminal.md).
 
 ## Test
 

@@ -4,7 +4,13 @@ import functools, re, select, socket, ssl, struct, subprocess, time
 from lab import BINARY, Lab, undecided
 
 MAX = 2**64 - 1
-FORMAT = re.findall(r"messages\D*(\d+)", subprocess.check_output([BINARY, "--version"], text=True))[0]
+
+
+def format_of(binary: str) -> str:
+    return str(re.findall(r"messages\D*(\d+)", subprocess.check_output([binary, "--version"], text=True))[0])
+
+
+FORMAT = format_of(BINARY)
 
 
 def var(n) -> bytes:

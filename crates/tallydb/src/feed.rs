@@ -3,7 +3,7 @@
 pub mod for_import;
 
 use std::{
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     time::Duration,
 };
 
@@ -11,7 +11,7 @@ use tally_client::{AccountId, Client, Cluster, Denial, Timestamp, feed::MAX_CHAN
 use tally_server::proto::Change;
 
 use crate::{
-    output::Output,
+    output::{Output, escaped_lines},
     remote::{Verb, parse_time},
 };
 
@@ -81,6 +81,10 @@ impl Verb for Feed {
                     Change::from(event).write_line(&mut lines);
                     lines.push(b'\n');
                 }
+            }
+            // The escapes are JSON's, but a digest is of the bytes without them.
+            if io::stdout().is_terminal() {
+                lines = escaped_lines(String::from_utf8_lossy(&lines)).into_bytes();
             }
             match io::stdout().write_all(&lines) {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),

@@ -6,22 +6,28 @@ that only a reversal should have. All else goes over HTTP, or by the command.
     padded_memo.py restore    one capture, a backup, and its restore into a cluster that has no `backup_places` for it
     padded_memo.py memory     20 captures, and one look-up of the hold at a node of 512 MiB
 
+With --stored, the hold and its captures are made on 05fafd51, which TALLYDB_PREVIOUS names, and which takes them. There
+are then 80 for `memory`, the nodes have 256 MiB, and the rest follows an upgrade.
 With --control the memo has no such list.
 """
 
 import subprocess
 import sys
 
-from lab import Lab, broken, holds, transfer, undecided
-from steps import CONTROL
+import lab as labs
+import wire
+from lab import BINARY, Lab, broken, holds, transfer, undecided, until
+from steps import CONTROL, must, old_binary
 from wire import Connection, account_key, blob, record_key, rss_mib, signed, var
 
-MEMORY_MIB = 512
+STORED = "--stored" in sys.argv
+MEMORY_MIB = 256 if STORED else 512
 FLAGS = "--secure", "--nodes", 3, "--zones", 3, "--memory-mib", MEMORY_MIB
 PADDING = 0 if CONTROL else (4 << 20) - 1000
 OWNER = 4031866074468122543  # xxh3_64 of the hold's key
 HOLD = "/v1/accounts/1001/holds/padded"
 ANYWHERE = b"\x02"
+CAPTURES = (80 if STORED else 20) if "memory" in sys.argv else 1
 
 
 def padded_hold() -> bytes:
@@ -48,6 +54,9 @@ def capture(number: int) -> None:
     )
 
 
+if STORED:
+    labs.BINARY = old_binary("05fafd51", "TALLYDB_PREVIOUS")
+    wire.FORMAT = wire.format_of(labs.BINARY)
 with Lab(*FLAGS) as lab:
     lab.open([1], allow_negative=True)
     lab.open([1001, 1002])
@@ -55,18 +64,24 @@ with Lab(*FLAGS) as lab:
     tenant = lab.ok("/v1/admin/tokens", {"name": "shop", "role": "app", "accounts": "1000-1999"})["token"]
     answer = Connection(lab, role=tenant).ask(padded_hold(), ANYWHERE)
     if lab.call(HOLD, role=tenant)[0] == 404:
-        (holds if PADDING else undecided)(f"the hold was refused: {answer and answer[:80]}")
+        (holds if PADDING and not STORED else undecided)(f"the hold was refused: {answer and answer[:80]}")
+
+    for number in range(CAPTURES):
+        capture(number)
+    if STORED:
+        must(lab, "lab down")
+        labs.BINARY = BINARY
+        must(lab, "lab up")
+        until(lambda: lab.call("/v1/accounts/1001", node=2, role=tenant)[0] == 200, 60)
 
     if "memory" in sys.argv:
-        for number in range(20):
-            capture(number)
         before = rss_mib(lab.node(2)["pid"], "VmHWM")
-        status, _ = lab.call(HOLD, node=2, role=tenant)
+        status, found = lab.call(HOLD, node=2, role=tenant)
         peak = rss_mib(lab.node(2)["pid"], "VmHWM")
         said = f"one look-up ({status}) took the peak of a node of {MEMORY_MIB} MiB from {before} to {peak} MiB"
-        (broken if peak > MEMORY_MIB * 1.2 or not lab.alive(2) else holds)(said)
+        is_whole = len(found.get("captures", [])) == CAPTURES
+        (broken if peak > MEMORY_MIB * 1.2 or not lab.alive(2) or not is_whole else holds)(said)
 
-    capture(0)
     place = lab.dir + "/backup"
     if (done := lab.cli("backup", "--to", place)).returncode:
         broken(f"the backup exits with {done.returncode}: {done.stderr.splitlines()[-1:]}")

@@ -1,7 +1,7 @@
 """Two pools have more holds than their leaseholder has room to index, and one hold of each has expired.
 
-The pool that got no room then makes seven million payments. Its balance must still be read, by a node that has not read it
-lately. With --control the pools have half as many holds, which fit.
+The pool that got no room then makes seven million payments. Its balance must still be read.
+With --control the pools have half as many holds, which fit.
 """
 
 import time
