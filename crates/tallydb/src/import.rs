@@ -59,7 +59,7 @@ impl Verb for Import {
         let path = if self.file == *"-" { "/dev/stdin".as_ref() } else { &*self.file };
         let mut file = ChangeFile::new(open_input(path)?).with_context(cannot_read)?;
         let (clock, mut holds) = (Clock::read(client).await?, Holds::default());
-        let Survey { writes, changes, expiries, short_lived } =
+        let Survey { writes, changes, expiries, short_lived, latest } =
             survey(client, clock, &mut file, &mut holds).await?;
         if file.is_plain_feed() {
             eprintln!(
@@ -69,6 +69,7 @@ impl Verb for Import {
             );
         }
         keep_in_force(client, clock, short_lived).await?;
+        clock.wait_for_expiries_through(latest).await;
         holds.rewind();
         file.rewind()?;
 

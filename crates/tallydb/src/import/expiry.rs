@@ -54,6 +54,13 @@ impl Clock {
     pub fn now(self) -> Timestamp {
         self.0 + self.1.elapsed()
     }
+
+    /// Waits until the holds of earlier imports that had expired in the old books by this moment have here too.
+    pub async fn wait_for_expiries_through(self, moment: Timestamp) {
+        let left = (moment + TOLERANCE.1).0.saturating_sub(self.now().0);
+        // A moment far ahead is of a wrong clock, and no wait would help.
+        tokio::time::sleep(Duration::from_nanos(left).min(TOLERANCE.0 + TOLERANCE.1)).await;
+    }
 }
 
 /// Works out which line does what, in the first pass.

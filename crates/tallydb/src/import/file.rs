@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, de::IgnoredAny};
-use tally_client::{AtomicBatch, Invalid};
+use tally_client::{AtomicBatch, Invalid, Timestamp};
 use tally_ledger::{MAX_LEGS, imported::Decline};
 use tally_types::{Key, Outcome, Value, wire};
 
@@ -186,6 +186,7 @@ impl Parts {
     }
 
     fn join(mut self, number: u64) -> Result<Line, Invalid> {
+        let timestamp = self.changes.first().map_or(Timestamp::ZERO, |line| line.timestamp);
         let write = match (self.outcome, self.changes.len()) {
             (None, 1) => return Ok(self.changes.remove(0)),
             (None, _) => {
@@ -199,6 +200,6 @@ impl Parts {
             (Some(outcome), 0) => Write::Decline(Decline::new(outcome, self.records)?),
             (Some(_), _) => return Err(Invalid::new("kind", "must be that of the lines above")),
         };
-        Ok(Line { number, write, is_dated: false, is_sweep: false, hold: None })
+        Ok(Line { number, write, timestamp, is_dated: false, is_sweep: false, hold: None })
     }
 }

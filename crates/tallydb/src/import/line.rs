@@ -25,6 +25,8 @@ use crate::feed::for_import::Sent;
 pub struct Line {
     pub number: u64,
     pub write: Write,
+    /// When it committed in the old books, or zero if it does not say.
+    pub timestamp: Timestamp,
     /// Whether it has an `effective_at`. Otherwise its old timestamp stands in for that.
     pub is_dated: bool,
     /// Whether it says what a sweep moved.
@@ -98,12 +100,13 @@ impl Line {
         if fields.0.timestamp != 0 {
             moment(fields.0.timestamp, "timestamp")?;
         }
+        let timestamp = Timestamp(fields.0.timestamp);
         let is_dated = fields.0.effective_at.is_some();
         let is_sweep = fields.0.up_to == Some(true);
         let hold = fields.hold()?;
         let write = fields.write(hold.as_deref())?;
         fields.refuse_the_rest()?;
-        Ok(Self { number, write, is_dated, is_sweep, hold })
+        Ok(Self { number, write, timestamp, is_dated, is_sweep, hold })
     }
 
     /// Whether nothing is left of its hold afterwards.

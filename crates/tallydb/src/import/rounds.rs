@@ -97,6 +97,11 @@ impl Rounds {
     }
 }
 
+/// The accounts that a line depends on. Some may come twice.
+pub fn accounts(line: &Line) -> impl Iterator<Item = AccountId> {
+    uses(line, Timestamp::ZERO).into_iter().map(|(account, _)| account)
+}
+
 fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
     let all = |legs: &[Leg], used| Vec::from_iter(legs.iter().map(|leg| (leg.account, used)));
     let mut uses = match &line.write {
@@ -131,7 +136,14 @@ fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
 #[test]
 fn an_atomic_batch_keeps_its_place_among_the_transfers_of_its_accounts() {
     use tally_client::{Transfer, TransferId};
-    let line = |write| Line { number: 1, write, is_dated: false, is_sweep: false, hold: None };
+    let line = |write| Line {
+        number: 1,
+        write,
+        timestamp: Timestamp::ZERO,
+        is_dated: false,
+        is_sweep: false,
+        hold: None,
+    };
     let payment = || {
         let legs = [Leg::new(AccountId(1), -5), Leg::new(AccountId(2), 5)];
         line(Write::Transfer(Transfer::new(TransferId::new("a").unwrap(), legs).unwrap()))

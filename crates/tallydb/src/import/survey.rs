@@ -7,8 +7,8 @@ use std::{
 
 use futures::future::try_join_all;
 use tally_client::{
-    AccountId, AccountName, Capture, Change, Client, Error, Invalid, Reference, Transfer,
-    TransferId, TransferKey, with_retries,
+    AccountId, AccountName, Capture, Change, Client, Error, Invalid, Reference, Timestamp,
+    Transfer, TransferId, TransferKey, with_retries,
 };
 use tally_ledger::keys;
 use tally_types::{Key, Map, Set};
@@ -19,6 +19,7 @@ use super::{
     holds::Holds,
     line::{Line, Write},
     lives::{self, Need},
+    rounds,
 };
 
 /// It stops at this many bad lines.
@@ -35,6 +36,8 @@ pub struct Survey {
     pub expiries: Map<u64, Expiry>,
     /// The holds that [need a longer life](Need::Life), each with the number of its first line to come.
     pub short_lived: Map<TransferKey, u64>,
+    /// The latest old timestamp of a line on an account that the file does not open, and that may have other files' holds.
+    pub latest: Timestamp,
 }
 
 pub async fn survey(
@@ -46,7 +49,7 @@ pub async fn survey(
     let (mut writes, mut changes, mut problems) = (0, 0, Vec::new());
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
     let (is_blank, mut of_holds) = (with_retries(|| client.history()).await?.is_blank, Vec::new());
-    let mut short_lived = Map::default();
+    let (mut short_lived, mut latest) = (Map::default(), Timestamp::ZERO);
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
     {
@@ -60,6 +63,9 @@ pub async fn survey(
                 };
                 let fits_hold = holds.add(client, &mut line).await?;
                 planner.add(&line);
+                if !is_blank && !rounds::accounts(&line).all(|it| earlier.has_opened(it)) {
+                    latest = latest.max(line.timestamp);
+                }
                 let checked = earlier.add(&line, clock).and(fits_hold);
                 let needs_hold = line.hold.is_some() && !matches!(line.write, Write::Hold(..));
                 of_holds.extend((needs_hold && checked.is_ok() && !is_blank).then_some(line));
@@ -86,7 +92,7 @@ pub async fn survey(
         let problem = format!("nothing was imported{}{more}", String::from_iter(lines));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
-    Ok(Survey { writes, changes, expiries: planner.finish(), short_lived })
+    Ok(Survey { writes, changes, expiries: planner.finish(), short_lived, latest })
 }
 
 /// Notes which of these lines' holds need a longer life, and returns the problems of those that can get none.
@@ -197,10 +203,17 @@ struct Earlier {
 }
 
 impl Earlier {
+    fn hash(&self, claim: &Claim) -> [u64; 2] {
+        self.hashers.each_ref().map(|hasher| hasher.hash_one(claim))
+    }
+
+    fn has_opened(&self, account: AccountId) -> bool {
+        self.claims.contains_key(&self.hash(&Claim::Account(account)))
+    }
+
     fn add(&mut self, line: &Line, clock: Clock) -> Result<(), Invalid> {
         for claim in claims(line) {
-            let hash = self.hashers.each_ref().map(|hasher| hasher.hash_one(&claim));
-            if let Some(earlier) = self.claims.insert(hash, line.number) {
+            if let Some(earlier) = self.claims.insert(self.hash(&claim), line.number) {
                 return Err(claim.taken_by(earlier));
             }
         }

@@ -40,3 +40,14 @@ fn a_file_that_only_captures_leaves_the_expiry_of_an_earlier_one_even_if_it_is_r
         assert!(cluster.expiry("h").abs_diff(wanted) < 150_000_000_000);
     }
 }
+
+#[test]
+fn a_later_file_gets_the_money_of_a_hold_that_expires_some_seconds_late() {
+    let cluster = Cluster::start(1);
+    let late = cluster.post("/v1/holds", hold("late", &[(2, -1000), (1, 1000)], 8000)).ok();
+    // In the old books, that hold had run out by this timestamp.
+    let rest = json!({"payer": 2, "timestamp": late["timestamp"]});
+    let next = with(&placing("next", cluster.in_days(2)), transfer("next", 2, 1, 1000));
+    let (code, printed) = cluster.import(&[with(&next, rest)]);
+    assert_eq!(code, 0, "{printed}");
+}
