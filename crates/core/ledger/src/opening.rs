@@ -89,8 +89,10 @@ impl AccountSpec {
     ) -> Result<(), Error> {
         let difference = if self.id.is_some_and(|id| id != account.id) {
             Difference::NameTaken(account.id)
-        } else if self.name != terms.name || ![None, namespace].contains(&terms.namespace) {
+        } else if self.name != terms.name {
             Difference::Name
+        } else if ![None, namespace].contains(&terms.namespace) {
+            Difference::NameTaken(account.id)
         } else if self.currency != account.currency {
             Difference::Currency
         } else if self.allow_negative != account.allow_negative {
