@@ -22,3 +22,9 @@ Users' keys are cut into pieces as the other spans are.
 ## Cost
 
 One more look-up of routes. Each window still reads all users' rows.
+
+## What is left
+
+Seed 62011350 with all seven flags, on a commit that never landed, also ran out of its two minutes. All its data lay in one range, and it had checked history up to its 22nd second, at a steady pace.
+Each window walks the pages of all keys again, and the simulator's 128 KiB of memory and tiny archived periods made the windows a fraction of a second long. No answer was wrong.
+A cure is a scan that skips the pages outside its window. That was not built, and the time limit was left as it is.
