@@ -19,6 +19,11 @@ with Rig(5, fs=None) as rig:
     books = Books(rig, accounts=20, ranges=2)
     if not until(lambda: books.send([books.new() for _ in range(20)]), 20):
         undecided("nothing was committed")
+    if notes := [Path(rig[5].data, name) for name in ("decommissioned", "drains") if name in sys.argv]:
+        for order in "decommission", "recommission", "drain":
+            rig.cli("node", order, 5, "--id", order)
+        if not until(lambda: all(note.exists() for note in notes), 20):
+            undecided("node 5 has written no such note")
     for node in rig.all:
         node.power_off()
 

@@ -17,9 +17,9 @@ pub struct Drains {
 }
 
 impl Drains {
-    pub fn read(dir: Arc<DataDir>) -> Self {
-        let ids = recall(dir.drains(), |ids| dir.write_drains(ids));
-        Self { ids: Arc::new(Mutex::new(ids)), dir }
+    pub fn read(dir: Arc<DataDir>) -> io::Result<Self> {
+        let ids = recall(dir.drains(), |ids| dir.write_drains(ids))?;
+        Ok(Self { ids: Arc::new(Mutex::new(ids)), dir })
     }
 
     pub fn has(&self, id: &TransferId) -> bool {

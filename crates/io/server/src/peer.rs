@@ -169,11 +169,11 @@ impl Peers {
     /// cluster that restarts needs no seed. They are only hints, and a failure to write them is ignored.
     ///
     /// Likewise for the nodes that are decommissioned, which must be refused before the directory answers.
-    pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) {
+    pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) -> io::Result<()> {
         let mut written = dir.addresses().unwrap_or_default();
         self.book.write().recall(&self.me, written.clone());
         let write = |list: &Denylist| dir.write_decommissioned(&self.cluster, list);
-        let mut refused = recall(dir.decommissioned(&self.cluster), write);
+        let mut refused = recall(dir.decommissioned(&self.cluster), write)?;
         self.refuse(refused.clone());
         let (peers, dir) = (Arc::downgrade(self), Arc::downgrade(dir));
         process::spawn("addresses", move || {
@@ -191,6 +191,7 @@ impl Peers {
                 }
             }
         });
+        Ok(())
     }
 
     /// Takes the directory's list of members.

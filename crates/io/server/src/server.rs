@@ -167,7 +167,7 @@ impl Server {
             frames,
             calls,
         );
-        peers.keep_addresses(&dir);
+        peers.keep_addresses(&dir)?;
         self.frame_runtime.spawn(peers.clone().listen(self.peer));
 
         let start = |limits| gateway::start(&config, limits, peers.clone(), sessions.clone());
@@ -189,7 +189,7 @@ impl Server {
             sessions.clone(),
             peers.clone(),
             authorizer.clone(),
-            Drains::read(dir.clone()),
+            Drains::read(dir.clone())?,
         );
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();

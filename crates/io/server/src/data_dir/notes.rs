@@ -1,9 +1,8 @@
 //! The small files in which a process leaves word for the next.
 //!
-//! Only a file that is absent says "none". One that is damaged, or cannot be read, is an error, at which
-//! `recover` stops. A node goes on without what the note said, as it would on an old or an empty disk, since
-//! after a blackout all others wait for it. The notes that it cannot write again from what it knows are
-//! therefore kept twice.
+//! Only a file that is absent says "none". One that is damaged, or cannot be read, is an error. A node
+//! ignores that error for `addresses` and `token-path`, which it can write again from what it knows. The
+//! other notes that it parses are kept twice, since after a blackout all nodes wait for one that stays down.
 
 use std::{
     ffi::OsString,
@@ -164,15 +163,13 @@ impl DataDir {
 pub fn recall<T: Default + PartialEq>(
     note: io::Result<T>,
     write: impl FnOnce(&T) -> io::Result<()>,
-) -> T {
-    if note.as_ref().is_ok_and(|it| *it == T::default()) {
-        return T::default();
+) -> io::Result<T> {
+    let note = note?;
+    if note != T::default() {
+        // On a full disk the files stay as they are.
+        drop(write(&note));
     }
-    let note = note.inspect_err(|error| tracing::warn!(%error, "going on without a lost note"));
-    let note = note.unwrap_or_default();
-    // On a full disk the files stay as they are.
-    drop(write(&note));
-    note
+    Ok(note)
 }
 
 fn as_stored(text: &str) -> String {
@@ -234,7 +231,7 @@ mod tests {
     }
 
     #[test]
-    fn a_start_mends_a_note_or_its_copy_and_goes_on_without_both() {
+    fn a_start_mends_a_note_or_its_copy_and_fails_without_both() {
         let home = tempfile::tempdir().unwrap();
         let dir = DataDir::open(home.path(), "east", 1).unwrap();
         let list = Denylist { version: (17, 2), nodes: vec![NodeId(4)] };
@@ -250,10 +247,21 @@ mod tests {
             )
         };
         for end in ["", ".copy", ""] {
-            assert_eq!(start_without(&[end]), (list.clone(), vec!["a".into()]));
+            let (refused, drains) = start_without(&[end]);
+            assert_eq!((refused.unwrap(), drains.unwrap()), (list.clone(), vec!["a".into()]));
         }
-        assert_eq!(start_without(&["", ".copy"]), Default::default());
-        read_all(&dir).unwrap();
+        let (refused, drains) = start_without(&["", ".copy"]);
+        for (name, error) in
+            [("decommissioned", refused.unwrap_err()), ("drains", drains.unwrap_err())]
+        {
+            assert!(error.to_string().contains(name));
+            for end in ["", "copy"] {
+                assert_eq!(
+                    fs::read(home.path().join(name).with_extension(end)).unwrap(),
+                    b"damaged"
+                );
+            }
+        }
     }
 
     #[test]

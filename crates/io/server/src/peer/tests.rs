@@ -120,19 +120,19 @@ async fn a_node_that_restarts_with_no_seed_finds_its_peers_unless_it_is_a_clone(
     let dir = Arc::new(DataDir::open(home.path(), "east", 2).unwrap());
     let peer = TestNode::start("east", 3, &[]).await;
     let first = TestNode::start("east", 2, &[]).await;
-    first.peers.keep_addresses(&dir);
+    first.peers.keep_addresses(&dir).unwrap();
     first.peers.list(peer.listed());
     while dir.addresses().unwrap().is_empty() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 
     let clone = TestNode::start("east", 2, &[]).await;
-    clone.peers.keep_addresses(&dir);
+    clone.peers.keep_addresses(&dir).unwrap();
     assert_eq!(clone.call(&peer, &[1]).await.unwrap_err().kind(), io::ErrorKind::NotFound);
 
     // The first process has lost its memory, and another node has joined meanwhile.
     *first.peers.book.write() = AddressBook::new(&[]);
-    first.peers.keep_addresses(&dir);
+    first.peers.keep_addresses(&dir).unwrap();
     let newcomer = TestNode::start("east", 4, &[&peer.seed]).await;
     newcomer.call(&peer, &[]).await.unwrap();
     first.call(&newcomer, &[2]).await.unwrap();
