@@ -22,9 +22,11 @@ index of ids. So a follower that fills a gap also adds all of its own catalog. A
 A page covers a span of keys, so the bad spans of two replicas can overlap, though they lack different records. Each run knows its span of time. The follower then gives all but the time of
 its bad runs, and the leader adds that time (`crates/core/storage/src/paged/overlap.rs`).
 
+A table file that was lost took with it all knowledge of what it had, and so overlapped everything. The manifest now has each run's *extent*, its span of keys and of time (`crates/core/storage/src/paged/extent.rs`).
+
 ## Still open
 
-The damage of every two replicas may overlap in both keys and time, though each record is on some node. A table file that is lost takes with it all knowledge of what it had, so it overlaps everything,
+The damage of every two replicas may overlap in both keys and time, though each record is on some node. A table that was lost before any manifest had its extent still overlaps everything,
 and so does a lost index. Users' own keys are not divided by time, since a version and its tombstone must come from one replica.
 
 Nothing is given up then, and the replicas take turns to serve what they can read.
@@ -35,7 +37,8 @@ Nothing is given up then, and the replicas take turns to serve what they can rea
 `damaged_replicas_with_archived_history_repair_each_other`, `damaged_replicas_that_have_evicted_unequally_forget_no_id_in_their_repair`,
 `replicas_whose_indexes_of_ids_are_all_damaged_are_repaired_from_the_archive` and `engines_whose_bad_pages_overlap_in_keys_but_not_in_time_repair_each_other`.
 `answers_stay_the_same_when_damaged_engines_fill_each_others_gaps` compares random repairs with the model.
-`known_issue_106_an_engine_that_has_lost_an_old_table_makes_up_for_a_new_bad_page` is expected to fail.
+`an_engine_that_has_lost_an_old_table_makes_up_for_a_new_bad_page` and `engines_that_have_lost_tables_of_one_time_but_of_different_keys_repair_each_other` test the extents.
+`known_issue_106_engines_whose_damage_overlaps_in_both_keys_and_time_repair_each_other` is expected to fail.
 
 `a_range_whose_replicas_are_all_damaged_keeps_them_and_says_so` damaged a random page on each node, which is now often repaired. It now damages the same record on all.
 
@@ -46,8 +49,12 @@ To rebuild an index reads the range's archived records. A snapshot can resume in
 
 ## Tried and failed
 
-Dividing by time does not help with a lost table. The manifest has neither its keys nor its time, and the order of runs proves nothing, since a replica that catches up writes old timestamps into new runs.
+The order of runs cannot stand in for a lost table's extent, since a replica that catches up writes old timestamps into new runs.
 To merge whatever each replica can read was weighed, and not built: nothing would show that both had lost the same record, and its id could then be paid twice.
+Where two extents overlap, all that survives is the same whether or not both lost tables had one more record there, such as a decline. So no repair is safe with what is stored today.
+
+A count or a hash of each run's entries, in the manifest, could tell the two apart. It was weighed, and not built. A run has the keys of several ranges, which have different peers and are repaired one by one, so no one repair could add up to its figure.
+A figure for each range would have to be kept right through splits, merges, evictions and the collection of old versions. A mistake there would accept a repair that lacks a record, where today the range refuses and a backup restores it.
 
 ## Attempts to break it
 

@@ -26,3 +26,4 @@ The older test, that every range is served, had the same mistake: damaged replic
 A start reads each log's uncommitted entries. With two damaged disks of three, a range waits for an operator even if the third has everything.
 
 A bad page that nobody has read yet is not known. If it holds the only other copy of a commit, that commit is then left only in `damaged-N`. This takes damage to most of the range's disks, which is outside the fault model.
+So does a volume that was rolled back unnoticed, beside a store that cannot be opened and a third that lags. It looks just like a blackout, so the range would serve without those commits, as it would beside an empty node. That was not run.

@@ -64,7 +64,7 @@ A node now [counts as overloaded](bug-195-overload-feeds-itself.md) while calls 
 
 ## Tried and failed
 
-Two more narrowings were built, and run on the flood of 30,000 at many moments. [admission.md](admission.md) has the earlier attempts.
+Three more narrowings were built, and run on the flood of 30,000 at many moments. [admission.md](admission.md) has the earlier attempts.
 
 **Failing a prepare at once** if the node's replica of its range has heard no leader for 0.3 s. The attempt aborts, and its router tries again. That removed nearly all the doubt of
 commits whose participant had died, and cost nothing with syncs of 1 ms. But on slow disks it mostly turned more commits into errors than it spared from doubt:
@@ -75,7 +75,17 @@ commits whose participant had died, and cost nothing with syncs of 1 ms. But on 
 | 500 ms | 50 | 33,889 to 0 | 62,836 to 55,904 | 914,541 to 832,510 |
 | 600 ms | 20 | 47,243 to 234 | 147,948 to 134,607 | 213,320 to 197,762 |
 
-Refusing before the attempt begins would save the abort's sync, and was not built. It must come after the look-up of the id, or a retry could not learn its outcome while a payee's range is down.
+**Refusing before the attempt begins,** on the same sign, saves the abort's sync. It comes after the look-up of the id, or a retry could not learn its outcome while a payee's range is down.
+These are 20 floods for each row, on world seed 0:
+
+| Each sync takes | In doubt, participant dead | In doubt, leaseholder dead | Known to have committed | Floods that left any doubt |
+|---|---|---|---|---|
+| 400 ms | 4,096 to 34 | 12,319 to 20,000 | 390,199 to 377,290 | 2 to 2 |
+| 500 ms | 24,789 to 0 | 26,750 to 23,856 | 353,261 to 340,956 | 10 to 3 |
+| 600 ms | 46,863 to 6,846 | 139,615 to 153,473 | 219,022 to 187,957 | 18 to 19 |
+
+In all, 50,223 fewer transfers were in doubt, and 56,279 fewer were known to have committed. So it was dropped. The sign is also unsafe: a replica that is cut off, or was left behind by a move, hears no leader though its range serves.
+Its node would refuse every payment into that range, with no flood at all. That was found by reading, and not run.
 
 **Draining a range** before a split or a lease transfer: new commits wait until those under way have ended, or for three rounds of the log. More commits succeeded. But the range is
 closed to new ones for longer, and doubt only moved:
