@@ -22,4 +22,4 @@ Two other ways were weighed, and not built. A timeout that doubles after each st
 
 ## Cost
 
-Each connection for frames wakes twice a second. A snapshot that takes a detour is not helped, since its bytes come from the node in between.
+Each connection for frames wakes twice a second. A snapshot that takes a detour was not helped, since its bytes come from the node in between. That is [bug 392](bug-392-snapshot-on-a-slow-detour.md).

@@ -266,6 +266,41 @@ fn an_empty_node_catches_up_though_one_chunk_takes_many_seconds_to_reach_it() {
     scene.verify();
 }
 
+/// Node 3 is emptied, and reaches Alice's leaseholder only through node 1. These links are slow.
+fn assert_snapshot_takes_detour(voters: u16, slow: &[(u16, u16)]) {
+    let mut scene = Scene::new(&Layout::plain(voters), &[(ALICE, 2), (BOB, 1)]);
+    open(&mut scene, NEAR..NEAR + 1);
+    pay_fat(&mut scene, 300);
+    let (empty, range) = (NodeId(3), scene.range_of(ALICE));
+    scene.swap_disk(empty, Disk::default());
+    let others = [2, 4, 5].map(NodeId);
+    scene.network.break_links(&others, &[empty]);
+    scene.network.break_links(&[empty], &others);
+    for (from, to) in slow {
+        scene.network.limit_bandwidth(NodeId(*from), NodeId(*to), 100_000);
+    }
+    scene.start(empty);
+    let has_arrived =
+        scene.run_until(ms(100), ms(200_000), |world| world.replica(empty, range).is_some());
+    assert!(has_arrived, "the snapshot never arrived");
+    scene.network.heal();
+    scene.verify();
+}
+
+#[test]
+#[should_panic(expected = "the snapshot never arrived")]
+fn known_issue_392_a_snapshot_takes_a_detour_whose_last_link_is_slow() {
+    assert_snapshot_takes_detour(3, &[(1, 3)]);
+    assert_snapshot_takes_detour(5, &[(1, 3)]);
+}
+
+#[test]
+#[should_panic(expected = "the snapshot never arrived")]
+fn known_issue_392_a_snapshot_takes_a_detour_whose_first_link_is_slow() {
+    assert_snapshot_takes_detour(3, &[(2, 1)]);
+    assert_snapshot_takes_detour(5, &[(2, 1), (4, 1), (5, 1)]);
+}
+
 #[test]
 fn a_promotion_stops_no_payment_though_appends_overtake_each_other() {
     let limits = Limits { sizes: Layout::TINY, ..Limits::default() };
