@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -162,8 +163,8 @@ func tornRecovery(r *run) {
 	}
 	if err != nil {
 		r.found.Add(check.Backups, "all of a torn cluster's backup has to be whole, but: %v", err)
-	} else if found := target.Node(1).HTTP.Get(fmt.Sprintf("/v1/accounts/%d/transfers/%s", spender, torn.Identity().ID)); found.OK() {
-		r.found.Add(check.Backups, "a torn cluster's backup has the torn transfer")
+	} else if found := target.Node(1).HTTP.Get(fmt.Sprintf("/v1/accounts/%d/transfers/%s", spender, torn.Identity().ID)); found.Status != http.StatusNotFound {
+		r.found.Add(check.Backups, "a torn cluster's backup has to lack the torn transfer, but its look-up gave: %v", found)
 	}
 }
 
