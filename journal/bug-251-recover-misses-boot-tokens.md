@@ -33,11 +33,4 @@ One small synced write at a node's first start. A node whose `decommissioned`, `
 
 ## Attempts to break it
 
-A tester of the fix (a model) changed `runtime_dir`, and then rolled the volumes back with no reboot. The old note named the abandoned token, which matched, and the plan claimed every commit with 0 of 20 transfers left.
-A node now deletes the token that it leaves behind, and `recover` believes neither of two that differ. The test is `a_disk_that_is_rolled_back_finds_no_token_in_a_runtime_dir_that_the_node_has_left`.
-
-Another tester (a model) did the same across the upgrade. Format 10 noted no path, so the old token stayed. A node with no note now deletes its token from both default directories.
-The test is `a_token_whose_path_was_never_noted_is_not_left_in_a_default_directory`, which fails without that.
-
-**Still open:** if 05fafd51 had a `runtime_dir` of the operator's choosing, and the first start of this release has another, nothing says where the old token is (`tests/faults/upgrades/rolled_back_across_upgrade.py`).
-Believing no token on a disk without a note would bring bug 251 back for every disk of 05fafd51.
+Testers of the fix (models) found [bug 351](bug-351-stale-boot-token.md).

@@ -15,7 +15,7 @@ A log of format 9 has no closed timestamp, and was taken to be complete up to a 
 The plan says when its moment is an estimate, and marks those ranges. `verify` then checks all history, and puts the cut before the first torn transaction. The mark outlasts a second plan.
 
 A transaction that is lost whole leaves nothing to find, so it must lie after the moment from which applications send again. That moment is now ten seconds before the log's end, which covers all the waits that 0.1.0 allowed a transaction under one timestamp (`MAX_STAMPED_WAIT`).
-Only a stalled disk could hold one for longer. Even that one was answered after the moment, so the plan tells applications to go by that.
+Only a stalled disk could hold one for longer. Even that one was answered after the moment, so the plan and the runbook tell applications to go by that.
 The start of the log's last tenure would be certain, but can be days earlier, and every read since then would lie in the gap.
 
 Readers of users' keys are still in doubt from a second before the log's end, since whatever read a lost write was stamped after that write was logged.

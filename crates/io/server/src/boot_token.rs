@@ -7,6 +7,8 @@
 //! The file has a slot of fixed size, which is overwritten in place, and then the path of the data dir.
 //! The data dir has the path of the file, since only processes of the unit are told its runtime directory.
 
+mod search;
+
 use std::{
     ffi::OsStr,
     fs::{self, DirBuilder, File},
@@ -51,10 +53,13 @@ impl Config {
     /// Where the node keeps its boot token. To delete that file while the node is down is like a
     /// reboot of its machine.
     pub fn boot_token_path(&self) -> io::Result<PathBuf> {
-        // Nodes that share a name would only cost each other their tokens.
-        let data_dir = path::absolute(&self.data_dir)?;
-        let owner = crc32fast::hash(&[self.cluster.as_bytes(), bytes_of(&data_dir)].join(&0));
-        path::absolute(self.runtime_dir().join(format!("node{}-{owner:08x}.{EXTENSION}", self.id)))
+        path::absolute(self.runtime_dir().join(self.token_name(&path::absolute(&self.data_dir)?)))
+    }
+
+    /// Nodes that share a name would only cost each other their tokens.
+    fn token_name(&self, data_dir: &Path) -> String {
+        let owner = crc32fast::hash(&[self.cluster.as_bytes(), bytes_of(data_dir)].join(&0));
+        format!("node{}-{owner:08x}.{EXTENSION}", self.id)
     }
 
     /// The setting, or its default.
@@ -84,22 +89,13 @@ impl TokenFile {
                 tracing::warn!(
                     "{error:#}. Every start counts as a reboot until `runtime_dir` is set"
                 );
+                delete_superseded(config, noted, None);
                 return Ok(None);
             }
             opened => opened?,
         };
         if noted.as_ref() != Some(&path) {
-            // An old image of the disk would lead to the old file, and match it. Format 10 noted no path.
-            let name = path.file_name().expect("it is a file's");
-            let defaults =
-                || [UNITS_RUNTIME_DIR.into(), shared_runtime_dir()].map(|it| it.join(name));
-            for old in noted.map_or_else(|| defaults().into(), |noted| vec![noted]) {
-                if old.file_name() == Some(name)
-                    && let Err(error) = file.supersede(&old)
-                {
-                    tracing::warn!(%error, ?old, "cannot delete the last process's boot token");
-                }
-            }
+            delete_superseded(config, noted, Some(&path));
             dir.write_token_path(&path).context("cannot write to the data directory")?;
         }
         Ok(Some(file))
@@ -119,15 +115,6 @@ impl TokenFile {
         }
         // Of two that differ, one is stale, and may match a disk that was rolled back.
         Ok(tokens.pop().filter(|last| tokens.iter().all(|other| other == last)))
-    }
-
-    /// Deletes the token at `old`, unless that is this very file by another path.
-    fn supersede(&self, old: &Path) -> io::Result<()> {
-        let place = |file: fs::Metadata| (file.dev(), file.ino());
-        if old.try_exists()? && place(fs::metadata(old)?) != place(self.file.metadata()?) {
-            fs::remove_file(old)?;
-        }
-        Ok(())
     }
 
     fn peek(path: &Path) -> anyhow::Result<Option<BootToken>> {
@@ -211,13 +198,51 @@ fn check_runtime_dir(dir: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Deletes the tokens that the node has kept anywhere but at `current`, since an old image of its disk
+/// would match them. Neither a disk of format 10 nor one that was emptied has `noted` where they are.
+fn delete_superseded(config: &Config, noted: Option<PathBuf>, current: Option<&Path>) {
+    let found = search::all_tokens()
+        .inspect_err(|error| tracing::warn!(%error, "cannot look for earlier boot tokens"));
+    for token in found.into_iter().flatten().chain(noted) {
+        if is_of_this_disk(config, &token)
+            && !current.is_some_and(|current| is_same_file(current, &token))
+            && let Err(error) = fs::remove_file(&token)
+        {
+            tracing::warn!(%error, ?token, "cannot delete an earlier process's boot token");
+        }
+    }
+}
+
+/// Whether a token is this node's, and its data dir is the present one or has moved there. A node on
+/// a copy leaves the original's token alone.
+fn is_of_this_disk(config: &Config, token: &Path) -> bool {
+    let may_be_own = check_runtime_dir(folder_of(token)).is_ok()
+        && token.file_name().is_some_and(|name| {
+            name.as_bytes().starts_with(format!("node{}-", config.id).as_bytes())
+        });
+    may_be_own
+        && data_dir_in(token).is_ok_and(|data_dir| {
+            token.ends_with(config.token_name(&data_dir))
+                && (is_same_file(&data_dir, &config.data_dir)
+                    || DataDir::is_unused(&data_dir).unwrap_or(false))
+        })
+}
+
+fn is_same_file(a: &Path, b: &Path) -> bool {
+    let [a, b] = [a, b].map(|path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino())));
+    a.is_some() && a == b
+}
+
+/// The data dir that a token's file names.
+fn data_dir_in(token: &Path) -> io::Result<PathBuf> {
+    Ok(OsStr::from_bytes(fs::read(token)?.get(slot_bytes()..).unwrap_or_default()).into())
+}
+
 /// Deletes the old tokens of data dirs that no longer exist. Other nodes may be doing the same.
 fn delete_orphans(dir: &Path) -> io::Result<()> {
     let is_orphan = |token: &Path| {
         let age = fs::metadata(token).ok()?.modified().ok()?.elapsed().ok()?;
-        let bytes = fs::read(token).ok()?;
-        let data_dir = OsStr::from_bytes(bytes.get(slot_bytes()..).unwrap_or_default());
-        Some(age > ORPHAN_AGE && !Path::new(data_dir).try_exists().ok()?)
+        Some(age > ORPHAN_AGE && !data_dir_in(token).ok()?.try_exists().ok()?)
     };
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
@@ -249,9 +274,11 @@ mod tests {
             .unwrap()
     }
 
+    /// A node looks for its tokens all over the machine, so no two tests may start the same one.
     fn config(runtime_dir: &Path, data_dir: &Path) -> Config {
+        let cluster = format!("{}-{:?}", std::process::id(), std::thread::current().id());
         let (runtime_dir, data_dir) = (Some(runtime_dir.to_owned()), data_dir.to_owned());
-        Config { cluster: "test".into(), id: 1, runtime_dir, data_dir, ..Config::default() }
+        Config { cluster, id: 1, runtime_dir, data_dir, ..Config::default() }
     }
 
     fn open(config: &Config) -> TokenFile {
@@ -309,6 +336,36 @@ mod tests {
         let dir = DataDir::open(home.path(), "test", 1).unwrap();
         TokenFile::open(&config(runtime.path(), home.path()), &dir).unwrap();
         assert!(!old.boot_token_path().unwrap().exists());
+    }
+
+    #[test]
+    fn a_token_whose_path_was_never_noted_is_not_left_in_a_directory_that_was_set_by_hand() {
+        let (runtime, home) = (in_memory(), tempfile::tempdir().unwrap());
+        let [old, new] = ["a/b", "c"].map(|name| config(&runtime.path().join(name), home.path()));
+        let others =
+            [Config { id: 2, ..old.clone() }, Config { cluster: "other".into(), ..old.clone() }];
+        others.iter().chain([&old]).for_each(|it| open(it).write(token()).unwrap());
+        TokenFile::open(&new, &DataDir::open(home.path(), "test", 1).unwrap()).unwrap();
+        assert_eq!(open(&old).read().unwrap(), None);
+        others.iter().for_each(|it| assert_eq!(open(it).read().unwrap(), Some(token())));
+    }
+
+    #[test]
+    fn a_data_dir_that_moves_leaves_no_token_behind_but_a_copy_leaves_the_originals() {
+        for is_moved in [true, false] {
+            let (runtime, home) = (in_memory(), tempfile::tempdir().unwrap());
+            let [old, new] = ["old", "new"].map(|it| config(runtime.path(), &home.path().join(it)));
+            let start = |config: &Config| {
+                let dir = DataDir::open(&config.data_dir, "test", 1).unwrap();
+                TokenFile::open(config, &dir).unwrap().unwrap().write(token()).unwrap();
+            };
+            start(&old);
+            if is_moved {
+                fs::rename(&old.data_dir, &new.data_dir).unwrap();
+            }
+            start(&new);
+            assert_eq!(open(&old).read().unwrap().is_none(), is_moved);
+        }
     }
 
     #[test]
