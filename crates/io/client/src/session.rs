@@ -114,9 +114,14 @@ impl Session {
         match self.tenant {
             Some(_) if Tenant::asks_for_ranges(request) => Access::Mediated,
             Some(tenant) => tenant.access(request),
-            None if self.lane.mediator().get().is_some() => Access::of_unconfined(request),
+            None if self.may_have_tenants() => Access::of_unconfined(request),
             None => Access::Direct,
         }
+    }
+
+    /// Whether its pool has a [mediator](Client::mediate_by), and that has any work to do.
+    pub fn may_have_tenants(&self) -> bool {
+        self.lane.mediator().get().is_some_and(Mediator::is_needed)
     }
 
     #[cold]
@@ -323,7 +328,7 @@ impl Client {
     }
 
     /// Has the whole pool hold unconfined callers to tenants' names and references, once a client is
-    /// [confined](Self::confined_to) to no tenant. This is for the gateway of a node that may have tenants.
+    /// [confined](Self::confined_to) to no tenant. This is for a node's gateway.
     ///
     /// # Panics
     ///
@@ -342,6 +347,17 @@ impl Client {
             mediator.list_holders(&self.cluster).await?;
         }
         Ok(())
+    }
+
+    /// Spares requests the way through the [mediator](Self::mediate_by), unless the books have tenants. This is for a node
+    /// without tokens, where only a restore can add any. Returns false while one still may.
+    pub async fn look_for_tenants(&self) -> Result<bool, Error> {
+        let Some(mediator) = self.cluster.lane.mediator().get() else { return Ok(true) };
+        if !self.history().await?.is_final() {
+            return Ok(false);
+        }
+        mediator.read_final_list(&self.cluster).await?;
+        Ok(true)
     }
 
     /// The backfill that its requests [wait for](Self::wait_for).

@@ -86,10 +86,12 @@ impl Api {
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
         gateway.wait_for(start_backfill(for_feeds));
+        let tokens = authorizer.clone();
+        gateway.mediate_by(Mediator::new(move || tokens.tenants()));
         if authorizer.is_secure() {
-            let authorizer = authorizer.clone();
-            gateway.mediate_by(Mediator::new(move || authorizer.tenants()));
             tokio::spawn(record_tenants(gateway.clone()));
+        } else {
+            tokio::spawn(look_for_tenants(gateway.clone()));
         }
         let feeds = changes::Feeds::new(for_feeds.with_timeout(timeout), config.feed_bytes());
         let batches = batch::windows(config.weight_under_way());
@@ -155,6 +157,14 @@ async fn record_tenants(gateway: Client) {
         if let Err(error) = gateway.record_tenants().await {
             tracing::debug!(%error, "cannot record the tenants' spans yet");
         }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+/// The books may come from a cluster that had tokens.
+async fn look_for_tenants(gateway: Client) {
+    const INTERVAL: Duration = Duration::from_millis(250);
+    while !matches!(gateway.look_for_tenants().await, Ok(true)) {
         tokio::time::sleep(INTERVAL).await;
     }
 }

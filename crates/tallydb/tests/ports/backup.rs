@@ -5,6 +5,7 @@ mod histories;
 mod layers;
 mod nodes;
 mod stores;
+mod tenants;
 
 use std::{
     cell::Cell,

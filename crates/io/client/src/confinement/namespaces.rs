@@ -3,7 +3,13 @@
 //! A tenant is put on the list before it gives a name or a reference. An unconfined caller's commit checks the rows of the
 //! tenants that a gateway's copy of the list has, and also that the list is unchanged. So the copy needs no other upkeep.
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use parking_lot::Mutex;
 use tally_ledger::{Access, Namespaces, Tenant};
@@ -25,6 +31,8 @@ pub struct Mediator {
     adding: futures::lock::Mutex<()>,
     /// The tenants that have tokens. They may have given names before there was a list.
     holders: Box<dyn Fn() -> Vec<Tenant> + Send + Sync>,
+    /// False once the list is known to be empty for good.
+    is_needed: AtomicBool,
 }
 
 impl fmt::Debug for Mediator {
@@ -36,7 +44,8 @@ impl fmt::Debug for Mediator {
 impl Mediator {
     /// `holders` lists the tenants that have tokens just now.
     pub fn new(holders: impl Fn() -> Vec<Tenant> + Send + Sync + 'static) -> Self {
-        Self { copy: Mutex::default(), adding: Default::default(), holders: Box::new(holders) }
+        let (holders, is_needed) = (Box::new(holders), true.into());
+        Self { copy: Mutex::default(), adding: Default::default(), holders, is_needed }
     }
 
     /// Answers the `request` of a tenant, or else of an unconfined caller, by way of a `cluster` that checks nothing.
@@ -72,6 +81,18 @@ impl Mediator {
     /// Puts the tenants that have tokens on the list.
     pub(crate) async fn list_holders(&self, cluster: &impl Cluster) -> Result<(), Failure> {
         self.list_with(&(self.holders)(), (cluster, Via::Route)).await.map(drop)
+    }
+
+    /// Whether the books may have tenants.
+    pub(crate) fn is_needed(&self) -> bool {
+        self.is_needed.load(Ordering::Relaxed)
+    }
+
+    /// Reads a list that can no longer grow.
+    pub(crate) async fn read_final_list(&self, cluster: &impl Cluster) -> Result<(), Failure> {
+        let list = self.read((cluster, Via::Route)).await?;
+        self.is_needed.store(*list != Namespaces::default(), Ordering::Relaxed);
+        Ok(())
     }
 
     async fn commit(

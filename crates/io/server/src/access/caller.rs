@@ -69,13 +69,12 @@ impl Caller {
         Grant::confirm(self.grant.as_ref())
     }
 
-    /// What is to become of its request, on account of tenants. A node without tokens has none.
+    /// What is to become of its request, on account of tenants.
     #[inline]
     pub fn access(&self, request: &Request) -> Access {
         match self.tenant {
             Some(tenant) => tenant.access(request),
-            None if self.grant.is_some() => Access::of_unconfined(request),
-            None => Access::Direct,
+            None => Access::of_unconfined(request),
         }
     }
 
