@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tally_archive::Error as BucketError;
 use tally_types::Timestamp;
 
-use crate::{Repository, Result, manifest::Manifest, repository::files_in};
+use crate::{Error, Repository, Result, manifest::Manifest, repository::files_in};
 
 /// How the name of a claim begins.
 const CLAIM: &str = "claim-";
@@ -31,6 +31,11 @@ impl Claim {
     pub fn name(self) -> String {
         let ending = if self.is_follower { FOLLOWER } else { "" };
         format!("{}/{CLAIM}{}{ending}", self.backup, hex::encode(self.nonce))
+    }
+
+    /// A number of its own, with room to count on from.
+    pub fn random_number(self) -> u64 {
+        (u128::from_le_bytes(self.nonce) >> 80) as u64
     }
 
     pub fn part_name(self, number: u64) -> String {
@@ -61,6 +66,24 @@ impl Repository {
         Ok(None)
     }
 
+    /// Has `write` put a part into a job's folder. The job may end at any moment, or the directory cease to be
+    /// mounted. A part that came too late is taken out again, or it would look like a backup that has lost its manifest.
+    pub(crate) async fn add_part(
+        &self,
+        (claim, name): (Claim, &str),
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        self.expect(&claim.name()).await?;
+        write.await?;
+        let held = self.expect(&claim.name()).await;
+        if let Err(Error::Damaged { .. }) = held {
+            self.refuse_links(name)?;
+            let _ = self.brief.store.delete(&Path::from(name)).await;
+            self.remove_if_empty(claim.backup);
+        }
+        held
+    }
+
     /// Gives up the folder of a complete backup, and tries to leave only the files that it `needs`.
     pub(crate) async fn release(&self, claim: Claim, needs: &BTreeSet<&str>) {
         let _ = self.delete_all_but(claim, needs).await;
@@ -70,8 +93,14 @@ impl Repository {
     pub(crate) async fn discard(&self, claim: Claim) {
         if self.delete_all_but(claim, &BTreeSet::new()).await.is_err() {
             self.abandon(claim).await;
-        } else if let Some(directory) = &self.bucket.directory {
-            let _ = fs::remove_dir(directory.join(claim.backup.to_string()));
+        } else {
+            self.remove_if_empty(claim.backup);
+        }
+    }
+
+    fn remove_if_empty(&self, backup: Timestamp) {
+        if let Some(directory) = &self.bucket.directory {
+            let _ = fs::remove_dir(directory.join(backup.to_string()));
         }
     }
 
@@ -144,6 +173,40 @@ async fn a_backup_that_gives_up_leaves_the_claim_of_another() {
     repository.discard(own).await;
     let left = fs::read_dir(place.path().join("7")).unwrap().map(|it| it.unwrap().file_name());
     assert_eq!(Vec::from_iter(left), ["claim-other"]);
+}
+
+#[tokio::test]
+async fn a_part_that_lands_after_its_backup_gave_up_is_not_left() {
+    let place = tempfile::tempdir().unwrap();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let claim = repository.claim(Timestamp(7), false).await.unwrap().unwrap();
+    let name = claim.part_name(0);
+    let late = async {
+        repository.discard(claim).await;
+        repository.write(&name, Vec::new()).await
+    };
+    let added = repository.add_part((claim, &name), late).await;
+    assert_eq!(repository.list().await.unwrap(), []);
+    assert!(added.is_err());
+}
+
+#[tokio::test]
+async fn a_late_part_of_one_try_at_a_cut_spoils_no_later_try() {
+    let place = tempfile::tempdir().unwrap();
+    let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+    let begin = async || {
+        let claim = repository.claim(Timestamp(7), false).await.unwrap().unwrap();
+        (claim, claim.part_name(crate::Direction::Backup { claim, is_salvage: true }.first_part()))
+    };
+    let ((failed, name), mut saved) = (begin().await, String::new());
+    let late = async {
+        repository.discard(failed).await;
+        saved = begin().await.1;
+        repository.write(&saved, b"saved".into()).await?;
+        repository.write(&name, b"late".into()).await
+    };
+    repository.add_part((failed, &name), late).await.ok();
+    assert_eq!(fs::read(place.path().join(saved)).ok(), Some(b"saved".into()));
 }
 
 #[tokio::test]

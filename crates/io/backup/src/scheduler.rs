@@ -135,7 +135,7 @@ impl<'a> Scheduler<'a> {
             own_room: thread::available_parallelism().map_or(1, usize::from).clamp(8, 16),
             queues: BTreeMap::new(),
             running: FuturesUnordered::new(),
-            free_numbers: [0].into(),
+            free_numbers: [direction.first_part()].into(),
         };
         for &node in nodes.links.keys() {
             let worker = NodeWorker { state: NodeState::Asked, running: 0, backoff: BACKOFF.0 };

@@ -63,6 +63,16 @@ pub enum Direction {
     Restore(Timestamp),
 }
 
+impl Direction {
+    /// The number of its first part. All tries at a cut have one folder, to which a failed one may yet write.
+    pub(crate) fn first_part(self) -> u64 {
+        match self {
+            Self::Backup { claim, is_salvage: true } => claim.random_number(),
+            _ => 0,
+        }
+    }
+}
+
 /// A bounded piece of work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {

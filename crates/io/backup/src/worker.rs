@@ -104,17 +104,17 @@ impl<C: Cluster + Clone> Worker<C> {
         let Some((part, file)) = writer.finish(claim.part_name(number)) else {
             return Ok(Answer::Copied(None, scans.into()));
         };
-        // The job may be long over, or the directory no longer mounted.
-        self.repository.expect(&claim.name()).await?;
-        self.repository.write(&part.name, file).await?;
+        let write = self.repository.write(&part.name, file);
+        self.repository.add_part((claim, &part.name), write).await?;
         Ok(Answer::Copied(Some(part), scans.into()))
     }
 
     async fn adopt(&self, mut part: Part, claim: Claim, number: u64) -> Result<Answer> {
-        self.repository.expect(&claim.name()).await?;
         let from = Path::from(&*part.name);
         part.name = claim.part_name(number);
-        self.repository.bucket.copy(&from, &Path::from(&*part.name)).await?;
+        let to = Path::from(&*part.name);
+        let copy = self.repository.bucket.copy(&from, &to).err_into();
+        self.repository.add_part((claim, &part.name), copy).await?;
         Ok(Answer::Copied(Some(part), Vec::new()))
     }
 
