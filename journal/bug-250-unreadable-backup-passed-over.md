@@ -23,6 +23,9 @@ only the work that needs it: failing the whole listing would have let one old fo
 A reply of S3 must be a `ListBucketResult` that is the last page or has a token (`archive/src/bucket/s3.rs`). The two lists are checked when read, and written again at a survivor's start if they make no sense. They have no checksum, since other
 programs read them; a backup's own checksum catches a line that is lost whole. A damaged manifest that is older than the cluster's books counts as being of other books.
 
+A fixer (a model) later found two more of the kind. `restore` passed over a backup's folder that had become a plain file, and the data dir took a link that leads nowhere for an absent file. Both are errors now.
+`a_folder_that_has_become_a_file_is_not_passed_over` and `a_note_that_cannot_be_read_is_an_error` fail without that.
+
 ## Test
 
 `a_restore_does_not_fall_back_from_a_backup_that_it_cannot_read`, `a_new_clusters_backup_does_not_hide_one_whose_manifest_is_damaged`, `what_lies_behind_a_broken_link_is_not_taken_to_be_absent`,

@@ -27,4 +27,4 @@ The first use of a copy waits until it is on the disk.
 ## Archives and backups
 
 Those can be moved by copying too. A node now syncs an archive's file when it verifies it, before it drops its own copy, and a layer of a backup syncs the backups below it before it is reported.
-That costs one sync for each such file. It was not tried under a power cut. Files whose history no node has any more are for whoever copies them to sync.
+That costs one sync for each such file. `tests/faults/backups/moved_backups_unsynced.py` cuts the power under a layer, and is broken on 05fafd51. The archive's part was not tried under a power cut. Files whose history no node has any more are for whoever copies them to sync.

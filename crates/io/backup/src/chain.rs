@@ -261,6 +261,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_folder_that_has_become_a_file_is_not_passed_over() {
+        let (place, older) = (tempfile::tempdir().unwrap(), backup(20, 1, 7));
+        let repository = Repository::open(place.path().to_str().unwrap()).unwrap();
+        repository.write(&Manifest::name(older.timestamp), older.encode()).await.unwrap();
+        for (file, is_refused) in [("notes.txt", false), ("1", false), ("30", true)] {
+            std::fs::write(place.path().join(file), "").unwrap();
+            let newest = Catalog::read(&repository).await.unwrap().last_saved(&Silent).await;
+            assert_eq!(newest.is_err(), is_refused, "{file}");
+        }
+    }
+
+    #[tokio::test]
     async fn a_shut_clusters_backup_is_the_last_choice_after_its_cut() {
         let gap = Gap {
             intact_through: Timestamp(10),

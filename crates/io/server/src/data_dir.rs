@@ -363,13 +363,17 @@ fn fingerprint(file: &File) -> io::Result<String> {
 fn read(path: &Path) -> io::Result<Option<String>> {
     match fs::read(path) {
         Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound => exists(path).map(|_| None),
         Err(error) => Err(unreadable(path, &error)),
     }
 }
 
 fn exists(path: &Path) -> io::Result<bool> {
-    path.try_exists().map_err(|error| unreadable(path, &error))
+    match path.try_exists() {
+        Ok(false) if path.is_symlink() => Err(io::Error::other("it is a link that leads nowhere")),
+        found => found,
+    }
+    .map_err(|error| unreadable(path, &error))
 }
 
 fn unreadable(path: &Path, error: &io::Error) -> io::Error {

@@ -11,10 +11,9 @@ use std::{
 
 use object_store::{ObjectMeta, PutPayload, path::Path as Name};
 
-/// The names of all in a directory that may be a folder. It looks into none of them.
+/// The names of all in a directory, since damage or a bad copy can turn a folder into a file. It looks into none of them.
 pub fn folders(directory: &Path) -> io::Result<Vec<String>> {
-    let mut entries = entries(directory)?;
-    entries.retain(|entry| !entry.file_type().is_ok_and(|it| it.is_file()));
+    let entries = entries(directory)?;
     Ok(entries.iter().map(|entry| entry.file_name().to_string_lossy().into()).collect())
 }
 

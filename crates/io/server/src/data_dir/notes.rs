@@ -194,17 +194,21 @@ mod tests {
         for name in ["addresses", "token-path", "decommissioned", "drains", "replaced", "suspect"] {
             read_all(&dir).unwrap();
             // Even root cannot follow a link to itself.
-            symlink(name, home.path().join(name)).unwrap();
-            assert!(read_all(&dir).unwrap_err().to_string().contains(name));
-            fs::remove_file(home.path().join(name)).unwrap();
+            for target in [name, "nowhere"] {
+                symlink(target, home.path().join(name)).unwrap();
+                assert!(read_all(&dir).unwrap_err().to_string().contains(name));
+                fs::remove_file(home.path().join(name)).unwrap();
+            }
         }
     }
 
     #[test]
     fn a_store_that_cannot_be_looked_at_is_not_absent() {
-        let home = tempfile::tempdir().unwrap();
-        symlink("store", home.path().join("store")).unwrap();
-        assert!(DataDir::is_unused(home.path()).is_err());
+        for target in ["store", "nowhere"] {
+            let home = tempfile::tempdir().unwrap();
+            symlink(target, home.path().join("store")).unwrap();
+            assert!(DataDir::is_unused(home.path()).is_err());
+        }
     }
 
     #[test]
