@@ -49,8 +49,46 @@ While a region is away, a range has three or four live voters where it had up to
 A cluster of five zones or more that are not all close has one more directory row for each pair of zones, which is a new variant in stored format 11.
 In a cluster of five zones or more, a node sends ten pings a second to each zone in which it shares no range.
 
+## Zones that move
+
+A second tester (a model) lost region B, and rebuilt its zone 3 in C. By its least round trips, zone 3 was then close to both the silent zone 4 and zone 5. That made one region of three zones, and so no regions at all, and A got a third vote.
+
+The fault was that the regions followed the least round trips wherever those led, although they mix old places with new. Regions that have lasted now change in one way only.
+Any other grouping, or none, puts them *in doubt*, which is stored, and no vote changes zones meanwhile. The doubt ends once every pair of zones has fresh round trips that show the same for ten seconds (`directory/src/distances/regrouping.rs`).
+A zone that is a shortcut between two others has nodes in two places, and keeps the doubt up. What all of one zone's round trips have risen by is taken off, so that a slow zone stays in its region.
+
+| Rejected, on paper | Why |
+|---|---|
+| Keep the old regions while a zone is silent | They say that C has one zone, and would give it a third vote |
+| Forget the moved zone's round trips to silent zones | Round trips do not say which of two zones moved, and a zone with a node in each region has no silent neighbour |
+
+`no_moves_and_outages_of_zones_lead_placement_to_give_a_region_a_majority` generates moves, outages and new directory leaders. It and three scripted tests beside it fail without this, and so does `tests/faults/recoveries/zone_rebuilt_elsewhere.py`.
+Its seed 187 then showed a zone that came back elsewhere getting a vote before it had been measured again. Now no vote enters a zone that lacks fresh round trips.
+Seed 290 had a running zone jump in the second in which placement decided, which no rule can see. So a zone that moves is now silent for five seconds first.
+The cost is one more kind of directory row. And a zone that is gone for good must get a node again before any vote changes zones, if another has moved, or new zones have given a region most of them.
+
+The same tester decommissioned a lost zone of B. That left A with two zones of four, so the rule ended and A got a third vote. Three regions that have lasted are now kept until one has *more* than half of the zones.
+To keep them for ever would leave no way to gather a cluster in one region by adding zones there. The test is `three_regions_stay_apart_when_one_comes_to_have_just_half_of_the_zones`, and the case `tests/faults/recoveries/lost_zone_decommissioned.py`.
+
+## A cluster's first voters
+
+`init` and `recover` know no distances. A recovery keeps each range's voters, but a learner or a leaver that alone had the best log took the place of the first lost voter, in whichever region.
+It is now a sixth voter, so that no region has more than half, and placement drops the right one without copying anything. The directory's holder is added in the same way.
+`a_learner_that_alone_survives_gives_its_region_no_majority`, in `crates/testing/sim/tests/recoveries/regions.rs`, fails without that.
+
+**Still open:** the seeds are the first voters, and after a recovery the directory's. If most of them lie in one region, it commits alone until placement has moved a vote, and `status` fails once the regions are seen.
+`known_issue_252_seeds_that_are_mostly_in_one_region_take_no_commit` shows it. These were considered, and not built:
+
+| Design | Why not |
+|---|---|
+| `init` measures the seeds | No node runs yet |
+| The first ranges stay shut until they are measured | They see only the seeds. Three zones of five in one region is a layout that must serve, and nothing says that more zones will join |
+| A range stops once its region is seen to have a majority | Adding a node would stop a serving cluster for as long as its data takes to copy. The commits before that are unprotected all the same |
+
 ## What is left
 
-- `init` and `recover` know no distances. If they give a region a majority, `status` fails until placement has moved a vote.
 - In two regions of three and two zones, a slow zone of the three looks like a third region until it is quick again. If it is lost meanwhile, it keeps its votes.
 - A cluster in one place that is spread out so that its round trips grow exactly as slow zones' would, as over links that all pass through one hub, is still taken for one place.
+  No rule can tell the two apart, and a slow zone must not regroup them. `known_issue_252_a_cluster_that_is_spread_out_around_a_hub_keeps_its_regions_apart` shows it.
+- A zone that moves takes its votes along, and no round trip shows that it has come to lie beside zones that are all silent.
+- In a range of three voters, a learner that alone survives still takes a lost voter's place. Its zone may then have two votes, until placement moves one.

@@ -290,6 +290,7 @@ impl<C: Copy> DirectoryLeader<C> {
             Fact::AnchorZone(zone) => self.anchor_zone = Some(zone),
             Fact::DoneOrder(done) => self.done_orders.restore(done),
             Fact::Distance(a, b, round_trip) => self.distances.restore((a, b), round_trip),
+            Fact::Regions { is_in_doubt } => self.distances.restore_regions(is_in_doubt),
             Fact::Lost(node) => self.absences.restore_lost(node),
             Fact::Outage(zone, length) => self.absences.restore_outage(now, zone, length),
             Fact::Member(member) => {

@@ -3,9 +3,14 @@
 //! A fault can only lengthen a round trip. So the least that was ever reported is kept, and stored, and
 //! neither an outage nor a slow node breaks up a region.
 //!
-//! Round trips rise in one case: the least ones show no regions, while the latest ones have shown
+//! Round trips rise if the least ones show no regions, while the latest ones have shown
 //! the same regions for a while, and slow zones in one place do not explain that. The cluster has then been
 //! spread out since it began.
+//!
+//! Regions that have lasted change in one way only. If the least round trips come to group the zones otherwise, or not
+//! at all, the regions are *in doubt*, and no vote changes zones. That ends once all zones have been [measured afresh](regrouping).
+
+mod regrouping;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,6 +49,8 @@ pub struct Distances {
     have_lasted: bool,
     /// The regions that have yet to last, and since when they have shown.
     candidate: Option<(Regions, Uptime)>,
+    /// Whether the regions are in doubt, and the zones have long been impossible to measure afresh.
+    is_stuck: bool,
     reviewed_at: Option<Uptime>,
 }
 
@@ -53,6 +60,14 @@ impl Distances {
         self.least.insert(zones, round_trip);
         self.stored.insert(zones, round_trip);
         self.latest.insert(zones, round_trip);
+    }
+
+    /// Takes a stored [`Fact::Regions`].
+    pub fn restore_regions(&mut self, is_in_doubt: bool) {
+        self.have_lasted = true;
+        if is_in_doubt {
+            self.regions = Regions::in_doubt();
+        }
     }
 
     /// The regions for placement, which loses only time if they turn out to be none.
@@ -76,23 +91,46 @@ impl Distances {
         if self.regions.exist() || is_inherited {
             self.leave_out_half_measured(&mut reported);
         }
-        self.latest.extend(reported);
-        for round_trips in [&mut self.latest, &mut self.least] {
+        self.latest.extend(&reported);
+        for round_trips in [&mut reported, &mut self.latest, &mut self.least] {
             round_trips.retain(|(a, b), _| zones.known.contains(a) && zones.known.contains(b));
+        }
+        if is_inherited && !self.regions.is_in_doubt() {
+            self.regions = self.find(&zones);
+            self.have_lasted |= self.regions.exist();
         }
         self.latest
             .iter()
             .for_each(|(pair, round_trip)| lower(&mut self.least, *pair, *round_trip));
-        self.regions = Regions::find(&zones, &self.least);
-        self.have_lasted = self.regions.exist() && (self.have_lasted || is_inherited);
+        let (found, may_exist) = (self.find(&zones), zones.count() >= Regions::MIN_KEPT_ZONES);
+        let was_in_doubt = self.regions.is_in_doubt();
+        if may_exist && (was_in_doubt || (self.have_lasted && !self.regions.agree_with(&found))) {
+            self.regroup(now, &zones, &reported);
+        } else {
+            self.have_lasted &= found.exist();
+            self.regions = found;
+        }
         if !self.have_lasted {
             self.look_for_regions(now, &zones);
         }
-        self.save(zones.count(), store);
+        self.regions.set_unconfirmed(&zones.known - &wholly_measured(&reported));
+        if !self.regions.is_in_doubt() {
+            self.save(zones.count(), store);
+        } else if !was_in_doubt {
+            tracing::warn!("round trips contradict the regions, so no vote changes zones for now");
+            store.put(Fact::Regions { is_in_doubt: true });
+        }
     }
 
     /// What to tell an operator if one region has a majority of some range's votes.
     pub fn advice(&self, nodes: &NodeTable, ranges: &RangeTable) -> Option<String> {
+        if self.is_stuck && self.regions.is_in_doubt() {
+            return Some(
+                "The zones' regions have changed, and one region may be able to commit alone. No vote changes \
+                 zones until every zone answers, and has all its nodes in one place. Give each silent zone a node."
+                    .into(),
+            );
+        }
         let regions = self.lasting_regions()?;
         let mut crowded = ranges.iter().filter_map(|entry| {
             let (id, voters) = (entry.descriptor().id, &entry.descriptor().voters);
@@ -110,13 +148,32 @@ impl Distances {
 
     /// A new zone would look like a region of its own if only its longer round trips had been reported.
     fn leave_out_half_measured(&self, reported: &mut RoundTrips) {
-        let (answering, measured) = (zones_in(reported), zones_in(&self.least));
-        let is_half_measured = |zone: &&u16| {
-            let pairs = reported.keys().filter(|(a, b)| a == *zone || b == *zone);
-            pairs.count() < answering.len() - 1
-        };
-        let zones = Vec::from_iter(answering.difference(&measured).filter(is_half_measured));
-        reported.retain(|(a, b), _| !zones.contains(&a) && !zones.contains(&b));
+        let zones = &(&zones_in(reported) - &wholly_measured(reported)) - &zones_in(&self.least);
+        reported.retain(|(a, b), _| !zones.contains(a) && !zones.contains(b));
+    }
+
+    /// What the least round trips show.
+    fn find(&self, zones: &Zones) -> Regions {
+        let find = if self.have_lasted { Regions::find_again } else { Regions::find };
+        find(zones, &self.least)
+    }
+
+    /// Keeps the regions in doubt, until fresh round trips have shown the same for a while.
+    fn regroup(&mut self, now: Uptime, zones: &Zones, reported: &RoundTrips) {
+        let fresh = regrouping::measure_afresh(zones, reported, &self.least);
+        let shown =
+            fresh.as_ref().map_or_else(Regions::in_doubt, |it| Regions::find_again(zones, it));
+        let same = self.candidate.take().filter(|(candidate, _)| *candidate == shown);
+        let since = same.map_or(now, |(_, since)| since);
+        let has_lasted = now - since >= LASTING_AFTER;
+        self.is_stuck = has_lasted && fresh.is_none();
+        if let Some(fresh) = fresh.filter(|_| has_lasted) {
+            reached("zones regrouped");
+            tracing::info!(regions = ?shown, "the zones have been measured afresh");
+            (self.have_lasted, self.regions, self.least) = (shown.exist(), shown, fresh);
+        } else {
+            (self.regions, self.candidate) = (Regions::in_doubt(), Some((shown, since)));
+        }
     }
 
     fn look_for_regions(&mut self, now: Uptime, zones: &Zones) {
@@ -172,6 +229,13 @@ impl Distances {
                 store.put(Fact::Distance(a, b, round_trip));
             }
         }
+        // Rows are written in any order, and a mix of old and new ones could show any regions.
+        if self.stored.keys().all(|&(a, b)| store.is_saved(Slot::Distance(a, b))) {
+            match self.have_lasted {
+                true => store.put(Fact::Regions { is_in_doubt: false }),
+                false => store.remove(Slot::Regions),
+            }
+        }
     }
 }
 
@@ -208,4 +272,13 @@ fn lower<K: Ord>(times: &mut BTreeMap<K, Duration>, key: K, to: Duration) {
 
 fn zones_in(round_trips: &RoundTrips) -> BTreeSet<u16> {
     round_trips.keys().flat_map(|&(a, b)| [a, b]).collect()
+}
+
+/// The zones that have a round trip to every other that has any.
+fn wholly_measured(round_trips: &RoundTrips) -> BTreeSet<u16> {
+    let mut pairs = BTreeMap::<u16, usize>::new();
+    for zone in round_trips.keys().flat_map(|&(a, b)| [a, b]) {
+        *pairs.entry(zone).or_default() += 1;
+    }
+    pairs.iter().filter(|(_, count)| **count == pairs.len() - 1).map(|(zone, _)| *zone).collect()
 }

@@ -339,6 +339,9 @@ fn checked_move(
     let zone = |node: NodeId| node_table.zone_of(node);
     let changes_zones = !voters.contains(&to) && from.map(zone) != Some(zone(to));
     if let Some(regions) = regions.filter(|_| changes_zones) {
+        if regions.is_in_doubt() {
+            return Err("no vote changes zones until all zones have been measured afresh".into());
+        }
         if regions.cannot_place(zone(to)) {
             return Ok(None);
         }

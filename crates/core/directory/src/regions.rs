@@ -45,6 +45,11 @@ impl Zones {
     pub fn count(&self) -> usize {
         self.known.len() + self.unknown
     }
+
+    fn besides(&self, groups: &Groups) -> BTreeSet<Zone> {
+        let known = self.known.iter().copied().filter(|zone| !groups.contains_key(zone));
+        known.map(Some).chain((self.unknown > 0).then_some(None)).collect()
+    }
 }
 
 /// The regions of a cluster. The default has none, and allows everything.
@@ -54,11 +59,17 @@ pub struct Regions {
     groups: Groups,
     /// The zones that were never measured, unless it cannot matter where they are.
     unmeasured: BTreeSet<Zone>,
+    /// There were regions, but some zone has moved, and no vote may change zones until it is clear where to.
+    is_in_doubt: bool,
+    /// The zones that lack fresh round trips, and so may come back somewhere else.
+    unconfirmed: BTreeSet<u16>,
 }
 
 impl Regions {
     /// Of fewer zones than this, any two are half, so there are no regions to keep apart.
     pub const MIN_ZONES: usize = VOTERS;
+    /// Regions that are known are [kept](Self::find_again) down to this many. Below it, the rule for zones covers three.
+    pub const MIN_KEPT_ZONES: usize = 4;
 
     /// Groups `zones`, which include all that `round_trips` names.
     pub(crate) fn find(zones: &Zones, round_trips: &RoundTrips) -> Self {
@@ -67,9 +78,7 @@ impl Regions {
         }
         let mut at_gaps = Vec::new();
         let linked = join(round_trips, Duration::MAX, |groups| at_gaps.push(groups.clone()));
-        let unmeasured = zones.known.iter().copied().filter(|zone| !linked.contains_key(zone));
-        let unmeasured =
-            BTreeSet::from_iter(unmeasured.map(Some).chain((zones.unknown > 0).then_some(None)));
+        let unmeasured = zones.besides(&linked);
         // Zones that have yet to measure each other are not thereby distant.
         let linked_sizes = sizes(&linked);
         let is_minority = |(group, size): (u16, usize)| {
@@ -77,13 +86,54 @@ impl Regions {
         };
         if let Some(groups) = at_gaps.into_iter().rfind(|it| sizes(it).into_iter().all(is_minority))
         {
-            return Self { groups, unmeasured };
+            return Self { groups, unmeasured, ..Self::default() };
         }
         let nearby = sizes(&join(round_trips, NEARBY, |_| {}));
         if nearby.values().any(|size| 2 * size >= zones.count()) {
             return Self::default();
         }
-        Self { groups: Groups::new(), unmeasured }
+        Self { unmeasured, ..Self::default() }
+    }
+
+    /// The same for a cluster that has had regions. It keeps three or more though one has come to have just half of
+    /// the zones, as when another loses a zone for good.
+    pub(crate) fn find_again(zones: &Zones, round_trips: &RoundTrips) -> Self {
+        let found = Self::find(zones, round_trips);
+        if found.exist() {
+            return found;
+        }
+        let mut last = None;
+        join(round_trips, Duration::MAX, |groups| {
+            let sizes = sizes(groups);
+            if sizes.len() >= 3 && sizes.values().all(|size| 2 * size <= zones.count()) {
+                last = Some(groups.clone());
+            }
+        });
+        last.map_or(found, |groups| Self {
+            unmeasured: zones.besides(&groups),
+            groups,
+            ..Self::default()
+        })
+    }
+
+    pub(crate) fn in_doubt() -> Self {
+        Self { is_in_doubt: true, ..Self::default() }
+    }
+
+    pub(crate) fn set_unconfirmed(&mut self, zones: BTreeSet<u16>) {
+        self.unconfirmed = zones;
+    }
+
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// Whether `later` has regions too, and groups the zones that both have in the same way.
+    pub(crate) fn agree_with(&self, later: &Self) -> bool {
+        let both = self.groups.iter().filter_map(|(zone, it)| Some((it, later.groups.get(zone)?)));
+        let both = BTreeSet::from_iter(both);
+        let (old, new): (BTreeSet<u16>, BTreeSet<u16>) = both.iter().copied().unzip();
+        later.exist() && both.len() == old.len() && both.len() == new.len()
     }
 
     /// Whether there are regions to keep apart.
@@ -107,7 +157,8 @@ impl Regions {
 
     /// Whether there are regions, and nothing shows yet which of them a zone is in.
     pub(crate) fn cannot_place(&self, zone: Zone) -> bool {
-        self.exist() && self.of(zone).is_none()
+        let is_placed = self.of(zone.filter(|it| !self.unconfirmed.contains(it))).is_some();
+        self.is_in_doubt || (self.exist() && !is_placed)
     }
 
     /// The region that would have half of a range's votes, if zone `to` got the vote of zone `from`, or
@@ -140,6 +191,11 @@ impl Regions {
     }
 }
 
+/// Whether `long` could lie between regions, if `short` lies within one.
+pub fn is_gap(short: Duration, long: Duration) -> bool {
+    long > short.mul_f64(GAP.0) + GAP.1
+}
+
 /// Whether short round trips link all the zones that were measured.
 pub fn are_all_nearby(round_trips: &RoundTrips) -> bool {
     sizes(&join(round_trips, NEARBY, |_| {})).len() <= 1
@@ -156,7 +212,7 @@ fn join(round_trips: &RoundTrips, limit: Duration, mut at_gap: impl FnMut(&Group
         if kept == joined {
             continue;
         }
-        if last.replace(round_trip).is_some_and(|last| round_trip > last.mul_f64(GAP.0) + GAP.1) {
+        if last.replace(round_trip).is_some_and(|last| is_gap(last, round_trip)) {
             at_gap(&groups);
         }
         groups.values_mut().filter(|group| **group == joined).for_each(|group| *group = kept);

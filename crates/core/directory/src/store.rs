@@ -36,6 +36,7 @@ pub enum Slot {
     Outage(u16),
     DoneOrder(u64),
     Distance(u16, u16),
+    Regions,
 }
 
 impl Slot {
@@ -51,6 +52,7 @@ impl Slot {
             Self::Outage(zone) => (b'o', zone.into()),
             Self::DoneOrder(place) => (b'p', place),
             Self::Distance(a, b) => (b'g', u64::from(a) << 16 | u64::from(b)),
+            Self::Regions => (b'f', 0),
         };
         Self::key_of(kind, number)
     }
@@ -79,6 +81,10 @@ pub enum Fact {
     DoneOrder(DoneOrder),
     /// The least round trip between two zones, the lower first.
     Distance(u16, u16, Duration),
+    /// The cluster has regions that have lasted.
+    Regions {
+        is_in_doubt: bool,
+    },
 }
 
 impl Fact {
@@ -93,6 +99,7 @@ impl Fact {
             Self::Outage(zone, _) => Slot::Outage(*zone),
             Self::DoneOrder(done) => done.slot(),
             Self::Distance(a, b, _) => Slot::Distance(*a, *b),
+            Self::Regions { .. } => Slot::Regions,
         }
     }
 }

@@ -20,7 +20,7 @@ use self::cover::{Piece, cover, in_raft_order, is_same};
 pub use self::refusal::Refusal;
 use crate::{Inspection, OrphanLog, orphan};
 
-/// A cluster of one grows to at most this many voters. More nodes can join it afterwards.
+/// Placement gives a range at most this many voters. So a cluster of one grows to no more, and others join it afterwards.
 const MAX_VOTERS: usize = 5;
 
 /// What the operator says.
@@ -188,6 +188,16 @@ fn inheritance(parent: &str, pieces: &[Piece]) -> Inheritance {
     whole
 }
 
+/// Makes `node` a voter. A plan knows no zones or regions, so in the place of another it could give one of those a
+/// majority. Beside five it cannot, and placement then drops the right one. Placement never shrinks a smaller
+/// range, so there it takes this `place`.
+fn give_vote(voters: &mut Vec<NodeId>, node: NodeId, place: usize) {
+    match voters.len() {
+        MAX_VOTERS => voters.push(node),
+        _ => voters[place] = node,
+    }
+}
+
 /// The best orphan of each range, if that goes further than every replica of the range.
 fn later_orphans(inspections: &[Inspection]) -> Vec<OrphanLog> {
     let states = inspections.iter().flat_map(|it| &it.replicas).map(|it| &it.state);
@@ -320,9 +330,9 @@ impl<'a> Survivors<'a> {
             return Err(Refusal::NotNew(*node));
         }
         if !voters.iter().any(|node| holders.contains(node)) {
-            // Only a learner or a leaver has the best log. It takes the place of a lost voter, if any.
-            let place = voters.iter().position(|node| !self.stores.contains_key(node));
-            voters[place.unwrap_or(0)] = holders[0];
+            // Only a learner or a leaver has the best log.
+            let lost = voters.iter().position(|node| !self.stores.contains_key(node));
+            give_vote(&mut voters, holders[0], lost.unwrap_or(0));
         }
         let count = voters.len() + added.len();
         if !added.is_empty() && voters.len() >= MIN_VOTERS {
@@ -362,7 +372,7 @@ impl<'a> Survivors<'a> {
             None => (self.stores.keys().copied().collect(), first.holders[0]),
         };
         if !voters.iter().any(|node| holders.contains(node)) {
-            voters[first.voters.len() - 1] = spare;
+            give_vote(&mut voters, spare, first.voters.len() - 1);
         }
         holders.retain(|node| voters.contains(node));
         voters.sort();

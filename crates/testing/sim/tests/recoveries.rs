@@ -13,6 +13,7 @@ mod leftovers;
 mod lost_reads;
 mod moves;
 mod readers;
+mod regions;
 mod survivors;
 mod torn;
 

@@ -307,3 +307,19 @@ fn a_new_zone_is_measured_before_it_gets_a_vote() {
     scene.start(NodeId(2));
     scene.verify();
 }
+
+/// Bug 252. Region B is lost, and its zone 3 comes back in region C.
+#[test]
+fn a_zone_that_is_rebuilt_in_another_region_gives_the_third_no_majority() {
+    let (mut scene, [a, b, _]) = regions_with_spares(&[5]);
+    scene.watch_regions(&[a]);
+    b.iter().for_each(|node| scene.kill(*node));
+    set_distance(&mut scene, &[1, 2, 4, 6, 7, 9], &[3, 8], 60);
+    set_distance(&mut scene, &[5], &[3, 8], 2);
+    scene.start(NodeId(3));
+    scene.run_for(ms(40_000));
+    scene.pay(10, 20, 5).result.unwrap();
+    b[1..].iter().for_each(|node| scene.start(*node));
+    scene.run_for(ms(20_000));
+    scene.verify();
+}

@@ -1,5 +1,8 @@
 //! No region gets half of a range's votes (bug 252).
 
+use std::{cell::Cell, collections::BTreeMap};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tally_directory::Policy;
 use tally_types::{DirectoryRequest, Duty, NodeId, Order, RangeId, Rejection, Response};
 
@@ -194,5 +197,149 @@ fn a_cluster_that_is_spread_out_just_before_an_outage_keeps_its_regions_apart() 
 fn a_founder_that_never_reported_keeps_its_votes() {
     let mut toy = unstarted(9, 5, three_regions);
     set_zones(&mut toy, &[5], false);
+    stays_spread(&mut toy);
+}
+
+#[test]
+fn a_zone_that_is_rebuilt_in_another_region_lifts_no_limit_while_its_old_neighbour_is_silent() {
+    let mut toy = cluster(7, three_regions);
+    set_zones(&mut toy, &[4], false);
+    PLACES.set([0, 0, 2, 1, 2, 0, 0]);
+    toy.distance = Some(by_places);
+    for _ in 0..2 {
+        stays_spread(&mut toy);
+        assert!(hazard(&mut toy).unwrap().contains("Give each silent zone a node"));
+        toy.replace_directory_leader();
+    }
+
+    set_zones(&mut toy, &[4], true);
+    toy.run(seconds(30));
+    assert_eq!(hazard(&mut toy), None);
+    toy.join(5);
+    set_zones(&mut toy, &[4], false);
+    stays_spread(&mut toy);
+    assert_eq!(most_votes(&toy, &[3, 5]), 2);
+}
+
+#[test]
+fn a_zone_with_nodes_in_two_regions_lifts_no_limit() {
+    let mut toy = cluster(7, three_regions);
+    toy.distance = Some(|a, b| if (a, b) == (3, 5) { 2 } else { three_regions(a, b) });
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[4], false);
+    stays_spread(&mut toy);
+}
+
+#[test]
+fn a_zone_that_is_slow_while_another_moves_stays_in_its_region() {
+    let mut toy = cluster(7, three_regions);
+    PLACES.set([0, 0, 2, 1, 2, 0, 0]);
+    toy.distance = Some(|a, b| by_places(a, b) + if a == 1 { 100 } else { 0 });
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[4], false);
+    stays_spread(&mut toy);
+}
+
+#[test]
+fn three_regions_stay_apart_when_one_comes_to_have_just_half_of_the_zones() {
+    let mut toy = cluster(8, three_regions);
+    set_zones(&mut toy, &[4], false);
+    stays_spread(&mut toy);
+    toy.order(Order::Assign(NodeId(4), Duty::Decommission)).unwrap();
+    stays_spread(&mut toy);
+    toy.replace_directory_leader();
+    stays_spread(&mut toy);
+    toy.settle();
+    assert_eq!((hazard(&mut toy), most_votes(&toy, &[4])), (None, 0));
+
+    PLACES.set([0, 0, 1, 1, 2, 0, 0]);
+    let mut toy = cluster(5, by_places);
+    toy.join(6);
+    toy.run(seconds(30));
+    toy.replace_directory_leader();
+    toy.run(seconds(5));
+    toy.order(Order::Assign(NodeId(5), Duty::Decommission)).unwrap();
+    toy.run(seconds(120));
+    assert_eq!(most_votes(&toy, &[1, 2, 6]), 2);
+    toy.join(7);
+    toy.run(seconds(120));
+    assert_eq!(most_votes(&toy, &[5]), 0, "a region with most zones may have a majority");
+}
+
+thread_local! {
+    /// Where each zone is, from zone 1 on.
+    static PLACES: Cell<[usize; 7]> = const { Cell::new([0; 7]) };
+}
+
+fn by_places(a: u16, b: u16) -> u64 {
+    let [a, b] = [a, b].map(|zone| PLACES.get()[usize::from(zone) - 1]);
+    [[2, 12, 60, 30], [12, 2, 60, 30], [60, 60, 2, 60], [30, 30, 60, 2]][a][b]
+}
+
+/// How many of each range's votes each place has.
+fn votes_by_place(toy: &Toy) -> BTreeMap<(RangeId, usize), usize> {
+    let mut votes = BTreeMap::new();
+    for range in toy.ranges.iter().map(|range| range.descriptor()) {
+        for zone in range.voters.iter().map(|node| toy.nodes[node].member.zone) {
+            *votes.entry((range.id, PLACES.get()[usize::from(zone) - 1])).or_default() += 1;
+        }
+    }
+    votes
+}
+
+/// No place ever has half of the zones. A zone takes its votes along, but no change of voters may add to a majority.
+#[test]
+fn no_moves_and_outages_of_zones_lead_placement_to_give_a_region_a_majority() {
+    for seed in (0..24).chain([187]) {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let zones = rng.random_range(5..=7);
+        PLACES.set([0, 0, 1, 1, 2, 2, 3]);
+        let mut toy = unstarted(zones + rng.random_range(2..=zones), zones, by_places);
+        toy.settle();
+        for step in 0..10 {
+            let (zone, to) = (rng.random_range(1..=zones), rng.random_range(0..4));
+            let is_up = |zone| toy.nodes.values().any(|it| it.member.zone == zone && it.up);
+            let mut places = PLACES.get();
+            let there = Vec::from_iter((1..=zones).filter(|it| places[usize::from(*it) - 1] == to));
+            // No round trip can show that a zone has come to lie beside silent ones.
+            let is_seen = there.is_empty() || there.iter().copied().any(is_up);
+            let silent = (1..=zones).filter(|zone| !is_up(*zone)).count();
+            let moves = rng.random() && is_seen && 2 * (there.len() + 1) < zones.into();
+            let up = moves || silent == 2 || !is_up(zone);
+            if moves {
+                set_zones(&mut toy, &[zone], false);
+                toy.run(seconds(5));
+                places[usize::from(zone) - 1] = to;
+                PLACES.set(places);
+            }
+            set_zones(&mut toy, &[zone], up);
+            let new_leader_at = rng.random_range(1..200);
+            for second in 0..90 {
+                if second == new_leader_at {
+                    toy.replace_directory_leader();
+                }
+                let before = votes_by_place(&toy);
+                toy.run(seconds(1));
+                for (at, votes) in votes_by_place(&toy) {
+                    let is_added = before.get(&at).is_none_or(|before| votes > *before);
+                    assert!(votes <= 2 || !is_added, "seed {seed}, step {step}: {at:?}");
+                }
+            }
+        }
+        set_zones(&mut toy, &Vec::from_iter(1..=zones), true);
+        toy.run(seconds(120));
+        let most = votes_by_place(&toy).into_values().max();
+        assert_eq!((hazard(&mut toy), most), (None, Some(2)), "seed {seed}");
+    }
+}
+
+/// These are the very round trips of `slow_zones_in_one_place_do_not_become_regions`.
+#[test]
+#[should_panic(expected = "zones [1, 2] have a majority")]
+fn known_issue_252_a_cluster_that_is_spread_out_around_a_hub_keeps_its_regions_apart() {
+    let mut toy = cluster(7, |_, _| 2);
+    toy.distance = Some(|a, b| 2 + 40 * (u64::from(a >= 3) + u64::from(b >= 3)));
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[3], false);
     stays_spread(&mut toy);
 }

@@ -173,11 +173,16 @@ fn a_replica_that_missed_its_move_is_left_out_and_its_voters_are_not_needed() {
 }
 
 #[test]
-fn a_leaver_that_alone_has_the_best_log_takes_the_place_of_a_lost_voter() {
+fn a_leaver_that_alone_has_the_best_log_joins_five_voters_or_replaces_a_lost_one_of_three() {
     let left = replica_on(&[2, 3, 4, 5, 6], 2, "az", 3, (1, 9));
     let stores = [store(1, &[&left]), store(2, &[&replica(2, "az", 1, (1, 7))])];
     let plan = assert_ranges(&stores, &[(2, "az", &[1])]);
-    assert_eq!(plan.ranges[0].voters, nodes::<Vec<_>>(&[1, 2, 4, 5, 6]));
+    assert_eq!(plan.ranges[0].voters, nodes::<Vec<_>>(&[1, 2, 3, 4, 5, 6]));
+
+    let [old, left] = [(&[1, 2, 3], 1), (&[2, 3, 4], 3)]
+        .map(|(voters, generation)| replica_on(voters, 2, "az", generation, (1, 6 + generation)));
+    let plan = assert_ranges(&[store(1, &[&left]), store(2, &[&old])], &[(2, "az", &[1])]);
+    assert_eq!(plan.ranges[0].voters, nodes::<Vec<_>>(&[1, 2, 4]));
 }
 
 #[test]
@@ -231,7 +236,7 @@ fn the_directory_begins_on_the_seeds_and_on_some_store_that_was_inspected() {
         plan(&stores.map(|it| Inspection { seeds: nodes(seeds), ..it })).unwrap().directory
     };
     assert_eq!(directory(&CELL), nodes::<Vec<_>>(&CELL));
-    assert_eq!(directory(&[1, 2, 9]), nodes::<Vec<_>>(&[1, 2, 6, 9, 10]));
+    assert_eq!(directory(&[1, 2, 9]), nodes::<Vec<_>>(&[1, 2, 6, 7, 9, 10]));
     assert_eq!(directory(&[1, 2, 3, 4, 6, 7, 8, 9, 10]), nodes::<Vec<_>>(&OTHER_CELL));
 }
 
