@@ -22,6 +22,8 @@ An adjustment also keeps the life that it asked for, by which its retry is known
 
 So no hold has a short life while it has lines to come. That ends three ways around: the early expiry, the extension that followed it, and the stand-in record of [bug 273](bug-273-retry-after-import.md).
 
+A tester (a model) then found that `tallydb hold place` still called the provisional life the first one. It now says nothing of an imported hold's life (`cli_retry_false_life.py`). In the Rust client, `Hold::lasts` is the life in the new books.
+
 Doing without provisional lives was weighed too. Captures of expired holds would then be plain debits, no row would keep a hold from ending twice, and every step's memo would need a new form.
 
 ## Test

@@ -1,4 +1,4 @@
-# Bug 378: an import stopped halfway, at a hold that had run out since an earlier one
+# Bug 378: a hold that runs out between two imports cannot get its capture (open)
 
 Found by: a tester of the operator's tools (a model). 05fafd51 has it.
 
@@ -10,7 +10,7 @@ A hold was in force at a first import. The old cluster then captured it in time,
 
 An import cannot know that another will follow, so it gives each hold its true expiry, and nothing revived a hold.
 
-## Fix
+## What was fixed
 
 The first pass looks up the hold of each capture, adjustment and void, unless the cluster is blank. If a line is still to come and its hold has expired, the file is refused before anything is written.
 The advice is to import one whole export into an empty cluster. That is the only way in which such a capture comes over.
@@ -30,7 +30,8 @@ But a hold could be `expired`, and later `captured`. A merchant who had been tol
 
 ## Test
 
-`tests/faults/imports/import_last_export_after_expiry.py` once required the second import to bring the capture. It now requires the refusal with nothing written, and that the advised way brings the capture.
+`tests/faults/imports/import_last_export_after_expiry.py` requires the second import to bring the capture, and is expected to fail.
+`import_refuses_expired_hold.py` requires the refusal with nothing written, and that the advised way brings the capture.
 Also `a_line_whose_hold_has_run_out_since_an_earlier_import_refuses_the_file`, and the tests in `crates/tallydb/tests/ports/moving_in/lives.rs`.
 
 ## Cost

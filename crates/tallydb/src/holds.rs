@@ -157,7 +157,8 @@ async fn place(client: &Client, hold: &Hold, output: Output) -> anyhow::Result<(
     }
     let mut text =
         format!("{} It expires at {}.", describe("Hold", id, &receipt), time(placed.expires()));
-    if placed.hold.lasts() != hold.lasts() {
+    // An imported hold does not know the life that it was first placed for.
+    if placed.hold.lasts() != hold.lasts() && placed.hold.first_expiry().is_none() {
         let lasts = humantime::format_duration(placed.hold.lasts());
         text +=
             &format!(" It was first placed for {lasts}, and placing it again did not change that.");
