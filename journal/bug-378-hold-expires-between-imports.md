@@ -15,7 +15,7 @@ An import cannot know that another will follow, so it gives each hold its true e
 The first pass looks up the hold of each capture, adjustment and void, unless the cluster is blank. If a line is still to come and its hold has expired, the file is refused before anything is written.
 The advice is to import one whole export into an empty cluster. That is the only way in which such a capture comes over.
 
-An imported hold that is still in force, with under 15 days left, gets a provisional life again before any line is sent. One that runs out just before that stops the import there. Its last line sets the true expiry, which is in the
+An imported hold that is still in force, with under 30 days left, gets a provisional life again before any line is sent. One that runs out just before that stops the import there. Its last line sets the true expiry, which is in the
 [record of that write](bug-376-import-retry-false-expiry.md) if the file does not have it.
 
 ## Built and withdrawn: renewing the hold
@@ -36,4 +36,4 @@ Also `a_line_whose_hold_has_run_out_since_an_earlier_import_refuses_the_file`, a
 
 ## Cost
 
-A second import makes up to two more adjustments for each hold that it goes on with. If it stops, those holds last 30 days unless it is run again. Neither that nor the look-ups were measured.
+A second import makes up to two more adjustments for each hold that it goes on with, and one more each time that it is resumed. If it stops, those holds last 30 days unless it is run again. Neither that nor the look-ups were measured.

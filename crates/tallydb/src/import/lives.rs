@@ -2,7 +2,7 @@
 //!
 //! The import's own adjustments have ids that begin with `import-`. They pass frozen and closed accounts.
 
-use std::{fmt::Display, time::Duration};
+use std::fmt::Display;
 
 use tally_client::{
     Client, Cluster, Error, FoundHold, HoldState, Invalid, Leg, Receipt, Timestamp, TransferId,
@@ -18,8 +18,6 @@ use super::{
 };
 
 const OWN_PREFIX: &str = "import-";
-/// A hold with this much left is taken to outlast one run of the command.
-const SAFE_LIFE: Duration = Duration::from_secs(15 * 24 * 3600);
 
 /// What must be done about a line's hold before the line is sent.
 pub enum Need {
@@ -200,7 +198,7 @@ async fn find(client: &Client, hold: &TransferKey, when: When) -> Result<FoundHo
 
 /// Whether an adjustment of the hold has this id.
 async fn is_used(client: &Client, hold: &FoundHold, id: &TransferId) -> Result<bool, Error> {
-    let any = hold.terms.adjust(id.clone(), None, Some(SAFE_LIFE))?;
+    let any = hold.terms.adjust(id.clone(), None, Some(Expiry::PROVISIONAL_LIFE))?;
     Ok(client.cluster().call(any.find_request(), Via::Route).await? != Response::Record(None))
 }
 
@@ -210,7 +208,8 @@ fn is_imported(hold: &FoundHold) -> bool {
 
 fn is_short_lived(hold: &FoundHold, clock: Clock) -> bool {
     hold.state == HoldState::Expired
-        || hold.state == HoldState::Held && hold.terms.expires() < clock.now() + SAFE_LIFE
+        || hold.state == HoldState::Held
+            && hold.terms.expires() < clock.now() + Expiry::PROVISIONAL_LIFE
 }
 
 fn own_id(rest: impl Display) -> Result<TransferId, Invalid> {

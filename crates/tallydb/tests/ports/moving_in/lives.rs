@@ -29,7 +29,7 @@ fn a_file_that_is_refused_for_an_expired_hold_extends_no_other() {
 #[test]
 fn a_file_that_only_captures_leaves_the_expiry_of_an_earlier_one_even_if_it_is_resumed() {
     let cluster = Cluster::start(1);
-    let wanted = cluster.in_days(2);
+    let wanted = cluster.in_days(16);
     assert_eq!(cluster.import(&[placing("h", wanted)]).0, 0);
     let fee = |amount| with(&transfer("fee", 2, 1, amount), json!({"kind": "transfer"}));
     assert_eq!(cluster.import(&[fee(5000), part_of("h")]).0, 2);
