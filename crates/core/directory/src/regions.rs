@@ -68,7 +68,7 @@ pub struct Regions {
 impl Regions {
     /// Of fewer zones than this, any two are half, so there are no regions to keep apart.
     pub const MIN_ZONES: usize = VOTERS;
-    /// Regions that are known are [kept](Self::find_again) down to this many. Below it, the rule for zones covers three.
+    /// Regions that are known are kept down to this many. Below it, the rule for zones covers three.
     pub const MIN_KEPT_ZONES: usize = 4;
 
     /// Groups `zones`, which include all that `round_trips` names.
