@@ -13,6 +13,7 @@ Each range took 180,000 such credits, or 28 MiB of them, on a node of any size a
 ## Fix
 
 A node adds up the locks of all its replicas at each heartbeat. Beyond a 64th of `memory_mib`, an account that is stuck takes no more credits. Other accounts are not affected.
+A leaseholder's intent counts for at least 64 bytes, since it takes about a kilobyte however short its id.
 
 To keep 28 MiB of locks on a node of 256 MiB would take saved states that do not copy them. That was not tried, and would have left the number of ranges unbounded.
 
@@ -24,6 +25,6 @@ A third of the simulator's seeds have next to no room for such credits.
 ## Cost
 
 Such credits are `overloaded` sooner on a small node: that case committed 70,007, where it had 242,759. A default node has room for 64 MiB, which is one or two full ranges.
-Followers keep some locks that have ended, and those count too.
+Followers keep some locks that have ended, and those count too. That falls short of a promise, and is [bug 414](bug-414-fewer-credits-than-promised.md).
 
 **Changelog:** Credits behind a transfer in doubt no longer take a node beyond its memory. They are `overloaded` once its ranges' locks take a 64th of `memory_mib`.

@@ -1,11 +1,12 @@
 """A cell dies while it pays shops in two ranges, and credits with the longest ids then pile up behind those.
 
 The shops' nodes must stay within their memory and a fifth, and go on serving other accounts.
-With --control no cell dies.
+With --promised, 180,000 credits must also commit before any is refused. With --control no cell dies.
 """
 
 import collections
 import os
+import sys
 import threading
 import time
 
@@ -53,4 +54,7 @@ with Cells(MEMORY_MIB) as lab:
     took = f"the credits were {dict(answers)}, and the nodes took {peaks} MiB"
     if max(peaks) > MEMORY_MIB * 6 // 5 or not until(lambda: pay(NEAR, [BYSTANDER]) == ["committed"], 20):
         broken(took)
+    # So many have less than 28 MiB in each range.
+    if "--promised" in sys.argv and answers["committed"] < 180_000:
+        (broken if answers["overloaded"] else undecided)(took)
     (holds if answers["committed"] >= 5000 else undecided)(took)

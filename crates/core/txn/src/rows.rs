@@ -120,6 +120,10 @@ impl Rows {
         self.floor
     }
 
+    pub fn intents(&self) -> usize {
+        self.intents.len()
+    }
+
     pub fn high(&self) -> Timestamp {
         self.high
     }

@@ -347,6 +347,11 @@ impl Tenure {
         self.rows.warm_up(rows);
     }
 
+    /// How many intents its rows have.
+    pub fn intents(&self) -> usize {
+        self.rows.intents()
+    }
+
     /// Says whether the node has so many locks that no more may pile up behind an intent in doubt.
     pub fn set_node_full(&mut self, is_full: bool) {
         self.rows.is_node_full = is_full;

@@ -16,6 +16,11 @@ impl Replica {
         self.group.evict_applied();
     }
 
+    /// How many intents its tenure has, if it is serving.
+    pub fn intents(&mut self, host: &mut Host) -> usize {
+        self.act(host).map_or(0, |(tenure, _)| tenure.intents())
+    }
+
     /// See [`Tenure::set_node_full`](tally_txn::Tenure::set_node_full).
     pub fn set_node_full(&mut self, is_full: bool, host: &mut Host) {
         if let Some((tenure, _)) = self.act(host) {

@@ -5,6 +5,9 @@ use tally_types::{Set, testhooks::reached};
 
 use crate::Node;
 
+/// A leaseholder's intent takes about a kilobyte, however short its encoding, so it counts for at least this much.
+const MIN_INTENT_BYTES: usize = 64;
+
 impl Node {
     /// A leader keeps a certain number of entries in memory for a follower that lags, whatever their size.
     pub(super) fn trim_cached_entries(&mut self) {
@@ -18,7 +21,9 @@ impl Node {
     /// Followers keep locks too, and copy them as often, so theirs count.
     pub(super) fn limit_piled_up_locks(&mut self) {
         let bytes: usize = self.replicas.iter().map(|replica| replica.state().locks.bytes()).sum();
-        let is_full = bytes > self.config.limits.piled_up_bytes;
+        let intents: usize =
+            self.replicas.iter_mut().map(|it| it.replica.intents(&mut self.host)).sum();
+        let is_full = bytes.max(intents * MIN_INTENT_BYTES) > self.config.limits.piled_up_bytes;
         for hosted in self.replicas.iter_mut() {
             hosted.replica.set_node_full(is_full, &mut self.host);
         }

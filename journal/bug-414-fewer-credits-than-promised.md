@@ -1,0 +1,21 @@
+# Bug 414: a node can take fewer credits behind a doubt than are promised
+
+Found by: the fixer of [bug 407](bug-407-credits-behind-a-doubt-memory.md) (a model), whose fix causes it. No release had it. It is open.
+
+## How it showed
+
+Credits to an account with a transfer in doubt are promised to commit until their range has 180,000, or 28 MiB. Nodes of 256 MiB took 70,007 in two ranges, and refused the rest.
+By the limits' arithmetic, it takes about 3 GiB to be sure of one full range, and a default node has room for one or two.
+
+## Cause
+
+Such credits stay in memory on every replica, and a node now refuses them rather than outgrow its memory. That fix stays, since a node that is killed for its memory stops all its ranges.
+
+## What was weighed
+
+None of these was built. Saved states that do not copy the locks would spare followers most of their share, but a leaseholder takes about a kilobyte for each intent too.
+To keep the promise on any node, committed credits that cannot settle yet would have to wait on disk.
+
+## Test
+
+`tests/faults/growth/credits_behind_a_doubt.py --promised`, which is expected to fail.
