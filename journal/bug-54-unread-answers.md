@@ -193,12 +193,27 @@ and the commits of `tests/faults/large_deletes.py` failed.
 ## Still open
 
 The budgets for reads had floors of 123 MiB together, and floods took a node of 128 MiB to 183, where 153 are allowed, and one of 64 MiB to 176.
-They now have [one parent](memory-budget.md), and fit in 128 MiB beside the caches. But an idle node takes 53 more. In two runs of `tests/faults/sustained_reads.py 128`, which is expected to fail,
+They now have [one parent](memory-budget.md), and fit in 128 MiB beside the caches. But an idle node takes 53 more. In two runs of `tests/faults/sustained_reads.py 128`,
 the highest peaks were 170 and 209 MiB, on a crowded machine. Nodes of 256 MiB peaked at 182, where they had at about 200.
 
 The fixes of [bug 306](bug-306-archive-memory.md) and [bug 307](bug-307-write-memory.md) were tried on it too. The highest peak was 182 MiB on a debug build, where it had been 217. Of that, 48 are the program's own file,
 so what the node allocates is now within its fifth, but the whole process is not. A profile had 37 MiB of values on their way from the engine, and 12 in unsent answers. Their budgets are at the floors that the largest `Get` needs,
 so the next thing to try is to send that answer in pieces.
+
+A count of live blocks by size then showed that a node with 136 MiB of anonymous memory had 71 in use. So the limits that such a flood fills now fall faster than the memory, from 256 MiB down to 128.
+These are the highest peaks of three nodes in `tests/faults/sustained_reads.py 128`, on a debug build whose own file takes 44 MiB:
+
+| Limits | MiB |
+|---|---|
+| As they were | 178 |
+| Half the room in transit, in commit wait, for gateways and for unsent answers | 164 |
+| As they are now: 2 MiB in transit, 3 in commit wait, 8 unsent and 4 for cached rows, half the waiting reads, and two threads for look-ups in place of eight | 141, 144 and 152 |
+
+That is within the 153, but with no margin. A release build with SQL takes about 11 MiB more when idle, and was not measured again. So that case is now asserted neither way.
+Floods of the largest `Get` still took such nodes to 185, and `tests/faults/large_reads.py get mixed --smallest` is the case that is expected to fail. Sending that answer in pieces is still untried.
+
+It costs nodes of under 256 MiB a smaller cache, fewer look-ups at once, and earlier refusals. A read of many keys that is `overloaded` goes on with 32 at a time, so that the largest still fits:
+`the_smallest_node_answers_a_routing_clients_read_of_many_of_the_largest_values`.
 
 A node could refuse to start with so little. It does not, since tests and labs run many nodes of 64 and 128 MiB on one machine.
 

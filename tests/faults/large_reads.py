@@ -1,13 +1,14 @@
 """Floods of reads of the largest values must leave a node within its memory and a fifth, and must not keep transfers out.
 
 Arguments choose among the floods: get, mixed, route, relay, scan, history, find and sessions.
+With --smallest the nodes have 128 MiB.
 """
 import threading
 
 from lab import *
 from wire import *
 
-MEMORY_MIB, NODES, KEYS, VALUE_BYTES = 256, (1, 2, 3), 256, 64 << 10
+MEMORY_MIB, NODES, KEYS, VALUE_BYTES = 128 if "--smallest" in sys.argv else 256, (1, 2, 3), 256, 64 << 10
 NAMES = [b"k%03d" % n for n in range(KEYS)]
 
 
@@ -46,7 +47,7 @@ FLOODS = {
 }
 
 found = []
-for name in sys.argv[1:] or FLOODS:
+for name in [it for it in sys.argv[1:] if it != "--smallest"] or FLOODS:
     with Lab("--nodes", "3", "--memory-mib", str(MEMORY_MIB), "--", "--cores", "4") as lab:
         peaks = lambda: [rss_mib(lab.node(node)["pid"], "VmHWM") for node in NODES]
         lab.open([1], allow_negative=True), lab.open([2])

@@ -11,6 +11,8 @@ use crate::{Client, Cluster, Via, cluster::WINDOW};
 
 /// A page goes on into the next range only while it is smaller than this.
 const PAGE_BYTES: usize = 1 << 20;
+/// The smallest node has room for this many of the largest values, on their way to one client.
+const NARROW_WINDOW: usize = 32;
 
 /// The start of a range of keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,12 +59,33 @@ impl<C: Cluster> Client<C> {
     ) -> Result<AsOf<Vec<Option<Vec<u8>>>>, Error> {
         let first = keys.first().ok_or_else(|| Invalid::new("keys", "must not be empty"))?;
         let AsOf { timestamp, value } = self.get(first, when).await?;
-        let rest =
-            stream::iter(1..keys.len()).map(|i| self.read_key(&keys[i], When::At(timestamp)));
-        let rest = rest.buffered(WINDOW).map_ok(|read| read.value);
+        let mut values = vec![value];
+        let read = match self.read_rest(keys, timestamp, WINDOW, &mut values).await {
+            Err(Error::Overloaded) => {
+                self.read_rest(keys, timestamp, NARROW_WINDOW, &mut values).await
+            }
+            read => read,
+        };
         // The first read has shown that a node accepts the timestamp, whoever supplied it.
-        let rest: Vec<_> = rest.map_err(Error::at_picked_timestamp).try_collect().await?;
-        Ok(AsOf { timestamp, value: [value].into_iter().chain(rest).collect() })
+        read.map_err(Error::at_picked_timestamp)?;
+        Ok(AsOf { timestamp, value: values })
+    }
+
+    /// Reads the keys that have no values yet, a `window` of them at a time.
+    async fn read_rest(
+        &self,
+        keys: &[Vec<u8>],
+        at: Timestamp,
+        window: usize,
+        values: &mut Vec<Option<Vec<u8>>>,
+    ) -> Result<(), Error> {
+        let rest =
+            stream::iter(values.len()..keys.len()).map(|i| self.read_key(&keys[i], When::At(at)));
+        let mut rest = rest.buffered(window);
+        while let Some(read) = rest.try_next().await? {
+            values.push(read.value);
+        }
+        Ok(())
     }
 
     /// A timestamp above every commit acknowledged so far, from the range where `range` starts.

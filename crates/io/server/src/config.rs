@@ -332,13 +332,16 @@ impl Config {
         // Replicas are given the same writes, and a limit of their own keeps them from all flushing
         // together.
         node.limits.flush_bytes = node.limits.flush_bytes / 100 * rand::random_range(75..=125);
-        node.limits.cached_rows = self.cache_bytes() / 5 * 2 / BYTES_PER_CACHED_ROW;
-        node.limits.commit_wait_bytes = self.stage_bytes();
+        node.limits.cached_rows =
+            self.tapered(4 << 20, self.cache_bytes() / 5 * 2) / BYTES_PER_CACHED_ROW;
+        node.limits.commit_wait_bytes = self.tapered(3 << 20, self.stage_bytes());
         node.limits.queued_writes = self.weight_under_way();
         // A read takes about 128 bytes in the admission queue, and 350 at the engine.
         let memory = self.memory_mib << 20;
-        node.limits.queued_reads = node.limits.queued_reads.min(memory / (8 << 10));
-        node.limits.engine_reads = node.limits.engine_reads.min(memory / (16 << 10));
+        node.limits.queued_reads =
+            self.tapered(8 << 10, node.limits.queued_reads.min(memory / (8 << 10)));
+        node.limits.engine_reads =
+            self.tapered(4 << 10, node.limits.engine_reads.min(memory / (16 << 10)));
         node.limits.payload_bytes = node.limits.payload_bytes.min(self.write_bytes() / 32);
         node.limits.indexed_reservations = self.index_bytes() / BYTES_PER_RESERVATION;
         node.limits.backlog_bytes = node.limits.backlog_bytes.min(self.write_bytes() as u64 / 4);

@@ -159,3 +159,21 @@ fn a_small_node_has_few_threads_for_its_archive() {
     let count = threads.filter(|thread| thread.comm == "tally-archive").count();
     assert!((1..=16).contains(&count), "{count} threads");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_smallest_node_answers_a_routing_clients_read_of_many_of_the_largest_values() {
+    let flags = vec!["--memory-mib=128".into()];
+    let cluster = Cluster::empty(1, Options { flags, ..Options::default() });
+    let keys = KeysClient::new(connect(&cluster).await);
+    let item = KeyValue { key: vec![1], value: Some(vec![2; MAX_VALUE_BYTES]) };
+    let commit = CommitRequest {
+        id: Some("large".into()),
+        writes: vec![item.clone()],
+        ..Default::default()
+    };
+    settle(async || keys.clone().commit(commit.clone()).await).await.unwrap();
+    let client = Client::connect([cluster.node(1).grpc.to_string()]).await.unwrap();
+    let all = vec![item.key; 1024];
+    let read = insist(async || client.get_many(&all, When::Now).await).await;
+    assert!(read.value == vec![item.value; 1024]);
+}

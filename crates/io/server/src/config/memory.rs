@@ -59,16 +59,23 @@ impl Config {
         self.memory_mib * MIB
     }
 
+    /// A limit that is `usual` on a node of 256 MiB or more, and falls to `least` at 128 MiB. That is faster than
+    /// the memory falls, since half of so small a node is what it takes when idle.
+    pub(crate) fn tapered(&self, least: usize, usual: usize) -> usize {
+        let lacking = 256 - self.memory_mib.clamp(128, 256);
+        usual - usual.saturating_sub(least) * lacking / 128
+    }
+
     /// Makes the budgets. A node has one set.
     pub(crate) fn budgets(&self) -> Budgets {
         let (all, memory) = (Budget::new(self.client_bytes()), self.memory());
         Budgets {
             connections: all.child((memory / 4).max(32 * MIB)),
             bodies: all.child((memory / 8).clamp(32 * MIB, 128 * MIB)),
-            transit: all.child((memory / 32).max(8 * MIB)),
+            transit: all.child(self.tapered(2 * MIB, (memory / 32).max(8 * MIB))),
             gateways: all.child(self.stage_bytes()),
             gathered: all.child((memory / 16).max(32 * MIB)),
-            unsent: all.child((memory / 8).max(32 * MIB)),
+            unsent: all.child(self.tapered(8 * MIB, (memory / 8).max(32 * MIB))),
             backups: all.child_without_reserve((memory / 8).max(tally_backup::TASK_BYTES)),
         }
     }
@@ -188,6 +195,16 @@ mod tests {
     #[test]
     fn a_small_nodes_budgets_fit_beside_its_caches() {
         (128..1024).for_each(|mib| assert!(most_held(mib) <= mib * MIB, "{mib} MiB"));
+    }
+
+    #[test]
+    fn what_a_flood_of_reads_can_fill_leaves_the_smallest_node_room_for_its_code() {
+        let config = Config { memory_mib: 128, ..Config::default() };
+        let (limits, budgets) = (config.node().limits, config.budgets());
+        let caches = config.engine_bytes() + limits.cached_rows * 256;
+        let answers = budgets.transit.limit() + limits.commit_wait_bytes + budgets.unsent.limit();
+        // The allocator takes about as much again as the answers.
+        assert!(IDLE_BYTES + caches + 2 * answers <= config.memory());
     }
 
     #[test]

@@ -25,7 +25,8 @@ use crate::{
     Config, boot_token::TokenFile, inbox::Inbox, process::spawn, store::Store, transit::Transit,
 };
 
-/// However few cores there are: on a large store these threads mostly wait for the disk.
+/// However few cores there are: on a large store these threads mostly wait for the disk. Only the smallest
+/// nodes have fewer, since the allocator keeps pages for each.
 const LOOK_UP_THREADS: usize = 8;
 /// Bulk queries run at this niceness, to yield the processor to commits.
 const BULK_NICENESS: i32 = 10;
@@ -94,7 +95,7 @@ impl Workers {
             let queue = fetch_queue.clone();
             worker.spawn("fetch", move |worker| worker.read_log(&queue));
         }
-        for _ in 0..LOOK_UP_THREADS {
+        for _ in 0..config.tapered(2, LOOK_UP_THREADS) {
             let (look_ups, background) = (look_ups.clone(), background.clone());
             worker.spawn("query", move |worker| worker.answer_look_ups(&look_ups, &background));
         }
