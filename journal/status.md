@@ -11,15 +11,31 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 | Bug | What was tried |
 |---|---|
-| [351](bug-251-recover-misses-boot-tokens.md#attempts-to-break-it) | Fixed for the default directories. Nothing on a disk of 05fafd51 says where any other token is |
-| [364](bug-364-old-tenants-spans.md) | Fixed for secure clusters |
-| [378](bug-378-hold-expires-between-imports.md) | The file is now refused before anything is written. Three fixes were weighed |
-| [273](bug-273-retry-after-import.md#a-plain-feed) | Fixed with the flag. A plain feed lacks what a fix would need |
-| [376](bug-376-import-retry-false-expiry.md) | See its entry |
-| [279](bug-357-page-over-its-limit.md#what-is-left) | Three designs were built. No timestamp between adjacent nanoseconds can have a mark |
-| [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables, by keeping their spans in the manifest |
-| [54](bug-54-unread-answers.md) | After the fixes of bugs 306 and 307, a node of 128 MiB peaks at 182, where 153 are allowed |
-| [94](bug-94-flood-in-doubt.md) | See its entry |
+| [252](bug-252-one-region-commits-alone.md) | Fixed for repairs, moves, decommissioning, rebuilt zones and recoveries. For the rest, designs were only weighed: `init` knows no distances, and a hub's round trips equal those of slow zones |
+| [364](bug-364-old-tenants-spans.md) | Fixed once a span is known, with or without tokens. Old books have no ends of spans, so the rest was only weighed |
+| [378](bug-378-hold-expires-between-imports.md) | Renewing the hold was built, and taken out: an expiry would no longer have been final |
+| [273](bug-273-retry-after-import.md) | Fixed with the flag. A plain feed lacks what a fix would need |
+| [279](bug-279-full-page-cursor.md) | Narrowed twice: see [bug 357](bug-357-page-over-its-limit.md). No cursor between adjacent nanoseconds can have a mark |
+| [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. To close the window, every write would have to wait for the scan |
+| [413](bug-413-import-frees-an-old-declines-id.md) | Found late. No fix was built |
+| [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
+| [392](bug-392-snapshot-on-a-slow-detour.md) | No version of a fix passed both of its tests |
+| [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays, since those nodes took twice their memory |
+| [409](bug-409-pools-wait-too-long.md) | The fix of bug 385 caused it, and stays, since memory had no bound. No fix was built |
+| [394](bug-394-plain-time-has-a-mark.md) | The fix of bug 357 caused it. Its entry argues that no mark can do better |
+| [412](bug-412-stored-padded-captures.md) | One attempt failed |
+| [54](bug-54-unread-answers.md) | Smaller limits took sustained reads from 178 MiB to 141 to 152 on a debug build, where 153 are allowed. Floods of the largest `Get` still reach 185 |
+| [94](bug-94-flood-in-doubt.md) | An early refusal was measured and dropped, since it hid more commits than it spared doubts |
+
+These are known too, and have no test that is expected to fail. All but the first are from reading.
+
+- The simulator's seed 62011350, with all seven flags, fails because its closing cross-check needs over 120 s. No answer is wrong ([bug 390](bug-390-cross-check-waits-in-turn.md)).
+- A boot token on a memory file system that the node cannot see, such as its last container's, is not deleted (351).
+- A zone that moves takes its votes along, and is not noticed beside zones that are all silent (252).
+- A recovery may lose the list of tenants' spans, and keep a reference. Making the tenant's token mends that (364).
+- A plan from survivors that missed a decommissioning makes that node a voter again (384).
+- A planned move can stay shut if a node was started during the stop (253). Archiving waits if every node's first start was on a bare mount point (343).
+- A node that dies just after its late write leaves that part (396). An import does not wait for late expiries if its lines have no `timestamp` (410).
 
 ### Fixed
 
@@ -34,7 +50,7 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [254](bug-254-old-revival-sets-the-cut.md) | After one `--trust-disk` under 0.1.0, a later `recover` cuts the books back to that day |
 | [255](bug-255-opens-on-an-estimate.md) | A recovery from disks of 0.1.0 opens with a torn transfer: the books do not balance, and a retry pays twice |
 | [256](bug-256-recovery-loses-the-backfill.md) | A recovery loses what the upgrade's scan wrote: a dated balance becomes 0, and an old id debits again |
-| [351](bug-251-recover-misses-boot-tokens.md) | If volumes are rolled back to before a change of `runtime_dir`, `recover` believes a stale boot token, and says that no commit is lost when some are |
+| [351](bug-351-stale-boot-token.md) | If volumes are rolled back to before a change of `runtime_dir`, `recover` believes a stale boot token, and says that no commit is lost when some are |
 | [257](bug-257-send-again-by-time-of-sending.md) | "Send again all that they sent from" a recovery's moment leaves out an acknowledged payment |
 | [258](bug-258-import-dropped-fields.md) | `import` drops fields in silence: euros are paid as dollars, and a sale is paid back twice |
 | [259](bug-259-import-repeated-id.md) | `import` drops payments and freezes that repeat an id, and counts them as imported |
@@ -166,6 +182,28 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [337](bug-337-console-smaller-faults.md) | Smaller faults of the console |
 | [338](bug-338-documents-disagree.md) | The documents contradict each other in 20 places |
 | [339](bug-339-cases-that-fail-by-themselves.md) | Three cases of `make faults` fail for reasons of their own |
+| [397](bug-397-store-given-up-for-a-damaged-replica.md) | A node set aside the only whole log |
+| [396](bug-396-late-part-of-a-backup.md) | A part could land in a backup's folder after the backup had failed |
+| [410](bug-410-late-expiry-declines-a-hold.md) | An imported hold's late expiry had a later export's hold declined |
+| [376](bug-376-import-retry-false-expiry.md) | After an import, a hold's retry said that it lasted 30 days |
+| [388](bug-388-old-decline-frees-its-id.md) | A decline of 0.1.0 left its id free under its other debited accounts |
+| [387](bug-387-others-keys-in-routes.md) | A tenant was given other tenants' names |
+| [391](bug-391-damaged-small-files.md) | After a blackout, one damaged small file stopped the cluster |
+| [401](bug-401-opposite-sweeps.md) | Sweeps in opposite directions aborted each other |
+| [398](bug-398-barred-sweep-loses-its-place.md) | An attempt that was barred went to the back of its queue |
+| [399](bug-399-merge-tried-for-ever.md) | Placement kept stopping a range that could not merge |
+| [407](bug-407-credits-behind-a-doubt-memory.md) | Credits behind a transfer in doubt took small nodes beyond their memory |
+| [406](bug-406-pool-without-checkpoint.md) | A pool with no room for its index became unreadable |
+| [408](bug-408-crowded-payloads.md) | A crowded account with metadata held up other accounts |
+| [403](bug-403-paging-through-a-pool.md) | Paging through a pool's holds took time by the square of their number |
+| [404](bug-404-sum-of-metadata.md) | A sum of accounts' metadata had no bound in bytes |
+| [405](bug-405-feed-on-a-terminal.md) | `tallydb feed` sent a payer's control characters to the terminal |
+| [390](bug-390-cross-check-waits-in-turn.md) | A cross-check waited for each range of users' keys in turn |
+| [393](bug-393-wrong-authority-exit-code.md) | A command with the wrong `--ca` was told to try again |
+| [395](bug-395-negative-amount-held.md) | A refused capture spoke of "the -60 that was held" |
+| [411](bug-411-name-said-to-differ.md) | A copy of a tenant's opening was told that the name differs |
+| [402](bug-402-one-node-two-zones.md) | One dead node paged as two zones |
+| [400](bug-400-closing-scan-in-turn.md) | The simulator's closing scan read each range in turn |
 
 ## Existing tests that were changed
 
@@ -179,7 +217,7 @@ Each such change is to be checked by somebody who did not write it.
 | 251 | `ports/leavers.rs` looks for the id within the file, which now ends with a checksum | As strict, by a tester's reading |
 | 299 | `tests/runbook/test.sh` runs each step twice, and expects a repeated restore to be refused | As strict, by a tester's reading. The lead read it too |
 | 295 | `ports/metadata.rs` stored unfit metadata through this very hole. It now asserts the refusal, and loads the same records by a restore | As strict, by a tester's reading. The lead read it too |
-| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found the last two as strict, and the lead read those too. The tester found that `torn-recovery` no longer checked the backup beyond the cut. It now restores all of it too, and another tester found that this only adds checks. Any failed look-up passes there for "no torn transfer", where it should be a 404 |
+| 253 | The black-box `torn-recovery` restores `--at` the cut, the simulator's `torn.rs` asserts on `doubt`, and the runbook's test wants a whole transfer from after the cut restored | A tester found the last two as strict, and the lead read those too. The tester found that `torn-recovery` no longer checked the backup beyond the cut. It now restores all of it too, and another tester found that this only adds checks. It requires a 404 for a torn transfer |
 | 266 | `late_ordered_copy.py` compares the stored timestamps of both items, since the second may now be `unavailable` | Read by the keeper of the cases, who did not write it |
 | 330 | `import_late_check.py` gives its holds a week, since an expiry in 2116 is now refused | Read by the keeper of the cases, who did not write it |
 | 262 | `tenant_name_race.py` accepts a 409 for the unconfined opening, if the tenant has opened another account under that name | Proposed by the fixer, and narrowed by the keeper of the cases |
@@ -195,10 +233,20 @@ Each such change is to be checked by somebody who did not write it.
 | 271 | SQL's test of `tallydb.as_of` goes back to the present with `RESET`, and expects `''` to be refused | As strict or stricter, by a tester's reading |
 | 352 | `ports/backup/stores.rs` was changed with the fix | As strict or stricter, by a tester's reading |
 | 339 | `power_loss.py` waits for `status` before `range verify`, and the flood of `crowded_revocation.py` has a process of its own | Read by a tester |
-| 357 | The checks of the feed are again as strict about `limit` as in 05fafd51 | A tester found that two checks had been lost with that |
-| 252 | `one_region_commit.py` has nine nodes, since with ten it often passed in spite of the bug | Not yet |
-| None | The simulator's `torn.rs` warms up, so that its race is staged on every world seed | Not yet |
+| 357 | The checks of the feed are again as strict about `limit` as in 05fafd51 | A tester found that two checks had been lost with that. They are back |
+| 252 | `one_region_commit.py` has nine nodes, since with ten it often passed in spite of the bug | As strict or stricter, by a tester, who saw it fail on 05fafd51 |
+| None | The simulator's `torn.rs` warms up, so that its race is staged on every world seed | As strict, by a tester's reading |
 | 297, 312 | The finders' scripts could no longer stage their faults, so the fault cases are adapted copies. That of bug 312 holds with the fix of bug 295 alone | Not yet |
+| 376 | `moving_in/retries.rs` compares `expires_at`, and the control of `import_retry_has_false_expiry.py` has 60 days | As strict or stricter, by a tester's reading |
+| 378 | `import_last_export_after_expiry.py` was changed to require the refusal | A tester refused that. The case is back, as an expected failure |
+| 388 | `old_decline_frees_its_id.py` waits for the scan | A tester found it less strict, so the window has an expected failure of its own |
+| 273 | The simulator's `--cards` also sends an import's writes, so older seeds give other runs | Its checks are as strict, by a tester's reading |
+| 400 | The simulator's closing scan reads eight ranges at a time, with the same limit | Not yet |
+| 387 | `tenants/routes.rs` requires that nobody's cursor has a key | Not yet |
+| 305, 331, 386 | One test of each passed without its fix. They were replaced, and then seen to fail | Not yet |
+| 252 | The plan's tests expect six voters, where a lone holder used to replace one | Not yet |
+| 391 | `every_flipped_bit_in_a_note_is_noticed` first deletes each note's copy | Not yet |
+| 54 | Its expected failure is `large_reads.py get mixed --smallest`, since `sustained_reads.py 128` can now go either way | Not yet |
 
 ## Costs
 
@@ -219,13 +267,17 @@ Each bug's entry has its own cost. These matter most:
 
 - Disks are of format 11 and messages of format 12, so the upgrade stops every node.
 - Bug 262, in one run of a debug build on a busy machine: a batch of 10,000 unconfined transfers on a secure cluster took 0.31 s without references and 0.64 s with them. There is no figure from before. An ordered batch of 200 whose references were all taken in the other namespace took 12 s.
-- A node stays down on a damaged `decommissioned`, `drains` or `recovery` file (251), and `backup` fails while the newest folder cannot be read (250).
+- A node stays down if both copies of its `decommissioned` or `drains` file are damaged (251), and `backup` fails while the newest folder cannot be read (250).
 - One misspelt name holds up the rest of its ordered batch (266).
 - An archive's file of 05fafd51 that has a needless closing cannot be made again byte for byte. If it is damaged before eviction, its history stays on the nodes (268).
 - A restored cluster refuses about one plain `after` in a thousand, unless it is a whole microsecond (357).
 - While a region is away, a range has three or four live voters (252).
 - A node with no directory for 10 s believes a refused peer's newer denylist (296).
 - A Go program that uses account 0 must say so (360).
+- A small node takes fewer credits behind a doubt (407), and pools whose indexes do not fit together are slow (385). Those are open, as bugs 414 and 409.
+- An upgrade reads all records once more, in the background (388).
+- A node whose token's path has changed walks the machine's memory file systems once (351).
+- The import of a later export can wait for ten seconds (410).
 - Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
 - Beyond 3 MiB on a statement's page, a transfer's further entries do not repeat its metadata (303).
 - The first use of a copied store waits until it is on the disk (340).
@@ -267,13 +319,13 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K25 | A replaced process that still runs could share a timestamp with its lane's next holder | Not yet tried |
 | K26 | `audit --at`, `statement` and `Client::audit` may span a recovery. A feed's check needs a replacement to take over a second. A connected command follows its address to another `dev` | Not yet tried |
 | K27 | `import` voids an expired hold on a frozen account; stops if a hold expires while it runs; frees the ids of declines and of empty sweeps; uses up the id of a declined hold, capture or reversal; splits atomic batches; drops tenants' namespaces | Bugs 273, 375, 376 and 378 |
-| K28 | A decline of 0.1.0 keeps its id only under its payer. .NET ticks as `effective_at` are booked in 1990. Legs with no `currency` are declined for good on a euro account | Not yet tried |
+| K28 | A decline of 0.1.0 keeps its id only under its payer. .NET ticks as `effective_at` are booked in 1990. Legs with no `currency` are declined for good on a euro account | For the decline, bug 388 is fixed in part |
 | K29 | An order takes effect twice: with no id after ten minutes, or on ranges and drains at any time; after 256 or 1,024 later orders; after a restore; or if the directory's leader dies before it records the id | Not yet tried |
 | K30 | Once nodes have dropped history, the archive's file is the only copy. Missing and inherited files are never uploaded again | Stays a limit |
 | K31 | A node's backup task follows a symbolic link that is made between its check and its use | Bug 374 is fixed |
 | K32 | Every node is trusted entirely, a "leaving" one too. A decommissioned one keeps replicas and passes for a node to clients. No certificate is revoked. A recovery puts it back in service | For a recovery, bug 384 is fixed. The rest stays a limit |
 | K33 | An unconfined token and a tenant that give one name or reference at once both succeed | Bug 262 is fixed |
-| K34 | A tenant sees the load, and the keys at which ranges begin (others' names and tags). A tag's cursor can be another's timestamp. A confined treasurer creates money. Overlapping spans are left to the operator | Not yet tried |
+| K34 | A tenant sees the load, and the keys at which ranges begin (others' names and tags). A tag's cursor can be another's timestamp. A confined treasurer creates money. Overlapping spans are left to the operator | For the keys, bug 387 is fixed |
 | K35 | A hand-made routing client can store unreadable metadata | Bug 295 is fixed |
 | K36 | The published digest passes 65,536 copies of a line (only `tallydb digest` checks). It leaves out declines, users' keys, the action log and a batch's order | Not yet tried |
 | K37 | All feed calls and scans through one gateway or relay have one owner, so one client can shut out the others there | Not yet tried |
@@ -282,16 +334,35 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K40 | A merge closes its range while the neighbour has no majority | Stays a limit |
 | K41 | A secure cluster stops after a minute with no directory. A rebooted node writes only once the directory grants it a lane, and lanes can run out | Stays a limit |
 | K42 | A blackout just as a leaver's last move ends leaves a range waiting for a node that its peers refuse | Not yet tried |
-| K43 | A store that cannot be opened in a blackout waits for the others, which wait for it, until an operator acts. A page that passes its checksum and does not decode stops its node, even after an upgrade has marked the directory. So does a damaged `FORMAT` | Bug 382 is fixed. Its entry says what is left |
-| K44 | Wide transfers on a few poor accounts starve in a healthy cluster (3 to 12 of 100 batches get an outcome). Only the error's name was mended | Not yet tried |
+| K43 | A store that cannot be opened in a blackout waits for the others, which wait for it, until an operator acts. A page that passes its checksum and does not decode stops its node, even after an upgrade has marked the directory. So does a damaged `FORMAT` | Bugs 382 and 391 are fixed. A page that does not decode is outside the fault model |
+| K44 | Wide transfers on a few poor accounts starve in a healthy cluster (3 to 12 of 100 batches get an outcome). Only the error's name was mended | Reproduced. Five changes of policy did not cure it, and the promises allow `overloaded` there |
 | K45 | A transfer in doubt blocks reads of its accounts in other ranges. A range with no majority answers past reads only as far as its log reaches | Stays a limit |
 | K46 | Indexes of holds count against no memory budget. Each split makes captures on a busy pool wait for a rebuild | Bug 385 is fixed |
-| K47 | One slow or lossy link is not avoided. A scan of over 2.5 s cannot take a detour. Syncs of 800 ms count as a hung disk. Snapshots on links under 25 Mbit/s were not tried | For snapshots, bug 383 is fixed |
+| K47 | One slow or lossy link is not avoided. A scan of over 2.5 s cannot take a detour. Syncs of 800 ms count as a hung disk. Snapshots on links under 25 Mbit/s were not tried | Bugs 78 and 383 are fixed, and bug 392 is open |
 | K48 | After an upgrade, first debits of long accounts, and all reads by date, are `unavailable` until a scan has passed | Stays a limit |
-| K49 | A decline whose reason is in a failed archive is `outcome_unknown`. A merge through a large payer's archived ids fails again and again, and stops its range for 2 s each time. A file that no log names stops archiving | Not yet tried |
+| K49 | A decline whose reason is in a failed archive is `outcome_unknown`. A merge through a large payer's archived ids fails again and again, and stops its range for 2 s each time. A file that no log names stops archiving | For the merge, bug 399 is fixed |
 | K50 | Disks grow for good. No archive has held over half an hour of load. Small files and partitions are never joined. A zone away for over 2 GiB of log is copied whole | Stays a limit |
 
 ## The latest testers
+
+Each found new bugs, so the list above is not complete.
+
+| Part | Build | Finds | What was sound |
+|---|---|---|---|
+| Clients' records against every promise | acf2d3b4 | Bug 411 | 376,276 calls through about 250 rounds of faults, 10 restores and 11 recoveries. Of 224 promises 45 held, 104 held in part, and 75 were not checked. The checker caught 32 of 32 planted errors. Three of its checks were loosened after they objected, and nobody has reviewed that |
+| Backup, recovery, regions and blackouts | acf2d3b4 | Bug 397, and more of bugs 252 (twice) and 384 | 6,525 requests through 12 blackouts, 9 moves, 12 recoveries and 10 restores |
+| Health, limits and memory | acf2d3b4 | Bugs 402 and 406 to 409 | 568,000 items under short deadlines, and no false alarm in 784 runs of `status` |
+| The fixes of imports, cursors and the upgrade's scan | 7b3ed7a5 | Bugs 410 and 413, and more of bugs 375 and 376 | 4,218 requests through random imports, 1,748 waiting pages, and four ways to upgrade |
+
+Their leads, not yet tried:
+
+- Accounts with credits behind a doubt once stayed unreadable for 62 s after the dead nodes had returned.
+- After a partition, `status` passed while a node's safe time was up to 47 s behind. That lasted under a second, but a slow link may stretch it.
+- While a zone is replaced by a new one in the same region, that region has three zones of six.
+- `recover inspect` says to stop the node for any failure to open `lock`.
+- In `large_deletes.py`, one of three commits is not answered as committed.
+
+## Earlier testers
 
 Five tested the builds from f5884408 to 895adfa7, and each found new bugs. Two more were stopped early. Their notes were lost with their machine, so only the finds that had become bugs remain.
 
@@ -303,8 +374,6 @@ Five tested the builds from f5884408 to 895adfa7, and each found new bugs. Two m
 | The fixes that nobody had tried | 3, among them bug 381 and more of bug 351 |
 | The fixes of the ledger and of imports | 4, among them a loss that the first fix of bug 376 had brought |
 | The fixes of recovery and regions, stopped early | A loss that the first fix of bug 252 had left |
-
-## Earlier testers
 
 Three tested 05fafd51 while the fixes were being made. Each found new bugs, so the list above is not complete.
 
@@ -330,7 +399,6 @@ Real-time order was not checked in the run with lying clocks. Also sound: stream
 
 Leads, not yet tried:
 
-- By reading: a commit whose transfer has two debits is not charged to the quota for users' keys. Two trials disagreed.
 - Rivals that scan and insert slow each other badly: with zones 30 ms apart, 4 made 28 commits in 10 s, and 40 made 7. The machine was overloaded.
 - Seen once each: a sweep that `find_transfer` returned is `invalid` if it is sent again. `Transaction::finish` with a bad id throws the writes away.
 - By reading: a tenant's `commit_in_order` that meets a taken reference gives `Unintelligible`.
@@ -359,12 +427,6 @@ Leads, not yet tried:
 It found bugs 350 to 352 and 355, on debug builds. Sound: 39 random histories that were imported in three ways, 24 more whose every request was retried, 12 planned moves under load, and one torn recovery.
 It only read the fixes of bugs 250, 254 to 256, 298, 308, 309 and 343, and did not read that of 340. It neither killed nor paused a node under load.
 
-Leads, not yet tried:
-
-- Seen once each: `import` counts a freeze as in if an earlier file used its id, and takes metadata that differs in the last digit of a 24-digit number for the same.
-- By reading: a recovery's plan applies one replica's farewell to another's log, whose uncommitted tail may differ.
-- By reading: in a reused directory, the runbook would take an earlier recovery's `backup-at-the-cut`.
-
 ### The fixes of wrong answers
 
 It found bugs 353, 354 and 356, on debug builds. Sound: the declines among 4,084 racing writes, tenants' views over 700 random requests, cursors across two restores, and empty or unreadable parameters.
@@ -375,8 +437,6 @@ Leads, not yet tried:
 
 - [Deciding a decline](deciding-a-decline.md#what-is-left) has leads of its own.
 - A tenant's feed leaves out a partial capture that moves none of its accounts. That may be meant.
-- By reading: in Go, a leg with an empty `Name` goes to account 0. In TypeScript, `legs: []` captures the whole hold, where HTTP says `invalid`.
-- By reading: on a blank cluster, the Rust client can forget an earlier try's doubt. A stream that opens while its node cannot learn the history is held to none.
 
 ### The last fixes
 
@@ -385,7 +445,6 @@ For bugs 301, 318 and 331 it only ran their cases. No tester has tried the fixes
 
 Leads, not yet tried:
 
-- `feed` prints U+009B, U+202E and DEL as they are.
 - A bare transfer after a commit that only read keys is `committed`, and in the other order it is `duplicate`.
 - Eight sweeps at once of one pool whose holds kept expiring took up to 3.4 s. More may pass the deadline. Stale reads beside such a sweep were not tried.
 
@@ -394,11 +453,9 @@ Leads, not yet tried:
 All are from reading, and none has a test.
 
 - A cluster that 05fafd51 has already recovered under bug 254 keeps its long gap. A revival by 0.1.0 leaves no gap, even if it lost commits.
-- A transfer's retry with over 16 KiB of metadata is still `invalid` (276). Another writer can still make an import use up the id of a forced transfer (329).
-- Folders of an archive or of backups that were moved by copying are not synced (340).
-- A correction of a date could outlive a transfer that a recovery lost whole (256).
-- The simulator never sends the two writes that only an import makes (273).
-- The new tests of these bugs were never run without their fixes: 240, 242, 288, 290, 313, 318, 331, 333, 341, 343, 345, 347, 353, 355 and 356. So were some of those of 251, 269, 273, 278, 294, 340, 342 and 350. The fault cases are what failed on the old code.
+- Another writer can still make an import use up the id of a forced transfer (329).
+- The simulator's random runs have no regions. Those are scripted, and generated only for the directory alone (252).
+- Some of the new tests of these bugs were never run without their fixes: 54, 251, 252, 269, 273, 278, 294, 340, 342, 350 and 387. The fault cases are what failed on the old code.
 
 ## Earlier testers' leads
 
@@ -406,15 +463,12 @@ These were suspected on 05fafd51, and not reproduced. None has been tried since,
 
 **Access and tenants**
 
-- A sum of metadata has no bound in bytes, and any auditor can ask for one. Nodes lost their leases under such scans in two labs of nine, on a busy disk.
 - One `SetCreditLimit` of 27,864 requests was `unavailable` with no fault.
 - Not reached: malformed tasks for `Backups/Work`, a revocation during a batch or a backup, and `token_grace`.
 
 **Backups**
 
-- A node's late write can put a part into a failed backup's folder after it was discarded. If that folder is the newest, `restore` needs `--at`.
 - After an outage longer than `--retention`, a follower's layer fails with an error that does not count as passing. Two in a row may end it.
-- The archive's page lists `step` 0 to 2, but openings, adjustments and closed periods have 3 to 5.
 - For some seconds after a restore during which nodes restarted, `range verify` exits with 3 and calls a node slow.
 - Not reached: importing a later export in which a hold was shortened.
 
