@@ -14,12 +14,13 @@ Node 1 asked its peers which replicas they had, and saw a majority. One of those
 ## Fix
 
 A replica that is known to be damaged is left out of that answer. But nothing reads the entries above a log's commit index until there is a leader, and the newest commits are just those. So a start now reads them (`range/src/replica/damage.rs`).
+A tester of the fix (a model) then had the question come while the damaged peer was still replaying its log, and lost the same payments. A replica now counts only once that replay is over.
 
 The older test, that every range is served, had the same mistake: damaged replicas take turns to serve. It now also asks that no node reports a damaged replica. That part was found by reading, and has no test of its own.
 
 ## Test
 
-`a_store_is_not_given_up_for_a_replica_with_a_damaged_entry` fails without the fix, and without only the reading at a start. Also `last_copy_set_aside.py`, among the fault cases.
+`a_store_is_not_given_up_for_a_replica_with_a_damaged_entry` fails without the fix, and without only the reading at a start. It asks at every millisecond of the start. Also `last_copy_set_aside.py`, among the fault cases.
 
 ## Cost
 

@@ -72,6 +72,8 @@ pub struct Replica {
     is_damaged: bool,
     /// An entry that could not be read when the replica opened, and was not then known to be committed.
     damaged_tail: Option<LogPoint>,
+    /// The commit index when its node started. Damage up to there shows only as the entries are applied.
+    commit_at_start: u64,
     /// When the replica last began to hold its proposals back for a repair.
     paused_at: Option<Uptime>,
     /// See [`Self::diverged_in`].
@@ -124,6 +126,7 @@ impl Replica {
             subsumed_at: host.uptime,
             is_damaged: false,
             damaged_tail: None,
+            commit_at_start: 0,
             paused_at: None,
             diverged_in: None,
         }

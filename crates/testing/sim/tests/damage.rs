@@ -410,10 +410,14 @@ fn a_store_is_not_given_up_for_a_replica_with_a_damaged_entry() {
             scene.damage_entry(N2, range, index);
         }
         [N2, N3].into_iter().for_each(|node| scene.start(node));
-        scene.run_for(ms(3000));
-        let census = [N2, N3].map(|node| (node, scene.status(node).unwrap().known_replicas));
-        let is_given_up = tally_node::may_stand_in(N1, &census.into());
-        assert_eq!(is_given_up, !is_damaged, "with {later_payments} later payments");
+        let ask = |_| {
+            let census = [N2, N3].map(|node| (node, scene.status(node).unwrap().known_replicas));
+            scene.run_for(ms(1));
+            tally_node::may_stand_in(N1, &census.into())
+        };
+        let answers = Vec::from_iter((0..=3000).map(ask));
+        let (at_any_time, at_last) = (answers.contains(&true), answers[3000]);
+        assert_eq!([at_any_time, at_last], [!is_damaged; 2], "with {later_payments} later ones");
     }
 }
 

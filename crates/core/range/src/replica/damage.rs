@@ -32,12 +32,14 @@ impl Replica {
     pub fn is_whole(&self) -> bool {
         let is_needed =
             |entry: LogPoint| entry.index > self.state.applied.index && self.holds(entry);
-        !self.is_damaged && !self.damaged_tail.is_some_and(is_needed)
+        let has_replayed = self.state.applied.index >= self.commit_at_start;
+        has_replayed && !self.is_damaged && !self.damaged_tail.is_some_and(is_needed)
     }
 
     /// Nothing else reads the entries above the commit index until the range has a leader. Call this only
     /// at a start, when the whole log is on the disk.
     pub fn check_tail(&mut self, host: &Host) {
+        self.commit_at_start = self.group.log().stored().hard_state.commit;
         self.damaged_tail = self.find_damaged_tail(host);
     }
 
