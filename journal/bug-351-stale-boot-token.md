@@ -31,6 +31,12 @@ A token on a file system that the node cannot see, such as one that only its las
 `a_token_whose_path_was_never_noted_is_not_left_in_a_directory_that_was_set_by_hand` and `a_data_dir_that_moves_leaves_no_token_behind_but_a_copy_leaves_the_originals`, in `crates/io/server/src/boot_token.rs`, fail without the search.
 The cases are `tests/faults/recoveries/rolled_back_token_path.py` and `tests/faults/upgrades/rolled_back_across_upgrade.py`.
 
+## What is left
+
+A tester of the fix (a model) pointed `data_dir` at block-by-block clones while the old volumes stayed mounted, committed 20 payments, and pointed it back. The old volumes were trusted, and had none of them. 05fafd51 does the same.
+A node spares a token whose data dir still has a store, so that a copy costs its original nothing. The tester proposes to delete it if the copy guard matches too. That has not been tried.
+`tests/faults/recoveries/cloned_volumes.py` is expected to fail.
+
 ## Cost
 
 A node lists the folders of all memory file systems at its first start, after a change of either directory, and at each start with no usable `runtime_dir`. That was not timed.

@@ -12,6 +12,7 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 | Bug | What was tried |
 |---|---|
 | [252](bug-252-one-region-commits-alone.md) | Fixed for repairs, moves, decommissioning, rebuilt zones and recoveries. For the rest, designs were only weighed: `init` knows no distances, and a hub's round trips equal those of slow zones |
+| [351](bug-351-stale-boot-token.md#what-is-left) | Fixed for a change of `runtime_dir`, and for a move. The case of clones was found late, and has had no attempt |
 | [364](bug-364-old-tenants-spans.md) | Fixed once a span is known, with or without tokens. Old books have no ends of spans, so the rest was only weighed |
 | [378](bug-378-hold-expires-between-imports.md) | Renewing the hold was built, and taken out: an expiry would no longer have been final |
 | [273](bug-273-retry-after-import.md) | Fixed with the flag. A plain feed lacks what a fix would need |
