@@ -246,6 +246,7 @@ Each such change is to be checked by somebody who did not write it.
 | 387 | `tenants/routes.rs` requires that nobody's cursor has a key | Not yet |
 | 305, 331, 386 | One test of each passed without its fix. They were replaced, and then seen to fail | Not yet |
 | 252 | The plan's tests expect six voters, where a lone holder used to replace one | Not yet |
+| 252 | The new generated test of regions failed at seed 290, where a running zone jumped to another region. Its zones are now silent for 5 s before they move | Not yet |
 | 391 | `every_flipped_bit_in_a_note_is_noticed` first deletes each note's copy | Not yet |
 | 54 | Its expected failure is `large_reads.py get mixed --smallest`, since `sustained_reads.py 128` can now go either way | Not yet |
 
@@ -263,6 +264,19 @@ The command was `SEED=1 DURATION=20 PATIENCE=130 DETAIL=timeline benchmarks/run.
 | The cores' wait for their host, s | 0.6, 0.7, 6.8 | 1.2, 16.7, 11.1 |
 
 The median CPU is 7% higher. But the ranges overlap, and the host was busier in the new build's runs, so these neither show a cost nor rule one out.
+
+The same was done with 1b48af1c. Again every run was verified, and no request failed.
+
+| Runs 1, 2 and 3 | 05fafd51 | 1b48af1c |
+|---|---|---|
+| Commit p50, ms | 16.7, 17.4, 17.1 | 16.4, 17.0, 15.7 |
+| Commit p99, ms | 168.1, 116.4, 167.4 | 55.1, 132.4, 37.9 |
+| Read p50, ms | 8.7, 9.3, 9.0 | 8.5, 9.0, 8.1 |
+| Nodes' CPU for a transfer, µs | 68.6, 68.0, 67.8 | 67.1, 68.7, 64.0 |
+| Bytes written for a transfer | 656, 646, 645 | 686, 681, 688 |
+| The cores' wait for their host, s | 1.5, 13.2, 2.4 | 1.2, 6.8, 0.5 |
+
+These show no cost in time, though the host was busier in the old build's runs. About 6% more bytes are written, for a reason that has not been looked for.
 
 Each bug's entry has its own cost. These matter most:
 

@@ -1,5 +1,5 @@
-"""Bug 351. A stopped cluster's volumes are cloned, and `data_dir` is pointed at the clones. The old volumes stay mounted.
-After 20 payments `data_dir` is set back.
+"""Bug 351. A stopped cluster's volumes are cloned, and `data_dir` is pointed at the clones.
+The old volumes stay mounted. After 20 payments `data_dir` is set back.
 
 recover    On all nodes. `recover` must not say that the old volumes have every commit.
 start      On nodes 1 and 2, while node 3 is down. They must not serve the old books.
