@@ -92,3 +92,9 @@ It is now a sixth voter, so that no region has more than half, and placement dro
   No rule can tell the two apart, and a slow zone must not regroup them. `known_issue_252_a_cluster_that_is_spread_out_around_a_hub_keeps_its_regions_apart` shows it.
 - A zone that moves takes its votes along, and no round trip shows that it has come to lie beside zones that are all silent.
 - In a range of three voters, a learner that alone survives still takes a lost voter's place. Its zone may then have two votes, until placement moves one.
+
+A tester of the last fix (a model) found three more, which have had no attempt. `tests/faults/recoveries/regions_regrouped.py` is expected to fail for each.
+
+- A recovery founds the directory anew, and so forgets regions that were kept after a zone was decommissioned. One of them then acknowledged a payment alone.
+- Measuring afresh stores a detour round a broken link as the least round trip, which splits that region in two. It too then committed alone. The tester proposes to stay in doubt while any link is broken.
+- The doubt never ends if real routes have a shortcut, so no vote changes zones again.

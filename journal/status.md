@@ -20,6 +20,9 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 | [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. To close the window, every write would have to wait for the scan |
 | [413](bug-413-import-frees-an-old-declines-id.md) | Found late. No fix was built |
 | [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
+| [415](bug-415-chain-of-sweeps.md) | Found late, with no attempt yet. The fixes of bugs 398 and 401 made it likelier |
+| [416](bug-416-voids-behind-turns.md) | Found late, with no attempt yet. The fix of bug 406 caused it |
+| [417](bug-417-lab-recover-waits-for-a-leaver.md) | Found late, with no attempt yet. The fix of bug 384 caused it |
 | [392](bug-392-snapshot-on-a-slow-detour.md) | No version of a fix passed both of its tests |
 | [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays, since those nodes took twice their memory |
 | [409](bug-409-pools-wait-too-long.md) | The fix of bug 385 caused it, and stays, since memory had no bound. No fix was built |
@@ -242,13 +245,15 @@ Each such change is to be checked by somebody who did not write it.
 | 378 | `import_last_export_after_expiry.py` was changed to require the refusal | A tester refused that. The case is back, as an expected failure |
 | 388 | `old_decline_frees_its_id.py` waits for the scan | A tester found it less strict, so the window has an expected failure of its own |
 | 273 | The simulator's `--cards` also sends an import's writes, so older seeds give other runs | Its checks are as strict, by a tester's reading |
-| 400 | The simulator's closing scan reads eight ranges at a time, with the same limit | Not yet |
-| 387 | `tenants/routes.rs` requires that nobody's cursor has a key | Not yet |
-| 305, 331, 386 | One test of each passed without its fix. They were replaced, and then seen to fail | Not yet |
-| 252 | The plan's tests expect six voters, where a lone holder used to replace one | Not yet |
+| 400 | The simulator's closing scan reads eight ranges at a time, with the same limit | Its checks are as strict, by a tester's reading, but that limit now allows slower pages |
+| 387 | `tenants/routes.rs` requires that nobody's cursor has a key | Stricter, by a tester's reading |
+| 305, 331, 386 | One test of each passed without its fix. They were replaced, and then seen to fail | At least as strict, by a tester's reading. But they no longer cover a clean start (386), or many small answers (331) |
+| 252 | The plan's tests expect six voters, where a lone holder used to replace one | As strict, by a tester's reading |
 | 252 | The new generated test of regions failed at seed 290, where a running zone jumped to another region. Its zones are now silent for 5 s before they move | Not yet |
-| 391 | `every_flipped_bit_in_a_note_is_noticed` first deletes each note's copy | Not yet |
-| 54 | Its expected failure is `large_reads.py get mixed --smallest`, since `sustained_reads.py 128` can now go either way | Not yet |
+| 391 | `every_flipped_bit_in_a_note_is_noticed` first deletes each note's copy | As strict, by a tester's reading |
+| 391 | `kept.rs` no longer damages `decommissioned`, and `damaged_store_in_blackout.py` leaves a sound copy | A tester found both weaker. A node without either copy stays down on purpose, but `kept.rs` should damage that file again |
+| 397 | Its scenario asks at every millisecond of the start | Not yet |
+| 54 | `large_reads.py get mixed --smallest` took the place of `sustained_reads.py 128` | A tester refused that. Both are now listed |
 
 ## Costs
 
@@ -368,6 +373,10 @@ Each found new bugs, so the list above is not complete.
 | Backup, recovery, regions and blackouts | acf2d3b4 | Bug 397, and more of bugs 252 (twice) and 384 | 6,525 requests through 12 blackouts, 9 moves, 12 recoveries and 10 restores |
 | Health, limits and memory | acf2d3b4 | Bugs 402 and 406 to 409 | 568,000 items under short deadlines, and no false alarm in 784 runs of `status` |
 | The fixes of imports, cursors and the upgrade's scan | 7b3ed7a5 | Bugs 410 and 413, and more of bugs 375 and 376 | 4,218 requests through random imports, 1,748 waiting pages, and four ways to upgrade |
+| The fixes of regions, blackouts and boot tokens | 1b48af1c | Bug 417, and more of bugs 252 (three times), 351 and 397 | 21 blackouts with damaged small files, 14 real power cuts, and 108 tries to use a tenant's reference again |
+| The fixes of contention and memory | 1b48af1c | Bugs 415 and 416 | 22,320 outcomes on large pools under faults, and 203 walks of the list of ranges |
+
+No tester has tried the last changes for bugs 54, 375, 376, 397 and 407, or the fix of bug 402. Those of bugs 396, 399 and 404 were only read.
 
 Their leads, not yet tried:
 
@@ -375,6 +384,9 @@ Their leads, not yet tried:
 - After a partition, `status` passed while a node's safe time was up to 47 s behind. That lasted under a second, but a slow link may stretch it.
 - While a zone is replaced by a new one in the same region, that region has three zones of six.
 - `recover inspect` says to stop the node for any failure to open `lock`.
+- A secure node's HTTP port as `--address` exits with 4.
+- If `recovery` is damaged between `recover apply` and the first start, the new cluster waits for an operator.
+- An import's wait of ten seconds lets more holds run out between two imports (378 and 410).
 - In `large_deletes.py`, one of three commits is not answered as committed.
 
 ## Earlier testers
