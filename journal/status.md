@@ -3,6 +3,24 @@
 The bugs are those of release 05fafd51 and later. All testers, fixers and reviewers named here are language models.
 [The known issues](../README.md#known-issues) list what is open, and [tests/faults](../tests/faults/README.md) has the cases.
 
+## The latest checks
+
+The product's code was last changed before 8b3cc3dd. The machine was busy for all of these.
+
+| Check | Commit | Result |
+|---|---|---|
+| `.ci/run`, and the demo | 8b3cc3dd | Passed. CI took 36 minutes, with part of its lints built already |
+| All fault cases | 1b48af1c | 276 passed, 8 failed as expected, and 3 failed: see below |
+| 6,425 new seeds, from 63000000, in 126 mixes of flags | 8b3cc3dd | One failed, and is not diagnosed: 63005764 with all seven flags, where "a client's task never ended", as with 62011350 below |
+| Clients' records against the promises, 76,024 calls | 8b3cc3dd | 39 held, 101 held in part, and 78 were not checked. Six are marked broken by one check: see below |
+| The whole black-box suite | | Not run |
+
+- `doubt_at_first_overload.py` could not stage its overload.
+- `snapshot_on_slow_link.py` (383) was broken. It held in one more run on that build, so it fails now and then. The cause is not known.
+- `abandoned_polls.py` (71) was broken, and is on 05fafd51 too. The cause is not known.
+- The check of records objected to `period_closed` for captures of two holds. In the one that was traced, another capture with no id, of the same money and dated on a closed day, had just been declined, and the second got that stored outcome.
+  One gave an amount and the other none, so the checker took them for different requests. It has not been changed.
+
 ## Bugs
 
 ### Open
@@ -28,7 +46,7 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 | [409](bug-409-pools-wait-too-long.md) | The fix of bug 385 caused it, and stays, since memory had no bound. No fix was built |
 | [394](bug-394-plain-time-has-a-mark.md) | The fix of bug 357 caused it. Its entry argues that no mark can do better |
 | [412](bug-412-stored-padded-captures.md) | One attempt failed |
-| [54](bug-54-unread-answers.md) | Smaller limits took sustained reads from 178 MiB to 141 to 152 on a debug build, where 153 are allowed. Floods of the largest `Get` still reach 185 |
+| [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to 154, where 153 are allowed. Floods of the largest `Get` still reach 185 |
 | [94](bug-94-flood-in-doubt.md) | An early refusal was measured and dropped, since it hid more commits than it spared doubts |
 
 These are known too, and have no test that is expected to fail. All but the first are from reading.
