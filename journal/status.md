@@ -18,7 +18,7 @@ The product's code was last changed before 8b3cc3dd. The machine was busy for al
 - `doubt_at_first_overload.py` could not stage its overload.
 - `snapshot_on_slow_link.py` (383) was broken. It held in one more run on that build, so it fails now and then. The cause is not known.
 - `abandoned_polls.py` (71) was broken, and is on 05fafd51 too. The cause is not known.
-- The check of records objected to `period_closed` for captures of two holds. In the one that was traced, another capture with no id, of the same money and dated on a closed day, had just been declined, and the second got that stored outcome.
+- The check of records objected to `period_closed` for captures of two holds. In both, another capture with no id, of the same money and dated on a closed day, had just been declined, and the second got that stored outcome.
   One gave an amount and the other none, so the checker took them for different requests. It has not been changed.
 
 ## Bugs
