@@ -272,6 +272,7 @@ Each such change is to be checked by somebody who did not write it.
 | 391 | `kept.rs` no longer damages `decommissioned`, and `damaged_store_in_blackout.py` leaves a sound copy | A tester found both weaker. A node without either copy stays down on purpose, but `kept.rs` should damage that file again |
 | 397 | Its scenario asks at every millisecond of the start | Not yet |
 | 54 | `large_reads.py get mixed --smallest` took the place of `sustained_reads.py 128` | A tester refused that. Both are now listed |
+| 357 | The ledger's tests of the feed excuse the open part of bug 279, and allow a page that is full by size an eighth more. In the tests of gaps, the helper that follows the feed takes a page of two changes for its end | A later reader found both weaker. Neither is mended. That helper should fail on such a page |
 
 ## Costs
 
