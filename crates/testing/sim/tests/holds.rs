@@ -441,6 +441,11 @@ fn a_late_capture_is_told_of_the_final_one_even_by_a_node_that_is_behind() {
     assert_eq!(declined(late), Some(Reason::HoldCaptured));
 }
 
+fn pool_hold(pool: u64, name: &str, amount: i64, lasts: Duration) -> AccountOp {
+    let legs = [Leg::new(AccountId(pool), -amount), Leg::new(tally_sim::BANK, amount)];
+    AccountOp::Hold(Hold::new(Transfer::new(id(name), legs).unwrap(), lasts).unwrap())
+}
+
 #[test]
 fn pools_whose_indexes_do_not_fit_together_take_turns() {
     let mut layout = Layout::plain(1);
@@ -454,7 +459,16 @@ fn pools_whose_indexes_do_not_fit_together_take_turns() {
         send(&mut scene, AccountOp::Hold(Hold::new(transfer, HOUR).unwrap()));
     }
     for number in 0..5 {
+        // Only an index can tell what is available after an expiry, as a decline must.
+        for pool in [ALICE, BOB, CAROL] {
+            must(&mut scene, pool_hold(pool, &format!("short{number}"), 1, ms(500)));
+        }
         scene.run_for(ms(1000));
+        let payments =
+            [ALICE, BOB, CAROL].map(|pool| scene.begin_paying(pool, tally_sim::BANK.0, ALL));
+        for paid in scene.finish(join_all(payments)) {
+            assert_eq!(declined(paid.result.unwrap()), Some(Reason::InsufficientFunds));
+        }
         let voids = [ALICE, BOB, CAROL]
             .map(|pool| AccountOp::Void(AccountId(pool), id(&format!("{pool}/{number}"))));
         let voids = join_all(voids.map(|void| begin(&scene, ms(0), void)));
