@@ -48,7 +48,7 @@ Placing the 100,000 took 9 s, from Python. A capture took 21 ms, and the first a
 
 ## Left
 
-A request that asks the leaseholder's index would make a page of the listing cheap. Indexes count against no memory budget: each is bounded, and is dropped after two idle minutes.
+A request that asks the leaseholder's index would make a page of the listing cheap. Indexes share [a budget](bug-385-indexes-of-holds.md), and a row with no room for one [searches its history](bug-409-pools-wait-too-long.md) instead.
 A split drops the index with its tenure, so captures on a busy pool wait for a rebuild each time.
 
 ## Checking it

@@ -12,7 +12,7 @@ fn no_cut_lies_in_the_log_of_a_rows_reservations() {
                 |owner| Reservation { owner, since: at, until: Timestamp::MAX, amount: 1 };
             row.reserved = Reservations::listing((0..950).map(|it| (reservation(it), 0)).collect());
         }
-        row.reserved.write(None, (at, false), &mut index);
+        row.reserved.write(None, (at, false), &mut index, &mut Default::default());
         let head = Head { written: at, row: Some(row.clone()) };
         Change::Version(key.clone(), Version::new(head, 0, None))
     });

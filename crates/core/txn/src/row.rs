@@ -2,8 +2,9 @@
 //! ahead, and the version that it leaves.
 
 use tally_types::{
-    Action, Expect, Head, Key, MAX_RESERVATIONS, Note, Op, Refusal, Reservation, ReservationIndex,
-    Reserved, Revision, Row, Swing, Timestamp, TurnAction, Value, Version, is_collected,
+    Action, Expect, FoundReservations, Head, Key, MAX_RESERVATIONS, Note, Op, Refusal, Reservation,
+    ReservationIndex, Reserved, Revision, Row, Swing, Timestamp, TurnAction, Value, Version,
+    is_collected,
     testhooks::{Bug, Limit, limit, planted},
 };
 
@@ -20,6 +21,15 @@ pub(crate) enum Judgement {
     Wait,
     /// It depends on reservations that the row only summarizes, and their index is not at hand.
     NeedsIndex,
+    /// Likewise, but it may be enough to search for the one reservation that it names.
+    NeedsSearch,
+}
+
+/// What is known of the reservations that a row only summarizes. It is up to date with the row's head.
+#[derive(Debug, Default)]
+pub(crate) struct Known {
+    pub index: Option<ReservationIndex>,
+    pub found: FoundReservations,
 }
 
 impl Judgement {
@@ -57,7 +67,7 @@ pub(crate) fn judge(
     at: Timestamp,
     head: &Head,
     horizon: Timestamp,
-    index: Option<&ReservationIndex>,
+    known: Option<&Known>,
     escrow: &Escrow,
 ) -> Judgement {
     if is_stale(op, head, horizon) && !planted(Bug::StaleReadsPass) {
@@ -66,6 +76,7 @@ pub(crate) fn judge(
     let row = head.row.as_ref();
     let mut held = Held { all: Reserved::NOTHING, left: None };
     if let Some(Row { reserved, .. }) = row.filter(|row| !row.reserved.is_empty()) {
+        let index = known.and_then(|known| known.index.as_ref());
         held.all = reserved.at(at, index);
         if op.action.is_sweep() && !held.all.is_exact {
             return Judgement::NeedsIndex;
@@ -73,22 +84,29 @@ pub(crate) fn judge(
         if let Some(reservation) = op.action.reservation()
             && at < reservation.until
         {
-            if reserved.is_summarized() && index.is_none() {
-                return Judgement::NeedsIndex;
-            }
-            held.left = reserved.left_of(reservation, at, index);
+            held.left = if index.is_some() || !reserved.is_summarized() {
+                reserved.left_of(reservation, at, index)
+            } else if let Some(known) = known.filter(|known| known.found.knows(reservation)) {
+                known.found.left_of(reservation)
+            } else {
+                return Judgement::NeedsSearch;
+            };
         }
     }
     match judge_given(op, at, row, held, escrow) {
         // Upper bounds can show that an operation fits, but not that it does not.
-        Judgement::Refuse(why)
-            if !held.all.is_exact
-                && !matches!(why, Refusal::Mismatch { .. } | Refusal::TooLate) =>
-        {
+        Judgement::Refuse(why) if !held.all.is_exact && may_rest_on_bounds(&why) => {
             Judgement::NeedsIndex
         }
         judgement => judgement,
     }
+}
+
+fn may_rest_on_bounds(why: &Refusal) -> bool {
+    !matches!(
+        why,
+        Refusal::Mismatch { .. } | Refusal::TooLate | Refusal::NotReserved | Refusal::Changed
+    )
 }
 
 fn judge_given(
@@ -371,7 +389,7 @@ pub(crate) fn perform(
     action: Action,
     at: Timestamp,
     cause: Option<Key>,
-    index: &mut Option<ReservationIndex>,
+    known: &mut Known,
 ) -> Option<Version> {
     let (delta, is_tied) = (action.delta(), head.written == at);
     match (action, &mut head.row) {
@@ -379,25 +397,25 @@ pub(crate) fn perform(
         (Action::AddEach(additions), _) => {
             let each = additions.into_iter();
             let each = each.filter_map(|(delta, cause)| {
-                perform(head, Action::Add(delta), at, Some(cause), index)
+                perform(head, Action::Add(delta), at, Some(cause), known)
             });
             return each.reduce(Version::tied_with);
         }
         (Action::Force(additions), _) if additions.len() > 1 => {
             let each = additions.into_iter().filter_map(|addition| {
                 let cause = Some(addition.1.clone());
-                perform(head, Action::Force([addition].into()), at, cause, index)
+                perform(head, Action::Force([addition].into()), at, cause, known)
             });
             return each.reduce(Version::tied_with);
         }
         (Action::Tally { value, additions }, row) => {
             row.get_or_insert_with(|| Row { value, ..unbounded(0) });
-            return perform(head, Action::AddEach(additions), at, cause, index);
+            return perform(head, Action::AddEach(additions), at, cause, known);
         }
         (Action::ReserveAllowance { owner, amount, lasts, allowance }, row) => {
             row.get_or_insert_with(|| unbounded(0)).minimum =
                 0i64.saturating_sub_unsigned(allowance);
-            return perform(head, Action::Reserve { owner, amount, lasts }, at, cause, index);
+            return perform(head, Action::Reserve { owner, amount, lasts }, at, cause, known);
         }
         (Action::Delete, row) => *row = None,
         (Action::Put { value, minimum }, row @ None) => *row = Some(Row::new(value, 0, minimum)),
@@ -409,7 +427,7 @@ pub(crate) fn perform(
             row @ None,
         ) => *row = Some(Row::new(Value::default(), delta, 0)),
         (action, row) => {
-            change(row.as_mut().expect("an intent keeps its row"), action, (at, is_tied), index)
+            change(row.as_mut().expect("an intent keeps its row"), action, (at, is_tied), known)
         }
     }
     assert!(at >= head.written, "versions must settle in timestamp order");
@@ -421,7 +439,7 @@ fn change(
     row: &mut Row,
     action: Action,
     (at, mut is_tied): (Timestamp, bool),
-    index: &mut Option<ReservationIndex>,
+    Known { index, found }: &mut Known,
 ) {
     row.total = row.total.checked_add(action.delta()).expect("escrow keeps the counter in bounds");
     let (mut note, mut is_debit) = (None, false);
@@ -433,7 +451,7 @@ fn change(
         }
         Action::Revise(revision) => {
             let Revision { reservation: old, taken, amount, lasts } = *revision;
-            row.reserved.write(Some(Note::Released(old, 0)), (at, is_tied), index);
+            row.reserved.write(Some(Note::Released(old, 0)), (at, is_tied), index, found);
             let new =
                 Reservation { amount, until: lasts.map_or(old.until, |lasts| at + lasts), ..old };
             (note, is_debit, is_tied) = (Some(Note::Stands(new, taken)), amount > old.amount, true);
@@ -458,7 +476,7 @@ fn change(
         Action::Spend { .. } | Action::SpendEach { .. } | Action::Check | Action::Delete => {}
     }
     if note.is_some() || !row.reserved.is_empty() {
-        row.reserved.write(note, (at, is_tied), index);
+        row.reserved.write(note, (at, is_tied), index, found);
     }
     let is_covered = !is_debit || row.unreserved(at).is_none_or(|it| it >= row.minimum.into());
     assert!(is_covered || planted(Bug::DebitCountsPendingCredits), "escrow broke a minimum");
@@ -548,7 +566,7 @@ mod tests {
 
         let mut row = Row::new(Value::default(), 100, 0);
         row.reserved = Reservations::listing(vec![(RESERVED, 0)]);
-        change(&mut row, take(20), (Timestamp(5), false), &mut None);
+        change(&mut row, take(20), (Timestamp(5), false), &mut Known::default());
         assert_eq!((row.total, row.unreserved(Timestamp(9))), (80, Some(40)));
         let judged = |action| {
             let op = Op { key: Key::default(), expect: Expect::Anything, action };
@@ -574,7 +592,7 @@ mod tests {
         escrow.add_intent(&spend(60));
         assert_eq!(judged(40, &head, &escrow), Judgement::Admit);
         assert_eq!(judged(41, &head, &escrow), Judgement::Wait);
-        perform(&mut head, spend(60), Timestamp(5), None, &mut None);
+        perform(&mut head, spend(60), Timestamp(5), None, &mut Known::default());
         assert_eq!(judged(41, &head, &Escrow::NONE), Judgement::Refuse(Refusal::BelowMinimum));
     }
 

@@ -16,8 +16,10 @@
 //!
 //! The summary is enough to judge most writes, and is exact until the next lapse. Whoever needs more
 //! [rebuilds](Rebuild) a [`ReservationIndex`] from those versions. A leaseholder keeps that in memory.
+//! If it has no room, it *searches* the same versions for just the reservations that writes name.
 
 mod follower;
+mod found;
 mod index;
 mod rebuild;
 
@@ -25,7 +27,9 @@ use std::{borrow::Cow, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub use self::{follower::IndexFollower, index::ReservationIndex, rebuild::Rebuild};
+pub use self::{
+    follower::IndexFollower, found::FoundReservations, index::ReservationIndex, rebuild::Rebuild,
+};
 use crate::{
     Timestamp,
     testhooks::{Limit, limit, reached},
@@ -37,7 +41,7 @@ pub const MAX_RESERVATIONS: usize = 250_000;
 pub const MAX_LISTED: usize = 16;
 
 /// An amount that no subtraction may use, unless it releases the reservation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reservation {
     /// Tells it from any other that committed at the same timestamp, as one can if a clock has lied.
     #[serde(with = "postcard::fixint::le")]
@@ -59,6 +63,13 @@ pub enum Note {
     Taken(Reservation, u64),
     /// It has ended, and this much was taken as it did.
     Released(Reservation, u64),
+}
+
+impl Note {
+    fn reservation(&self) -> &Reservation {
+        let (Self::Stands(it, _) | Self::Taken(it, _) | Self::Released(it, _)) = self;
+        it
+    }
 }
 
 /// How much a row has reserved at some moment.
@@ -218,12 +229,15 @@ impl Reservations {
 
     /// Follows a write at `at`, which makes this `change` if any. It `is_tied` if it shares a version with the
     /// write before. An `index` is kept up to date, made when the list ends, and dropped when the list returns.
+    /// What has been `found` is kept up to date too.
     pub fn write(
         &mut self,
         change: Option<Note>,
         (at, is_tied): (Timestamp, bool),
         index: &mut Option<ReservationIndex>,
+        found: &mut FoundReservations,
     ) {
+        let released = change.and_then(|note| found.follow(note));
         let old = match self.list() {
             _ if is_tied && change.is_none() => return,
             Ok(list) if change.is_none() && stays_as_it_is(list, at) => return,
@@ -237,7 +251,8 @@ impl Reservations {
         notes.extend(change);
         let Some(known) = index else {
             reached("summary written without its index");
-            return *self = Self::summarized(Summary { notes, ..*old }.bounding(change, at));
+            let new = Summary { notes, ..*old }.bounding(change, released, at);
+            return *self = Self::summarized(new);
         };
         known.drop_lapsed(at);
         change.into_iter().for_each(|note| known.apply(note, at));
@@ -304,8 +319,9 @@ fn changed(list: &List, change: Option<Note>, at: Timestamp) -> Vec<(Reservation
 }
 
 impl Summary {
-    /// Follows a change with no index at hand. What a release gives back is then unknown.
-    fn bounding(mut self, change: Option<Note>, at: Timestamp) -> Self {
+    /// Follows a change with no index at hand. What a release gives back is then unknown, unless a search has found
+    /// what was `left`.
+    fn bounding(mut self, change: Option<Note>, left: Option<u64>, at: Timestamp) -> Self {
         match change {
             None => {}
             Some(Note::Stands(Reservation { until, amount, .. }, taken)) => {
@@ -317,8 +333,10 @@ impl Summary {
             Some(Note::Taken(_, amount)) => self.sum -= i128::from(amount),
             Some(Note::Released(_, amount)) => {
                 self.count -= 1;
-                self.sum -= i128::from(amount);
-                self.exact_before = self.exact_before.min(at);
+                self.sum -= i128::from(left.unwrap_or(amount));
+                if left.is_none() {
+                    self.exact_before = self.exact_before.min(at);
+                }
             }
         }
         self

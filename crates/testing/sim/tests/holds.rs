@@ -447,6 +447,36 @@ fn pool_hold(pool: u64, name: &str, amount: i64, lasts: Duration) -> AccountOp {
 }
 
 #[test]
+fn each_hold_ends_once_on_pools_with_no_room_for_their_indexes() {
+    let mut layout = Layout::plain(3);
+    layout.limits.indexed_reservations = 0;
+    let mut scene = Scene::new(&layout, &[(ALICE, 1), (BOB, 2), (CAROL, 1)]);
+    for number in 0..60 {
+        must(&mut scene, hold(&format!("h{number}"), 5, HOUR));
+        must(&mut scene, pool_hold(CAROL, &format!("h{number}"), 1, HOUR));
+    }
+    let mut captured = 0;
+    for number in 0..30 {
+        // Carol keeps the one index that a node always has room for.
+        let name = format!("h{number}");
+        must(&mut scene, AccountOp::Void(AccountId(CAROL), id(&name)));
+        let delays = if number % 2 == 0 { [0, number] } else { [number, 0] }.map(ms);
+        let rivals =
+            [begin(&scene, delays[0], capture(&name, 2)), begin(&scene, delays[1], void(&name))];
+        let ends = scene.finish(join_all(rivals));
+        match [ends[0], ends[1]].map(declined) {
+            [None, Some(Reason::HoldCaptured)] => captured += 2,
+            [Some(Reason::HoldVoided), None] => {}
+            both => panic!("{name} ended as {both:?}"),
+        }
+        let Account { balance, available, .. } = alice(&mut scene, When::Now);
+        assert_eq!((balance, balance - available), (ALL - captured, 5 * (59 - number as i64)));
+    }
+    assert!(testhooks::take_reached()["reservations searched for"] >= 30);
+    scene.verify();
+}
+
+#[test]
 fn pools_whose_indexes_do_not_fit_together_take_turns() {
     let mut layout = Layout::plain(1);
     layout.limits.indexed_reservations = 50;
@@ -507,8 +537,7 @@ fn payments_from_a_pool_with_no_room_for_its_index_do_not_make_its_rebuild_ever_
 }
 
 #[test]
-#[should_panic(expected = "voids got no answer")]
-fn known_issue_409_every_void_is_answered_however_many_pools_wait_for_their_indexes() {
+fn every_void_is_answered_however_many_pools_lack_their_indexes() {
     let mut layout = Layout::plain(1);
     layout.limits.indexed_reservations = 20;
     let mut scene = Scene::new(&layout, &[(ALICE, 1)]);

@@ -67,7 +67,7 @@ impl Cached {
         indexes: &Indexes,
     ) -> Judgement {
         let head = self.head.as_ref().expect("the row is loaded");
-        judge(op, at, head, horizon, indexes.get(&op.key, head), self.escrow())
+        judge(op, at, head, horizon, indexes.known(&op.key, head), self.escrow())
     }
 }
 

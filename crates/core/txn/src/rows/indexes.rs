@@ -5,23 +5,25 @@
 //! the range's safe time.
 //!
 //! All of a node's indexes have one budget. If they would take more, the node ranks their [claims](IndexClaim), and
-//! denies room to the last. Those rows go by their summaries, until a write needs more.
+//! denies room to the last. Those rows go by their summaries. A write that names one reservation, as a void does, has the
+//! history *searched* for it. That is a rebuild which keeps nothing else, and so needs no room. Only a write that
+//! needs the exact sum, as a refusal may, waits in line for room.
 //!
 //! A row with no index makes no checkpoint, so each of its writes makes every rebuild longer. Once it is in *arrears*
 //! by as many versions as it has reservations, it gets a turn in memory too, and makes up for them at 64 times the pace.
 
-use std::{cmp::Reverse, mem, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, mem, time::Duration};
 
 use tally_types::{
-    Action, Failure, Head, Key, Map, Rebuild, Rejection, ReservationIndex, Response, Timestamp,
-    Uptime, Version, testhooks::reached,
+    Action, Failure, Head, Key, Map, Op, Rebuild, Rejection, Reservation, ReservationIndex,
+    Response, Set, Timestamp, Uptime, Version, testhooks::reached,
 };
 
 use super::{Rows, contention::Closing, work::Write};
 use crate::{
     LeaseGuard,
     outbox::{Asked, Outbox},
-    row::perform,
+    row::{Known, perform},
 };
 
 /// How many versions a rebuild asks for at once.
@@ -34,43 +36,79 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const TURN: Duration = Duration::from_millis(500);
 /// A row has at least this many writes between two such turns.
 const MIN_ARREARS: usize = 256;
+/// How long the result of a search is kept, for the retries of a write that could not wait for it. For as long after
+/// a write has named a reservation, its row has a better claim than those with only plain writes.
+const RECENTLY: Duration = Duration::from_secs(10);
 
 /// One tenure's indexes of reservations.
 #[derive(Debug, Default)]
 pub struct Indexes(Map<Key, Indexed>);
 
-/// What an index asks of its node's memory. The lowest claim has the best right to it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What an index asks of its node's memory.
+#[derive(Clone, Debug)]
 pub struct IndexClaim {
     need: Need,
+    /// Since when its checkpoint has waited for a turn.
+    overdue_since: Option<Uptime>,
     /// Its row's.
-    pub key: Key,
+    key: Key,
     /// How many reservations it has, or would have, at most.
-    pub size: usize,
+    size: usize,
 }
 
+impl IndexClaim {
+    /// The rows that get none of a node's `room`. The best claim always gets some, however large it is.
+    pub fn deny(mut claims: Vec<Self>, mut room: usize) -> Set<Key> {
+        // Checkpoints take their turns one at a time, or they would displace every index that is in use.
+        let overdue = claims.iter_mut().filter_map(|claim| Some((claim.overdue_since?, claim)));
+        if let Some((since, first)) = overdue.min_by_key(|(since, it)| (*since, it.key.clone())) {
+            first.need = first.need.min(Need::Awaited(since));
+        }
+        claims.sort_unstable_by(|a, b| (a.need, &a.key).cmp(&(b.need, &b.key)));
+        let mut denied = Set::default();
+        for (place, claim) in claims.into_iter().enumerate() {
+            if place == 0 || claim.size <= room {
+                room = room.saturating_sub(claim.size);
+            } else {
+                denied.insert(claim.key);
+            }
+        }
+        denied
+    }
+}
+
+/// The lowest has the best right to memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
     /// Writes have waited for it since then, or its checkpoint has.
     Awaited(Uptime),
-    /// It is in memory, or on its way there, and was last used then.
-    Kept(Reverse<Uptime>),
-    /// It displaces no other, or rows would take turns to rebuild their indexes for nothing.
-    Wanted(Reverse<Uptime>),
+    /// Its row can do without it.
+    Useful {
+        /// No write has named a reservation lately, so it would spare no searches.
+        is_plain: bool,
+        /// It is not in memory, nor on its way there. So it displaces none of its kind, or rows would take turns to
+        /// rebuild their indexes for nothing.
+        is_absent: bool,
+        used: Reverse<Uptime>,
+    },
 }
 
 #[derive(Debug, Default)]
 struct Indexed {
     /// Up to date with the row's head, even if that has been evicted.
-    index: Option<ReservationIndex>,
+    known: Known,
     rebuild: Option<Rebuild>,
+    /// The reservations that writes have asked for. They outlast those writes, so that no retry is too late for every search.
+    sought: BTreeSet<Reservation>,
+    /// When a write last named a reservation, if that was recently.
+    named: Option<Uptime>,
     /// Whether a page has been asked for. Its rebuild may have become needless since.
     is_asking: bool,
     waiting: Vec<Write>,
     /// When the row last needed the index; `None` if that was since the last sweep.
     used: Option<Uptime>,
     may_retry: Uptime,
-    /// When the first of the waiting writes came.
+    /// When the first of the writes came that wait for the whole index.
     awaited_since: Option<Uptime>,
     /// See [`IndexClaim::size`].
     size: usize,
@@ -90,7 +128,8 @@ fn is_summarized(head: &Head) -> bool {
 impl Indexed {
     fn start_rebuild(&mut self, key: &Key, head: &Head, out: &mut Outbox) {
         self.size = head.max_reservations();
-        if self.index.is_none() && !self.is_asking && !self.lacks_room {
+        let may_start = !self.lacks_room || !self.sought.is_empty();
+        if self.known.index.is_none() && !self.is_asking && may_start {
             self.rebuild = Rebuild::new(key, head);
             self.ask(key, out);
         }
@@ -100,6 +139,28 @@ impl Indexed {
         let rebuild = self.rebuild.as_ref().expect("only a summary needs an index");
         out.ask(Asked::Reservations(key.clone()), rebuild.request(PAGE));
         self.is_asking = true;
+    }
+
+    /// Without room, a rebuild goes on only as a search.
+    fn fit_rebuild(&mut self) {
+        match &mut self.rebuild {
+            _ if !self.lacks_room => {}
+            Some(rebuild) if !self.sought.is_empty() => rebuild.narrow(&self.sought),
+            rebuild => *rebuild = None,
+        }
+    }
+
+    fn finish_rebuild(&mut self, now: Uptime) {
+        let rebuild = self.rebuild.take().expect("it has had its last page");
+        if rebuild.is_search() {
+            reached("reservations searched for");
+            rebuild.finish_search(&mut self.known.found, now);
+            self.sought.retain(|each| !self.known.found.knows(each));
+        } else {
+            reached("index of reservations rebuilt");
+            self.known.index = Some(rebuild.finish());
+            self.sought.clear();
+        }
     }
 
     /// Joins the line for a turn to make up arrears, or ends that turn.
@@ -121,7 +182,13 @@ impl Indexes {
     /// The index of the row whose present head this is, if it has one.
     #[inline]
     pub(super) fn get(&self, key: &Key, head: &Head) -> Option<&ReservationIndex> {
-        if is_summarized(head) { self.0.get(key)?.index.as_ref() } else { None }
+        self.known(key, head)?.index.as_ref()
+    }
+
+    /// All that is known of that row's reservations.
+    #[inline]
+    pub(super) fn known(&self, key: &Key, head: &Head) -> Option<&Known> {
+        if is_summarized(head) { Some(&self.0.get(key)?.known) } else { None }
     }
 
     /// Keeps the row's index, or starts to rebuild it.
@@ -136,7 +203,25 @@ impl Indexes {
         }
     }
 
-    /// Has a write wait for its row's index.
+    /// As [`Self::want`], for a write.
+    #[inline]
+    pub(super) fn want_for(&mut self, op: &Op, head: &Head, now: Uptime, out: &mut Outbox) {
+        if is_summarized(head) && op.action.reservation().is_some() {
+            self.0.entry(op.key.clone()).or_default().named = Some(now);
+        }
+        self.want(&op.key, head, now, out);
+    }
+
+    /// Has a write wait for its row's index if that has room, and otherwise for a search.
+    pub(super) fn search(&mut self, write: Write, head: &Head, out: &mut Outbox) {
+        reached("write waits for its reservation");
+        let indexed = self.0.entry(write.op.key.clone()).or_default();
+        indexed.sought.insert(*write.op.action.reservation().expect("it names one"));
+        indexed.start_rebuild(&write.op.key, head, out);
+        indexed.waiting.push(write);
+    }
+
+    /// Has a write wait for its row's whole index.
     pub(super) fn wait(&mut self, write: Write, head: &Head, now: Uptime, out: &mut Outbox) {
         reached("write waits for an index");
         let indexed = self.0.entry(write.op.key.clone()).or_default();
@@ -155,21 +240,22 @@ impl Indexes {
         at: Timestamp,
         cause: Option<Key>,
     ) -> Option<Version> {
-        let known = if is_summarized(head) { self.0.get_mut(key) } else { None };
-        let Some(Indexed { index, rebuild, arrears, lacks_room, .. }) = known else {
-            let mut index = None;
-            let version = perform(head, action, at, cause, &mut index);
-            if index.is_some() {
+        let indexed = if is_summarized(head) { self.0.get_mut(key) } else { None };
+        let Some(Indexed { known, rebuild, arrears, lacks_room, .. }) = indexed else {
+            let mut known = Known::default();
+            let version = perform(head, action, at, cause, &mut known);
+            if known.index.is_some() {
                 let indexed = self.0.entry(key.clone()).or_default();
-                (indexed.index, indexed.size) = (index, head.max_reservations());
+                // Whatever was found before the row had a list is out of date.
+                (indexed.known, indexed.size) = (known, head.max_reservations());
             }
             return version;
         };
-        if let Some(index) = index.as_mut().filter(|_| *arrears > 0) {
+        if let Some(index) = known.index.as_mut().filter(|_| *arrears > 0) {
             *arrears = arrears.saturating_sub(index.hurry_checkpoint());
         }
-        let version = perform(head, action, at, cause, index)?;
-        *arrears += usize::from(*lacks_room && index.is_none());
+        let version = perform(head, action, at, cause, known)?;
+        *arrears += usize::from(*lacks_room && known.index.is_none());
         rebuild.take_if(|rebuild| !rebuild.add_write(head));
         Some(version)
     }
@@ -178,6 +264,8 @@ impl Indexes {
     pub(super) fn sweep(&mut self, now: Uptime) {
         self.0.retain(|_, it| {
             it.check_arrears(now);
+            it.known.found.forget_older(RECENTLY, now);
+            it.named.take_if(|named| now - *named >= RECENTLY);
             it.is_asking
                 || !it.waiting.is_empty()
                 || now - *it.used.get_or_insert(now) < IDLE_TIMEOUT
@@ -192,27 +280,34 @@ impl Indexes {
     /// Each one's claim to memory.
     pub fn claims(&self) -> impl Iterator<Item = IndexClaim> {
         self.0.iter().map(|(key, indexed)| {
-            let used = Reverse(indexed.used.unwrap_or(Uptime::MAX));
-            let need = match indexed.awaited_since.into_iter().chain(indexed.overdue_since).min() {
-                Some(since) => Need::Awaited(since),
-                None if indexed.index.is_some() || indexed.rebuild.is_some() => Need::Kept(used),
-                None => Need::Wanted(used),
+            let is_rebuilding = !indexed.lacks_room && indexed.rebuild.is_some();
+            let useful = Need::Useful {
+                is_plain: indexed.named.is_none(),
+                is_absent: indexed.known.index.is_none() && !is_rebuilding,
+                used: Reverse(indexed.used.unwrap_or(Uptime::MAX)),
             };
-            IndexClaim { need, key: key.clone(), size: indexed.size }
+            let need = indexed.awaited_since.map_or(useful, Need::Awaited);
+            IndexClaim {
+                need,
+                overdue_since: indexed.overdue_since,
+                key: key.clone(),
+                size: indexed.size,
+            }
         })
     }
 
     /// Drops the index of each row that `lacks_room`, and rebuilds none of those until the next call.
     pub fn share_room(&mut self, lacks_room: impl Fn(&Key) -> bool) {
         for (key, indexed) in &mut self.0 {
-            indexed.lacks_room = lacks_room(key);
+            let had_room = !mem::replace(&mut indexed.lacks_room, lacks_room(key));
             if indexed.lacks_room {
                 reached("index of reservations lacks room");
-                if indexed.rebuild.take().is_some() {
+                if had_room && indexed.rebuild.is_some() {
                     // An earlier tenure may have left arrears.
                     indexed.arrears = indexed.arrears.max(indexed.size);
                 }
-                indexed.index = None;
+                indexed.known.index = None;
+                indexed.fit_rebuild();
             }
         }
     }
@@ -246,16 +341,15 @@ impl Rows {
     ) {
         let indexed = self.indexes.0.get_mut(key).expect("it is kept while it asks");
         indexed.is_asking = false;
+        indexed.fit_rebuild();
         let mut failure = None;
         if let Some(rebuild) = &mut indexed.rebuild {
             match page.and_then(|page| rebuild.add_page(page)) {
                 Ok(false) => return indexed.ask(key, out),
-                Ok(true) => {
-                    reached("index of reservations rebuilt");
-                    indexed.index = indexed.rebuild.take().map(Rebuild::finish);
-                }
+                Ok(true) => indexed.finish_rebuild(guard.uptime),
                 Err(why) => {
                     (indexed.rebuild, indexed.may_retry) = (None, guard.uptime + RETRY_PAUSE);
+                    indexed.sought.clear();
                     failure = Some(why);
                 }
             }
@@ -271,7 +365,9 @@ impl Rows {
         out: &mut Outbox,
     ) {
         const KEPT: &str = "only a sweep forgets an index";
-        for write in mem::take(&mut self.indexes.0.get_mut(key).expect(KEPT).waiting) {
+        let indexed = self.indexes.0.get_mut(key).expect(KEPT);
+        let place = indexed.awaited_since.take();
+        for write in mem::take(&mut indexed.waiting) {
             self.waiters -= 1;
             match failure {
                 None => self.retry(guard, write, Closing::IfBusy, out),
@@ -283,6 +379,24 @@ impl Rows {
         }
         // Writes that must wait again keep their place in line.
         let indexed = self.indexes.0.get_mut(key).expect(KEPT);
-        indexed.awaited_since.take_if(|_| indexed.waiting.is_empty());
+        indexed.awaited_since = indexed.awaited_since.map(|now| place.unwrap_or(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overdue_checkpoints_take_one_turn_at_a_time_and_leave_room_for_a_pool_with_voids() {
+        let (mut indexes, key) = (Indexes::default(), |pool: u8| Key::new(&[pool]));
+        let second = |count: u8| Some(Uptime::ZERO + Duration::from_secs(count.into()));
+        let pool = || Indexed { size: 10, ..Indexed::default() };
+        for number in 0..5 {
+            indexes.0.insert(key(number), Indexed { overdue_since: second(5 - number), ..pool() });
+        }
+        indexes.0.insert(key(5), Indexed { named: second(9), used: second(9), ..pool() });
+        let denied = IndexClaim::deny(indexes.claims().collect(), 20);
+        assert_eq!(denied, (0..4).map(key).collect());
     }
 }

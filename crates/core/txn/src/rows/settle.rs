@@ -251,8 +251,8 @@ impl Rows {
                 }
                 Work::Queued(age) => {
                     let Some(write) = self.queues.find(key, age) else { continue };
-                    let index = self.indexes.get(key, head);
-                    match judge(&write.op, at, head, self.horizon, index, &Escrow::NONE) {
+                    let known = self.indexes.known(key, head);
+                    match judge(&write.op, at, head, self.horizon, known, &Escrow::NONE) {
                         Judgement::Refuse(why) => {
                             let write = self.queues.leave(key, age).expect("it was just found");
                             write.writer.answer(at, Some(why), out);

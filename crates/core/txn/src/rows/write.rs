@@ -132,7 +132,7 @@ impl Rows {
         let at = offered.unwrap_or_else(|| guard.timestamps.stamp(guard.clock.latest, floor));
         let judgement = row.judge(op, at, self.horizon, &self.indexes);
         let head = row.head.as_mut().expect("it is loaded");
-        self.indexes.want(&op.key, head, guard.uptime, out);
+        self.indexes.want_for(op, head, guard.uptime, out);
         let (priority, closure) = (writer.priority(), self.queues.closure(&op.key));
         let may_pass = |attempt| {
             closure
@@ -183,6 +183,10 @@ impl Rows {
             (Judgement::NeedsIndex, _) => {
                 self.waiters += 1;
                 self.indexes.wait(waiting(writer), head, guard.uptime, out);
+            }
+            (Judgement::NeedsSearch, _) => {
+                self.waiters += 1;
+                self.indexes.search(waiting(writer), head, out);
             }
             _ => self.wait(guard.uptime, waiting(writer), at, this.closing, out),
         }

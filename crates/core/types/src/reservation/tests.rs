@@ -1,5 +1,7 @@
+use std::{collections::BTreeSet, time::Duration};
+
 use super::*;
-use crate::{DataRequest, Head, Key, Response, Row, Value, Version, wire};
+use crate::{DataRequest, Head, Key, Response, Row, Uptime, Value, Version, wire};
 
 /// A row's history, beside a plain list of what is left of each reservation.
 #[derive(Default)]
@@ -7,6 +9,7 @@ struct Books {
     heads: Vec<Head>,
     reserved: Reservations,
     index: Option<ReservationIndex>,
+    found: FoundReservations,
     model: Vec<(Reservation, u64)>,
 }
 
@@ -17,7 +20,7 @@ impl Books {
 
     fn write(&mut self, change: Option<Note>, at: Timestamp) {
         let is_tied = self.heads.pop_if(|last| last.written == at).is_some();
-        self.reserved.write(change, (at, is_tied), &mut self.index);
+        self.reserved.write(change, (at, is_tied), &mut self.index, &mut self.found);
         let row = Row { reserved: self.reserved.clone(), ..Row::new(Value::default(), 0, 0) };
         let row = Some(wire::decode(&wire::encode(&row)).unwrap());
         self.heads.push(Head { written: at, row });
@@ -55,14 +58,18 @@ impl Books {
     }
 }
 
+fn random() -> impl FnMut(u64) -> u64 {
+    let mut state = 1u64;
+    move |bound| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) % bound
+    }
+}
+
 /// Rows fill and empty, writes tie, and indexes are lost and then rebuilt while writes go on.
 #[test]
 fn summaries_and_rebuilt_indexes_agree_with_a_plain_list() {
-    let mut state = 1u64;
-    let mut below = |bound: u64| {
-        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-        (state >> 33) % bound
-    };
+    let mut below = random();
     let (mut books, mut at, mut rebuild) = (Books::default(), Timestamp(1), None::<Rebuild>);
     let (mut rebuilt, mut relisted, mut follower) = (0, 0, IndexFollower::default());
     for step in 0..60_000 {
@@ -118,6 +125,66 @@ fn summaries_and_rebuilt_indexes_agree_with_a_plain_list() {
         }
     }
     assert!(rebuilt > 100 && relisted > 5, "{rebuilt} rebuilds, and {relisted} returns to a list");
+}
+
+/// Searches race writes to what they seek, and are narrowed early or late. Now and then the row has a checkpoint.
+#[test]
+fn searches_agree_with_a_plain_list() {
+    let mut below = random();
+    let (mut books, mut at, mut search) = (Books::default(), Timestamp(1), None::<Rebuild>);
+    let (mut ever, mut standing, mut gone) = (Vec::new(), 0, 0);
+    for step in 0..30_000 {
+        at.0 += below(3);
+        let place = below(books.model.len().max(1) as u64) as usize;
+        let change = if books.model.len() < 30 + below(20) as usize {
+            let reservation =
+                Reservation { owner: step, since: at, until: Timestamp::MAX, amount: 1000 };
+            books.model.push((reservation, 1000));
+            ever.push(reservation);
+            Note::Stands(reservation, 0)
+        } else if below(3) == 0 {
+            let (reservation, left) = books.model.swap_remove(place);
+            Note::Released(reservation, below(left + 1))
+        } else {
+            let (reservation, left) = &mut books.model[place];
+            let amount = below(*left / 2 + 1);
+            *left -= amount;
+            Note::Taken(*reservation, amount)
+        };
+        let is_exact = |books: &Books| books.reserved.at(at, None).is_exact;
+        let stays_exact = is_exact(&books) && books.found.knows(change.reservation());
+        books.write(Some(change), at);
+        assert!(is_exact(&books) || !stays_exact);
+        books.check(at);
+
+        let latest = &ever[ever.len().saturating_sub(100)..];
+        search.take_if(|search| !search.add_write(books.head()));
+        if let Some(search) = search.as_mut().filter(|_| below(2) == 0) {
+            let sought = (0..=below(5)).map(|_| latest[below(latest.len() as u64) as usize]);
+            search.narrow(&BTreeSet::from_iter(sought));
+        }
+        match search.take_if(|search| books.read_page(search, 10)) {
+            Some(done) if done.is_search() => done.finish_search(&mut books.found, Uptime::ZERO),
+            _ if search.is_some() => {}
+            _ => {
+                (books.index, search) = (None, Rebuild::new(&Key::default(), books.head()));
+                if let Some(mut whole) = search.take_if(|_| below(2) == 0) {
+                    assert!(books.read_page(&mut whole, usize::MAX));
+                    books.index.insert(whole.finish()).hurry_checkpoint();
+                }
+                at.0 += 1;
+            }
+        }
+        for each in latest.iter().filter(|each| books.found.knows(each)) {
+            let left = books.model.iter().find(|(it, _)| it == each).map(|(_, left)| *left);
+            assert_eq!(books.found.left_of(each), left);
+            *if left.is_some() { &mut standing } else { &mut gone } += 1;
+        }
+        if step % 500 == 0 {
+            books.found.forget_older(Duration::ZERO, Uptime::ZERO);
+        }
+    }
+    assert!(standing > 1000 && gone > 1000, "{standing} stood, and {gone} were gone");
 }
 
 #[test]

@@ -38,7 +38,12 @@ impl Pool {
             (self.heads.borrow_mut(), &mut *self.writer.borrow_mut());
         let written = Timestamp(heads.len() as u64 + 1);
         let hold = Reservation { owner: 0, since: written, until: Timestamp::MAX, amount: 1 };
-        reserved.write(Some(Note::Stands(hold, 0)), (written, false), index);
+        reserved.write(
+            Some(Note::Stands(hold, 0)),
+            (written, false),
+            index,
+            &mut Default::default(),
+        );
         let row = Row { reserved: reserved.clone(), ..Row::new(Value::default(), 0, 0) };
         heads.push(Head { written, row: Some(row) });
         heads.last().unwrap().clone()

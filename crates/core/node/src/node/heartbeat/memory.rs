@@ -1,7 +1,8 @@
 //! Holds what all the node's replicas keep in memory to the node's limits.
 
 use tally_range::Replica;
-use tally_types::{Set, testhooks::reached};
+use tally_txn::IndexClaim;
+use tally_types::testhooks::reached;
 
 use crate::Node;
 
@@ -29,10 +30,9 @@ impl Node {
         }
     }
 
-    /// The index with the best claim always gets room, however large it is.
     pub(super) fn share_room_for_indexes(&mut self) {
         let (Self { replicas, host, config, .. }, mut claims) = (self, Vec::new());
-        let mut room = config.limits.indexed_reservations;
+        let room = config.limits.indexed_reservations;
         let sizes = replicas.iter_mut().filter_map(|it| Some(it.replica.indexes(host)?.size()));
         if sizes.sum::<usize>() > room {
             for hosted in replicas.iter_mut() {
@@ -41,15 +41,7 @@ impl Node {
                 }
             }
         }
-        claims.sort_unstable();
-        let mut denied = Set::default();
-        for (place, claim) in claims.into_iter().enumerate() {
-            if place == 0 || claim.size <= room {
-                room = room.saturating_sub(claim.size);
-            } else {
-                denied.insert(claim.key);
-            }
-        }
+        let denied = IndexClaim::deny(claims, room);
         for hosted in replicas.iter_mut() {
             if let Some(indexes) = hosted.replica.indexes(host) {
                 indexes.share_room(|key| denied.contains(key));
