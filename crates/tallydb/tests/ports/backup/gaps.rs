@@ -67,8 +67,11 @@ impl Cluster {
         loop {
             let page = self.get(&format!("/v1/changes?limit=1&after={cursor}")).ok();
             cursor = page["through"].as_str().unwrap().into();
-            let [change] = &page["changes"].as_array().unwrap()[..] else { return (ids, cursor) };
-            ids.extend(change["id"].as_str().map(String::from));
+            match &page["changes"].as_array().unwrap()[..] {
+                [] => return (ids, cursor),
+                [change] => ids.extend(change["id"].as_str().map(String::from)),
+                _ => panic!("the page is over its limit: {page}"),
+            }
         }
     }
 
@@ -254,7 +257,6 @@ fn gaps_last_through_restarts_splits_and_further_restores() {
     assert_eq!(earlier.follow(String::new()).0, ["funding"]);
 }
 
-/// The backup is taken after these readers began, so their timestamps lie in no gap.
 #[test]
 fn a_request_that_names_a_blank_clusters_history_reaches_the_directory() {
     let blank = Cluster::empty(1, Options::default());
@@ -263,6 +265,7 @@ fn a_request_that_names_a_blank_clusters_history_reaches_the_directory() {
     crate::eventually(|| (blank.get_with("/v1/actions", named).0 == 200).then_some(()));
 }
 
+/// The backup is taken after these readers began, so their timestamps lie in no gap.
 #[test]
 fn whoever_read_a_blank_cluster_is_refused_once_it_is_restored() {
     let (old, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
