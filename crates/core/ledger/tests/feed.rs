@@ -125,14 +125,15 @@ fn a_page_of_large_transfers_ends_early() {
 }
 
 #[test]
-fn a_page_that_finds_no_mark_grows_by_an_eighth_at_most() {
+fn a_page_that_finds_no_mark_ends_where_it_was_full() {
     let metadata = "x".repeat(16 << 10);
     let stored: Vec<_> = (1..=300).map(|number| commit(number, number as u64, &metadata)).collect();
     let mut cursor = Cursor::new(Timestamp::ZERO);
     scan(&mut cursor, &stored, Timestamp(1000), usize::MAX);
-    let page = cursor.page(MAX_CHANGES, &history(Vec::new())).unwrap();
-    let count = page.events.len() as u64;
-    assert!((127..=143).contains(&count) && page.through == Timestamp(count), "{count}");
+    for (count, through) in [(127, 127), (127, 254)] {
+        let page = cursor.page(MAX_CHANGES, &history(Vec::new())).unwrap();
+        assert_eq!((page.events.len(), page.through), (count, Timestamp(through)));
+    }
 }
 
 fn restored_to_zero(parent: &History) -> History {

@@ -192,6 +192,8 @@ impl Cursor {
         let (limit, mut taken) = (limit as usize, Vec::new());
         let mut events = Vec::with_capacity(self.ahead.len().min(limit));
         let (mut last, mut bytes) = (self.after, 0);
+        // Where the page ends if it finds no mark: its length, and its cursor.
+        let mut unmarked_end = None;
         let through = loop {
             let is_full = events.len() >= limit || bytes >= MAX_PAGE_BYTES;
             let Some(oldest) = self.oldest() else {
@@ -203,20 +205,18 @@ impl Cursor {
                 if marked < oldest {
                     break marked;
                 }
+                let may_end =
+                    history.gap_at(oldest).is_none() && history.doubt_of_cursor(last).is_none();
+                unmarked_end = unmarked_end.or(may_end.then_some((events.len(), last)));
                 let must_end = events.len() >= limit || bytes >= MAX_PAGE_BYTES + MAX_EXTRA_BYTES;
-                if must_end
-                    && history.gap_at(oldest).is_none()
-                    && history.doubt_of_cursor(last).is_none()
-                {
-                    let Some((count, marked)) = last_mark_among(&taken, history) else {
-                        break last;
-                    };
-                    events.truncate(count);
-                    for commit in taken.drain(count..) {
+                if let Some(unmarked) = unmarked_end.filter(|_| must_end) {
+                    let (count, cursor) = last_mark_among(&taken, history).unwrap_or(unmarked);
+                    let surplus = events.drain(count..).count();
+                    for commit in taken.drain(taken.len() - surplus..) {
                         self.ahead_bytes += commit.bytes();
                         self.ahead.push(OldestFirst(commit));
                     }
-                    break marked;
+                    break cursor;
                 }
             }
             let commit = self.pop().expect("it was just seen");
@@ -224,7 +224,7 @@ impl Cursor {
             let event = Event::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
             (last, bytes) = (oldest, bytes + event.bytes());
             events.push(event);
-            taken.extend(may_be_short.then_some(commit));
+            taken.extend((may_be_short || unmarked_end.is_some()).then_some(commit));
         };
         // The transfers of an atomic batch share a timestamp, and go in the batch's order.
         events.sort_by_key(|event| (event.timestamp, event.place_in_batch()));
