@@ -4,6 +4,10 @@ use tally_types::{ArchiveFault, Denial, Failure};
 
 use crate::AccountId;
 
+/// How the [refusal](crate::Clash::refusal) of a gateway ends. It travels as text, and is [premature](Invalid::is_premature).
+pub(crate) const UNKNOWN_SPAN: &str = ", and the books do not say where they end. To record that, \
+    make a token for that span. Then send this again";
+
 /// Input that cannot be accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{field}: {problem}")]
@@ -198,7 +202,8 @@ impl From<Failure> for Error {
             Failure::Invalid(reason) => {
                 let named = reason.split_once(": ").filter(|(field, _)| !field.contains(' '));
                 let (field, problem) = named.unwrap_or(("request", &reason));
-                Invalid::new(field, problem).into()
+                let is_premature = problem.ends_with(UNKNOWN_SPAN);
+                Invalid { is_premature, ..Invalid::new(field, problem) }.into()
             }
             Failure::TooFarAhead => {
                 Invalid { is_too_far_ahead: true, ..Invalid::new("at", "too far in the future") }

@@ -28,6 +28,7 @@
 //! 0b | account, big-endian                      a mark that the account has any of the next kind
 //! 0b | account, big-endian | day | commit       a dated entry of format 9
 //! 0c                                            the spans of the tenants' namespaces
+//! 0d                                            the census of namespaces
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
@@ -65,6 +66,7 @@ pub const TALLY_PREFIX: u8 = 10;
 pub const CORRECTION_PREFIX: u8 = 11;
 /// The key of the row of [`Namespaces`](crate::Namespaces).
 pub const NAMESPACES_PREFIX: u8 = 12;
+const CENSUS_PREFIX: u8 = 13;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
@@ -175,6 +177,26 @@ pub fn parse_name(key: &[u8]) -> Option<(AccountName, Option<AccountId>)> {
         None => Some((name, None)),
         Some(namespace) => Some((name, Some(parse_number(namespace)?))),
     }
+}
+
+/// The tenant's namespace that a name or a reference lies in, if any.
+pub(crate) fn namespace_of(key: &[u8]) -> Option<AccountId> {
+    match key.first()? {
+        &REFERENCE_PREFIX => parse_number(key.get(as_in_memo(key).len() + 1..)?),
+        _ => parse_name(key)?.1,
+    }
+}
+
+/// The rows that tenants have for the text of this name or reference of unconfined callers.
+pub(crate) fn in_tenants_namespaces(common: &[u8]) -> Span {
+    let mark = if common.first() == Some(&REFERENCE_PREFIX) { NOT_TEXT } else { 0 };
+    let [start, end] = [&[][..], &[u8::MAX; 9]].map(|it| Key::concat(&[common, &[mark], it]));
+    Span { start: Position::of(start), end: Position::of(end) }
+}
+
+/// The key of the [`Census`](crate::Census).
+pub fn census() -> Key {
+    Key::new(&[CENSUS_PREFIX])
 }
 
 /// The names that start with `prefix`, in all namespaces.

@@ -12,6 +12,7 @@
 //! | Users' keys | Those that start with [its prefix](Tenant::key_prefix) |
 //! | The bounds of ranges | [Redacted](Tenant::redact) ones |
 
+mod census;
 mod namespaces;
 mod routes;
 
@@ -23,7 +24,10 @@ use tally_types::{
     Span, Transaction,
 };
 
-pub use self::namespaces::Namespaces;
+pub use self::{
+    census::Census,
+    namespaces::{Clash, Given, Namespaces},
+};
 use crate::{
     AccountId, Adjustment, Hold, HoldEnding, Invalid, Opening, actions, keys,
     memo::Special,

@@ -5,6 +5,7 @@
 //! the index would give if no other tenant had ever used it. Or they need outsiders' records, of which
 //! the tenant gets [excerpts](tally_ledger::excerpt).
 
+pub(crate) mod census;
 mod excerpts;
 mod namespaces;
 mod unique;

@@ -22,6 +22,7 @@ use self::expectation::Expectation;
 use crate::{
     Backfill, Client, Cluster, Credentials, Expected, Inbox, Mediator, NameCache, SharedIndexes,
     Transport, Via,
+    confinement::census,
     driver::{self, Completion, Lane, Submission},
     feed::Detach,
 };
@@ -350,14 +351,36 @@ impl Client {
     }
 
     /// Spares requests the way through the [mediator](Self::mediate_by), unless the books have tenants. This is for a node
-    /// without tokens, where only a restore can add any. Returns false while one still may.
+    /// without tokens, where only a restore can add any. Returns false until the [census](Self::take_census) is done.
     pub async fn look_for_tenants(&self) -> Result<bool, Error> {
         let Some(mediator) = self.cluster.lane.mediator().get() else { return Ok(true) };
-        if !self.history().await?.is_final() {
-            return Ok(false);
+        Ok(mediator.read_final_list(&self.cluster).await?)
+    }
+
+    /// Returns once the [census](tally_ledger::Census) is done. Every node's [mediator](Self::mediate_by) follows it,
+    /// and one does the work. After an error, call it again.
+    pub async fn take_census(&self) -> Result<(), Error> {
+        /// How often to ask whether the books are still blank, which they must stay until somebody else writes.
+        const POLL: Duration = Duration::from_millis(250);
+        /// A node takes over once the census has not moved for this long.
+        const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
+        let Some(mediator) = self.cluster.lane.mediator().get() else { return Ok(()) };
+        while !mediator.has_census() && !self.history().await?.is_final() {
+            tokio::time::sleep(POLL).await;
         }
-        mediator.read_final_list(&self.cluster).await?;
-        Ok(true)
+        let mut last = None;
+        loop {
+            let stored = mediator.read_census(&self.cluster).await?;
+            if stored.is_done() {
+                return Ok(());
+            }
+            if last.as_ref() == Some(&stored) {
+                last = census::advance(&stored, &self.cluster).await?.map(Arc::new);
+            } else {
+                last = Some(stored);
+                tokio::time::sleep(TAKEOVER_TIMEOUT).await;
+            }
+        }
     }
 
     /// The backfill that its requests [wait for](Self::wait_for).

@@ -88,6 +88,7 @@ impl Api {
         gateway.wait_for(start_backfill(for_feeds));
         let tokens = authorizer.clone();
         gateway.mediate_by(Mediator::new(move || tokens.tenants()));
+        tokio::spawn(take_census(gateway.clone()));
         if authorizer.is_secure() {
             tokio::spawn(record_tenants(gateway.clone()));
         } else {
@@ -157,6 +158,15 @@ async fn record_tenants(gateway: Client) {
         if let Err(error) = gateway.record_tenants().await {
             tracing::debug!(%error, "cannot record the tenants' spans yet");
         }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+/// Such tenants may have no token any more.
+async fn take_census(gateway: Client) {
+    const INTERVAL: Duration = Duration::from_millis(250);
+    while let Err(error) = gateway.take_census().await {
+        tracing::debug!(%error, "the scan for tenants' namespaces has failed, and goes on");
         tokio::time::sleep(INTERVAL).await;
     }
 }

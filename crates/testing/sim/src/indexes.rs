@@ -68,7 +68,7 @@ pub(crate) fn fed(event: &Event) -> Option<Op> {
 /// Validates a request as a server would have, before its gateway moved and guarded its names and references.
 pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
     user_keys::admit(request).or_else(|invalid| {
-        let is_list = |key: &Key| **key == [keys::NAMESPACES_PREFIX];
+        let is_list = |key: &Key| **key == [keys::NAMESPACES_PREFIX] || *key == keys::census();
         let moved = match request {
             Request::Data(DataRequest::Commit(moved)) => moved,
             Request::Data(DataRequest::Read { key, .. }) if is_list(key) => return Ok(()),

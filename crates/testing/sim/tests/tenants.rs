@@ -3,12 +3,12 @@
 use std::{cell::Cell, time::Duration};
 
 use tally_client::{
-    AccountId, AccountSpec, AtomicBatch, Cluster, Hold, Leg, Mediator, Reason, Reference, Status,
-    Tenant, Transfer, TransferId, Via,
+    AccountId, AccountSpec, AtomicBatch, Cluster, Error, Hold, Leg, Mediator, Reason, Reference,
+    Status, Tenant, Transfer, TransferId, Via,
 };
 use tally_ledger::{Opening, Sequence, Sequenced};
 use tally_sim::{Layout, Scene, SimClient};
-use tally_types::{DataRequest, Failure, Request, Response};
+use tally_types::{DataRequest, Failure, Request, Response, Transaction};
 
 /// The tenant has Alice and Bob.
 const SPAN: &str = "10-29";
@@ -113,5 +113,76 @@ fn a_name_that_was_just_taken_stops_an_opening_only_within_one_span() {
             spec.opening(AccountId(rival + 1), callers[1].map(Tenant::namespace)).request(0),
         );
         assert_eq!(Opening::created_at(answer).unwrap().is_some(), is_free);
+    }
+}
+
+/// Commits a tenant's request as format 10 did, which kept no list of spans.
+fn commit_unlisted(scene: &mut Scene, request: Request) {
+    let Request::Data(DataRequest::Commit(sent)) = request else { panic!("{request:?}") };
+    let (mut moved, tenant) = (Transaction::clone(&sent), SPAN.parse::<Tenant>().unwrap());
+    for op in &mut moved.ops {
+        if let Some([own, _]) = tenant.own_and_common(&op.key) {
+            op.key = own;
+        }
+    }
+    let (cluster, request) = (scene.client.runtime().clone(), DataRequest::Commit(moved.into()));
+    scene.finish(async move { cluster.call(request.into(), Via::Route).await }).unwrap();
+}
+
+/// Fails the scans of the census, if it is to stay unfinished.
+struct Stalling(SimClient, bool);
+
+impl Cluster for Stalling {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        if self.1 && via == Via::RouteBriefly {
+            return Err(Failure::Unavailable);
+        }
+        self.0.call(request, via).await
+    }
+}
+
+/// Bug 364.
+#[test]
+fn a_tenant_whose_span_is_unknown_keeps_its_names_and_references() {
+    for is_census_stalled in [false, true] {
+        let mut scene = scene();
+        let send = |scene: &mut Scene, holder: Option<Tenant>, request| {
+            let cluster = Stalling(scene.client.runtime().clone(), is_census_stalled);
+            let mediator = Mediator::new(move || Vec::from_iter(holder));
+            let call = async move { mediator.call(None, &cluster, request, Via::Route).await };
+            scene.finish(call).map_err(Error::from)
+        };
+        let pay = |scene: &mut Scene, holder, transfer: Transfer| {
+            Ok(transfer.receipt(send(scene, holder, transfer.request())?)?.status)
+        };
+        let opening = |account, namespace| {
+            let spec = AccountSpec::named("till".parse().unwrap());
+            spec.opening(AccountId(account), namespace).request(account)
+        };
+        let is_refused = |error| matches!(error, Error::Invalid(it) if it.is_premature);
+        for reference in ["order", "shared"] {
+            commit_unlisted(&mut scene, payment(reference, ALICE, reference).request());
+        }
+        commit_unlisted(&mut scene, opening(BOB + 1, Some(AccountId(ALICE))));
+        let (cluster, old) = (scene.client.runtime().clone(), payment("old", STRANGER, "shared"));
+        let request = old.request();
+        scene.finish(async move { cluster.call(request, Via::Route).await }).unwrap();
+
+        // The span reaches at least as far as the accounts that its rows lead to.
+        assert_eq!(pay(&mut scene, None, payment("again", ALICE, "order")), Ok(TAKEN));
+        let opened = |answer| Opening::created_at(answer).unwrap().is_some();
+        assert!(!opened(send(&mut scene, None, opening(ALICE + 1, None)).unwrap()));
+
+        let strangers = payment("beyond", STRANGER, "order");
+        assert!(is_refused(pay(&mut scene, None, strangers.clone()).unwrap_err()));
+        assert!(is_refused(send(&mut scene, None, opening(BOB + 2, None)).unwrap_err()));
+
+        assert!(opened(send(&mut scene, None, opening(ALICE - 1, None)).unwrap()));
+        assert_eq!(pay(&mut scene, None, payment("new", ALICE, "orde")), Ok(Status::Committed));
+        assert_eq!(pay(&mut scene, None, old), Ok(Status::Committed));
+        let taken =
+            Status::Declined { account: AccountId(STRANGER), reason: Reason::ReferenceTaken };
+        assert_eq!(pay(&mut scene, None, payment("second", STRANGER, "shared")), Ok(taken));
+        assert_eq!(pay(&mut scene, SPAN.parse().ok(), strangers), Ok(Status::Committed));
     }
 }

@@ -1,16 +1,17 @@
 //! The list of tenants' namespaces, by which an unconfined caller's commit learns whose names and references bind it.
 //!
 //! It is a row of the books, and not a part of the list of tokens. So it outlasts a revocation, and a backup has it.
+//! A namespace that it lacks is found by the [`Census`]. Its keys show where its span begins, but not where it ends.
 
 use std::collections::BTreeMap;
 
 use tally_types::{
-    Action, DataRequest, Expect, Key, Map, Op, Request, Response, Timestamp, Transaction, Value,
-    When, wire,
+    Action, DataRequest, Expect, Failure, Head, Key, Map, Op, Request, Response, Span, Timestamp,
+    Transaction, Value, When, wire,
 };
 
-use super::Tenant;
-use crate::{AccountId, Error, feed::Kind, keys};
+use super::{Census, Tenant};
+use crate::{AccountId, Error, NameEntry, error::UNKNOWN_SPAN, feed::Kind, keys};
 
 /// Each namespace, and the last account that a span of it has had.
 type Spans = BTreeMap<AccountId, AccountId>;
@@ -61,24 +62,105 @@ impl Namespaces {
         Op { key: row(), expect: Expect::Unchanged(self.written), action: Action::Check }
     }
 
-    /// For each name or reference that an unconfined caller's transaction gives, the place of that operation, with
-    /// each tenant whose account it opens or debits.
-    pub fn concerned(&self, transaction: &Transaction) -> Vec<(usize, Tenant)> {
-        if self.spans.is_empty() {
-            return Vec::new();
+    /// Whether the books are known to have no tenant.
+    pub fn is_empty(&self, census: &Census) -> bool {
+        self.spans.is_empty() && self.is_whole(census)
+    }
+
+    /// Whether it is known to have every namespace of the books.
+    fn is_whole(&self, census: &Census) -> bool {
+        self.is_whole_through(AccountId(u64::MAX), census)
+    }
+
+    fn is_whole_through(&self, last: AccountId, census: &Census) -> bool {
+        census.is_done() && census.found.range(..=last).all(|it| self.spans.contains_key(it))
+    }
+
+    /// The listed tenants that have one of the accounts that a name or a reference is `given` for.
+    pub fn concerned(&self, given: &Given) -> impl Iterator<Item = Tenant> {
+        let tenants = self.spans.iter().map(|(&first, &last)| Tenant { first, last });
+        tenants.filter(|tenant| given.concerns(*tenant))
+    }
+
+    /// Where to look for an [unlisted clash](Self::unlisted_clash), if there can be one.
+    pub fn to_search(&self, given: &Given, census: &Census) -> Option<Span> {
+        let is_whole = self.is_whole_through(*given.accounts.iter().max()?, census);
+        (!is_whole).then(|| keys::in_tenants_namespaces(&given.key))
+    }
+
+    /// Judges the `rows` that were found there. A span reaches at least to the account that one of its rows leads to.
+    pub fn unlisted_clash(&self, given: &Given, rows: &[(Key, Head)]) -> Option<Clash> {
+        let mut possible = None;
+        for (key, head) in rows {
+            let Some(first) = keys::namespace_of(key) else { continue };
+            let concerns = |last| given.concerns(Tenant { first, last });
+            match self.spans.get(&first) {
+                Some(&last) if concerns(last) => return None,
+                Some(_) => {}
+                None if concerns(account_in(key, head).unwrap_or(first)) => {
+                    return Some(Clash { key: key.clone(), is_certain: true });
+                }
+                None if concerns(AccountId(u64::MAX)) => {
+                    possible = Some(Clash { key: key.clone(), is_certain: false });
+                }
+                None => {}
+            }
         }
-        let Transaction { id, memo, ops, .. } = transaction;
+        possible
+    }
+}
+
+/// A name or a reference that an unconfined caller's transaction gives.
+#[derive(Clone, Debug)]
+pub struct Given {
+    /// The place of its operation.
+    pub place: usize,
+    /// Its key.
+    pub key: Key,
+    /// The account that it names, or those that it debits.
+    accounts: Vec<AccountId>,
+}
+
+impl Given {
+    /// All those of one transaction.
+    pub fn by(Transaction { id, memo, ops, .. }: &Transaction) -> Vec<Self> {
         let places: Map<_, usize> = ops.iter().map(|op| &op.key).zip(0..).collect();
         let claims = ops.iter().filter_map(|op| Some((&op.key, op.action.claimed_memo()?)));
-        let mut all = Vec::new();
-        for (key, accounts) in
-            claims.chain([(id, memo)]).filter_map(|(id, memo)| given_by(id, memo))
-        {
-            let tenants = self.spans.iter().map(|(&first, &last)| Tenant { first, last });
-            let concerned = tenants.filter(|tenant| accounts.iter().any(|it| tenant.has(*it)));
-            all.extend(concerned.map(|tenant| (places[&key], tenant)));
-        }
-        all
+        let all = claims.chain([(id, memo)]).filter_map(|(id, memo)| given_by(id, memo));
+        all.map(|(key, accounts)| Self { place: places[&key], key, accounts }).collect()
+    }
+
+    fn concerns(&self, tenant: Tenant) -> bool {
+        self.accounts.iter().any(|it| tenant.has(*it))
+    }
+}
+
+/// The row of the same text in a namespace whose span's end is unknown.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Clash {
+    /// Its key.
+    pub key: Key,
+    /// Whether the span is known to have one of the accounts. Otherwise it may.
+    pub is_certain: bool,
+}
+
+impl Clash {
+    /// The answer if it is not certain. A decline would be stored for good, and might be false.
+    pub fn refusal(&self) -> Failure {
+        let first = keys::namespace_of(&self.key).expect("it is in a namespace");
+        let field = if self.key[0] == keys::NAME_PREFIX { "name" } else { "reference" };
+        let text = String::from_utf8_lossy(&self.key[1..self.key.len() - 9]);
+        Failure::Invalid(format!(
+            "{field}: {text:?} was used by the tenant whose accounts begin at {first}{UNKNOWN_SPAN}"
+        ))
+    }
+}
+
+/// The account that has the name in this row, or the payer of the reference.
+fn account_in(key: &Key, head: &Head) -> Option<AccountId> {
+    match key[0] {
+        keys::NAME_PREFIX => NameEntry::account_in(head).ok()?,
+        _ => Some(keys::split_record(&head.row.as_ref()?.value)?.0),
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! A tenant is put on the list before it gives a name or a reference. An unconfined caller's commit checks the rows of the
 //! tenants that a gateway's copy of the list has, and also that the list is unchanged. So the copy needs no other upkeep.
+//!
+//! Unless the [`Census`] shows that the list lacks no namespace that could matter, the commit first scans for its text.
 
 use std::{
     fmt,
@@ -11,27 +13,36 @@ use std::{
     },
 };
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tally_ledger::{Access, Namespaces, Tenant};
-use tally_types::{DataRequest, Failure, Request, Response, Transaction, testhooks::reached};
+use tally_ledger::{Access, Census, Clash, Given, Namespaces, Tenant};
+use tally_types::{
+    DataRequest, Failure, Map, Request, Response, Transaction, When, testhooks::reached,
+};
+use tokio::sync::Semaphore;
 
 use super::{
-    FORBIDDEN, call_for,
+    FORBIDDEN, LOOKUP_WINDOW, call_for,
+    census::{self, CensusCopy},
     unique::{self, Rival},
 };
 use crate::{Cluster, Via, doubt::OneCall};
 
 /// How often one request reads the list, if others keep adding to it.
 const MAX_TRIES: usize = 32;
+/// How many scans for a text a gateway has under way. A node would refuse those of a whole batch.
+const MAX_SEARCHES: usize = 256;
 
 /// What a gateway keeps to make requests for all its callers, confined or not.
 pub struct Mediator {
     copy: Mutex<Arc<Namespaces>>,
+    census: CensusCopy,
+    searches: Semaphore,
     /// Held while adding to the list, so that a gateway's own requests do not race there.
     adding: futures::lock::Mutex<()>,
     /// The tenants that have tokens. They may have given names before there was a list.
     holders: Box<dyn Fn() -> Vec<Tenant> + Send + Sync>,
-    /// False once the list is known to be empty for good.
+    /// False once the books are known to have no tenant, for good.
     is_needed: AtomicBool,
 }
 
@@ -45,7 +56,9 @@ impl Mediator {
     /// `holders` lists the tenants that have tokens just now.
     pub fn new(holders: impl Fn() -> Vec<Tenant> + Send + Sync + 'static) -> Self {
         let (holders, is_needed) = (Box::new(holders), true.into());
-        Self { copy: Mutex::default(), adding: Default::default(), holders, is_needed }
+        let (copy, census, adding) = Default::default();
+        let searches = Semaphore::new(MAX_SEARCHES);
+        Self { copy, census, searches, adding, holders, is_needed }
     }
 
     /// Answers the `request` of a tenant, or else of an unconfined caller, by way of a `cluster` that checks nothing.
@@ -88,11 +101,22 @@ impl Mediator {
         self.is_needed.load(Ordering::Relaxed)
     }
 
-    /// Reads a list that can no longer grow.
-    pub(crate) async fn read_final_list(&self, cluster: &impl Cluster) -> Result<(), Failure> {
+    /// Whether a request of this gateway's has seen a census begun.
+    pub(crate) fn has_census(&self) -> bool {
+        self.census.cached().is_some()
+    }
+
+    /// Reads the census anew.
+    pub(crate) async fn read_census(&self, cluster: &impl Cluster) -> Result<Arc<Census>, Failure> {
+        self.census.read((cluster, Via::Route)).await
+    }
+
+    /// Reads a list that can no longer grow. Returns false if it is too early, since the census is not done.
+    pub(crate) async fn read_final_list(&self, cluster: &impl Cluster) -> Result<bool, Failure> {
+        let Some(census) = self.census.cached().filter(|it| it.is_done()) else { return Ok(false) };
         let list = self.read((cluster, Via::Route)).await?;
-        self.is_needed.store(*list != Namespaces::default(), Ordering::Relaxed);
-        Ok(())
+        self.is_needed.store(!list.is_empty(&census), Ordering::Relaxed);
+        Ok(true)
     }
 
     async fn commit(
@@ -100,32 +124,27 @@ impl Mediator {
         sent: &Transaction,
         way: (&impl Cluster, Via),
     ) -> Result<Response, Failure> {
+        let census = self.census.get(way).await?;
         let (list, call) = (self.list_with(&(self.holders)(), way).await?, OneCall::new(way.0));
-        self.commit_by(list, sent, (&call, way.1)).await.map_err(|it| call.failure(it))
+        self.commit_by(list, &census, sent, (&call, way.1)).await.map_err(|it| call.failure(it))
     }
 
     /// Bets that the `list` is current.
     async fn commit_by(
         &self,
         mut list: Arc<Namespaces>,
+        census: &Census,
         sent: &Transaction,
         way: (&impl Cluster, Via),
     ) -> Result<Response, Failure> {
         for _ in 0..MAX_TRIES {
-            let transaction = unique::guarded(sent, [list.unchanged()]);
-            let rivals = list.concerned(&transaction).into_iter().filter_map(|(place, tenant)| {
-                let [key, _] = tenant.own_and_common(&transaction.ops[place].key)?;
-                Some(Rival { place, key })
-            });
-            let rivals = rivals.collect();
-            let response =
-                unique::commit(way, transaction, rivals, |_, _| async { Ok(true) }).await?;
-            if !matches!(response, Response::Conflict) {
-                return Ok(response);
+            let result = self.commit_once((&list, census), sent, way).await;
+            if !matches!(result, Ok(Response::Conflict) | Err(Failure::Invalid(_))) {
+                return result;
             }
             let newer = self.read(way).await?;
             if newer == list {
-                return unique::own_conflict(sent);
+                return result.and_then(|_| unique::own_conflict(sent));
             }
             reached("the list of namespaces had grown");
             list = newer;
@@ -164,5 +183,54 @@ impl Mediator {
         let list = Arc::new(list.or(Err(Failure::Unavailable))?);
         *self.copy.lock() = list.clone();
         Ok(list)
+    }
+
+    /// Commits on the condition that the `list` is current.
+    async fn commit_once(
+        &self,
+        (list, census): (&Namespaces, &Census),
+        sent: &Transaction,
+        way @ (cluster, via): (&impl Cluster, Via),
+    ) -> Result<Response, Failure> {
+        let transaction = unique::guarded(sent, [list.unchanged()]);
+        let given = if list.is_empty(census) { Vec::new() } else { Given::by(&transaction) };
+        let searches =
+            stream::iter(0..given.len()).map(|i| self.search(&given[i], (list, census), way));
+        let unlisted: Vec<_> = searches.buffered(LOOKUP_WINDOW).try_collect().await?;
+        let (mut rivals, mut uncertain) = (Vec::new(), Map::default());
+        for (given, clash) in given.iter().zip(&unlisted) {
+            let listed = list.concerned(given).filter_map(|it| it.own_and_common(&given.key));
+            let keys = listed.map(|[own, _]| own).chain(clash.iter().map(|it| it.key.clone()));
+            rivals.extend(keys.map(|key| Rival { place: given.place, key }));
+            if let Some(clash) = clash.as_ref().filter(|it| !it.is_certain) {
+                uncertain.insert(&clash.key, (given, clash));
+            }
+        }
+        // The refusal waits for the lost bet, so that a retry still gets its record.
+        let clashes = |key, _| {
+            let uncertain = uncertain.get(&key).copied();
+            async move {
+                let Some((given, clash)) = uncertain else { return Ok(true) };
+                let own = DataRequest::Read { key: given.key.clone(), when: When::Now };
+                match cluster.call(own.into(), via).await? {
+                    // It is taken in the caller's own namespace, wherever the span ends.
+                    Response::Row { head, .. } if head.row.is_some() => Ok(false),
+                    _ => Err(clash.refusal()),
+                }
+            }
+        };
+        unique::commit(way, transaction, rivals, clashes).await
+    }
+
+    /// Looks for a name or a reference in the namespaces that the list lacks.
+    async fn search(
+        &self,
+        given: &Given,
+        (list, census): (&Namespaces, &Census),
+        way: (&impl Cluster, Via),
+    ) -> Result<Option<Clash>, Failure> {
+        let Some(span) = list.to_search(given, census) else { return Ok(None) };
+        let _turn = self.searches.acquire().await;
+        Ok(list.unlisted_clash(given, &census::rows(span, census.at(), way).await?))
     }
 }

@@ -1,0 +1,126 @@
+//! One gateway's part in the [`Census`] of namespaces.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tally_ledger::{Census, keys};
+use tally_types::{
+    DataRequest, Failure, Head, Key, Position, RangeRequest, Response, ScanKind, Scanned, Span,
+    Timestamp,
+};
+
+use super::INDEX_PAGE;
+use crate::{Cluster, Via, history::history_of};
+
+/// How many pages are read for each write of the census's row.
+const PAGES_PER_STEP: usize = 8;
+/// How often one request tries to begin a census.
+const MAX_TRIES: usize = 4;
+
+/// A gateway's copy of the census. An old copy only makes requests look where they need not.
+#[derive(Default)]
+pub(super) struct CensusCopy {
+    copy: Mutex<Option<Arc<Census>>>,
+    /// Held while getting the first copy, so that one request does so for all.
+    loading: futures::lock::Mutex<()>,
+}
+
+impl CensusCopy {
+    pub fn cached(&self) -> Option<Arc<Census>> {
+        self.copy.lock().clone()
+    }
+
+    pub async fn get(&self, way: (&impl Cluster, Via)) -> Result<Arc<Census>, Failure> {
+        if let Some(census) = self.cached() {
+            return Ok(census);
+        }
+        let _turn = self.loading.lock().await;
+        match self.cached() {
+            Some(census) => Ok(census),
+            None => self.read(way).await,
+        }
+    }
+
+    /// Begins a census, if this history has none.
+    pub async fn read(&self, (cluster, via): (&impl Cluster, Via)) -> Result<Arc<Census>, Failure> {
+        let position = Position::of(keys::census());
+        for _ in 0..MAX_TRIES {
+            let stored = Census::from_response(cluster.call(Census::request(), via).await?);
+            let stored = stored.or(Err(Failure::Unavailable))?;
+            // Books that have the row can no longer be restored into, so the history is read second.
+            let history = history_of(cluster, position.clone(), via).await?;
+            if let Some(census) = stored.clone().filter(|it| it.is_of(&history)) {
+                return Ok(self.copy.lock().insert(Arc::new(census)).clone());
+            }
+            let opened = history.gaps.iter().map(|gap| gap.resumed).max().unwrap_or_default();
+            let clock = cluster.call(RangeRequest::Clock(position.clone()).into(), via).await?;
+            let mut census = match clock {
+                Response::Clock(now) if opened < Timestamp::MAX => {
+                    Census::new(now.latest.max(opened))
+                }
+                _ => return Err(Failure::Unavailable),
+            };
+            // Small books are done at once. What this leaves is scanned in the background.
+            _ = step(&mut census, (cluster, Via::RouteBriefly)).await;
+            // The next read tells how this went. The caller's own write has not been sent, and is in no doubt.
+            _ = cluster.call(census.replacing(stored.as_ref()), via).await;
+        }
+        Err(Failure::Unavailable)
+    }
+}
+
+/// Goes on from the `stored` census, and returns what it has stored in its place, unless another gateway came first.
+pub(crate) async fn advance(
+    stored: &Census,
+    cluster: &impl Cluster,
+) -> Result<Option<Census>, Failure> {
+    let mut census = stored.clone();
+    let stepped = step(&mut census, (cluster, Via::RouteWithRetries)).await;
+    if census == *stored {
+        return stepped.map(|()| None);
+    }
+    let response = cluster.call(census.replacing(Some(stored)), Via::Route).await?;
+    Ok(matches!(response, Response::Written { refusal: None, .. }).then_some(census))
+}
+
+async fn step(census: &mut Census, way: (&impl Cluster, Via)) -> Result<(), Failure> {
+    for _ in 0..PAGES_PER_STEP {
+        let Some(span) = census.unread() else { break };
+        let (rows, next) = page(&span, census.at(), way).await?;
+        census.count(&rows, next);
+    }
+    Ok(())
+}
+
+/// All the rows that a short `span` of an index had at `at`.
+pub(super) async fn rows(
+    mut span: Span,
+    at: Timestamp,
+    way: (&impl Cluster, Via),
+) -> Result<Vec<(Key, Head)>, Failure> {
+    let mut all = Vec::new();
+    loop {
+        let (rows, next) = page(&span, at, way).await?;
+        all.extend(rows);
+        let Some(next) = next else { return Ok(all) };
+        span.start = next;
+    }
+}
+
+async fn page(
+    span: &Span,
+    at: Timestamp,
+    (cluster, via): (&impl Cluster, Via),
+) -> Result<(Vec<(Key, Head)>, Option<Position>), Failure> {
+    let kind = ScanKind::Rows(INDEX_PAGE);
+    match cluster.call(DataRequest::Scan { span: span.clone().into(), at, kind }.into(), via).await
+    {
+        Ok(Response::Scanned { result: Scanned::Rows(rows), next }) => {
+            Ok((rows, next.map(|next| *next).filter(|next| *next < span.end)))
+        }
+        Ok(_) => Err(Failure::Unavailable),
+        // A node has given out this timestamp, so only a clock can be at fault.
+        Err(Failure::TooFarAhead) => Err(Failure::ClockUncertain),
+        Err(failure) => Err(failure),
+    }
+}
