@@ -1,6 +1,7 @@
 //! `tallydb feed`.
 
 pub mod for_import;
+mod old_pointers;
 
 use std::{
     io::{self, IsTerminal, Write},
@@ -62,6 +63,9 @@ impl Verb for Feed {
         let mut feed = client.feed(accounts, self.after)?;
         if let Some(through) = self.through {
             until_answered(async || client.check_moment("through", through).await).await?;
+        }
+        if self.for_import && self.through.is_none() {
+            old_pointers::wait_for_backfill(client).await?;
         }
         let end = match self.through {
             None if self.once || self.for_import => client.any_clock().await?.latest,

@@ -11,6 +11,7 @@ use crate::{
     NewAccount, Opening, PeriodClosing, Sequence, Transfer, TransferId, actions, batch, keys,
     memo::{self, Special},
     metadata, parse_row_value,
+    pointer::backfill::Pointer,
 };
 
 /// The most rows or routes that one request may ask for.
@@ -181,7 +182,11 @@ fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
             metadata::check(&opening.metadata)?;
             opening.transaction(&id)
         }
-        Special::Pointer { .. } => return Err(nodes_only()),
+        Special::Pointer { .. } => {
+            let honest = Pointer::of(&transaction.id, memo).ok_or_else(nodes_only)?.request();
+            let sent = DataRequest::Commit(transaction.clone().into()).into();
+            return require(honest == sent, "ops", "are not what the memo says");
+        }
     };
     require(honest == *transaction, "ops", "are not what the memo says")
 }

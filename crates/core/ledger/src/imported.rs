@@ -2,6 +2,7 @@
 //!
 //! A [`Decline`] takes ids without running their request. Its one operation is always refused, so it can change
 //! no row. It leaves the very records that the request left, so nothing that reads records can tell.
+//! A decline of format 9 got its [pointers](pointer::backfill::Pointer) later, and each of those is a write of its own here too.
 //!
 //! A [capped sweep](capped_sweep) keeps the amount that was asked for, and moves no more than it once did.
 //!
@@ -186,7 +187,11 @@ pub fn is_imported(transaction: &Transaction) -> bool {
         || memo::is_special(&transaction.memo)
             && matches!(
                 Special::decode(&transaction.memo),
-                Some(Special::ImportedHold { .. } | Special::ImportedAdjustment { .. })
+                Some(
+                    Special::ImportedHold { .. }
+                        | Special::ImportedAdjustment { .. }
+                        | Special::Pointer { .. }
+                )
             )
 }
 

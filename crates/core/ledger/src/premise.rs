@@ -11,6 +11,7 @@ use crate::{
     Account, Adjustment, Amendment, HoldEnding, HoldTerms, Invalid, PeriodClosing, Placed, Status,
     Transfer, TransferKey, batch, imported, keys,
     memo::{self, Special},
+    pointer::backfill::Pointer,
 };
 
 /// What must be looked up before a write from a client that is not trusted may run.
@@ -26,6 +27,7 @@ enum Write {
     Amendment(Amendment),
     Reversal(Transfer),
     Period(PeriodClosing),
+    Pointer(Pointer),
 }
 
 impl Premise {
@@ -61,9 +63,8 @@ impl Premise {
         const ADMITTED: &str = "it was admitted";
         let (account, id, _) = keys::parse_record(key)?;
         Some(Self(match Special::decode(memo) {
-            Some(Special::Pointer { .. } | Special::Opening(_)) => {
-                return None;
-            }
+            Some(Special::Opening(_)) => return None,
+            Some(Special::Pointer { .. }) => Write::Pointer(Pointer::of(key, memo)?),
             Some(Special::Hold { transfer, .. } | Special::ImportedHold { transfer, .. }) => {
                 return Self::of_memo(key, &transfer);
             }
@@ -97,6 +98,7 @@ impl Premise {
                 let (held, at) = (terms.hold().transfer(), terms.adjusted_at().unwrap_or_default());
                 vec![HoldTerms::request(held.payer(), held.id(), When::At(at))]
             }
+            Write::Pointer(pointer) => vec![pointer.find_target()],
             Write::Period(_) => vec![PeriodClosing::clock_request()],
             Write::Amendment(amendment) => vec![Account::request(amendment.account(), When::Now)],
             Write::Reversal(reversal) => {
@@ -114,6 +116,7 @@ impl Premise {
         let problem = match self.0 {
             Write::OfHold(_) => "quotes no hold that was placed",
             Write::OfTerms(_) => "quotes no adjustment that was made",
+            Write::Pointer(_) => "points to no decline that has this account",
             Write::Period(_) => "closes a day that has not ended",
             Write::Amendment(_) => "does not suit the account",
             Write::Reversal(_) => "quotes no transfer that committed",
@@ -129,6 +132,9 @@ impl Premise {
                 held.is_some_and(|it| {
                     it.terms().hold == terms.hold && it.receipt.timestamp == terms.since
                 })
+            }
+            Write::Pointer(pointer) => {
+                matches!(response, Response::Record(Some(it)) if pointer.is_of_decline(&it))
             }
             Write::Period(closing) => closing.check_has_ended(&response).is_ok(),
             Write::OfTerms(terms) => terms.as_read(response).as_ref() == Ok(terms),

@@ -15,11 +15,11 @@ use tally_ledger::{
 use tally_server::proto;
 use tally_types::{Key, Record, Response, Scan, ScanKind, Scanned, wire};
 
-use super::until_answered;
+use super::{old_pointers::OldPointers, until_answered};
 use crate::import::metadata::as_sent;
 
 /// How many captures are looked up at once.
-const PARALLEL_LOOKUPS: usize = 256;
+pub(super) const PARALLEL_LOOKUPS: usize = 256;
 
 /// A line that is no change.
 #[derive(Serialize, Deserialize)]
@@ -170,13 +170,14 @@ pub async fn write_declines(
     };
     // A scan goes by key, so the records of one transaction come far apart.
     let (mut scan, mut shared) = (Scan::new(keys::span()), BTreeMap::<_, Vec<_>>::new());
-    let kind = ScanKind::Records(after);
+    let (kind, mut pointers) = (ScanKind::Records(after), OldPointers::default());
     while let Some(page) = until_answered(async || {
         client.next_page(&mut scan, through, kind, Via::RouteWithRetries).await
     })
     .await?
     {
         let Scanned::Records(records) = page else { return Err(Error::Unintelligible.into()) };
+        pointers.gather(client, &records, after).await?;
         for (key, record) in records.into_iter().filter(|(key, it)| Decline::includes(key, it)) {
             if Decline::stands_alone(&key, &record) {
                 write(&[(key, record)])?;
@@ -186,6 +187,7 @@ pub async fn write_declines(
         }
     }
     shared.values().try_for_each(|records| write(records))?;
+    pointers.into_records().try_for_each(|record| write(&[record]))?;
     let mut line = Vec::new();
     Added::End.write_line(&mut line);
     Ok(out.write_all(&line)?)

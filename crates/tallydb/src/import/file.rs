@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, de::IgnoredAny};
 use tally_client::{AtomicBatch, Invalid, Timestamp};
-use tally_ledger::{MAX_LEGS, imported::Decline};
+use tally_ledger::{MAX_LEGS, imported::Decline, pointer::backfill::Pointer};
 use tally_types::{Key, Outcome, Value, wire};
 
 use super::line::{Line, Write};
@@ -197,7 +197,16 @@ impl Parts {
                 AtomicBatch::new(transfers.collect::<Result<_, _>>()?)?;
                 Write::Batch(self.changes)
             }
-            (Some(outcome), 0) => Write::Decline(Decline::new(outcome, self.records)?),
+            (Some(outcome), 0) => {
+                let pointer = match (&outcome, &self.records[..]) {
+                    (Outcome::Committed, [(key, memo)]) => Pointer::of(key, memo),
+                    _ => None,
+                };
+                match pointer {
+                    Some(pointer) => Write::Pointer(pointer),
+                    None => Write::Decline(Decline::new(outcome, self.records)?),
+                }
+            }
             (Some(_), _) => return Err(Invalid::new("kind", "must be that of the lines above")),
         };
         Ok(Line { number, write, timestamp, is_dated: false, is_sweep: false, hold: None })

@@ -12,6 +12,7 @@ use tally_client::{
 use tally_ledger::{
     check_new_date,
     imported::{Decline, ImportedLife, closing_sweep},
+    pointer::backfill::Pointer,
 };
 use tally_server::proto;
 
@@ -82,6 +83,8 @@ pub enum Write {
     /// The transfers and reversals of an atomic batch.
     Batch(Vec<Line>),
     Decline(Decline),
+    /// The id of a decline of format 9, under another account that it would have debited.
+    Pointer(Pointer),
     /// A sweep that found nothing, and whose request is not known.
     Nothing,
 }

@@ -30,16 +30,24 @@ enum Use {
     Reserves,
     /// It is a hold's payee, and must be open.
     Checks,
+    /// A pointer leads to one of its declines.
+    Answers,
     Exclusive,
 }
 
 impl Use {
-    const ALL: [Self; 5] =
-        [Self::Transfers, Self::Receives, Self::Reserves, Self::Checks, Self::Exclusive];
+    const ALL: [Self; 6] = [
+        Self::Transfers,
+        Self::Receives,
+        Self::Reserves,
+        Self::Checks,
+        Self::Answers,
+        Self::Exclusive,
+    ];
 
     fn must_follow(self, earlier: Self) -> bool {
         match (self, earlier) {
-            (Self::Exclusive, _) | (_, Self::Exclusive) => true,
+            (Self::Exclusive, _) | (_, Self::Exclusive) | (Self::Answers, Self::Checks) => true,
             (Self::Checks, _) | (_, Self::Checks) => false,
             _ => self != earlier,
         }
@@ -116,6 +124,7 @@ fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
         }
         // Why a capture came too late is read from how its hold had ended by then.
         Write::Decline(decline) => vec![(decline.account(), Use::Checks)],
+        Write::Pointer(pointer) => vec![(pointer.payer, Use::Answers)],
         Write::Capture(_, Portion::Legs(legs), _) => all(legs, Use::Receives),
         Write::Opening(account, _) | Write::Change(account, ..) => vec![(*account, Use::Exclusive)],
         _ => Vec::new(),

@@ -4,7 +4,7 @@ use tally_client::{
     AccountId, AccountSpec, AtomicBatch, Client, Cluster, Error, Hold, Invalid, Portion, Reason,
     Receipt, Status, Timestamp, Transfer, TransferKey, Via, When,
 };
-use tally_ledger::{imported::capped_sweep, metadata_request};
+use tally_ledger::{imported::capped_sweep, metadata_request, pointer::backfill::is_backfilled};
 use tally_types::Response;
 
 use super::{
@@ -58,6 +58,13 @@ async fn write(client: &Client, clock: Clock, line: &Line) -> Result<Option<Rece
         Write::Decline(decline) => {
             return match client.cluster().call(decline.request(), Via::Route).await? {
                 Response::Record(Some(record)) if decline.is_kept_by(&record) => Ok(None),
+                _ => Err(in_use("another outcome").into()),
+            };
+        }
+        Write::Pointer(pointer) => {
+            // If two declines share the id, this cluster's own backfill may have given it to the other.
+            return match client.cluster().call(pointer.request(), Via::Route).await? {
+                Response::Record(Some(record)) if is_backfilled(&record.memo) => Ok(None),
                 _ => Err(in_use("another outcome").into()),
             };
         }

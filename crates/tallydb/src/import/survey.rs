@@ -58,7 +58,7 @@ pub async fn survey(
             Ok(mut line) => {
                 changes += match &line.write {
                     Write::Batch(lines) => lines.len() as u64,
-                    Write::Decline(_) => 0,
+                    Write::Decline(_) | Write::Pointer(_) => 0,
                     _ => 1,
                 };
                 let fits_hold = holds.add(client, &mut line).await?;
@@ -173,6 +173,7 @@ fn claims(line: &Line) -> Vec<Claim<'_>> {
         | Write::Sweep(it, ..) => claims_of_transfer(it),
         Write::Batch(lines) => lines.iter().flat_map(claims).collect(),
         Write::Decline(decline) => decline.keys().map(Claim::of_record).collect(),
+        Write::Pointer(it) => vec![Claim::Id(it.account, it.id.clone())],
         Write::Adjustment(id, _) => vec![Claim::Adjustment(&hold().key, id)],
         Write::Capture(Capture::Partial(id) | Capture::Final(id), ..) => hold()
             .accounts

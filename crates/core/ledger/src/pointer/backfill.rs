@@ -164,6 +164,10 @@ pub fn requests_of_commit(committed: &Committed) -> Result<Vec<Request>, Error> 
 
 /// The same for the record with this `key`, if it is a decline.
 pub fn requests_of_decline(key: &Key, record: &Record) -> Result<Vec<Request>, Error> {
+    Ok(pointers_of_decline(key, record)?.iter().map(Pointer::request).collect())
+}
+
+fn pointers_of_decline(key: &Key, record: &Record) -> Result<Vec<Pointer>, Error> {
     let is_decline = record.outcome != Outcome::Committed && target(&record.memo).is_none();
     let Some((payer, id)) = keys::parse_transfer(key).filter(|_| is_decline) else {
         return Ok(Vec::new());
@@ -171,7 +175,46 @@ pub fn requests_of_decline(key: &Key, record: &Record) -> Result<Vec<Request>, E
     let (ops, _) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
     let claims = ops.iter().filter(|op| op.action.is_claim());
     let claimed = claims.filter_map(|op| keys::parse_transfer(&op.key));
-    Ok(claimed.map(|(account, _)| request(account, payer, &id)).collect())
+    Ok(claimed.map(|(account, _)| Pointer { account, payer, id: id.clone() }).collect())
+}
+
+/// A pointer that the backfill writes. An import may write one too, if it leads to a decline.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pointer {
+    /// The account that it lies under.
+    pub account: AccountId,
+    /// The account that it names.
+    pub payer: AccountId,
+    /// The id that it takes.
+    pub id: TransferId,
+}
+
+impl Pointer {
+    /// Reads a record, if it is such a pointer.
+    pub fn of(key: &[u8], memo: &[u8]) -> Option<Self> {
+        let payer = target(memo).filter(|_| is_backfilled(memo))?;
+        keys::parse_transfer(key).map(|(account, id)| Self { account, payer, id })
+    }
+
+    /// The request that writes it, unless its id has a record.
+    pub fn request(&self) -> Request {
+        request(self.account, self.payer, &self.id)
+    }
+
+    /// The key of the record that it leads to.
+    pub fn target(&self) -> Key {
+        keys::transfer(self.payer, &self.id)
+    }
+
+    /// The request that looks that record up.
+    pub fn find_target(&self) -> Request {
+        DataRequest::Find(self.target()).into()
+    }
+
+    /// Whether that `record` is the decline of a request that would have debited this account too.
+    pub fn is_of_decline(&self, record: &Record) -> bool {
+        pointers_of_decline(&self.target(), record).is_ok_and(|all| all.contains(self))
+    }
 }
 
 /// The requests that give `account` its pointers to the debits in one version of its row.

@@ -243,6 +243,9 @@ fn only_an_admin_may_make_the_writes_of_an_import() {
     let decline = imported::Decline::new(outcome, vec![(id, memo)]).unwrap();
     let requests = [sweep.request(), imported::capped_sweep(&sweep, 4), decline.request()];
     assert_eq!(requests.each_ref().map(of_request), [Write, Administer, Administer]);
+    let (account, payer, id) = (AccountId(2), AccountId(1), sweep.id().clone());
+    let pointer = tally_ledger::pointer::backfill::Pointer { account, payer, id };
+    assert_eq!(of_request(&pointer.request()), Administer);
 
     let (id, lasts) = (TransferId::new("b").unwrap(), std::time::Duration::from_secs(1));
     let life = imported::ImportedLife { lasts, first_expiry: Timestamp(1) };
