@@ -15,11 +15,12 @@ A life counts from its commit, and may end up to ten seconds late. A whole expor
 
 If lines use an account that the file does not open, the import waits until the latest of their old timestamps is ten seconds old. An exact expiry would need a reservation with an absolute end, which is a new stored action.
 
-The wait does not help lines with no `timestamp`. Nor does it if a stall of over ten seconds has met the very adjustment by which an import corrects an expiry.
+A line with no `timestamp` counts as one of just now, if one of its accounts has money held. The wait does not help if a stall of over ten seconds has met the very adjustment by which an import corrects an expiry.
 
 ## Test
 
 `tests/faults/imports/late_expiry_declines.py`, and `a_later_file_gets_the_money_of_a_hold_that_expires_some_seconds_late`. Both failed without the fix.
+`a_line_with_no_timestamp_gets_the_money_of_such_a_hold_too` has a file that was written by hand.
 
 ## Cost
 

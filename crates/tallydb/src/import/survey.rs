@@ -8,7 +8,7 @@ use std::{
 use futures::future::try_join_all;
 use tally_client::{
     AccountId, AccountName, Capture, Change, Client, Error, Invalid, Reference, Timestamp,
-    Transfer, TransferId, TransferKey, with_retries,
+    Transfer, TransferId, TransferKey, When, with_retries,
 };
 use tally_ledger::keys;
 use tally_types::{Key, Map, Set};
@@ -37,6 +37,7 @@ pub struct Survey {
     /// The holds that [need a longer life](Need::Life), each with the number of its first line to come.
     pub short_lived: Map<TransferKey, u64>,
     /// The latest old timestamp of a line on an account that the file does not open, and that may have other files' holds.
+    /// A line with none may be of just now, which matters only if such an account has money held.
     pub latest: Timestamp,
 }
 
@@ -50,21 +51,27 @@ pub async fn survey(
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
     let (is_blank, mut of_holds) = (with_retries(|| client.history()).await?.is_blank, Vec::new());
     let (mut short_lived, mut latest) = (Map::default(), Timestamp::ZERO);
+    let (began, mut undated) = (clock.now(), Set::default());
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
     {
         writes += 1;
         let checked = match line {
             Ok(mut line) => {
-                changes += match &line.write {
+                let count = match &line.write {
                     Write::Batch(lines) => lines.len() as u64,
                     Write::Decline(_) | Write::Pointer(_) => 0,
                     _ => 1,
                 };
+                changes += count;
                 let fits_hold = holds.add(client, &mut line).await?;
                 planner.add(&line);
                 if !is_blank && !rounds::accounts(&line).all(|it| earlier.has_opened(it)) {
                     latest = latest.max(line.timestamp);
+                    if line.timestamp == Timestamp::ZERO && count > 0 {
+                        undated
+                            .extend(rounds::accounts(&line).filter(|it| !earlier.has_opened(*it)));
+                    }
                 }
                 let checked = earlier.add(&line, clock).and(fits_hold);
                 let needs_hold = line.hold.is_some() && !matches!(line.write, Write::Hold(..));
@@ -92,7 +99,20 @@ pub async fn survey(
         let problem = format!("nothing was imported{}{more}", String::from_iter(lines));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
+    if has_any_held(client, &Vec::from_iter(undated)).await? {
+        latest = latest.max(began);
+    }
     Ok(Survey { writes, changes, expiries: planner.finish(), short_lived, latest })
+}
+
+async fn has_any_held(client: &Client, accounts: &[AccountId]) -> Result<bool, Error> {
+    for some in accounts.chunks(PARALLEL_LOOKUPS) {
+        let read = with_retries(|| client.balances(some, When::Now)).await?;
+        if read.value.iter().flatten().any(|it| it.available != it.balance) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Notes which of these lines' holds need a longer life, and returns the problems of those that can get none.

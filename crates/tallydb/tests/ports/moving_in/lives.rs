@@ -51,3 +51,12 @@ fn a_later_file_gets_the_money_of_a_hold_that_expires_some_seconds_late() {
     let (code, printed) = cluster.import(&[with(&next, rest)]);
     assert_eq!(code, 0, "{printed}");
 }
+
+#[test]
+fn a_line_with_no_timestamp_gets_the_money_of_such_a_hold_too() {
+    let cluster = Cluster::start(1);
+    cluster.post("/v1/holds", hold("late", &[(2, -1000), (1, 1000)], 8000)).ok();
+    let next = with(&placing("next", cluster.in_days(2)), transfer("next", 2, 1, 1000));
+    let (code, printed) = cluster.import(&[with(&next, json!({"payer": 2}))]);
+    assert_eq!(code, 0, "{printed}");
+}
