@@ -261,7 +261,7 @@ impl Extras {
 fn check_date(date: Timestamp) -> Result<(), Invalid> {
     match i64::try_from(date.0) {
         Ok(1..) => Ok(()),
-        _ => Err(Invalid::new("effective_at", "must be from 1971 to 2262")),
+        _ => Err(Invalid::new("effective_at", "must be from 1971 to 2262-04-11")),
     }
 }
 

@@ -185,7 +185,9 @@ impl Hold {
         for leg in Transfer::new(self.transfer.id().clone(), given.to_vec())?.netted()?.legs() {
             let invalid = |field, problem| Invalid::new(leg_field(given, leg, field), problem);
             let place = places.get(&(leg.account, leg.currency));
-            let place = *place.ok_or_else(|| invalid("", "is not among the hold's legs"))?;
+            let place = *place.ok_or_else(|| {
+                invalid("", "is not among the hold's legs, by account and `currency`")
+            })?;
             if leg.amount != 0 && (leg.amount < 0) != (place < debits) {
                 return Err(invalid(".amount", "must run the same way as the hold's"));
             }

@@ -70,7 +70,10 @@ impl From<&client::TransferKey> for TransferKey {
 pub fn parse_legs(legs: Vec<Leg>) -> Result<Vec<client::Leg>, Invalid> {
     let legs = legs.into_iter().enumerate().map(|(index, leg)| {
         if leg.name.is_some() {
-            return Err(Invalid::new(format!("legs[{index}].name"), "has not been looked up"));
+            return Err(Invalid::new(
+                format!("legs[{index}].name"),
+                "cannot stand for an account here; give its number",
+            ));
         }
         let currency = currency(leg.currency)
             .map_err(|wrong| Invalid::new(format!("legs[{index}].currency"), wrong.problem))?;
