@@ -14,16 +14,31 @@ The fix of [bug 262](bug-262-one-reference-two-namespaces.md) put older tenants 
 
 Each node puts every tenant that has a token on the list, as soon as it has read the tokens and the books are not blank (`Client::record_tenants`).
 
-A backup that 05fafd51 made has no spans, and nor have its disks if they are recovered before this release has served on them. Their keys show only where each span begins. To guess the ends would refuse other payers' references, so those spans are known again once their tokens have been made again.
-The same mends a list that a recovery has lost, and the runbook makes the tokens before it lets applications in.
+### A tenant with no token
 
-**Still open:** until then an unconfined token can use such a tenant's reference again. So it can if the token was revoked before the upgrade (`tests/faults/upgrades/old_tenant_without_token.py`).
-A scan of all names and references could find the highest account that each tenant used. That was not built: it misses the rest of the span, whose end is stored nowhere, and every reference would wait for the scan.
+That left a tenant whose token was revoked before the upgrade, a backup of 05fafd51, and a list that a recovery has lost. Keys show where such a span begins, but its end is stored nowhere.
+
+One background scan of all names and references, the *census*, now finds every namespace (`ledger/src/tenant/census.rs`). It is taken again after each restore or recovery.
+An unconfined write first scans for its own text in all namespaces, unless the census is done and has found no unlisted namespace at or below its accounts. There is no race, since a tenant is listed before it writes.
+
+| Where the write's account lies | Answer |
+|---|---|
+| Below the namespace that has the text | It goes on |
+| From there to the account that the tenant's row leads to | `reference_taken`, or `id_conflict`: the span surely has it |
+| Beyond that | `invalid`, with the advice to make the tenant's token. Nothing is stored, an ordered batch stops, and a retry of an earlier write still gets its record |
+
+| Weighed, and not built | Why not |
+|---|---|
+| End a span at its highest used account, or at the next namespace | The first pays twice in the rest of the span. The second stores false declines, and spans may have overlapped |
+| Have every reference wait for the census | It stops payments, also in clusters that never had a tenant |
+| No census, and always scan for the text | Every cluster would pay for that scan for good |
+
+The first build started the scans of a whole batch at once, and some of its items were `overloaded`. A gateway now has 256 under way at most.
 
 ### A cluster without tokens
 
-It ignored the list, even if it was restored from a cluster that had tenants. Its gateways now go by the list too. Only a restore can add to the list there, so a node reads it once, when the books are no longer blank.
-If it is empty, the node stops checking it (`Client::look_for_tenants`).
+It ignored the list, even if it was restored from a cluster that had tenants. Its gateways now go by the list too. Only a restore can add to the list there, so a node reads it once, when the census is done.
+If both are empty, the node stops checking it (`Client::look_for_tenants`).
 
 | Rejected, on paper | Why |
 |---|---|
@@ -34,8 +49,13 @@ If it is empty, the node stops checking it (`Client::look_for_tenants`).
 
 `the_books_learn_the_spans_of_old_tenants_without_any_request`, in `crates/tallydb/tests/fixtures/format10.rs`, which fails without the fix.
 So does `a_tenants_name_and_reference_stay_taken_in_a_cluster_without_tokens`, in `crates/tallydb/tests/ports/backup/tenants.rs`. The case is `tests/faults/backups/tenants_without_tokens.py`.
+For a tenant with no token, `old_tenant_without_token.py` and `old_tenant_of_large_books.py` in `tests/faults/upgrades` are broken without the fix.
+The simulator has `a_tenant_whose_span_is_unknown_keeps_its_names_and_references`.
 
 ## Cost
 
 A node compares two lists in its memory ten times a second.
 On a node without tokens, names and references need the list's range from its start until that one read.
+
+The census reads all names and references once, and its row is a new stored type. While writes scan for their text, a batch of 5,000 transfers with references took 1.4 s, and otherwise 0.33 s.
+That was one run of a debug build on a busy machine. It lasts until the census is done, and every tenant has had a token.

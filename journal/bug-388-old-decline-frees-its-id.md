@@ -27,5 +27,10 @@ One more read of all records in the background, archived ones too, after an upgr
 ## What is left
 
 Until the second pass has come to a decline, its id is still free under its other accounts, and a transfer that takes it there keeps it.
-A decline is in no account's history, so the only way to close that window is to have every write wait for the whole scan. That would stop all payments for an id that charged nobody.
+A decline is in no account's history, and its record lies under a payer that may be any lower account. So nothing tells which writes are affected, short of reading all those records.
+
+**Built and withdrawn:** each write waited until the second pass had come to its highest debited account. With 3 million transfers of 0.1.0 on one node, the first payment after the upgrade then took 8.3 s, where it takes 0.01 s
+(one run each, of a debug build on a busy machine). That wait grows with the books. And while one file of the archive was away, payments stopped altogether, so `an_old_id_charges_nobody_again_while_the_scan_is_stuck` failed.
+That outage is worse than the bug, which charges nobody twice.
+
 `known_issue_388_no_transfer_takes_an_old_declines_id_before_the_second_pass`, in `crates/io/client/tests/client/backfill.rs`, is expected to fail.
