@@ -45,6 +45,14 @@ impl Node {
             && self.agent().get(self.url("/readyz")).call().is_ok()
     }
 
+    /// Whether it says that the other nodes refuse it.
+    pub(crate) fn is_refused(&self) -> bool {
+        let request =
+            self.agent().get(self.url("/readyz")).config().http_status_as_error(false).build();
+        let reason = request.call().and_then(|mut answer| answer.body_mut().read_to_string());
+        reason.is_ok_and(|reason| reason.contains("the node is decommissioned"))
+    }
+
     /// The value of one of its metrics, such as `tallydb_leases_lost_total`.
     pub fn metric(&self, name: &str) -> anyhow::Result<f64> {
         let text = self.agent().get(self.url("/metrics")).call()?.body_mut().read_to_string()?;

@@ -27,13 +27,19 @@ impl Manifest {
                 self.nodes.iter().partition(|it| it.is_ready());
             let gateway = ready.first().context("no node is ready")?;
             let Nodes { nodes } = gateway.get("/v1/nodes")?;
-            for Node { id, .. } in unready {
+            let mut expected = self.nodes.len();
+            for node @ Node { id, .. } in unready {
                 // The others refuse a decommissioned node, so it is never ready.
                 let listed = nodes.iter().find(|it| it.id == u32::from(id.0));
+                if listed.is_none() && node.is_refused() {
+                    // It left before a recovery, so this directory has never heard from it.
+                    expected -= 1;
+                    continue;
+                }
                 let has_left = listed.is_some_and(|it| it.duty != "serve" && it.replicas == 0);
                 ensure!(has_left, "node {id} is not ready");
             }
-            ensure!(nodes.len() >= self.nodes.len(), "the directory does not know every node");
+            ensure!(nodes.len() >= expected, "the directory does not know every node");
             let staying = |zone| {
                 nodes.iter().filter(move |it| it.zone == u32::from(zone) && it.duty == "serve")
             };
