@@ -15,7 +15,7 @@ A token says that its store has forgotten nothing, and not that no later store t
 
 A node whose disk does not name its token's path deletes its other tokens, and `recover` believes neither of two that differ.
 A disk of 05fafd51 or an emptied one does not say where those are, so the node looks through the machine's memory file systems (`server/src/boot_token/search.rs`).
-A token is its own if it has its cluster and id, and names a data dir that is the present one or has no store left. So a node on a copy leaves the original's alone.
+A token is its own if it has its cluster and id, and names a data dir that is the present one or has no store left. Such a token goes at the start.
 
 | Tried before, or rejected on paper | Why not |
 |---|---|
@@ -33,10 +33,21 @@ The cases are `tests/faults/recoveries/rolled_back_token_path.py` and `tests/fau
 
 ## What is left
 
-A tester of the fix (a model) pointed `data_dir` at block-by-block clones while the old volumes stayed mounted, committed 20 payments, and pointed it back. The old volumes were trusted, and had none of them. 05fafd51 does the same.
-A node spares a token whose data dir still has a store, so that a copy costs its original nothing. The tester proposes to delete it if the copy guard matches too. That has not been tried.
-`tests/faults/recoveries/cloned_volumes.py` is expected to fail.
+The first fix left clones. A tester (a model) pointed `data_dir` at block-by-block clones while the old volumes stayed mounted, committed 20 payments, and pointed it back. The old volumes were trusted, and had none of them. 05fafd51 does the same.
+
+A node now deletes every other token of its cluster and id, before it first stores one that says that a leader has vouched for its store. That is before it acknowledges an entry.
+A rehearsal has another name, and no leader vouches in a cluster of copies under the old name, so neither costs the originals anything.
+
+| Rejected on paper | Why |
+|---|---|
+| Delete a token if the copy guard matches too | A copy of the files, or an empty data dir, also takes a store's place |
+| Delete all at the start | A copy that is started by mistake would cost its original the token |
+| Spare the token of a store at another address | A node can change its address along with its data dir |
+
+`only_the_store_that_served_last_keeps_its_token` and `tests/faults/recoveries/cloned_volumes.py` test it.
+A token on another machine stays, as does one that the node cannot see or may not delete. And without tokens, old volumes on all nodes still look like a blackout, which is outside the fault model.
 
 ## Cost
 
-A node lists the folders of all memory file systems at its first start, after a change of either directory, and at each start with no usable `runtime_dir`. That was not timed.
+A node lists the folders of all memory file systems at each start that finds no token of a store that has served, such as the first after a reboot. That was not timed.
+Two clusters of 0.1.0 that share a name, a machine and a user delete each other's tokens, so their restarts can count as reboots. For that reason, the tests that open one fixture take turns.

@@ -6,6 +6,10 @@
 //!
 //! The file has a slot of fixed size, which is overwritten in place, and then the path of the data dir.
 //! The data dir has the path of the file, since only processes of the unit are told its runtime directory.
+//!
+//! A token does not show that no later store has taken its store's place. So before a store acknowledges
+//! anything, the node deletes its *rivals*: all other tokens on the machine with its cluster and id. A
+//! rehearsal has another cluster's name, and no leader vouches for copies that are started under the old one.
 
 mod search;
 
@@ -22,6 +26,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use rustix::{fs::statfs, process::geteuid};
 use tally_node::BootToken;
 use tally_storage::chunk;
@@ -47,6 +52,8 @@ const ORPHAN_AGE: Duration = Duration::from_secs(3600);
 pub struct TokenFile {
     file: File,
     boot_id: String,
+    /// Those that have yet to be deleted.
+    rivals: Mutex<Vec<PathBuf>>,
 }
 
 impl Config {
@@ -89,13 +96,20 @@ impl TokenFile {
                 tracing::warn!(
                     "{error:#}. Every start counts as a reboot until `runtime_dir` is set"
                 );
-                delete_superseded(config, noted, None);
+                delete(find_rivals(config, noted, None));
                 return Ok(None);
             }
             opened => opened?,
         };
-        if noted.as_ref() != Some(&path) {
-            delete_superseded(config, noted, Some(&path));
+        let is_noted = noted.as_ref() == Some(&path);
+        // Any store that had served since this one would have deleted its token.
+        let served_last = is_noted && file.read()?.is_some_and(BootToken::is_vouched);
+        if !served_last {
+            let mut rivals = find_rivals(config, noted, Some(&path));
+            delete(rivals.extract_if(.., |token| is_of_this_disk(config, token)));
+            *file.rivals.lock() = rivals;
+        }
+        if !is_noted {
             dir.write_token_path(&path).context("cannot write to the data directory")?;
         }
         Ok(Some(file))
@@ -142,7 +156,8 @@ impl TokenFile {
     }
 
     fn of_this_boot(file: File) -> io::Result<Self> {
-        Ok(Self { file, boot_id: fs::read_to_string("/proc/sys/kernel/random/boot_id")? })
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        Ok(Self { file, boot_id, rivals: Mutex::default() })
     }
 
     /// The last token that was stored in this boot of the machine, if any was.
@@ -156,6 +171,9 @@ impl TokenFile {
 
     /// Stores a token. If this fails, the node must acknowledge nothing more.
     pub fn write(&self, token: BootToken) -> io::Result<()> {
+        if token.is_vouched() {
+            delete(self.rivals.lock().drain(..));
+        }
         let mut content = wire::encode(&(&self.boot_id, token));
         content.resize(CONTENT_BYTES, 0);
         self.file.write_all_at(&chunk::with_checksum(content), 0)
@@ -198,34 +216,40 @@ fn check_runtime_dir(dir: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Deletes the tokens that the node has kept anywhere but at `current`, since an old image of its disk
-/// would match them. Neither a disk of format 10 nor one that was emptied has `noted` where they are.
-fn delete_superseded(config: &Config, noted: Option<PathBuf>, current: Option<&Path>) {
+/// The tokens that the node has kept anywhere but at `current`. Neither a disk of format 10 nor one that
+/// was emptied has `noted` where they are.
+fn find_rivals(config: &Config, noted: Option<PathBuf>, current: Option<&Path>) -> Vec<PathBuf> {
     let found = search::all_tokens()
         .inspect_err(|error| tracing::warn!(%error, "cannot look for earlier boot tokens"));
-    for token in found.into_iter().flatten().chain(noted) {
-        if is_of_this_disk(config, &token)
-            && !current.is_some_and(|current| is_same_file(current, &token))
-            && let Err(error) = fs::remove_file(&token)
+    let is_current = |token: &Path| current.is_some_and(|current| is_same_file(current, token));
+    let tokens = found.into_iter().flatten().chain(noted);
+    tokens.filter(|token| is_of_this_node(config, token) && !is_current(token)).collect()
+}
+
+fn delete(tokens: impl IntoIterator<Item = PathBuf>) {
+    for token in tokens {
+        if let Err(error) = fs::remove_file(&token)
+            && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(%error, ?token, "cannot delete an earlier process's boot token");
         }
     }
 }
 
-/// Whether a token is this node's, and its data dir is the present one or has moved there. A node on
-/// a copy leaves the original's token alone.
-fn is_of_this_disk(config: &Config, token: &Path) -> bool {
+/// Whether a token has this node's cluster and id.
+fn is_of_this_node(config: &Config, token: &Path) -> bool {
     let may_be_own = check_runtime_dir(folder_of(token)).is_ok()
         && token.file_name().is_some_and(|name| {
             name.as_bytes().starts_with(format!("node{}-", config.id).as_bytes())
         });
-    may_be_own
-        && data_dir_in(token).is_ok_and(|data_dir| {
-            token.ends_with(config.token_name(&data_dir))
-                && (is_same_file(&data_dir, &config.data_dir)
-                    || DataDir::is_unused(&data_dir).unwrap_or(false))
-        })
+    may_be_own && data_dir_in(token).is_ok_and(|it| token.ends_with(config.token_name(&it)))
+}
+
+/// Whether a token's data dir is the present one, or has moved there. No other store can need such a token.
+fn is_of_this_disk(config: &Config, token: &Path) -> bool {
+    data_dir_in(token).is_ok_and(|data_dir| {
+        is_same_file(&data_dir, &config.data_dir) || DataDir::is_unused(&data_dir).unwrap_or(false)
+    })
 }
 
 fn is_same_file(a: &Path, b: &Path) -> bool {
@@ -262,9 +286,14 @@ mod tests {
     use super::*;
 
     fn token() -> BootToken {
+        token_with(true)
+    }
+
+    fn token_with(is_vouched: bool) -> BootToken {
         // The largest that there is.
         let (store, syncs) = ((u64::MAX, u64::MAX), u64::MAX);
-        wire::decode(&wire::encode(&(store, u32::MAX, syncs, true, Some((store, syncs))))).unwrap()
+        wire::decode(&wire::encode(&(store, u32::MAX, syncs, is_vouched, Some((store, syncs)))))
+            .unwrap()
     }
 
     fn in_memory() -> TempDir {
@@ -357,7 +386,7 @@ mod tests {
             let [old, new] = ["old", "new"].map(|it| config(runtime.path(), &home.path().join(it)));
             let start = |config: &Config| {
                 let dir = DataDir::open(&config.data_dir, "test", 1).unwrap();
-                TokenFile::open(config, &dir).unwrap().unwrap().write(token()).unwrap();
+                TokenFile::open(config, &dir).unwrap().unwrap().write(token_with(false)).unwrap();
             };
             start(&old);
             if is_moved {
@@ -366,6 +395,27 @@ mod tests {
             start(&new);
             assert_eq!(open(&old).read().unwrap().is_none(), is_moved);
         }
+    }
+
+    #[test]
+    fn only_the_store_that_served_last_keeps_its_token() {
+        let (runtime, home) = (in_memory(), tempfile::tempdir().unwrap());
+        let [old, new, copy] = ["old", "new", "copy"]
+            .map(|it| config(&runtime.path().join(it), &home.path().join(it)));
+        let run = |config: &Config, is_vouched| {
+            let dir = DataDir::open(&config.data_dir, "test", 1).unwrap();
+            TokenFile::open(config, &dir).unwrap().unwrap().write(token_with(is_vouched)).unwrap();
+            [&old, &new].map(|it| it.boot_token_path().unwrap().exists())
+        };
+        assert_eq!(run(&old, true), [true, false]);
+        assert_eq!(
+            run(&Config { cluster: format!("{}-rehearsal", old.cluster), ..copy }, true),
+            [true, false]
+        );
+        assert_eq!(run(&new, false), [true, true]);
+        assert_eq!(run(&new, true), [false, true]);
+        assert_eq!(run(&old, false), [true, true]);
+        assert_eq!(run(&old, true), [true, false]);
     }
 
     #[test]

@@ -49,6 +49,11 @@ pub(super) enum Proof {
 }
 
 impl BootToken {
+    /// Whether the store may have acknowledged entries, and so has taken the place of the node's other stores.
+    pub fn is_vouched(self) -> bool {
+        self.is_vouched
+    }
+
     /// The token of a run that begins, in place of the one that it `found`.
     pub(super) fn succeeding(found: Option<Self>, store: StoreId, run: u32, syncs: u64) -> Self {
         let (is_vouched, earlier) = match found {
