@@ -57,5 +57,5 @@ The simulator has `a_tenant_whose_span_is_unknown_keeps_its_names_and_references
 A node compares two lists in its memory ten times a second.
 On a node without tokens, names and references need the list's range from its start until that one read.
 
-The census reads all names and references once, and its row is a new stored type. While writes scan for their text, a batch of 5,000 transfers with references took 1.4 s, and otherwise 0.33 s.
-That was one run of a debug build on a busy machine. It lasts until the census is done, and every tenant has had a token.
+The census reads all names and references once, and its row is a new stored type. While writes scan for their text, a batch of 5,000 transfers with references took 1.6 to 1.9 s, and otherwise 0.3 s.
+That was a debug build on a busy machine. It lasts until the census is done, and every tenant has had a token.

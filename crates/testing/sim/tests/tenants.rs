@@ -8,7 +8,7 @@ use tally_client::{
 };
 use tally_ledger::{Opening, Sequence, Sequenced};
 use tally_sim::{Layout, Scene, SimClient};
-use tally_types::{DataRequest, Failure, Request, Response, Transaction};
+use tally_types::{DataRequest, Failure, Gap, Request, Response, Timestamp, Transaction};
 
 /// The tenant has Alice and Bob.
 const SPAN: &str = "10-29";
@@ -185,4 +185,33 @@ fn a_tenant_whose_span_is_unknown_keeps_its_names_and_references() {
         assert_eq!(pay(&mut scene, None, payment("second", STRANGER, "shared")), Ok(taken));
         assert_eq!(pay(&mut scene, SPAN.parse().ok(), strangers), Ok(Status::Committed));
     }
+}
+
+/// Says that its books were recovered, and opened at this moment.
+struct Recovered(SimClient, Timestamp);
+
+impl Cluster for Recovered {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        let mut response = self.0.call(request, via).await?;
+        if let Response::Beginning(history) = &mut response {
+            let (intact_through, parent) = (history.began, history.mark());
+            history.gaps.push(Gap { intact_through, resumed: self.1, parent });
+        }
+        Ok(response)
+    }
+}
+
+#[test]
+fn a_reference_stays_taken_if_a_recovery_keeps_the_census_and_loses_the_list() {
+    let mut scene = scene();
+    let pay = |scene: &mut Scene, opened, transfer: Transfer| {
+        let cluster = Recovered(scene.client.runtime().clone(), opened);
+        let (mediator, request) = (Mediator::new(Vec::new), transfer.request());
+        let call = async move { mediator.call(None, &cluster, request, Via::Route).await };
+        transfer.receipt(scene.finish(call).unwrap()).unwrap()
+    };
+    pay(&mut scene, Timestamp::ZERO, payment("before", ALICE, "before"));
+    commit_unlisted(&mut scene, payment("first", ALICE, "order").request());
+    let opened = pay(&mut scene, Timestamp::ZERO, payment("after", ALICE, "after")).timestamp;
+    assert_eq!(pay(&mut scene, opened, payment("again", ALICE, "order")).status, TAKEN);
 }

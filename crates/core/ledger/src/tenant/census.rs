@@ -4,7 +4,7 @@
 //! and again after each restore or recovery. One row says how far it has got, and what it has found.
 //!
 //! A tenant is on the list before it writes in its namespace. So a namespace that the list lacks gains no rows,
-//! and a scan as of the census's timestamp has all of them.
+//! and a scan as of the census's timestamp, or any later one, has all of them.
 
 use std::collections::BTreeSet;
 
@@ -51,7 +51,7 @@ impl Census {
         DataRequest::Write(Box::new(Op { key: keys::census(), expect, action })).into()
     }
 
-    /// The timestamp of its scan.
+    /// When it began.
     pub fn at(&self) -> Timestamp {
         self.at
     }

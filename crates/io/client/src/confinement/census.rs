@@ -1,6 +1,6 @@
 //! One gateway's part in the [`Census`] of namespaces.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tally_ledger::{Census, keys};
@@ -16,6 +16,8 @@ use crate::{Cluster, Via, history::history_of};
 const PAGES_PER_STEP: usize = 8;
 /// How often one request tries to begin a census.
 const MAX_TRIES: usize = 4;
+/// A scan that is this far behind the clock seldom waits for the safe time.
+const SCAN_LAG: Duration = Duration::from_secs(1);
 
 /// A gateway's copy of the census. An old copy only makes requests look where they need not.
 #[derive(Default)]
@@ -92,7 +94,7 @@ async fn step(census: &mut Census, way: (&impl Cluster, Via)) -> Result<(), Fail
     Ok(())
 }
 
-/// All the rows that a short `span` of an index had at `at`.
+/// All the rows that a short `span` of an index has, at `at` or later.
 pub(super) async fn rows(
     mut span: Span,
     at: Timestamp,
@@ -112,7 +114,10 @@ async fn page(
     at: Timestamp,
     (cluster, via): (&impl Cluster, Via),
 ) -> Result<(Vec<(Key, Head)>, Option<Position>), Failure> {
-    let kind = ScanKind::Rows(INDEX_PAGE);
+    // No such row ever changes, and a scan of the past may need the archive.
+    let clock = cluster.call(RangeRequest::Clock(span.start.clone()).into(), via).await?;
+    let Response::Clock(now) = clock else { return Err(Failure::Unavailable) };
+    let (at, kind) = (at.max(now.earliest - SCAN_LAG), ScanKind::Rows(INDEX_PAGE));
     match cluster.call(DataRequest::Scan { span: span.clone().into(), at, kind }.into(), via).await
     {
         Ok(Response::Scanned { result: Scanned::Rows(rows), next }) => {
