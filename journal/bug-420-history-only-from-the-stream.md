@@ -14,8 +14,12 @@ Each library read `tallydb-history` only from the stream's headers. Unary answer
 
 ## Fix
 
-Open. No fix has been tried, for lack of time.
+A library also learns the history from a successful unary answer, before its caller has that answer. It does not keep the mere start of an id, which a node gives while it does not know its history.
+
+The control of `dead`, with one live address, had failed too, in 1 of 30 clients of three drivers: the page can beat the stream with no fault at all.
+
+Two leads were not staged. A page from a node that does not know its history still leaves the client with none. A stream that was already being opened is not checked against a history learned meanwhile.
 
 ## Test
 
-`tests/faults/clients/history_from_unary.py`, with and without `dead`, expected to fail.
+`tests/faults/clients/history_from_unary.py`, with and without `dead`.

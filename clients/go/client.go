@@ -199,9 +199,10 @@ func (c *Client) call(ctx context.Context, method string, request, answer proto.
 		if work == unbounded {
 			go probe(ctx, c.nodes[node], silence, cancel)
 		}
-		var trailers metadata.MD
-		err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Trailer(&trailers))
+		var headers, trailers metadata.MD
+		err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Header(&headers), grpc.Trailer(&trailers))
 		if err == nil {
+			c.learnHistory(headers)
 			return nil, nil
 		}
 		problem := fromStatus(err, trailers)

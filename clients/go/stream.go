@@ -3,6 +3,7 @@ package tallydb
 import (
 	"context"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,9 +111,7 @@ func (c *Client) converse() *Error {
 		return fromStatus(err, s.rpc.Trailer()).withoutDoubt()
 	}
 	s.watchdog.Stop()
-	if history := headers.Get("tallydb-history"); len(history) > 0 {
-		c.seenHistory.CompareAndSwap(nil, &history[0])
-	}
+	c.learnHistory(headers)
 
 	sent := make(chan struct{})
 	go func() {
@@ -126,6 +125,13 @@ func (c *Client) converse() *Error {
 		a.done <- result{problem: &Error{Code: ErrOutcomeUnknown.Code, Detail: "the stream ended: " + err.Error()}}
 	}
 	return nil
+}
+
+func (c *Client) learnHistory(headers metadata.MD) {
+	// A node that does not know its history yet names only the start of an id.
+	if history := headers.Get("tallydb-history"); len(history) > 0 && !strings.HasSuffix(history[0], "@") {
+		c.seenHistory.CompareAndSwap(nil, &history[0])
+	}
 }
 
 func (c *Client) withHeaders(ctx context.Context) context.Context {

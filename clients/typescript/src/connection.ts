@@ -120,8 +120,10 @@ export class Connection {
       const silenceMs = timeout(this.silenceTimeoutMs + spentMs, "silenceTimeoutMs");
       const options = { deadline: Date.now() + Math.min(timeoutMs, workMs + silenceMs) };
       const stopProbing = workMs === Infinity ? this.probe(node, silenceMs, () => rpc.cancel()) : undefined;
+      let headers: grpc.Metadata | undefined;
       const finish = (status: grpc.ServiceError | null, answer?: Buffer) => {
         stopProbing?.();
+        if (!status && headers) this.learnHistory(headers);
         const result = status ? fromStatus(status) : answer!;
         if (result instanceof TallyError && result.isTransient && this.unaryNode === node) {
           this.unaryNode = (node + 1) % this.nodes.length;
@@ -137,7 +139,16 @@ export class Connection {
         options,
         finish,
       );
+      rpc.on("metadata", (received) => (headers = received));
     });
+  }
+
+  private learnHistory(headers: grpc.Metadata): void {
+    const seen = headers.get("tallydb-history")[0]?.toString();
+    // A node that does not know its history yet names only the start of an id.
+    if (this.history || !seen || seen.endsWith("@")) return;
+    this.history = seen;
+    this.headers.set("tallydb-history-seen", seen);
   }
 
   /** Asks for small reads until it is stopped, and hangs up after a silence with no useful answer. */
@@ -186,10 +197,7 @@ export class Connection {
     this.startWatchdog(stream);
     // Headers show that the node has taken the token, so a refusal leaves no request in doubt.
     rpc.on("metadata", (headers) => {
-      if (!this.history) {
-        this.history = headers.get("tallydb-history")[0]?.toString();
-        if (this.history) this.headers.set("tallydb-history-seen", this.history);
-      }
+      this.learnHistory(headers);
       stream.isOpen = true;
       this.refusal = undefined;
       stopWatchdog(stream);

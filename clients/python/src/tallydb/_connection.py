@@ -72,6 +72,8 @@ class Connection:
         ]
         self._headers: tuple[tuple[str, str], ...] = (("authorization", f"Bearer {token}"),) if token else ()
         self.history = history or None
+        # Its own lock, since a unary call can finish on a thread that holds the other.
+        self._history_lock = threading.Lock()
         if history:
             self._headers += (("tallydb-history", history),)
         self._headers += (("tallydb-heartbeat-ms", str(max(0, int(silence_timeout * 1000 / PROBES)))),)
@@ -124,6 +126,7 @@ class Connection:
 
         def finish(rpc: Any) -> None:
             if rpc.code() == grpc.StatusCode.OK:
+                self._learn_history(rpc.initial_metadata())
                 on_result(rpc.result())
                 return
             call.spent_seconds += time.monotonic() - began
@@ -143,6 +146,14 @@ class Connection:
             threading.Thread(
                 target=self._probe, args=(node, rpc, silence), name="tallydb-probe", daemon=True
             ).start()
+
+    def _learn_history(self, headers: Any) -> None:
+        seen = dict(headers or ()).get("tallydb-history")
+        with self._history_lock:
+            # A node that does not know its history yet names only the start of an id.
+            if self.history is None and seen and not seen.endswith("@"):
+                self._headers += (("tallydb-history-seen", seen),)
+                self.history = seen
 
     def _probe(self, node: int, rpc: Any, silence: float) -> None:
         """Asks for small reads while `rpc` runs, and cancels it after `silence` with no useful answer."""
@@ -226,9 +237,7 @@ class Connection:
             # Headers show that the node has taken the token, so a refusal leaves no request in doubt.
             if headers := rpc.initial_metadata():
                 with self._lock:
-                    if self.history is None and (seen := dict(headers).get("tallydb-history")):
-                        self.history = seen
-                        self._headers += (("tallydb-history-seen", seen),)
+                    self._learn_history(headers)
                     stream.is_open, stream.silent_since, self._refusal = True, None, None
                     self._sender_wakeup.notify_all()
             for message in rpc:

@@ -198,7 +198,7 @@ final class Connection {
     /** Headers show that the node has taken the token, so a refusal leaves no request in doubt. */
     @Override
     public void onHeaders(Metadata headers) {
-      nodes.opened(headers);
+      nodes.learnHistory(headers);
       isOpen = true;
       refusal = null;
       stopWatchdog();
@@ -286,6 +286,7 @@ final class Connection {
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
     int node;
     ClientCall<byte[], byte[]> rpc;
+    Metadata headers;
     byte[] answer;
 
     void start(int node, String method, byte[] encoded, long timeoutNanos) {
@@ -302,6 +303,11 @@ final class Connection {
     }
 
     @Override
+    public void onHeaders(Metadata headers) {
+      this.headers = headers;
+    }
+
+    @Override
     public void onMessage(byte[] encoded) {
       answer = encoded;
     }
@@ -309,6 +315,7 @@ final class Connection {
     @Override
     public void onClose(Status status, Metadata trailers) {
       if (status.isOk() && answer != null) {
+        nodes.learnHistory(headers);
         result.complete(answer);
         return;
       }

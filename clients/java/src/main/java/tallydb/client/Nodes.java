@@ -72,9 +72,11 @@ final class Nodes {
     return config.history() != null ? config.history() : seenHistory;
   }
 
-  /** Takes the headers with which a node has opened a stream. */
-  synchronized void opened(Metadata headers) {
-    if (seenHistory == null) seenHistory = headers.get(key("tallydb-history"));
+  /** Takes the headers with which a node has opened a stream or answered a unary call. */
+  synchronized void learnHistory(Metadata headers) {
+    String seen = headers.get(key("tallydb-history"));
+    // A node that does not know its history yet names only the start of an id.
+    if (seenHistory == null && seen != null && !seen.endsWith("@")) seenHistory = seen;
   }
 
   void close() {
