@@ -12,8 +12,8 @@ A poll always asked the node to wait for a second, whatever time the call had.
 
 ## Fix
 
-Open. No fix has been tried, for lack of time.
+In all four libraries, a poll waits for at most half of the call's timeout. So a client whose timeout is under 2 s polls more often. No case shows the change in Go.
 
 ## Test
 
-`tests/faults/clients/small_refusals.py feed`, expected to fail.
+`tests/faults/clients/small_refusals.py feed`.

@@ -73,7 +73,7 @@ func (c *Client) Changes(query FeedQuery) *Feed {
 
 // Next waits for the next page. It returns false on an error, and can then be called again.
 func (f *Feed) Next(ctx context.Context) bool {
-	waitMs := uint64(pollWait.Milliseconds())
+	waitMs := uint64(f.wait(ctx).Milliseconds())
 	request := &pb.ListChangesRequest{
 		After:        toTimestamp(f.query.After),
 		WaitMs:       &waitMs,
@@ -90,6 +90,21 @@ func (f *Feed) Next(ctx context.Context) bool {
 	}
 	f.query.After = f.page.Through
 	return true
+}
+
+// wait is how long a node may hold a poll: at most half of the time that the call has.
+func (f *Feed) wait(ctx context.Context) time.Duration {
+	left := f.client.config.Timeout
+	if deadline, ok := ctx.Deadline(); ok {
+		left = time.Until(deadline)
+	}
+	switch {
+	case left < 0:
+		return 0
+	case left < 2*pollWait:
+		return left / 2
+	}
+	return pollWait
 }
 
 // Page is the one that Next moved to.

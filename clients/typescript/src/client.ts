@@ -209,7 +209,7 @@ export class Client {
     for (let after = toTimestamp(options?.after); ;) {
       const request = encode(ListChangesRequest, {
         after,
-        waitMs: BigInt(POLL_MS),
+        waitMs: BigInt(Math.floor(Math.max(0, Math.min(POLL_MS, timeoutMs / 2)))),
         firstAccount: firstAccount ?? undefined,
         lastAccount: lastAccount ?? undefined,
       });

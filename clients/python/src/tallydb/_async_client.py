@@ -124,7 +124,7 @@ class AsyncClient(BaseClient):
         first_account: int | None = None,
         last_account: int | None = None,
     ) -> AsyncIterator[ChangePage]:
-        return self._pages(calls.changes(after, first_account, last_account))
+        return self._pages(calls.changes(after, first_account, last_account, self._timeout))
 
     async def audit(
         self,

@@ -247,16 +247,16 @@ def statement(
 
 @_checked
 def changes(
-    after: Moment | None, first_account: int | None, last_account: int | None
+    after: Moment | None, first_account: int | None, last_account: int | None, timeout: float
 ) -> Call[Page[ChangePage]]:
     def decode(encoded: bytes) -> Page[ChangePage]:
         message = changes_pb2.ChangePage.FromString(encoded)
         page = ChangePage([from_change(it) for it in message.changes], message.through)
-        return Page([page], changes(page.through, first_account, last_account))
+        return Page([page], changes(page.through, first_account, last_account, timeout))
 
     request = changes_pb2.ListChangesRequest(
         after=to_timestamp(after),
-        wait_ms=POLL_SECONDS * 1000,
+        wait_ms=int(max(0, min(POLL_SECONDS, timeout / 2)) * 1000),
         first_account=to_optional_integer(first_account),
         last_account=to_optional_integer(last_account),
     )

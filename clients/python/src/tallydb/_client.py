@@ -143,7 +143,7 @@ class Client(BaseClient):
         If nothing changes, an empty page comes every second. Consumers can share the work by giving
         spans of accounts that do not overlap.
         """
-        return self._pages(calls.changes(after, first_account, last_account))
+        return self._pages(calls.changes(after, first_account, last_account, self._timeout))
 
     def audit(
         self,

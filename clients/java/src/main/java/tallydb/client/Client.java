@@ -456,7 +456,8 @@ public final class Client implements AutoCloseable {
   }
 
   private ChangePage poll(FeedQuery query, Instant after) {
-    var message = ListChangesRequest.newBuilder().setWaitMs(POLL.toMillis());
+    long waitMs = Math.max(0, Math.min(POLL.toMillis(), timeout.toMillis() / 2));
+    var message = ListChangesRequest.newBuilder().setWaitMs(waitMs);
     // A tenant may not name others' accounts. With no span, it gets its own.
     if (!query.equals(FeedQuery.after(query.after()))) {
       message.setFirstAccount(query.firstAccount()).setLastAccount(query.lastAccount());
