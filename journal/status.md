@@ -9,7 +9,7 @@ The product's code was last changed in be088621. The machine was busy for all of
 
 | Check | Commit | Result |
 |---|---|---|
-| `.ci/run` | be088621 | It had not ended when this was written |
+| `.ci/run` | be088621 | Its lints and Rust tests passed. The rest had not ended when this was written |
 | The whole black-box suite, with seed 20270109 | c8883fb3 | All 160 scenarios passed at their first run, with 502 faults and 44.8 million operations |
 | 18,630 new seeds, from 64000000, in all 128 mixes of flags | c8883fb3 | Seven failed, all with `--cold-starts`. In 64000335 (with `--archive --indexes`), 64012550 (with `--archive --stores --dates`), and 64000990, 64001171, 64010899 and 64018004 (all seven flags), a client's task never ended. In 64007845 (with `--cards`), a healed cluster gave `outcome_unknown` |
 | Clients' records against the promises, 79,433 calls | 951b1332 | 28 held, 141 held in part, and 52 were not checked. Three are broken, by bugs 424 to 426. The checker caught 27 of 27 planted errors. Five of its checks were loosened after they objected |
@@ -303,9 +303,9 @@ Each such change is to be checked by somebody who did not write it.
 | 397 | Its scenario asks at every millisecond of the start | Not yet |
 | 54 | `large_reads.py get mixed --smallest` took the place of `sustained_reads.py 128` | A tester refused that. Both are now listed |
 | 357 | The ledger's tests of the feed excuse the open part of bug 279, and allow a page that is full by size an eighth more. In the tests of gaps, the helper that follows the feed takes a page of two changes for its end | A later reader found both weaker. The size and the helper are strict again, by the lead's reading |
-| 409 | The scenario of pools that take turns also sends declines, since voids no longer rebuild indexes | As strict, by the lead's reading |
-| 364 | The simulator's validator lets a gateway use the census's row | Read by the lead |
-| 351 | The test of a copy's token writes unvouched tokens, and a new one requires that a copy which served deletes its original's. Tests of one fixture take turns | Read by the lead |
+| 409 | The scenario of pools that take turns also sends declines, since voids no longer rebuild indexes | As strict, by a tester's reading |
+| 364 | The simulator's validator lets a gateway use the census's row | Looser by that one key, by a tester's reading |
+| 351 | The test of a copy's token writes unvouched tokens, and a new one requires that a copy which served deletes its original's. Tests of one fixture take turns | A tester found that it no longer checks that a move deletes a vouched token. That is not mended |
 
 ## Costs
 
@@ -348,6 +348,7 @@ The changes after c8883fb3 have not been timed. Each bug's entry has its own cos
 - A Go program that uses account 0 must say so (360).
 - A small node takes fewer credits behind a doubt (407), and pools whose indexes do not fit together are slow (385). Those are open, as bugs 414 and 418.
 - Until the census of namespaces has ended, 5,000 transfers with references took 1.6 to 1.9 s, against 0.3 s, on a debug build and a busy machine (364).
+- Two clusters of one name on one machine delete each other's boot tokens (351). So the tests of a fixture take turns.
 - An upgrade reads all records once more, in the background (388).
 - A node whose token's path has changed walks the machine's memory file systems once (351).
 - The import of a later export can wait for ten seconds (410).
@@ -434,10 +435,13 @@ Each found new bugs, so the list above is not complete.
 
 No tester has tried the last changes for bugs 54, 375, 376, 397 and 407, or the fix of bug 402. Those of bugs 396, 399 and 404 were only read.
 
-No tester has reported on the latest fixes of bugs 351, 364, 409, 410, 413, 416, 417, 420 and 423.
+A tester tried the fixes of bugs 364, 409 and 413 on single nodes of 951b1332, and found nothing that repeated. None has staged the latest fixes of bugs 351, 410, 416, 417, 420 and 423, or the last change for bug 364.
 
 Their leads, not yet tried:
 
+- `only_the_old_part_of_a_tags_list_needs_the_archive_and_no_name_does` once failed to stage its archive, on 26c9cac8 and a busy machine. It passed in `.ci/run`. The cause is not known.
+- Seen once: with the archive away, a new transfer that repeats a revoked tenant's reference is `unavailable` (364).
+- By reading, only one catch-up scan outlives an abandoned poll (71), and a snapshot's first two steps still time out after 3 s (383).
 - A tenant is `forbidden` to void a hold within its span that reverses an outsider's payment. It gets 403, and not 404, for an outsider's decline under its own account. Its reversal with a leg outside is `invalid`, and not `forbidden`. The checker was loosened for all three.
 - An atomic batch that gives one account two currencies is `invalid`, which no document says.
 - A tenant's `transfers.amount` was once 0 for a capture that took 9 from it.
