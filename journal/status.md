@@ -9,7 +9,7 @@ The product's code was last changed in be088621. The machine was busy for all of
 
 | Check | Commit | Result |
 |---|---|---|
-| `.ci/run` | be088621 | Its lints and Rust tests passed. The rest had not ended when this was written |
+| `.ci/run` | be088621 | Every stage passed but the last, the black-box slice of reboots, rollbacks and recovery. A clean-up stopped that too soon, so it has not run with the fix of bug 351 |
 | The whole black-box suite, with seed 20270109 | c8883fb3 | All 160 scenarios passed at their first run, with 502 faults and 44.8 million operations |
 | 18,630 new seeds, from 64000000, in all 128 mixes of flags | c8883fb3 | Seven failed, all with `--cold-starts`. In 64000335 (with `--archive --indexes`), 64012550 (with `--archive --stores --dates`), and 64000990, 64001171, 64010899 and 64018004 (all seven flags), a client's task never ended. In 64007845 (with `--cards`), a healed cluster gave `outcome_unknown` |
 | Clients' records against the promises, 79,433 calls | 951b1332 | 28 held, 141 held in part, and 52 were not checked. Three are broken, by bugs 424 to 426. The checker caught 27 of 27 planted errors. Five of its checks were loosened after they objected |
