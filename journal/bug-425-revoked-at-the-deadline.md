@@ -12,8 +12,6 @@ The node read the tokens again after the commit, and ignored a failure of that r
 
 ## Fix
 
-**It is open.** This fix is in [a patch](unmerged/tokens.patch), which came too late for the whole suite. Its case held with it, in one run.
-
 The node takes in the table that the revocation committed, unless its copy has a later revision. A repeated order gives the table that it read.
 A background read that began before then cannot lower the revision. One that began later is trusted as before, so the node does not depend on revisions that only ever rise.
 

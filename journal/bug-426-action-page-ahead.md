@@ -12,8 +12,6 @@ A page that had to be empty made no scan. Only a scan keeps later commits above 
 
 ## Fix
 
-**It is open.** This fix is in [a patch](unmerged/tokens.patch), which came too late for the whole suite. Its case held with it, in one run.
-
 Every page scans at its `through`. If the range refuses that timestamp as too far ahead, `after` is `invalid`.
 A `through` below `after` would have been true too, but would move a reader's cursor back.
 

@@ -54,8 +54,6 @@ The demo and the whole set of fault cases have not been run since these.
 | [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to 154, where 153 are allowed. Floods of the largest `Get` still reach 185 |
 | [94](bug-94-flood-in-doubt.md) | An early refusal was measured and dropped, since it hid more commits than it spared doubts |
 | [424](bug-424-commit-under-two-tokens.md) | Designs were only weighed |
-| [425](bug-425-revoked-at-the-deadline.md) | A fix is [not merged](#fixes-that-are-not-merged) |
-| [426](bug-426-action-page-ahead.md) | A fix is [not merged](#fixes-that-are-not-merged) |
 | [427](bug-427-dated-statement-wraps.md) | No fix was built |
 | [419](bug-419-tenants-scans-lack-a-capture.md) | No fix was built |
 | [418](bug-418-declines-wait-for-indexes.md) | No fix was built |
@@ -80,7 +78,6 @@ These came too late for the whole suite, and have had no tester. Apply one with 
 |---|---|---|
 | [regions](unmerged/regions.patch) | 252 | It lifts a region's limit only on proof that zones are close. It replaces two tests. Nobody else has read it |
 | [contention](unmerged/contention.patch) | 415, the slow cross-check of archived history, and the case of 240 | It changes who waits for whom. Of 4,240 seeds from 64030000, two failed: 64030206 (`--indexes --large-values --cards --dates --cold-starts`) and 64032996 (`--archive --stores --indexes --large-values --cold-starts`). The case of 240 is unfinished |
-| [tokens](unmerged/tokens.patch) | 425, 426 | Both cases held once. Its unit tests were never compiled |
 | [memory](unmerged/memory.patch) | Work towards 414, 54 and 412, and the test of 418 | Unfinished. Nobody else has read it |
 
 ### Fixed

@@ -65,11 +65,9 @@ impl<C: Cluster> Client<C> {
         after: Timestamp,
         limit: u32,
     ) -> Result<ActionPage, Error> {
-        let now = self.any_clock().await?.latest;
-        let mut page = ActionPage { actions: Vec::new(), through: now.max(after), has_more: false };
-        if after >= now {
-            return Ok(page);
-        }
+        // Only a scan at `through` keeps later actions above it, so even a page that must be empty makes one.
+        let now = self.any_clock().await?.latest.max(after);
+        let mut page = ActionPage { actions: Vec::new(), through: now, has_more: false };
         // Rows come in order of key. Once the page is full, scans ask only for what would displace
         // its last action.
         for span in actions::spans(account) {
@@ -85,6 +83,9 @@ impl<C: Cluster> Client<C> {
                     Err(Error::Archive(_)) | Ok((Scanned::Periods(_), _)) if !avoids_archive => {
                         avoids_archive = true;
                         continue;
+                    }
+                    Err(Error::Invalid(_)) if after == now => {
+                        return Err(Invalid::new("after", "is in the future").into());
                     }
                     scanned => scanned.map_err(Error::at_picked_timestamp)?,
                 };

@@ -62,6 +62,9 @@ struct TokenCache {
     /// The cache has every change that was acknowledged before this moment. An `Instant` would not
     /// count the time for which the machine is suspended.
     as_of: Option<Uptime>,
+    revision: u64,
+    /// When this node last learned of a revocation that it was asked for.
+    revoked_at: Option<Uptime>,
 }
 
 /// A token that passed, for requests that outlast the check.
@@ -124,11 +127,22 @@ impl Authorizer {
     }
 
     /// Reads the token table now.
-    pub async fn refresh(&self, gateway: &Client) -> Result<(), Error> {
+    async fn refresh(&self, gateway: &Client) -> Result<(), Error> {
         let Some(shared) = &self.0 else { return Ok(()) };
         let as_of = uptime();
         shared.install(&TokenTable::read(gateway).await?, as_of);
         Ok(())
+    }
+
+    /// Takes in the table that a revocation left, with no read that could fail.
+    pub fn note_revocation(&self, table: &TokenTable) {
+        let Some(shared) = &self.0 else { return };
+        shared.cache.send_modify(|cache| {
+            cache.revoked_at = Some(uptime());
+            if table.revision() > cache.revision {
+                (cache.holders, cache.revision) = (table.by_hash(), table.revision());
+            }
+        });
     }
 
     /// Whether the cache alone says that `token` has `permission`, for all accounts. If not, [`Self::authorize`] has
@@ -175,7 +189,11 @@ impl Shared {
         self.cache.send_modify(|cache| {
             // Reads overlap, and one that began earlier can end later.
             if cache.as_of < Some(as_of) {
-                *cache = TokenCache { holders: table.by_hash(), as_of: Some(as_of) };
+                cache.as_of = Some(as_of);
+                // A read from before a revocation must not bring the token back.
+                if table.revision() >= cache.revision || cache.revoked_at < Some(as_of) {
+                    (cache.holders, cache.revision) = (table.by_hash(), table.revision());
+                }
             }
         });
     }
@@ -244,4 +262,20 @@ fn the_list_of_tokens_ages_by_the_machines_uptime() {
     let authorizer = Authorizer(Some(shared.clone()));
     shared.install(&TokenTable::default(), Uptime::ZERO);
     assert!(authorizer.age() >= Some(grace) && !authorizer.is_ready());
+}
+
+#[test]
+fn an_older_read_does_not_bring_a_revoked_token_back() {
+    let (grace, refresh_timeout, cache, refresh_wanted) = Default::default();
+    let shared = Arc::new(Shared { root: None, grace, refresh_timeout, cache, refresh_wanted });
+    let (hash, mut before, began) = (Token::generate().hash(), TokenTable::default(), uptime());
+    before.insert(&Holder::new("till", Rights::Admin).unwrap(), hash).unwrap();
+    shared.install(&before, Uptime::ZERO);
+    assert!(shared.check(hash, Permission::Observe).is_ok());
+    let mut after = before.clone();
+    after.remove("till");
+    Authorizer(Some(shared.clone())).note_revocation(&after);
+    assert!(shared.check(hash, Permission::Observe).is_err());
+    shared.install(&before, began);
+    assert!(shared.check(hash, Permission::Observe).is_err());
 }

@@ -57,12 +57,13 @@ pub async fn create(
 }
 
 /// Returns the rights of the token that this order revoked, now or the first time. No token is revoked
-/// until `announce` has succeeded.
+/// until `announce` has succeeded. `note` gets a committed table that lacks the token.
 pub async fn revoke(
     client: &Client<impl Cluster>,
     id: &OrderId,
     name: &str,
     announce: impl Future<Output = Result<(), Error>>,
+    note: impl FnOnce(&TokenTable),
 ) -> Result<Option<Rights>, Error> {
     let mut announce = Some(announce);
     loop {
@@ -70,12 +71,14 @@ pub async fn revoke(
         let mut new = old.clone();
         let effect = new.table.remove(name);
         if let Novelty::Repeat(first_effect) = new.record(id, TokenOrder::Revoke, effect)? {
+            note(&old.table);
             return Ok(first_effect);
         }
         if let Some(announce) = announce.take_if(|_| effect.is_some()) {
             announce.await?;
         }
         if old.compare_and_swap(client, &new).await? {
+            note(&new.table);
             return Ok(effect);
         }
     }
@@ -245,7 +248,7 @@ mod tests {
         let client = raced(true, &["old"]);
         for _copy in 0..2 {
             assert_eq!(
-                revoke(&client, &ID, "old", async { Ok(()) }).await,
+                revoke(&client, &ID, "old", async { Ok(()) }, |_| ()).await,
                 Ok(Some(Rights::Admin))
             );
             assert_eq!(names(&client), ["old"]);
@@ -255,7 +258,7 @@ mod tests {
     #[tokio::test]
     async fn a_revocation_that_cannot_be_announced_is_not_made() {
         let client = raced(false, &[]);
-        let revoked = revoke(&client, &ID, "old", async { Err(Error::Unavailable) }).await;
+        let revoked = revoke(&client, &ID, "old", async { Err(Error::Unavailable) }, |_| ()).await;
         assert_eq!(revoked, Err(Error::Unavailable));
         assert_eq!(names(&client), ["old"]);
     }

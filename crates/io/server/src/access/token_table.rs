@@ -62,6 +62,10 @@ impl TokenTable {
         self.tokens.iter().map(|(name, &(rights, _))| Holder { name: name.clone(), rights })
     }
 
+    pub(super) fn revision(&self) -> u64 {
+        self.revision
+    }
+
     pub(super) fn by_hash(&self) -> Map<TokenHash, Holder> {
         self.tokens.values().map(|(_, hash)| *hash).zip(self.holders()).collect()
     }

@@ -58,12 +58,11 @@ impl Api {
         let id = self.client().order_id(id).await?;
         let client = self.client();
         let announce = caller.announce(Operation::RevokeToken { name: name.clone() }, &client);
-        let result = token_orders::revoke(&client, &id, &name, announce).await;
+        let note = |table: &TokenTable| self.authorizer.note_revocation(table);
+        let result = token_orders::revoke(&client, &id, &name, announce, note).await;
         let result = result.map(|found| found.map(|rights| Holder { name: name.into(), rights }));
         tracing::info!(?result, "revoking a token");
         let holder = result?.ok_or_else(unknown)?;
-        // It is revoked whether or not this node can learn of it early.
-        let _ = self.authorizer.refresh(&self.client()).await;
         Ok(describe(holder))
     }
 }
