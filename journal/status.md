@@ -54,7 +54,6 @@ The demo and the whole set of fault cases have not been run since these.
 | [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to 154, where 153 are allowed. Floods of the largest `Get` still reach 185 |
 | [94](bug-94-flood-in-doubt.md) | An early refusal was measured and dropped, since it hid more commits than it spared doubts |
 | [424](bug-424-commit-under-two-tokens.md) | Designs were only weighed |
-| [427](bug-427-dated-statement-wraps.md) | No fix was built |
 | [419](bug-419-tenants-scans-lack-a-capture.md) | No fix was built |
 | [418](bug-418-declines-wait-for-indexes.md) | No fix was built |
 | [421](bug-421-libraries-keep-a-cut-off-node.md) | No fix was built |

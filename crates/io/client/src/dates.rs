@@ -260,7 +260,7 @@ impl<C: Cluster> Client<C> {
         let room = limit - writes.len() as u32;
         if room == 0 || ended <= after {
             let next = writes.keys().next().filter(|_| room == 0).map(|oldest| oldest.previous());
-            return Ok((as_versions(writes, balance), next));
+            return Ok((as_versions(writes, balance)?, next));
         }
         let (own, next) = self.history_of(keys::account(id), (after, ended), room).await?;
         let since = own.last().map_or(at, |oldest| oldest.head.written.previous());
@@ -281,7 +281,7 @@ impl<C: Cluster> Client<C> {
             });
             writes.insert(written, kept.collect());
         }
-        Ok((as_versions(writes, balance), next))
+        Ok((as_versions(writes, balance)?, next))
     }
 
     /// Adds the writes of these `tallies` above `after` to `newest`, and keeps the `limit` newest timestamps. This is a
@@ -362,13 +362,30 @@ fn in_order(version: Version) -> impl Iterator<Item = (i64, Option<Key>)> {
     version.tied.into_iter().chain([(version.delta, version.cause)])
 }
 
-/// The versions, newest first, of a row that these writes leave with this `total`.
-fn as_versions(writes: Writes, mut total: i64) -> Vec<Version> {
-    let versions = writes.into_iter().rev().filter_map(|(written, mut tied)| {
-        let head = Head { written, row: Some(Row::new(Value::default(), total, 0)) };
-        total = tied.iter().fold(total, |total, (amount, _)| total.wrapping_sub(*amount));
-        let (delta, cause) = tied.pop()?;
-        Some(Version { head, delta, cause, tied })
-    });
-    versions.collect()
+/// The versions, newest first, of a row that these writes leave with this `total`. The balance after each write must fit.
+fn as_versions(writes: Writes, total: i64) -> Result<Vec<Version>, Invalid> {
+    let (mut versions, mut total) = (Vec::new(), i128::from(total));
+    for (written, mut tied) in writes.into_iter().rev() {
+        let head = Head { written, row: Some(Row::new(Value::default(), narrow(total)?, 0)) };
+        for (amount, _) in tied.iter().rev() {
+            narrow(total)?;
+            total -= i128::from(*amount);
+        }
+        versions.extend(tied.pop().map(|(delta, cause)| Version { head, delta, cause, tied }));
+    }
+    Ok(versions)
+}
+
+#[test]
+fn a_balance_on_the_way_must_fit_too() {
+    let writes = |versions: &[&[i64]]| {
+        let tied = versions.iter().map(|tied| tied.iter().map(|amount| (*amount, None)).collect());
+        (1..).map(Timestamp).zip(tied).collect()
+    };
+    assert!(as_versions(writes(&[&[10], &[-10]]), i64::MAX).is_err());
+    assert!(as_versions(writes(&[&[10, -10]]), i64::MAX).is_err());
+    assert!(as_versions(writes(&[&[-10], &[10]]), i64::MIN).is_err());
+    // The balance before the oldest write is not shown.
+    assert_eq!(as_versions(writes(&[&[-10, 10], &[0]]), i64::MAX - 10).unwrap().len(), 2);
+    assert_eq!(as_versions(writes(&[&[-10]]), i64::MAX).unwrap().len(), 1);
 }
