@@ -282,7 +282,11 @@ impl<C: Cluster> Client<C> {
             return self.find_hold_now(payer, &id).await;
         }
         let Some(placed) = self.placed(payer, &id).await? else { return Ok(None) };
-        self.find_hold_now(placed.hold.transfer().legs()[0].account, &id).await
+        // Release 0.1.0 let another write have the same id under this account, so it is not looked up there.
+        let account = placed.hold.transfer().legs()[0].account;
+        let timestamp = self.account_exists(account, When::Now).await?.timestamp;
+        let value = self.hold_as_of(placed, account, timestamp).await?;
+        Ok(AsOf { timestamp, value }.transpose())
     }
 
     pub(crate) async fn placed(
