@@ -392,6 +392,11 @@ impl HoldEnding {
         ((MAX_CAPTURES_BYTES / bytes) as u64).min(MAX_CAPTURES.into())
     }
 
+    /// Whether it captures the rest, of which there is none.
+    fn captures_nothing(&self) -> bool {
+        self.is_rest && self.amounts.iter().all(|amount| *amount == 0)
+    }
+
     /// Its operations, which have the hold's deadline unless they are for its date. A stored decline names one by its number, so a
     /// new kind must go last.
     fn ops(&self) -> Vec<(Op, Blame)> {
@@ -401,7 +406,7 @@ impl HoldEnding {
             account: leg.account,
             shortfall: if self.options.over { if_over } else { Reason::ExceedsHold },
         };
-        let captures_nothing = self.is_rest && self.amounts.iter().all(|amount| *amount == 0);
+        let captures_nothing = self.captures_nothing();
         let mut ops = Vec::new();
         for (place, (leg, &amount)) in legs.iter().zip(&self.amounts).enumerate() {
             let (taking, blame) = (amount.unsigned_abs(), blame(leg, Reason::InsufficientFunds));
@@ -491,8 +496,11 @@ impl HoldEnding {
         // An imported decline quotes the hold as other books had it.
         let is_retry = (first.hold().transfer.id(), &first.capture, first.options.over)
             == (self.hold().transfer.id(), &self.capture, self.options.over);
+        // An import adds `force` to take such a capture past a freeze.
+        let may_lack_force =
+            first.options.force && first.captures_nothing() && receipt.status == Status::Committed;
         match is_retry && takes_the_same {
-            true if first.options.force == self.options.force => Ok(receipt),
+            true if first.options.force == self.options.force || may_lack_force => Ok(receipt),
             true => Err(Error::IdConflict(Difference::Force)),
             false => Err(Error::IdConflict(Difference::Capture)),
         }
