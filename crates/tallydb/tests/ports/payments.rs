@@ -305,6 +305,20 @@ fn an_ordered_batch_stops_at_a_name_or_an_original_that_may_yet_come() {
 }
 
 #[test]
+fn an_ordered_batch_that_stops_still_gives_the_receipts_that_the_rest_have() {
+    let cluster = Cluster::start(1);
+    let paid = cluster.post("/v1/transfers", transfer("paid", 1, 2, 1)).ok();
+    let transfers =
+        [refund("early", 5, "sale"), transfer("new", 1, 2, 1), transfer("paid", 1, 2, 1)];
+    let results = crate::eventually(|| {
+        Some(cluster.batch("ordered", &transfers)).filter(|it| it[2]["code"].is_null())
+    });
+    assert_eq!(column(&results, "status"), [json!(400), json!(503), json!("committed")]);
+    assert_eq!(results[2]["timestamp"], paid["timestamp"]);
+    cluster.get("/v1/accounts/1/transfers/new").expect(404);
+}
+
+#[test]
 fn an_ordered_batch_goes_on_after_the_reversal_of_an_id_that_no_transfer_can_get() {
     let cluster = Cluster::start(1);
     cluster

@@ -2,7 +2,11 @@
 
 use std::time::Instant;
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream,
+};
 use tally_client::{self as client, Client, Cluster, Error, Via, stops_an_ordered_batch};
 use tally_types::{Failure, Request, Response};
 
@@ -27,7 +31,7 @@ impl Api {
         let transfers = Vec::from_iter(transfers);
         let mut results = self.earlier_results(&transfers).await;
         let mut stretches = Vec::<Vec<_>>::new();
-        for transfer in transfers.into_iter().skip(results.len()) {
+        for transfer in transfers.iter().skip(results.len()).cloned() {
             match stretches.last_mut() {
                 Some(last) if !transfer.as_ref().is_ok_and(|it| it.reverses.is_some()) => {
                     last.push(transfer);
@@ -45,11 +49,37 @@ impl Api {
         let premature = results
             .iter()
             .position(|it| matches!(it, Err(Error::Invalid(invalid)) if invalid.is_premature));
-        let results = results.into_iter().enumerate().map(|(place, result)| match premature {
-            Some(premature) if premature < place => Err(held_up_by(premature)),
-            _ => Ok(Receipt::new("committed", result??)),
-        });
-        results.collect()
+        results.truncate(premature.map_or(results.len(), |premature| premature + 1));
+        let results = results.into_iter().map(|result| Ok(Receipt::new("committed", result??)));
+        let mut results = Vec::from_iter(results);
+        if let Some(premature) = premature {
+            let known = self.known_receipts(&transfers[premature + 1..]).await;
+            results.extend(known.into_iter().map(|receipt| {
+                receipt.map(|it| Receipt::new("committed", it)).ok_or_else(|| held_up_by(premature))
+            }));
+            results.resize_with(transfers.len(), || Err(held_up_by(premature)));
+        }
+        results
+    }
+
+    /// The receipts that these transfers have already, up to the first that cannot be looked up now. Release 05fafd51
+    /// went on after an unknown name, and a client may have sent the rest without it.
+    async fn known_receipts(&self, transfers: &[Result<Transfer>]) -> Vec<Option<client::Receipt>> {
+        let look_up = |place: usize| async move {
+            let Ok(transfer) = &transfers[place] else { return Ok(None) };
+            self.outcome_of(transfer.clone()).await
+        };
+        let look_ups = stream::iter(0..transfers.len()).map(look_up).buffered(LOOK_UP_WINDOW);
+        let answered = look_ups.take_while(|it| ready(!it.as_ref().is_err_and(Error::is_passing)));
+        answered.map(|it| it.ok().flatten()).collect().await
+    }
+
+    async fn outcome_of(
+        &self,
+        transfer: Transfer,
+    ) -> std::result::Result<Option<client::Receipt>, Error> {
+        let client = self.client();
+        client.outcome_of(&transfer.resolve(&client).await?).await
     }
 
     /// The outcomes that the first of these transfers have already. Reversals, sweeps and forced transfers go one
@@ -65,9 +95,7 @@ impl Api {
                 Ok(transfer) => transfer.clone(),
                 Err(malformed) => return Some(Ok(Err(malformed.clone()))),
             };
-            let client = self.client();
-            let find = async { client.outcome_of(&transfer.resolve(&client).await?).await };
-            let found = find.await.transpose()?.map(Ok);
+            let found = self.outcome_of(transfer).await.transpose()?.map(Ok);
             Some(found).filter(|it| !stops_an_ordered_batch(it))
         };
         let mut look_ups = stream::iter(0..transfers.len()).map(look_up).buffered(LOOK_UP_WINDOW);
