@@ -23,3 +23,7 @@ Two leads were not staged. A page from a node that does not know its history sti
 ## Test
 
 `tests/faults/clients/history_from_unary.py`, with and without `dead`.
+
+## Cost
+
+A library reads one header of each unary answer, which was not timed. A client that has only audited or followed the feed now gets `history_changed` after a restore, as the documents say.

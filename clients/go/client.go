@@ -39,6 +39,8 @@ import (
 const (
 	// A request must fit in a stream's message, even behind a batch that is nearly full.
 	maxRequestBytes = 1<<20 - 2*batchBytes
+	// A larger batch goes as a unary call, whose body has at most 16 MiB with gRPC's prefix.
+	maxUnaryBytes = 16<<20 - 5
 	// So that no sum of timeouts overflows.
 	maxSilenceTimeout = 24 * 24 * time.Hour
 	// How often a node is probed within the silence that it is allowed.
@@ -170,11 +172,33 @@ func (c *Client) ask(ctx context.Context, effect effect, request *pb.StreamReque
 	if err != nil {
 		return nil, &Error{Code: ErrInvalid.Code, Detail: err.Error()}
 	}
+	if batch := request.GetCreateTransfers(); batch != nil && len(encoded) > maxRequestBytes {
+		return c.sendLargeBatch(ctx, batch)
+	}
 	if len(encoded) > maxRequestBytes {
 		return nil, &Error{Code: ErrTooLarge.Code, Detail: fmt.Sprintf("a request has at most %d bytes", maxRequestBytes)}
 	}
 	return c.retry(ctx, effect, func(ctx context.Context) (*pb.StreamAnswer, *Error) {
-		return c.try(ctx, &attempt{request: request, size: len(encoded), done: make(chan result, 1)})
+		return c.try(ctx, &attempt{request: request, effect: effect, size: len(encoded), done: make(chan result, 1)})
+	})
+}
+
+// sendLargeBatch is ask for a batch that no message of a stream can hold.
+func (c *Client) sendLargeBatch(ctx context.Context, batch *pb.CreateTransfersRequest) (*pb.StreamAnswer, error) {
+	if proto.Size(batch) > maxUnaryBytes {
+		return nil, &Error{Code: ErrTooLarge.Code, Detail: fmt.Sprintf("a batch has at most %d bytes", maxUnaryBytes)}
+	}
+	began := time.Now()
+	return c.retry(ctx, writes, func(ctx context.Context) (*pb.StreamAnswer, *Error) {
+		node, results := c.unaryNode.Load(), &pb.CreateTransfersResponse{}
+		if problem := c.invoke(ctx, node, pb.Ledger_CreateTransfers_FullMethodName, batch, results, unbounded, began); problem != nil {
+			return nil, problem
+		}
+		answer := &pb.StreamAnswer{Reply: &pb.StreamAnswer_Results{Results: results}}
+		if isCutShort(answer) {
+			c.unaryNode.CompareAndSwap(node, c.next(node))
+		}
+		return answer, nil
 	})
 }
 
@@ -188,37 +212,44 @@ func (c *Client) call(ctx context.Context, method string, request, answer proto.
 	}
 	began := time.Now()
 	_, err := c.retry(ctx, reads, func(ctx context.Context) (*pb.StreamAnswer, *Error) {
-		if c.life.Err() != nil {
-			return nil, ErrClosed
-		}
-		// Each try gets longer than the last, so that a slow answer gets through in the end.
-		silence := c.config.SilenceTimeout + time.Since(began)
-		ctx, cancel := context.WithTimeout(c.withHeaders(ctx), work+silence)
-		defer cancel()
-		node := c.unaryNode.Load()
-		if work == unbounded {
-			go probe(ctx, c.nodes[node], silence, cancel)
-		}
-		var headers, trailers metadata.MD
-		err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Header(&headers), grpc.Trailer(&trailers))
-		if err == nil {
-			c.learnHistory(headers)
-			return nil, nil
-		}
-		problem := fromStatus(err, trailers)
-		if problem.isTransient() {
-			c.unaryNode.CompareAndSwap(node, c.next(node))
-		}
-		return nil, problem
+		return nil, c.invoke(ctx, c.unaryNode.Load(), method, request, answer, work, began)
 	})
 	return err
 }
 
+// invoke makes one try at a unary call, whose first try was at began.
+func (c *Client) invoke(ctx context.Context, node int32, method string, request, answer proto.Message, work time.Duration, began time.Time) *Error {
+	if c.life.Err() != nil {
+		return ErrClosed
+	}
+	if ctx.Err() != nil {
+		return errUnsent
+	}
+	// Each try gets longer than the last, so that a slow answer gets through in the end.
+	silence := c.config.SilenceTimeout + time.Since(began)
+	ctx, cancel := context.WithTimeout(c.withHeaders(ctx), work+silence)
+	defer cancel()
+	if work == unbounded {
+		go probe(ctx, c.nodes[node], silence, cancel)
+	}
+	var headers, trailers metadata.MD
+	err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Header(&headers), grpc.Trailer(&trailers))
+	if err == nil {
+		c.learnHistory(headers)
+		return nil
+	}
+	problem := fromStatus(err, trailers)
+	if problem.isTransient() {
+		c.unaryNode.CompareAndSwap(node, c.next(node))
+	}
+	return problem
+}
+
 // probe asks a node for small reads until ctx ends, and hangs up after a silence with no useful answer.
+// The read is one that a tenant may make too, and that a node cannot answer while it is cut off.
 func probe(ctx context.Context, node *grpc.ClientConn, silence time.Duration, hangUp func()) {
 	watchdog := time.AfterFunc(silence, hangUp)
 	defer watchdog.Stop()
-	request := &pb.GetBalancesRequest{Accounts: []uint64{0}}
 	for {
 		pause := time.NewTimer(silence / probes)
 		select {
@@ -228,7 +259,7 @@ func probe(ctx context.Context, node *grpc.ClientConn, silence time.Duration, ha
 		case <-pause.C:
 		}
 		var trailers metadata.MD
-		_, err := pb.NewLedgerClient(node).GetBalances(ctx, request, grpc.Trailer(&trailers))
+		_, err := pb.NewLedgerClient(node).GetPeriods(ctx, &pb.GetPeriodsRequest{}, grpc.Trailer(&trailers))
 		if err == nil || !fromStatus(err, trailers).isTransient() {
 			watchdog.Reset(silence)
 		}

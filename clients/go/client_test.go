@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"net"
+	"reflect"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"tallydb.example/tallydb"
 	"tallydb.example/tallydb/internal/pb"
@@ -16,6 +18,25 @@ import (
 
 func connectToNobody(t *testing.T) *tallydb.Client {
 	client, err := tallydb.Connect(tallydb.Config{Addresses: []string{"127.0.0.1:1"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client
+}
+
+// connectTo starts a stand-in for a node, which has one service.
+func connectTo(t *testing.T, config tallydb.Config, service *grpc.ServiceDesc, node any) *tallydb.Client {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	server.RegisterService(service, node)
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	config.Addresses = []string{listener.Addr().String()}
+	client, err := tallydb.Connect(config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -89,20 +110,7 @@ func (slowNode) Exchange(stream pb.LedgerStream_ExchangeServer) error {
 }
 
 func TestAPeriodThatHasEndedIsNotCutShortBySlowClocks(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := grpc.NewServer()
-	pb.RegisterLedgerStreamServer(server, slowNode{})
-	go server.Serve(listener)
-	t.Cleanup(server.Stop)
-	client, err := tallydb.Connect(tallydb.Config{Addresses: []string{listener.Addr().String()}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(client.Close)
-
+	client := connectTo(t, tallydb.Config{}, &pb.LedgerStream_ServiceDesc, slowNode{})
 	read := func(through time.Time) error {
 		statement := client.Statement(tallydb.StatementQuery{Account: 1, Through: through})
 		statement.Next(context.Background())
@@ -113,5 +121,64 @@ func TestAPeriodThatHasEndedIsNotCutShortBySlowClocks(t *testing.T) {
 	}
 	if err := read(time.Now().Add(-time.Minute)); !errors.Is(err, tallydb.ErrClockUncertain) {
 		t.Fatal(err)
+	}
+}
+
+// idleNode answers each poll of the feed at once, and keeps the first.
+type idleNode struct {
+	pb.UnimplementedChangesServer
+	polls chan poll
+}
+
+type poll struct {
+	wait    time.Duration
+	headers metadata.MD
+}
+
+func (n idleNode) ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ChangePage, error) {
+	headers, _ := metadata.FromIncomingContext(ctx)
+	select {
+	case n.polls <- poll{time.Duration(request.GetWaitMs()) * time.Millisecond, headers}:
+	default:
+	}
+	return &pb.ChangePage{Through: 1}, nil
+}
+
+// firstPoll is the first poll that a node gets. Each has only timeout, if that is not zero, so a busy
+// machine may need several.
+func firstPoll(t *testing.T, ctx context.Context, config tallydb.Config, timeout time.Duration) poll {
+	node := idleNode{polls: make(chan poll, 1)}
+	feed := connectTo(t, config, &pb.Changes_ServiceDesc, node).Changes(tallydb.FeedQuery{})
+	for len(node.polls) == 0 {
+		ctx, cancel := ctx, func() {}
+		if timeout != 0 {
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+		}
+		if !feed.Next(ctx) && !errors.Is(feed.Err(), tallydb.ErrUnavailable) {
+			t.Fatal(feed.Err())
+		}
+		cancel()
+	}
+	return <-node.polls
+}
+
+func TestAPollWaitsForAtMostHalfOfItsTime(t *testing.T) {
+	ctx := context.Background()
+	if wait := firstPoll(t, ctx, tallydb.Config{}, 0).wait; wait != time.Second {
+		t.Error("by default:", wait)
+	}
+	if wait := firstPoll(t, ctx, tallydb.Config{Timeout: time.Second}, 0).wait; wait != time.Second/2 {
+		t.Error("with a short timeout:", wait)
+	}
+	if wait := firstPoll(t, ctx, tallydb.Config{}, time.Second).wait; wait > time.Second/2 {
+		t.Error("with a near deadline:", wait)
+	}
+}
+
+func TestTheHeadersOfACallersContextAreNotSent(t *testing.T) {
+	ctx := metadata.AppendToOutgoingContext(context.Background(), "authorization", "for another service", "tallydb-history", "other")
+	headers := firstPoll(t, ctx, tallydb.Config{History: "own"}, 0).headers
+	if len(headers.Get("authorization")) > 0 || !reflect.DeepEqual(headers.Get("tallydb-history"), []string{"own"}) {
+		t.Fatal(headers)
 	}
 }

@@ -22,14 +22,33 @@ const (
 	reconnectPause = 50 * time.Millisecond
 )
 
+var errUnsent = &Error{Code: ErrUnavailable.Code, Detail: "no node took the request in time"}
+
 // An attempt is one try at a request.
 type attempt struct {
 	request *pb.StreamRequest
+	effect  effect
 	size    int
 	// Set by whichever comes first: the stream, to send it, or its caller, to withdraw it.
 	claimed atomic.Bool
 	// Has room for the one result.
 	done chan result
+}
+
+// showsContact says whether a useful answer is one that no node can give while it is cut off. Such a
+// node can still read the past, and find fault with a request.
+func (a *attempt) showsContact(answer *pb.StreamAnswer) bool {
+	if batch := answer.GetResults(); batch != nil {
+		for _, item := range batch.Results {
+			if item.GetReceipt() != nil {
+				return true
+			}
+		}
+		return false
+	}
+	account, balances := a.request.GetGetAccount(), a.request.GetGetBalances()
+	readsPresent := account != nil && account.At == nil || balances != nil && balances.At == nil
+	return answer.GetProblem() == nil && (a.effect == writes || readsPresent)
 }
 
 type result struct {
@@ -39,9 +58,8 @@ type result struct {
 
 // try has an attempt sent once, and waits for what comes of it.
 func (c *Client) try(ctx context.Context, a *attempt) (*pb.StreamAnswer, *Error) {
-	unsent := &Error{Code: ErrUnavailable.Code, Detail: "no node took the request in time"}
 	if ctx.Err() != nil {
-		return nil, unsent
+		return nil, errUnsent
 	}
 	select {
 	case c.queue <- a:
@@ -55,7 +73,7 @@ func (c *Client) try(ctx context.Context, a *attempt) (*pb.StreamAnswer, *Error)
 	case <-c.life.Done():
 	}
 	if a.claimed.CompareAndSwap(false, true) {
-		return nil, unsent
+		return nil, errUnsent
 	}
 	return nil, &Error{Code: ErrOutcomeUnknown.Code, Detail: "no answer came in time"}
 }
@@ -134,7 +152,9 @@ func (c *Client) learnHistory(headers metadata.MD) {
 	}
 }
 
+// withHeaders replaces any headers of the caller's, which are meant for other services.
 func (c *Client) withHeaders(ctx context.Context) context.Context {
+	ctx = metadata.NewOutgoingContext(ctx, nil)
 	if c.config.History != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "tallydb-history", c.config.History)
 	} else if seen := c.seenHistory.Load(); seen != nil {
@@ -153,9 +173,12 @@ type stream struct {
 
 	mutex      sync.Mutex
 	unanswered map[uint64]*attempt
-	// Ends the stream if it fires. It runs while the node owes a useful answer.
-	watchdog   *time.Timer
-	isWatching bool
+	// No lower tag is unanswered.
+	oldestTag uint64
+	// Ends the stream if it fires. It runs while the node owes a useful answer to the awaited request.
+	watchdog *time.Timer
+	// The request that was last refused, or else the oldest. Nil while the watchdog is stopped.
+	awaited *pb.StreamRequest
 }
 
 // send puts all that is waiting into each message. With no timer, a lone request leaves at once,
@@ -181,7 +204,7 @@ func (s *stream) send(ctx context.Context, queue <-chan *attempt) {
 				next = <-queue
 			}
 		}
-		if !s.isWatching {
+		if s.awaited == nil {
 			s.restartWatchdog()
 		}
 		s.mutex.Unlock()
@@ -203,15 +226,25 @@ func (s *stream) receive() error {
 		// A node that only says "not now", as one that is cut off does, is no better than a silent one.
 		// A message with no answers is a heartbeat, which does not make up for that.
 		isUseful = isUseful && len(message.Answers) == 0
+		// Nor do answers to other requests, unless they show that the node reaches the cluster.
+		hasContact, hasAwaited := isUseful, false
 		for _, answer := range message.Answers {
-			problem := fromProblem(answer.GetProblem())
-			isUseful = isUseful || !(problem != nil && problem.isTransient() || isCutShort(answer))
-			if a := s.unanswered[answer.Tag]; a != nil {
-				delete(s.unanswered, answer.Tag)
-				a.done <- result{answer, problem}
+			a := s.unanswered[answer.Tag]
+			if a == nil {
+				continue
 			}
+			problem := fromProblem(answer.GetProblem())
+			if problem != nil && problem.isTransient() || isCutShort(answer) {
+				s.awaited, hasAwaited = a.request, false
+			} else {
+				isUseful = true
+				hasContact = hasContact || a.showsContact(answer)
+				hasAwaited = hasAwaited || a.request == s.awaited
+			}
+			delete(s.unanswered, answer.Tag)
+			a.done <- result{answer, problem}
 		}
-		if isUseful {
+		if hasContact || hasAwaited {
 			s.restartWatchdog()
 		}
 		s.mutex.Unlock()
@@ -219,9 +252,14 @@ func (s *stream) receive() error {
 }
 
 func (s *stream) restartWatchdog() {
-	if s.isWatching = len(s.unanswered) > 0; s.isWatching {
-		s.watchdog.Reset(s.timeout)
-	} else {
+	if len(s.unanswered) == 0 {
+		s.awaited = nil
 		s.watchdog.Stop()
+		return
 	}
+	for s.unanswered[s.oldestTag] == nil {
+		s.oldestTag++
+	}
+	s.awaited = s.unanswered[s.oldestTag].request
+	s.watchdog.Reset(s.timeout)
 }

@@ -36,9 +36,9 @@ class Nodes:
                 await reads.get()
             return AUDIT
 
-        async def get_balances(_request, context):
+        async def get_periods(_request, context):
             if node == self.faulty and self.is_cut_off:
-                await context.abort(grpc.StatusCode.UNAVAILABLE, "", [("tallydb-code", "unavailable")])
+                await context.abort(grpc.StatusCode.UNAVAILABLE, "", (("tallydb-code", "unavailable"),))
             if node == self.faulty:
                 await asyncio.Future()
             if self.reads:
@@ -48,7 +48,7 @@ class Nodes:
         unary = grpc.unary_unary_rpc_method_handler
         services = {
             "tallydb.v1.LedgerStream": {"Exchange": grpc.stream_stream_rpc_method_handler(exchange)},
-            "tallydb.v1.Ledger": {"RunAudit": unary(run_audit), "GetBalances": unary(get_balances)},
+            "tallydb.v1.Ledger": {"RunAudit": unary(run_audit), "GetPeriods": unary(get_periods)},
         }
         server = grpc.aio.server(
             handlers=[grpc.method_handlers_generic_handler(*it) for it in services.items()]

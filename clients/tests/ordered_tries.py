@@ -1,10 +1,12 @@
 """What a library says of each item of an ordered batch must be true of all its tries together.
 
-The node here is a stand-in, which answers each try from a script.
+The node here is a stand-in, which answers each try from a script. A large batch comes as a unary call, and
+the same must hold of it.
 """
 
 import asyncio
 from collections.abc import AsyncIterator
+from itertools import product
 from typing import Any
 
 import grpc
@@ -13,7 +15,7 @@ from driver import Driver
 # A try's answer is a code for each item, or one code for the whole try. With LOST, the stream breaks.
 Try = list[str] | str
 LOST, RECEIPT = "lost", "receipt"
-# Before a try's answer, the node sends heartbeats for longer than the silence that the library allows.
+# Before a try's answer, the node sends heartbeats or answers probes for longer than the silence allowed.
 SLOW, SILENCE_MS = "slow", 10_000
 # The answers to the tries, and what the library must make of them.
 CASES: list[tuple[list[Try], list[str]]] = [
@@ -38,14 +40,26 @@ def field(number: int, value: bytes) -> bytes:
     return bytes([number << 3 | 2, len(value)]) + value
 
 
+def outcome(code: str) -> bytes:
+    """A TransferResult."""
+    return field(1, b"\x10\x01") if code == RECEIPT else field(2, field(3, code.encode()))
+
+
+def small_transfers(count: int) -> list[dict[str, Any]]:
+    legs = [{"account": 1, "amount": -5}, {"account": 2, "amount": 5}]
+    return [{"id": str(place), "legs": legs} for place in range(count)]
+
+
+def large_transfers(count: int) -> list[dict[str, Any]]:
+    """Together they are more than a stream's message can hold."""
+    return [it | {"metadata": "x" * ((1 << 20) // count)} for it in small_transfers(count)]
+
+
 def encode(request: bytes, answer: Try) -> bytes:
     """The StreamAnswers for a StreamRequests that has one request, whose first field is its tag."""
 
     def after_integer(start: int) -> int:
         return next(place for place in range(start, len(request)) if request[place] < 128) + 1
-
-    def outcome(code: str) -> bytes:
-        return field(1, b"\x10\x01") if code == RECEIPT else field(2, field(3, code.encode()))
 
     start = after_integer(1)
     tag = request[start : after_integer(start + 1)]
@@ -54,7 +68,9 @@ def encode(request: bytes, answer: Try) -> bytes:
     return field(1, tag + field(11, b"".join(field(1, outcome(code)) for code in answer)))
 
 
-async def play(driver: Driver, tries: list[Try], count: int) -> list[str]:
+async def play(driver: Driver, tries: list[Try], transfers: list[dict[str, Any]]) -> list[str]:
+    probes: asyncio.Queue[None] = asyncio.Queue()
+
     async def exchange(requests: AsyncIterator[bytes], context: Any) -> None:
         await context.send_initial_metadata([("node", "1")])
         async for request in requests:
@@ -68,18 +84,32 @@ async def play(driver: Driver, tries: list[Try], count: int) -> list[str]:
                 await context.abort(grpc.StatusCode.UNAVAILABLE)
             await context.write(encode(request, answer))
 
-    methods = {"Exchange": grpc.stream_stream_rpc_method_handler(exchange)}
-    server = grpc.aio.server(
-        handlers=[grpc.method_handlers_generic_handler("tallydb.v1.LedgerStream", methods)]
-    )
+    async def create_transfers(_request: bytes, context: Any) -> bytes:
+        if tries[0] == SLOW:
+            del tries[0]
+            for _ in range(5):  # A library asks four times within the silence.
+                await probes.get()
+        if isinstance(answer := tries.pop(0), str):
+            trailers = () if answer == LOST else (("tallydb-code", answer),)
+            await context.abort(grpc.StatusCode.UNAVAILABLE, "", trailers)
+        return b"".join(field(1, outcome(code)) for code in answer)
+
+    async def get_periods(_request: bytes, _context: Any) -> bytes:
+        probes.put_nowait(None)
+        return b""
+
+    unary = grpc.unary_unary_rpc_method_handler
+    services = {
+        "tallydb.v1.LedgerStream": {"Exchange": grpc.stream_stream_rpc_method_handler(exchange)},
+        "tallydb.v1.Ledger": {"CreateTransfers": unary(create_transfers), "GetPeriods": unary(get_periods)},
+    }
+    server = grpc.aio.server(handlers=[grpc.method_handlers_generic_handler(*it) for it in services.items()])
     addresses = [f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"]
     await server.start()
     try:
         await driver.call(
             "connect", addresses=addresses, tls=False, ca=None, token=None, silenceTimeoutMs=SILENCE_MS
         )
-        legs = [{"account": 1, "amount": -5}, {"account": 2, "amount": 5}]
-        transfers = [{"id": str(place), "legs": legs} for place in range(count)]
         results = await driver.call("transferInOrder", transfers=transfers)
         await driver.call("close")
     finally:
@@ -88,7 +118,7 @@ async def play(driver: Driver, tries: list[Try], count: int) -> list[str]:
 
 
 async def check(driver: Driver) -> None:
-    for tries, want in CASES:
+    for make, (tries, want) in product((small_transfers, large_transfers), CASES):
         left = list(tries)
-        got = await play(driver, left, len(want))
+        got = await play(driver, left, make(len(want)))
         assert (got, left) == (want, []), f"{driver.name} made {got} of {tries}, and left {left} untried"

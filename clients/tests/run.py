@@ -13,6 +13,7 @@ import uuid
 from contextlib import AsyncExitStack
 from pathlib import Path
 
+import cut_off
 import histories
 import long_audit
 import ordered_tries
@@ -37,12 +38,19 @@ def expect(got, want, where=""):
         assert got == want and type(got) is type(want), f"{where}: got {got!r}, want {want!r}"
 
 
+def copies(count: int, item: dict[str, object]) -> list[dict[str, object]]:
+    """If the item has an id, each copy has its own."""
+    return [item | ({"id": f"{item['id']}-{place}"} if "id" in item else {}) for place in range(count)]
+
+
 class Play:
     """One driver's way through one scenario."""
 
     def __init__(self, lab, driver):
         self.lab, self.driver = lab, driver
         self.variables = {"huge": "x" * (2 << 20), "reference": f"order-{uuid.uuid4()}"}
+        self.variables |= {"long": "x" * 512, "longest": "x" * (16 << 10)}
+        self.variables["tag"] = {letter: letter * 64 for letter in "abcd"}
         prefix = f"{uuid.uuid4()}/"
         self.variables |= {"prefix": prefix, "name": {it: prefix + it for it in ("ann", "ben", "nobody")}}
 
@@ -59,6 +67,8 @@ class Play:
             return [self.resolve(item) for item in value]
         if isinstance(value, dict):
             fields = {self.resolve(name): self.resolve(item, name) for name, item in value.items()}
+            if "copies" in fields:
+                return copies(fields["copies"], fields["of"])
             if key in ("legs", "captured"):
                 return [{"account": id, "amount": amount, "currency": "USD"} for id, amount in fields.items()]
             return fields
@@ -192,11 +202,13 @@ async def main(names):
             print(f"clients: {scenario['name']}: ok in {time.monotonic() - began:.1f} s", flush=True)
         await asyncio.gather(*map(long_audit.check, drivers))
         print("clients: an audit leaves a faulty node, and stays with a slow one: ok", flush=True)
+        await asyncio.gather(*map(cut_off.check, drivers))
+        print("clients: a node that is cut off is left, whatever it still answers: ok", flush=True)
         await asyncio.gather(*map(ordered_tries.check, drivers))
         print("clients: an ordered batch's results are true of all its tries: ok", flush=True)
         await histories.check(drivers)
         print("clients: a client keeps to one history across a restore: ok", flush=True)
-    print(f"clients: {(len(scenarios) + 3) * len(drivers)} passed, 0 failed")
+    print(f"clients: {(len(scenarios) + 4) * len(drivers)} passed, 0 failed")
 
 
 asyncio.run(main(sys.argv[1:] or DRIVERS))

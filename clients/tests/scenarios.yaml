@@ -427,6 +427,30 @@
       fails: {code: outcome_unknown}
     - lab: resume 2
 
+- name: a batch may be larger than a stream's message
+  accounts: *bank-and-alice
+  steps:
+    - transferAtomically: &bulky
+        transfers:
+          copies: 1000
+          of:
+            id: atomic
+            legs: {$bank: -1, $alice: 1}
+            metadata: $long
+            tags: [$tag.a, $tag.b, $tag.c, $tag.d]
+      gives: {copies: 1000, of: {payer: $bank, decline: null}}
+      save: paid
+    - transferAtomically: *bulky
+      gives: $paid
+    - transferInOrder: {transfers: {copies: 70, of: &heavy {id: ordered, legs: {$bank: -1, $alice: 1}, metadata: $longest}}}
+      gives: {copies: 70, of: {payer: $bank, decline: null}}
+    - transferAtomically: {transfers: {copies: 70, of: {<<: *heavy, id: over-its-limit}}}
+      fails: {code: invalid}
+    - transferInOrder: {transfers: {copies: 8, of: {<<: *heavy, id: over-every-limit, metadata: $huge}}}
+      fails: {code: too_large}
+    - account: {account: $alice}
+      gives: {balance: 1070}
+
 - name: the client leaves a node that is silent
   accounts: *bank-and-alice
   steps:

@@ -30,6 +30,8 @@ import type * as types from "./types.js";
 
 /** A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full. */
 const MAX_REQUEST_BYTES = 768 << 10;
+/** A larger batch goes as a unary call, whose body has at most 16 MiB with gRPC's prefix. */
+const MAX_UNARY_BYTES = (16 << 20) - 5;
 /** How long a poll of the feed waits for a change. */
 const POLL_MS = 1000;
 
@@ -417,15 +419,43 @@ export class Client {
     names: readonly (keyof T)[] = [],
   ): Promise<StreamAnswer> {
     const tag = ++this.#lastTag;
-    const encoded = encode(StreamRequests, { requests: [{ tag, ...call }] }, MAX_REQUEST_BYTES);
-    const tryOnce = (msLeft: number) => this.#connection.send(tag, encoded, msLeft);
-    return withRetries(effect, this.#timeoutOf(options, names), tryOnce);
+    const batch = call.createTransfers;
+    const encoded = encode(
+      StreamRequests,
+      { requests: [{ tag, ...call }] },
+      batch ? Infinity : MAX_REQUEST_BYTES,
+    );
+    const timeoutMs = this.#timeoutOf(options, names);
+    if (batch && encoded.length > MAX_REQUEST_BYTES) return this.#sendLargeBatch(batch, timeoutMs);
+    const read = call.getAccount ?? call.getBalances;
+    const needsCluster = effect === "write" || (read !== undefined && read.at === undefined);
+    const tryOnce = (msLeft: number) => this.#connection.send(tag, encoded, needsCluster, msLeft);
+    return withRetries(effect, timeoutMs, tryOnce);
+  }
+
+  #sendLargeBatch(batch: pb.CreateTransfersRequest, timeoutMs: number): Promise<StreamAnswer> {
+    const method = "/tallydb.v1.Ledger/CreateTransfers";
+    const encoded = encode(pb.CreateTransfersRequest, batch, MAX_UNARY_BYTES);
+    const parse = (answer: Buffer): StreamAnswer => ({
+      tag: 0n,
+      results: pb.CreateTransfersResponse.decode(answer),
+    });
+    const tryOnce = (msLeft: number) =>
+      this.#connection.call(method, encoded, parse, msLeft, Infinity, timeoutMs - msLeft);
+    return withRetries("write", timeoutMs, tryOnce);
   }
 
   /** Makes a unary call that changes nothing. `workMs` is how long a healthy node usually takes over it. */
   #call(method: string, encoded: Uint8Array, workMs: number, timeoutMs: number): Promise<Buffer> {
     const tryOnce = (msLeft: number) =>
-      this.#connection.call(`/tallydb.v1.${method}`, encoded, msLeft, workMs, timeoutMs - msLeft);
+      this.#connection.call(
+        `/tallydb.v1.${method}`,
+        encoded,
+        (answer) => answer,
+        msLeft,
+        workMs,
+        timeoutMs - msLeft,
+      );
     return withRetries("read", timeoutMs, tryOnce);
   }
 }

@@ -4,7 +4,6 @@
 import * as grpc from "@grpc/grpc-js";
 import { optional, text, timeout } from "./checks.js";
 import { type ErrorCode, TallyError } from "./errors.js";
-import { GetBalancesRequest } from "./generated/tallydb/v1/ledger.js";
 import { type StreamAnswer, StreamAnswers } from "./generated/tallydb/v1/stream.js";
 import { fromProblem, isCutShort } from "./messages.js";
 import type { Config } from "./types.js";
@@ -13,10 +12,11 @@ import type { Config } from "./types.js";
 const BATCH_BYTES = 128 << 10;
 /** The bound on the random pause before a stream is opened to the next node. */
 const RECONNECT_PAUSE_MS = 50;
-/** How often a node is probed within the silence that it is allowed, and with what. */
+/** How often a node is probed within the silence that it is allowed. */
 const PROBES = 4;
-const PROBE_METHOD = "/tallydb.v1.Ledger/GetBalances";
-const PROBE = Buffer.from(GetBalancesRequest.encode({ accounts: [0n] }).finish());
+/** A read that a tenant may make too, and that a node cannot answer while it is cut off. */
+const PROBE_METHOD = "/tallydb.v1.Ledger/GetPeriods";
+const PROBE = Buffer.alloc(0);
 const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.initial_reconnect_backoff_ms": 100,
   "grpc.max_reconnect_backoff_ms": 1000,
@@ -30,6 +30,8 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
 interface Attempt {
   /** A StreamRequests with only this request. Protobuf merges messages that are laid end to end. */
   encoded: Uint8Array;
+  /** Whether it can succeed only on a node that reaches the cluster. */
+  needsCluster: boolean;
   settle(result: StreamAnswer | TallyError): void;
 }
 
@@ -40,8 +42,10 @@ interface Stream {
   unanswered: Map<bigint, Attempt>;
   /** Whether the node's last message of answers had a useful one. */
   isUseful: boolean;
-  /** Runs while the node owes its headers or a useful answer. */
+  /** Runs while the node owes its headers, or a useful answer to the awaited request. */
   watchdog?: NodeJS.Timeout;
+  /** The tag of the request that was last refused, or else of the oldest. */
+  awaited?: bigint;
 }
 
 export class Connection {
@@ -89,7 +93,12 @@ export class Connection {
   }
 
   /** Has a request sent once on the stream. */
-  send(tag: bigint, encoded: Uint8Array, timeoutMs: number): Promise<StreamAnswer | TallyError> {
+  send(
+    tag: bigint,
+    encoded: Uint8Array,
+    needsCluster: boolean,
+    timeoutMs: number,
+  ): Promise<StreamAnswer | TallyError> {
     return new Promise((resolve) => {
       if (this.isClosed) return resolve(closed());
       const timer = setTimeout(() => resolve(this.withdraw(tag)), timeoutMs);
@@ -97,7 +106,7 @@ export class Connection {
         clearTimeout(timer);
         resolve(result);
       };
-      this.waiting.set(tag, { encoded, settle });
+      this.waiting.set(tag, { encoded, needsCluster, settle });
       this.flushSoon();
     });
   }
@@ -106,13 +115,14 @@ export class Connection {
    * Makes a unary call once. `workMs` is how long a healthy node may take over it. If that is endless,
    * the node is probed. `spentMs` is what earlier tries have taken.
    */
-  call(
+  call<T extends StreamAnswer | Buffer>(
     method: string,
     encoded: Uint8Array,
+    parse: (answer: Buffer) => T,
     timeoutMs: number,
     workMs: number,
     spentMs: number,
-  ): Promise<Buffer | TallyError> {
+  ): Promise<T | TallyError> {
     return new Promise((resolve) => {
       if (this.isClosed) return resolve(closed());
       const node = this.unaryNode;
@@ -121,11 +131,11 @@ export class Connection {
       const options = { deadline: Date.now() + Math.min(timeoutMs, workMs + silenceMs) };
       const stopProbing = workMs === Infinity ? this.probe(node, silenceMs, () => rpc.cancel()) : undefined;
       let headers: grpc.Metadata | undefined;
-      const finish = (status: grpc.ServiceError | null, answer?: Buffer) => {
+      const finish = (status: grpc.ServiceError | null, answer?: T) => {
         stopProbing?.();
         if (!status && headers) this.learnHistory(headers);
         const result = status ? fromStatus(status) : answer!;
-        if (result instanceof TallyError && result.isTransient && this.unaryNode === node) {
+        if (saysNotNow(result) && this.unaryNode === node) {
           this.unaryNode = (node + 1) % this.nodes.length;
         }
         resolve(result);
@@ -133,7 +143,7 @@ export class Connection {
       const rpc = this.nodes[node].makeUnaryRequest(
         method,
         asIs,
-        asIs,
+        parse,
         Buffer.from(encoded),
         this.headers,
         options,
@@ -232,7 +242,9 @@ export class Connection {
   private startWatchdog(stream: Stream): void {
     const leave = () =>
       this.endStream(stream, new TallyError("unavailable", `${this.address} has stopped answering`));
-    stream.watchdog ??= setTimeout(leave, this.silenceTimeoutMs);
+    if (stream.watchdog) return;
+    stream.watchdog = setTimeout(leave, this.silenceTimeoutMs);
+    stream.awaited = stream.unanswered.keys().next().value;
   }
 
   /** The requests of one turn of the event loop leave together, so batches grow with the load. */
@@ -265,16 +277,39 @@ export class Connection {
     // A node that only says "not now", as one that is cut off does, is no better than a silent one.
     // A message with no answers is a heartbeat, which does not make up for that.
     stream.isUseful &&= message.answers.length === 0;
+    // Nor do answers to other requests, unless they show that the node reaches the cluster.
+    let hasContact = stream.isUseful;
+    let hasAwaited = false;
     for (const answer of message.answers) {
-      const error = answer.problem && fromProblem(answer.problem);
-      stream.isUseful ||= !error?.isTransient && !isCutShort(answer);
-      stream.unanswered.get(answer.tag)?.settle(error ?? answer);
+      const attempt = stream.unanswered.get(answer.tag);
+      if (!attempt) continue;
+      const result = answer.problem ? fromProblem(answer.problem) : answer;
+      if (saysNotNow(result)) {
+        stream.awaited = answer.tag;
+        hasAwaited = false;
+      } else {
+        stream.isUseful = true;
+        hasContact ||= showsContact(attempt, answer);
+        hasAwaited ||= answer.tag === stream.awaited;
+      }
       stream.unanswered.delete(answer.tag);
+      attempt.settle(result);
     }
-    if (!stream.isUseful) return;
+    if (!hasContact && !hasAwaited) return;
     stopWatchdog(stream);
     if (stream.unanswered.size > 0) this.startWatchdog(stream);
   }
+}
+
+function saysNotNow(result: StreamAnswer | Buffer | TallyError): boolean {
+  if (result instanceof TallyError) return result.isTransient;
+  return !Buffer.isBuffer(result) && isCutShort(result);
+}
+
+/** Whether no node can give this while it is cut off. It can still read the past, and find fault. */
+function showsContact(attempt: Attempt, answer: StreamAnswer): boolean {
+  if (answer.results) return answer.results.results.some((item) => item.receipt);
+  return attempt.needsCluster && !answer.problem;
 }
 
 function stopWatchdog(stream: Stream): void {

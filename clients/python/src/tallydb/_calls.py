@@ -46,10 +46,12 @@ from ._types import (
     Transfer,
 )
 from .v1 import changes_pb2, ledger_pb2
-from .v1.stream_pb2 import StreamRequests
+from .v1.stream_pb2 import StreamAnswer, StreamRequests
 
 # A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full.
 MAX_REQUEST_BYTES = 768 << 10
+# A larger batch goes as a unary call, whose body has at most 16 MiB with gRPC's prefix.
+MAX_UNARY_BYTES = (16 << 20) - 5
 # How long a poll of the feed waits for a change.
 POLL_SECONDS = 1
 
@@ -70,6 +72,10 @@ class Call(Generic[T]):
     """How long a healthy node may take over a unary call. If that is not known, the node is probed."""
     spent_seconds: float = 0
     """What the failed tries of a unary call have taken."""
+    parse: Callable[[bytes], Any] = bytes
+    """Makes a try's result of a unary call's answer."""
+    needs_cluster: bool = False
+    """Whether a request on the stream can succeed only on a node that reaches the cluster."""
 
 
 @dataclass(slots=True)
@@ -94,11 +100,24 @@ def _checked(build: Callable[P, T]) -> Callable[P, T]:
 def _streamed(is_write: bool, decode: Callable[[Any], T], **request: Any) -> Call[T]:
     check_texts(request)
     tag, message = next(_tags), StreamRequests()
-    message.requests.add(tag=tag, **request)
+    added = message.requests.add(tag=tag, **request)
     encoded = message.SerializeToString()
     if len(encoded) > MAX_REQUEST_BYTES:
+        if "create_transfers" in request:
+            return _large_batch(tag, added.create_transfers.SerializeToString(), decode)
         raise TooLarge(f"a request has at most {MAX_REQUEST_BYTES} bytes")
-    return Call(tag, encoded, is_write, decode)
+    read = request.get("get_account") or request.get("get_balances")
+    reads_present = read is not None and read["at"] is None
+    return Call(tag, encoded, is_write, decode, needs_cluster=is_write or reads_present)
+
+
+def _large_batch(tag: int, encoded: bytes, decode: Callable[[Any], T]) -> Call[T]:
+    def parse(answer: bytes) -> StreamAnswer:
+        return StreamAnswer(results=ledger_pb2.CreateTransfersResponse.FromString(answer))
+
+    if len(encoded) > MAX_UNARY_BYTES:
+        raise TooLarge(f"a batch has at most {MAX_UNARY_BYTES} bytes")
+    return Call(tag, encoded, True, decode, "/tallydb.v1.Ledger/CreateTransfers", parse=parse)
 
 
 def _read(decode: Callable[[Any], T], **request: Any) -> Call[T]:

@@ -18,17 +18,16 @@ import grpc
 
 from ._calls import Call
 from ._errors import Closed, Error, OutcomeUnknown, Unavailable, from_code, from_problem, is_cut_short
-from .v1.ledger_pb2 import GetBalancesRequest
-from .v1.stream_pb2 import StreamAnswers
+from .v1.stream_pb2 import StreamAnswer, StreamAnswers
 
 # A batch ends with the request that takes it over this size.
 BATCH_BYTES = 128 << 10
 # The bound on the random pause before a stream is opened to the next node.
 RECONNECT_PAUSE = 0.05
-# How often a node is probed within the silence that it is allowed, and with what.
+# How often a node is probed within the silence that it is allowed.
 PROBES = 4
-PROBE_METHOD = "/tallydb.v1.Ledger/GetBalances"
-PROBE = GetBalancesRequest(accounts=[0]).SerializeToString()
+# A read that a tenant may make too, and that a node cannot answer while it is cut off.
+PROBE_METHOD = "/tallydb.v1.Ledger/GetPeriods"
 CHANNEL_OPTIONS = [
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
@@ -46,11 +45,17 @@ class _Stream:
 
     is_open: bool = False
     ending: Error | None = None
-    unanswered: dict[int, OnResult] = field(default_factory=dict)
-    # Since when the node has owed us its headers or a useful answer.
+    unanswered: OrderedDict[int, tuple[Call[Any], OnResult]] = field(default_factory=OrderedDict)
+    # Since when the node has owed us its headers, or a useful answer to the awaited request.
     silent_since: float | None = field(default_factory=time.monotonic)
+    # The tag of the request that was last refused, or else of the oldest.
+    awaited: int | None = None
     # Whether the node's last message of answers had a useful one.
     is_useful: bool = True
+
+    def restart_watchdog(self) -> None:
+        self.awaited = next(iter(self.unanswered), None)
+        self.silent_since = time.monotonic() if self.unanswered else None
 
 
 class Connection:
@@ -85,7 +90,7 @@ class Connection:
         self._watchdog_wakeup = threading.Condition(self._lock)
         # The start is random, so that many processes spread over the nodes.
         self._stream_node = self._unary_node = random.randrange(len(addresses))
-        self._waiting: OrderedDict[int, tuple[bytes, OnResult]] = OrderedDict()
+        self._waiting: OrderedDict[int, tuple[Call[Any], OnResult]] = OrderedDict()
         self._refusal: Error | None = None
         self._is_closed = False
         threading.Thread(target=self._keep_stream, name="tallydb-watchdog", daemon=True).start()
@@ -112,7 +117,7 @@ class Connection:
             else:
                 if not self._waiting:
                     self._sender_wakeup.notify()
-                self._waiting[call.tag] = (call.encoded, on_result)
+                self._waiting[call.tag] = (call, on_result)
 
     def withdraw(self, call: Call[Any]) -> Error:
         """Gives up on a try that has had no result, and says what is known of it."""
@@ -127,13 +132,13 @@ class Connection:
         def finish(rpc: Any) -> None:
             if rpc.code() == grpc.StatusCode.OK:
                 self._learn_history(rpc.initial_metadata())
-                on_result(rpc.result())
-                return
+                result = call.parse(rpc.result())
+            else:
+                result = _from_status(rpc)
             call.spent_seconds += time.monotonic() - began
-            error = _from_status(rpc)
-            if error.is_transient and self._unary_node == node:
+            if _says_not_now(result) and self._unary_node == node:
                 self._unary_node = (node + 1) % len(self._channels)
-            on_result(error)
+            on_result(result)
 
         # Each try gets longer than the last, so that a slow answer gets through in the end.
         silence = self._silence_timeout + call.spent_seconds
@@ -166,7 +171,7 @@ class Connection:
                 return
             try:
                 method: Any = self._channels[node].unary_unary(PROBE_METHOD)
-                method(PROBE, timeout=left, metadata=self._headers)
+                method(b"", timeout=left, metadata=self._headers)
             except grpc.RpcError as failure:
                 if _from_status(failure).is_transient:
                     continue
@@ -209,7 +214,8 @@ class Connection:
         rpc.cancel()
 
         while stream.unanswered:
-            stream.unanswered.popitem()[1](OutcomeUnknown(f"the stream ended: {ending.detail}"))
+            _, (_, on_result) = stream.unanswered.popitem()
+            on_result(OutcomeUnknown(f"the stream ended: {ending.detail}"))
         if not stream.is_open:
             self._refusal = Unavailable(ending.detail) if isinstance(ending, OutcomeUnknown) else ending
             if not ending.is_transient:
@@ -225,11 +231,11 @@ class Connection:
                 # Each request is a StreamRequests of its own, and protobuf merges messages laid end to end.
                 batch = bytearray()
                 while self._waiting and len(batch) < BATCH_BYTES:
-                    tag, (encoded, on_result) = self._waiting.popitem(last=False)
-                    stream.unanswered[tag] = on_result
-                    batch += encoded
+                    tag, (call, on_result) = self._waiting.popitem(last=False)
+                    stream.unanswered[tag] = (call, on_result)
+                    batch += call.encoded
                 if stream.silent_since is None:
-                    stream.silent_since = time.monotonic()
+                    stream.restart_watchdog()
             yield bytes(batch)
 
     def _receive(self, stream: _Stream, rpc: Any) -> None:
@@ -256,17 +262,36 @@ class Connection:
 def _hand_out(stream: _Stream, message: StreamAnswers) -> None:
     # A node that only says "not now", as one that is cut off does, is no better than a silent one.
     # A message with no answers is a heartbeat, which does not make up for that.
-    is_useful = stream.is_useful and not message.answers
+    stream.is_useful = stream.is_useful and not message.answers
+    # Nor do answers to other requests, unless they show that the node reaches the cluster.
+    has_contact, has_awaited = stream.is_useful, False
     for answer in message.answers:
-        result: Any = answer
-        if answer.HasField("problem"):
-            result = from_problem(answer.problem)
-        is_useful = is_useful or not (is_cut_short(answer) if result is answer else result.is_transient)
-        if on_result := stream.unanswered.pop(answer.tag, None):
-            on_result(result)
-    stream.is_useful = is_useful
-    if is_useful:
-        stream.silent_since = time.monotonic() if stream.unanswered else None
+        if (attempt := stream.unanswered.pop(answer.tag, None)) is None:
+            continue
+        call, on_result = attempt
+        result = from_problem(answer.problem) if answer.HasField("problem") else answer
+        if _says_not_now(result):
+            stream.awaited, has_awaited = answer.tag, False
+        else:
+            stream.is_useful = True
+            has_contact = has_contact or _shows_contact(call, answer)
+            has_awaited = has_awaited or answer.tag == stream.awaited
+        on_result(result)
+    if has_contact or has_awaited:
+        stream.restart_watchdog()
+
+
+def _says_not_now(result: Any) -> bool:
+    if isinstance(result, Error):
+        return result.is_transient
+    return isinstance(result, StreamAnswer) and is_cut_short(result)
+
+
+def _shows_contact(call: Call[Any], answer: StreamAnswer) -> bool:
+    """Whether no node can give this while it is cut off. It can still read the past, and find fault."""
+    if answer.HasField("results"):
+        return any(it.HasField("receipt") for it in answer.results.results)
+    return call.needs_cluster and not answer.HasField("problem")
 
 
 def _from_status(rpc: Any) -> Error:

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ import tallydb.v1.CaptureHoldRequest;
 import tallydb.v1.ChangeStateRequest;
 import tallydb.v1.ClosePeriodRequest;
 import tallydb.v1.CreateTransfersRequest;
+import tallydb.v1.CreateTransfersResponse;
 import tallydb.v1.FindAccountRequest;
 import tallydb.v1.FindRequest;
 import tallydb.v1.GetAccountRequest;
@@ -69,6 +71,9 @@ import tallydb.v1.VoidHoldRequest;
 public final class Client implements AutoCloseable {
   /** A request must fit in a stream's message of 1 MiB, even behind a batch that is nearly full. */
   private static final int MAX_REQUEST_BYTES = 768 << 10;
+
+  /** A larger batch goes as a unary call, whose body has at most 16 MiB with gRPC's prefix. */
+  private static final int MAX_UNARY_BYTES = (16 << 20) - 5;
 
   /** How long a poll of the feed waits for a change. */
   private static final Duration POLL = Duration.ofSeconds(1);
@@ -516,10 +521,25 @@ public final class Client implements AutoCloseable {
     byte[] encoded = message.toByteArray();
     if (Messages.hasLostText(message, encoded)) return lostText();
     if (encoded.length > MAX_REQUEST_BYTES) {
-      String detail = "a request has at most " + MAX_REQUEST_BYTES + " bytes";
-      return CompletableFuture.failedFuture(new TallyException(Code.TOO_LARGE, detail));
+      if (request.hasCreateTransfers()) return sendLargeBatch(request.getCreateTransfers());
+      return tooLarge("a request", MAX_REQUEST_BYTES);
     }
-    return new Retries<>(effect, timeout, nanos -> connection.send(tag, encoded, nanos)).run();
+    boolean needsCluster =
+        effect == WRITE
+            || request.hasGetAccount() && !request.getGetAccount().hasAt()
+            || request.hasGetBalances() && !request.getGetBalances().hasAt();
+    return new Retries<>(effect, timeout, left -> connection.send(tag, encoded, needsCluster, left))
+        .run();
+  }
+
+  private CompletableFuture<StreamAnswer> sendLargeBatch(CreateTransfersRequest batch) {
+    if (batch.getSerializedSize() > MAX_UNARY_BYTES) return tooLarge("a batch", MAX_UNARY_BYTES);
+    Function<byte[], StreamAnswer> parse =
+        answer ->
+            StreamAnswer.newBuilder()
+                .setResults(Messages.parse(CreateTransfersResponse.parser(), answer))
+                .build();
+    return callUnary(WRITE, "Ledger/CreateTransfers", batch.toByteArray(), parse, null);
   }
 
   /**
@@ -531,11 +551,21 @@ public final class Client implements AutoCloseable {
     var message = request.build();
     byte[] encoded = message.toByteArray();
     if (Messages.hasLostText(message, encoded)) return lostText();
-    long nanos = timeout.toNanos();
-    return new Retries<>(
-            READ, timeout, left -> connection.call(method, encoded, left, work, nanos - left))
-        .run()
+    return callUnary(READ, method, encoded, Function.identity(), work)
         .thenApply(answer -> Messages.parse(parser, answer));
+  }
+
+  private <T> CompletableFuture<T> callUnary(
+      Effect effect, String method, byte[] encoded, Function<byte[], T> parse, Duration work) {
+    long nanos = timeout.toNanos();
+    LongFunction<CompletableFuture<T>> tryOnce =
+        left -> connection.call(method, encoded, parse, left, work, nanos - left);
+    return new Retries<>(effect, timeout, tryOnce).run();
+  }
+
+  private static <T> CompletableFuture<T> tooLarge(String what, int maxBytes) {
+    String detail = what + " has at most " + maxBytes + " bytes";
+    return CompletableFuture.failedFuture(new TallyException(Code.TOO_LARGE, detail));
   }
 
   private static <T> CompletableFuture<T> lostText() {

@@ -12,17 +12,17 @@ import io.grpc.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import tallydb.client.TallyException.Code;
-import tallydb.v1.GetBalancesRequest;
 import tallydb.v1.StreamAnswer;
 import tallydb.v1.StreamAnswers;
+import tallydb.v1.TransferResult;
 
 /**
  * Carries single tries at requests to the cluster. Most share one stream to one node, as
@@ -40,16 +40,24 @@ final class Connection {
   /** How often a node is probed within the silence that it is allowed. */
   static final int PROBES = 4;
 
-  private static final byte[] PROBE =
-      GetBalancesRequest.newBuilder().addAccounts(0).build().toByteArray();
+  /** A read that a tenant may make too, and that a node cannot answer while it is cut off. */
+  private static final String PROBE_METHOD = "Ledger/GetPeriods";
 
   /**
    * One try at a request.
    *
    * @param encoded a StreamRequests with only this request. Protobuf merges messages that are laid
    *     end to end.
+   * @param needsCluster whether it can succeed only on a node that reaches the cluster
    */
-  private record Attempt(byte[] encoded, CompletableFuture<StreamAnswer> result) {}
+  private record Attempt(
+      byte[] encoded, boolean needsCluster, CompletableFuture<StreamAnswer> result) {
+    /** Whether no node can give this while it is cut off. It can read the past, and find fault. */
+    boolean showsContact(StreamAnswer answer) {
+      if (!answer.hasResults()) return needsCluster && !answer.hasProblem();
+      return answer.getResults().getResultsList().stream().anyMatch(TransferResult::hasReceipt);
+    }
+  }
 
   private final ScheduledThreadPoolExecutor loop = newEventLoop();
   private final Nodes nodes;
@@ -91,7 +99,8 @@ final class Connection {
   }
 
   /** Has a request sent once on the stream. */
-  CompletableFuture<StreamAnswer> send(long tag, byte[] encoded, long timeoutNanos) {
+  CompletableFuture<StreamAnswer> send(
+      long tag, byte[] encoded, boolean needsCluster, long timeoutNanos) {
     var result = new CompletableFuture<StreamAnswer>();
     loop.execute(
         () -> {
@@ -102,7 +111,7 @@ final class Connection {
           Runnable giveUp = () -> result.completeExceptionally(withdraw(tag));
           Future<?> timer = loop.schedule(giveUp, timeoutNanos, NANOSECONDS);
           result.whenComplete((answer, error) -> timer.cancel(false));
-          waiting.put(tag, new Attempt(encoded, result));
+          waiting.put(tag, new Attempt(encoded, needsCluster, result));
           flushSoon();
         });
     return result;
@@ -112,9 +121,14 @@ final class Connection {
    * Makes a unary call once. {@code work} is how long a healthy node may take over it. If that is
    * null, the node is probed. {@code spentNanos} is what earlier tries have taken.
    */
-  CompletableFuture<byte[]> call(
-      String method, byte[] encoded, long timeoutNanos, Duration work, long spentNanos) {
-    var call = new UnaryCall();
+  <T> CompletableFuture<T> call(
+      String method,
+      byte[] encoded,
+      Function<byte[], T> parse,
+      long timeoutNanos,
+      Duration work,
+      long spentNanos) {
+    var call = new UnaryCall<>(parse);
     // Each try gets longer than the last, so that a slow answer gets through in the end.
     long silence = silenceNanos + spentNanos;
     long nanos = work == null ? timeoutNanos : Math.min(timeoutNanos, work.toNanos() + silence);
@@ -122,7 +136,12 @@ final class Connection {
         () -> {
           call.start(unaryNode, method, encoded, nanos);
           // This runs on the loop, and so before the next try starts there.
-          call.result.whenComplete((answer, error) -> leaveIfTransient(call.node, error));
+          call.result.whenComplete(
+              (answer, error) -> {
+                if (saysNotNow(answer, error) && unaryNode == call.node) {
+                  unaryNode = nodes.next(call.node);
+                }
+              });
           if (work == null) new Prober(call, silence).start();
         });
     return call.result;
@@ -134,12 +153,9 @@ final class Connection {
     return inDoubt ? new TallyException(Code.UNAVAILABLE, error.detail()) : error;
   }
 
-  private void leaveIfTransient(int node, Throwable error) {
-    if (isTransient(error) && unaryNode == node) unaryNode = nodes.next(node);
-  }
-
-  private static boolean isTransient(Throwable error) {
-    return error instanceof TallyException it && it.isTransient();
+  private static boolean saysNotNow(Object answer, Throwable error) {
+    if (error instanceof TallyException it) return it.isTransient();
+    return answer instanceof StreamAnswer it && Messages.isCutShort(it);
   }
 
   /** Gives up on a try that has had no result, and says what is known of it. */
@@ -177,15 +193,18 @@ final class Connection {
 
   /** One call of LedgerStream.Exchange. */
   private final class Stream extends ClientCall.Listener<byte[]> {
-    final Map<Long, Attempt> unanswered = new HashMap<>();
+    final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
     ClientCall<byte[], byte[]> rpc;
     boolean isOpen;
 
     /** Whether the node's last message of answers had a useful one. */
     boolean isUseful = true;
 
-    /** Runs while the node owes its headers or a useful answer. */
+    /** Runs while the node owes its headers, or a useful answer to the awaited request. */
     Future<?> watchdog;
+
+    /** The tag of the request that was last refused, or else of the oldest. */
+    long awaited;
 
     void start() {
       var options = CallOptions.DEFAULT.withExecutor(loop);
@@ -216,15 +235,25 @@ final class Connection {
       // one. A message with no answers is a heartbeat, which does not make up for that.
       var answers = Messages.parse(StreamAnswers.parser(), encoded).getAnswersList();
       isUseful &= answers.isEmpty();
+      // Nor do answers to other requests, unless they show that the node reaches the cluster.
+      boolean hasContact = isUseful;
+      boolean hasAwaited = false;
       for (var answer : answers) {
-        var error = answer.hasProblem() ? Messages.fromProblem(answer.getProblem()) : null;
-        isUseful |= !isTransient(error) && !Messages.isCutShort(answer);
         var attempt = unanswered.remove(answer.getTag());
         if (attempt == null) continue;
+        var error = answer.hasProblem() ? Messages.fromProblem(answer.getProblem()) : null;
+        if (saysNotNow(answer, error)) {
+          awaited = answer.getTag();
+          hasAwaited = false;
+        } else {
+          isUseful = true;
+          hasContact |= attempt.showsContact(answer);
+          hasAwaited |= answer.getTag() == awaited;
+        }
         if (error == null) attempt.result.complete(answer);
         else attempt.result.completeExceptionally(error);
       }
-      if (isUseful) {
+      if (hasContact || hasAwaited) {
         stopWatchdog();
         if (!unanswered.isEmpty()) startWatchdog();
       }
@@ -271,6 +300,7 @@ final class Connection {
 
     private void startWatchdog() {
       if (watchdog != null) return;
+      if (!unanswered.isEmpty()) awaited = unanswered.keySet().iterator().next();
       Runnable leave =
           () -> end(new TallyException(Code.UNAVAILABLE, address() + " has stopped answering"));
       watchdog = loop.schedule(leave, silenceNanos, NANOSECONDS);
@@ -282,12 +312,17 @@ final class Connection {
     }
   }
 
-  private final class UnaryCall extends ClientCall.Listener<byte[]> {
-    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+  private final class UnaryCall<T> extends ClientCall.Listener<byte[]> {
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    final Function<byte[], T> parse;
     int node;
     ClientCall<byte[], byte[]> rpc;
     Metadata headers;
-    byte[] answer;
+    T answer;
+
+    UnaryCall(Function<byte[], T> parse) {
+      this.parse = parse;
+    }
 
     void start(int node, String method, byte[] encoded, long timeoutNanos) {
       if (isClosed) {
@@ -309,7 +344,7 @@ final class Connection {
 
     @Override
     public void onMessage(byte[] encoded) {
-      answer = encoded;
+      answer = parse.apply(encoded);
     }
 
     @Override
@@ -325,12 +360,12 @@ final class Connection {
 
   /** Asks for small reads while a call runs, and cancels it if none has a useful answer in time. */
   private final class Prober {
-    final UnaryCall call;
+    final UnaryCall<?> call;
     final long silence;
     Future<?> watchdog;
     Future<?> pause;
 
-    Prober(UnaryCall call, long silence) {
+    Prober(UnaryCall<?> call, long silence) {
       this.call = call;
       this.silence = silence;
     }
@@ -355,9 +390,9 @@ final class Connection {
     }
 
     private void ask() {
-      var probe = new UnaryCall();
-      probe.start(call.node, "Ledger/GetBalances", PROBE, silence);
-      probe.result.whenComplete((answer, error) -> goOn(!isTransient(error)));
+      var probe = new UnaryCall<byte[]>(Function.identity());
+      probe.start(call.node, PROBE_METHOD, new byte[0], silence);
+      probe.result.whenComplete((answer, error) -> goOn(!saysNotNow(answer, error)));
     }
   }
 
