@@ -384,16 +384,16 @@ mod tests {
         for is_moved in [true, false] {
             let (runtime, home) = (in_memory(), tempfile::tempdir().unwrap());
             let [old, new] = ["old", "new"].map(|it| config(runtime.path(), &home.path().join(it)));
-            let start = |config: &Config| {
+            let start = |config: &Config, token| {
                 let dir = DataDir::open(&config.data_dir, "test", 1).unwrap();
-                TokenFile::open(config, &dir).unwrap().unwrap().write(token_with(false)).unwrap();
+                TokenFile::open(config, &dir).unwrap().unwrap().write(token).unwrap();
             };
-            start(&old);
+            start(&old, token_with(true));
             if is_moved {
                 fs::rename(&old.data_dir, &new.data_dir).unwrap();
             }
-            start(&new);
-            assert_eq!(open(&old).read().unwrap().is_none(), is_moved);
+            start(&new, token_with(false));
+            assert_eq!(open(&old).read().unwrap(), (!is_moved).then(token));
         }
     }
 
