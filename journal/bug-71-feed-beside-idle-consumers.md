@@ -44,3 +44,23 @@ No reading of the clock and no look-up of ranges comes before them. `tests/fault
 
 That was not quite all. A push leaves a range that has too much to the consumer's own scan, and scans still ended with their poll. So one scan at a time now outlives its poll too.
 `a_consumer_that_never_waits_for_an_answer_gets_its_page_even_by_scans` failed without that.
+
+## Broken again, and fixed
+
+Found by: a run of all fault cases. `abandoned_polls.py` gave the consumer with no cursor no page in 79 polls of 60 ms, on 05fafd51 too.
+
+From the beginning of the books every range may have news. A push gathers for 500 ms, and leaves its other ranges to the consumer's scans. Each poll began up to 64 of those, and threw all but one away
+when it hung up. With less patience than a round trip, the consumer gained at most one range with each poll.
+
+Now every scan outlives its poll, and the reader has one kind of scan where it had two. Only the permits end with the poll, so a parked feed starves nobody. Its scans count as its memory instead, at 1 MiB each,
+and a node that is short of that gives up scans before it drops a feed. The next poll keeps as many as it gets permits for, and always one. A read that fails keeps only one, as before.
+
+| Rejected on paper | Why |
+|---|---|
+| A parked feed keeps its permits | Two consumers that never come back would take all 96 for an hour |
+| Count the scans as memory, and drop feeds as before | A few impatient consumers would evict each other, and lose all their progress |
+| The node reads on after the consumer has hung up | The next poll would have to take the feed over from a running task |
+
+`all_the_scans_of_a_dropped_call_count_for_the_next`, in `crates/testing/sim/tests/pushed_feed.rs`, fails if only one scan is kept. In one run of `abandoned_polls.py` on a debug build, the four pages came at polls 2, 6, 14 and 9.
+
+The cost is that parked feeds use more of the memory that they were already allowed. A Rust client's feed whose call was dropped can hold 64 answers of about 1 MiB, where it held one.

@@ -128,7 +128,7 @@ impl<C: Detach> Feed<C> {
     /// acknowledged before the call. So has any page that is empty.
     ///
     /// After an error, or if the future is dropped, the next call goes on from the last page. What has
-    /// been read is kept, and so are the pushes that arrive meanwhile, so that a page comes in the end.
+    /// been read is kept, and so are the answers that arrive meanwhile, so that a page comes in the end.
     pub async fn next(&mut self, limit: u32, wait: Duration) -> Result<Page, Error> {
         if !(1..=MAX_CHANGES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_CHANGES}")).into());
@@ -198,6 +198,14 @@ impl<C: Detach> Feed<C> {
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         self.reader.as_deref().map_or(0, Reader::bytes)
+    }
+
+    /// Frees up to about `bytes`, by giving up scans that a dropped call has left under way. It keeps one
+    /// scan, and all that it has read.
+    pub fn shrink_by(&mut self, bytes: usize) {
+        if let Some(reader) = &mut self.reader {
+            reader.shrink_by(bytes);
+        }
     }
 
     /// Checks the start the first time, and after that that the history is the same. A restore fills

@@ -17,6 +17,7 @@ use tally_client::{
 };
 use tally_sim::{Disk, Layout, Scene, SimClient, ms};
 use tally_types::{Failure, Follow, History, NodeId, Request, Response, Timestamp, testhooks};
+use tokio::sync::Semaphore;
 
 const ALICE: u64 = 10;
 const CAROL: u64 = 11;
@@ -26,6 +27,8 @@ const LEADER: NodeId = NodeId(2);
 /// A node stamps nothing in a time through which it has run. This one is kept down while the feed is read.
 const ABSENT: NodeId = NodeId(5);
 const RANGES: u64 = 60;
+/// For the scans that the consumers of a node share.
+const PERMITS: usize = 96;
 
 /// Counts its requests, and remembers the history as a real client does.
 #[derive(Clone)]
@@ -209,6 +212,56 @@ fn a_consumer_that_never_waits_for_an_answer_gets_its_page_even_by_scans() {
         panic!("the consumer makes no progress");
     });
     assert_eq!(page.events[0].timestamp, paid);
+}
+
+/// How many calls a consumer needs for its first page, if it never waits for an answer, and must scan every
+/// range. After each call its feed is shrunk by `shrink_by` bytes, and other consumers take `taken` permits.
+fn calls_for_a_page(shrink_by: usize, taken: usize) -> u64 {
+    let accounts = Vec::from_iter((1..=RANGES).map(|it| (it * 1000, it as u16 % 5 + 1)));
+    let mut scene = Scene::new(&Layout::plain(5), &accounts);
+    let paid = scene.pay(1000, 2000, 5).result.unwrap().timestamp;
+    for pair in accounts.chunks(2) {
+        scene.pay(pair[0].0, pair[1].0, 1).result.unwrap();
+    }
+    scene.run_for(ms(1000));
+    let (calls, page) = scene.ask(async move |client| {
+        let client =
+            Client::over(Counted(client.runtime().clone(), Rc::default(), OnceLock::new()));
+        client.history().await?;
+        let mut feed = client.feed(ALL_ACCOUNTS, Some(paid.previous()))?;
+        let permits = Arc::new(Semaphore::new(PERMITS));
+        // No push has room for anything.
+        (feed.budget.bytes, feed.shared_scans) = (0, Some(permits.clone()));
+        for calls in 1..1000 {
+            let others = permits.try_acquire_many(taken as u32).unwrap();
+            if let Some(page) = feed.next(1, ms(60_000)).now_or_never() {
+                return Ok((calls, page?));
+            }
+            drop(others);
+            assert_eq!(permits.available_permits(), PERMITS, "a dropped call keeps no permit");
+            feed.shrink_by(shrink_by);
+            assert!(shrink_by == 0 || feed.bytes() < 2 << 20, "it keeps one scan at most");
+            client.cluster().pause(ms(100)).await;
+        }
+        panic!("the consumer makes no progress");
+    });
+    assert_eq!(page.events[0].timestamp, paid);
+    scene.verify();
+    calls
+}
+
+#[test]
+fn all_the_scans_of_a_dropped_call_count_for_the_next() {
+    let calls = calls_for_a_page(0, 0);
+    assert!(calls < RANGES / 2, "it took {calls} calls");
+}
+
+#[test]
+fn a_feed_with_no_memory_or_no_permits_to_spare_goes_on_with_one_scan() {
+    for (shrink_by, taken) in [(usize::MAX, 0), (0, PERMITS)] {
+        let calls = calls_for_a_page(shrink_by, taken);
+        assert!(calls >= RANGES / 2, "it took only {calls} calls");
+    }
 }
 
 #[test]

@@ -227,13 +227,6 @@ impl Streams {
         self.unasked.push_front(scan);
     }
 
-    /// Has the scans that are under way sent again, but for the one whose answer is still awaited.
-    pub fn repeat_all_but(&mut self, awaited: Option<&CatchUp>) {
-        awaited.inspect(|scan| self.end_scan(scan));
-        self.asked.drain(..).for_each(|scan| self.unasked.push_front(scan));
-        self.asked.extend(awaited.cloned());
-    }
-
     fn end_scan(&mut self, scan: &CatchUp) {
         let place = self.asked.iter().position(|it| it == scan).expect("it was asked for");
         self.asked.swap_remove(place);

@@ -1,13 +1,14 @@
 //! Makes the calls and the catch-up scans that a consumer's [`Streams`] asks for.
 //!
-//! A call outlives the read that made it, so a consumer that gives up early loses no push. So does one
-//! scan at a time. The other scans end with their read, since they hold permits that other consumers may need.
+//! Calls and scans outlive the read that made them, so a consumer that gives up early loses no answer. Only
+//! the scans' permits end with their read, since other consumers may need them. Until the next read takes
+//! permits again, the scans count as the reader's memory.
 
 use std::{
     fmt,
     future::poll_fn,
     pin::{Pin, pin},
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use futures::{
@@ -30,8 +31,13 @@ use crate::{Client, Via, scan_limit::ScanLimit};
 /// About the most that one scan returns.
 const SCAN_BYTES: usize = 1 << 20;
 
-/// The one scan that needs no permit, how many scans there were at once when it began, and its call.
-type OwnScan<Call> = (CatchUp, usize, Pin<Box<Call>>);
+/// A scan that is under way, or whose answer has not been taken.
+struct Scan<Call> {
+    catch_up: CatchUp,
+    /// How many scans there were to be at once when it began.
+    one_of: usize,
+    call: Pin<Box<Call>>,
+}
 
 /// What one read works with.
 pub(super) struct Resources<'a, C> {
@@ -58,7 +64,8 @@ pub(super) struct Reader<C: Detach> {
     named: Option<Timestamp>,
     streams: Streams,
     calls: FuturesUnordered<Join<Ready<Sent>, C::Call>>,
-    own_scan: Option<OwnScan<C::Call>>,
+    /// Oldest first.
+    scans: Vec<Scan<C::Call>>,
     reads: u64,
     max_scans: ScanLimit,
 }
@@ -77,16 +84,26 @@ impl<C: Detach> Reader<C> {
             span,
             named,
             calls: FuturesUnordered::new(),
-            own_scan: None,
+            scans: Vec::new(),
             reads: 0,
             max_scans: ScanLimit(usize::MAX),
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.cursor.bytes()
-            + self.streams.bytes()
-            + self.own_scan.as_ref().map_or(0, |_| SCAN_BYTES)
+        self.cursor.bytes() + self.streams.bytes() + self.scans.len() * SCAN_BYTES
+    }
+
+    /// Gives up enough scans to free `bytes`, but never the last.
+    pub fn shrink_by(&mut self, bytes: usize) {
+        self.keep_scans(self.scans.len().saturating_sub(bytes.div_ceil(SCAN_BYTES)).max(1));
+    }
+
+    /// Gives up all but the oldest scans. The others will be sent again.
+    fn keep_scans(&mut self, count: usize) {
+        for scan in self.scans.drain(count.min(self.scans.len())..).rev() {
+            self.streams.repeat(scan.catch_up);
+        }
     }
 
     pub fn page(
@@ -125,48 +142,55 @@ impl<C: Detach> Reader<C> {
     ) -> Result<(), Error> {
         self.reads += 1;
         // As with a push, an old failure says nothing of the cluster now. The scan is then repeated.
-        _ = poll_fn(|context| Poll::Ready(self.poll_own_scan(context))).await;
-        self.streams.repeat_all_but(self.own_scan.as_ref().map(|(scan, ..)| scan));
+        while poll_fn(|context| Poll::Ready(self.poll_scans(context))).await.is_ready() {}
+        // One for each scan but one.
+        let mut held = Vec::new();
+        while held.len() + 1 < self.scans.len() {
+            match resources.shared_scans.map(Semaphore::try_acquire).transpose() {
+                Ok(permit) => held.push(permit),
+                Err(_) => self.keep_scans(held.len() + 1),
+            }
+        }
         let all_permits = || stream::repeat(()).then(|()| permit(resources.shared_scans));
         let mut permits = pin!(all_permits());
-        let mut scans = FuturesUnordered::new();
         let reading = poll_fn(|context| {
             loop {
+                held.truncate(self.scans.len().saturating_sub(1));
                 self.streams.resolve(&mut self.cursor, resources.history);
                 if !self.has_read(resources.limit, resources.history, &is_done) {
                     self.send_calls(&resources);
-                    self.begin_own_scan(&resources);
                     let at_once = self.scans_at_once(resources.budget);
-                    while scans.len() + 1 < at_once
-                        && let Poll::Ready(permit) = permits.poll_next_unpin(context)
-                        && let Some(scan) = self.streams.next_scan()
-                    {
-                        let call = begin(resources.client, &scan);
-                        scans.push(join(ready((scan, at_once, permit)), call));
+                    if self.scans.is_empty() {
+                        self.begin_scan(resources.client, at_once);
                     }
-                    if scans.len() + 1 >= at_once {
+                    while self.scans.len() < at_once
+                        && let Poll::Ready(permit) = permits.poll_next_unpin(context)
+                        && self.begin_scan(resources.client, at_once)
+                    {
+                        held.push(permit.flatten());
+                    }
+                    if self.scans.len() >= at_once {
                         // A wait for a permit that is left over would take one, and keep it.
                         permits.set(all_permits());
                     }
                     // A stream is free again if its last scans have turned out to be needless.
                     self.send_calls(&resources);
-                } else if scans.is_empty() {
+                } else if self.scans.len() <= 1 {
                     return Poll::Ready(Ok(()));
                 }
                 if let Poll::Ready(Some((sent, result))) = self.calls.poll_next_unpin(context) {
                     self.take_push(&sent, result)?;
-                } else if let Poll::Ready(result) = self.poll_own_scan(context) {
-                    result?;
-                } else if let Poll::Ready(Some((begun, result))) = scans.poll_next_unpin(context) {
-                    let (scan, one_of, _permit) = begun;
-                    self.take_scan(scan, one_of, result)?;
                 } else {
-                    return Poll::Pending;
+                    ready!(self.poll_scans(context))?;
                 }
             }
         });
         let result = reading.await;
-        result.inspect_err(|_: &Error| self.streams.shorten_window(&mut self.cursor))
+        result.inspect_err(|_: &Error| {
+            // Scans of the longer window could fail the next reads, one after another.
+            self.keep_scans(1);
+            self.streams.shorten_window(&mut self.cursor);
+        })
     }
 
     fn send_calls(&mut self, Resources { client, history, budget, .. }: &Resources<C>) {
@@ -178,13 +202,11 @@ impl<C: Detach> Reader<C> {
         }
     }
 
-    fn begin_own_scan(&mut self, Resources { client, budget, .. }: &Resources<C>) {
-        if self.own_scan.is_none()
-            && let Some(scan) = self.streams.next_scan()
-        {
-            let call = Box::pin(begin(client, &scan));
-            self.own_scan = Some((scan, self.scans_at_once(*budget), call));
-        }
+    /// Returns false if there is nothing to scan.
+    fn begin_scan(&mut self, client: &Client<C>, one_of: usize) -> bool {
+        let Some(catch_up) = self.streams.next_scan() else { return false };
+        self.scans.push(Scan { call: Box::pin(begin(client, &catch_up)), catch_up, one_of });
+        true
     }
 
     fn scans_at_once(&mut self, budget: Budget) -> usize {
@@ -209,11 +231,16 @@ impl<C: Detach> Reader<C> {
         if sent.read < self.reads { Ok(()) } else { Err(self.blame(error, sent.after)) }
     }
 
-    fn poll_own_scan(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
-        let Some((.., call)) = &mut self.own_scan else { return Poll::Pending };
-        let result = std::task::ready!(call.as_mut().poll(context));
-        let (scan, one_of, _) = self.own_scan.take().expect("it was just polled");
-        Poll::Ready(self.take_scan(scan, one_of, result))
+    /// Takes the answer to one scan. A scan that has failed will be sent again.
+    fn poll_scans(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
+        for place in 0..self.scans.len() {
+            if let Poll::Ready(result) = self.scans[place].call.as_mut().poll(context) {
+                let Scan { catch_up, one_of, .. } = self.scans.remove(place);
+                let taken = self.take_scan(catch_up.clone(), one_of, result);
+                return Poll::Ready(taken.inspect_err(|_| self.streams.repeat(catch_up)));
+            }
+        }
+        Poll::Pending
     }
 
     fn take_scan(

@@ -134,6 +134,12 @@ impl Feeds {
         let mut parked = self.parked.lock();
         parked.push_back((Instant::now(), opened));
         let mut bytes: usize = parked.iter().map(|(_, it)| it.feed.bytes()).sum();
+        // To give up scans costs a consumer less than to lose its feed.
+        for (_, Opened { feed, .. }) in parked.iter_mut() {
+            let before = feed.bytes();
+            feed.shrink_by(bytes.saturating_sub(self.max_bytes));
+            bytes -= before - feed.bytes();
+        }
         loop {
             let is_full = parked.len() > MAX_CONSUMERS || bytes > self.max_bytes;
             let feeds = parked.iter().map(|(since, it)| (since.elapsed(), it.feed.is_unfinished()));
