@@ -18,6 +18,7 @@ A message ends before an answer that would take it past 1 MiB. That answer begin
 
 `a_message_ends_before_an_answer_that_does_not_fit`, in `crates/tallydb/tests/ports/stream.rs`. It passed without the fix at first, since a small node's window held under 1 MiB of its answers.
 It now leaves twelve answers of 686 KB unread, and without the fix two came in one message.
+`smaller_answers_come_in_messages_of_at_most_a_mebibyte` leaves twelve of 265 KB, which come three to a message. Both offer a window of 64 KiB, since with the usual one few of those ever gathered.
 
 ## Cost
 

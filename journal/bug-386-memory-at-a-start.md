@@ -17,7 +17,7 @@ It finds the secret first.
 ## Test
 
 `opening_a_log_takes_no_more_than_one_file_and_its_mirror`. It passed without the fix at first, since only a start after a crash looks for the log's end.
-It now opens a copy of a log that is in use, and took 164 MiB without the fix, for a file of 40.
+It now opens a copy of a log that is in use, and took 164 MiB without the fix, for a file of 40. It holds a clean start to the same bound.
 
 ## Cost
 

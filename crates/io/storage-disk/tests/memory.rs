@@ -37,7 +37,9 @@ fn opening_a_log_takes_no_more_than_one_file_and_its_mirror() {
     drop(log);
     let file_mib = dir.path().join(format!("{:016}.raftlog", 1)).metadata().unwrap().len() >> 20;
     let before = peak_mib();
-    DiskLog::open(&crashed).unwrap();
-    let taken = peak_mib() - before;
-    assert!(taken < 3 * file_mib, "it took {taken} MiB for a file of {file_mib}");
+    for (start, dir) in [("a clean start", &dir), ("a start after a crash", &crashed)] {
+        DiskLog::open(dir).unwrap();
+        let taken = peak_mib() - before;
+        assert!(taken < 3 * file_mib, "{start} took {taken} MiB for a file of {file_mib}");
+    }
 }

@@ -18,7 +18,7 @@ use tally_server::proto::{
 };
 use tally_types::NodeId;
 use tokio::time::sleep;
-use tonic::{Code, Status, Streaming};
+use tonic::{Code, Status, Streaming, transport::Endpoint};
 
 use crate::{Cluster, grpc::pay};
 
@@ -347,9 +347,8 @@ async fn a_stream_that_asks_for_heartbeats_gets_them_while_an_answer_is_slow() {
     panic!("no heartbeat came");
 }
 
-/// One answer may take nearly all of the 4 MiB that a client accepts, so it must never be added to a full message.
-#[tokio::test]
-async fn a_message_ends_before_an_answer_that_does_not_fit() {
+/// Looks a hold of 1,000 payees up twelve times, and reads nothing until all are answered. Returns the sizes of each message's answers.
+async fn sizes_of_gathered_answers(captures: usize) -> Vec<Vec<usize>> {
     let cluster = Cluster::start(1);
     let payees = 1000..2000;
     let accounts = Vec::from_iter(payees.clone().map(|id| json!({"id": id})));
@@ -364,13 +363,17 @@ async fn a_message_ends_before_an_answer_that_does_not_fit() {
     cluster
         .post("/v1/holds", json!({"id": "large", "legs": legs(60), "expires_in_ms": 3_600_000}))
         .ok();
-    for id in 0..55 {
+    for id in 0..captures {
         let capture = json!({"id": id.to_string(), "legs": legs(1), "final": false});
         cluster.post("/v1/accounts/1/holds/large/capture", capture).ok();
     }
     let find = GetHoldRequest { payer: 1, id: "large".into(), at: None };
-    let (node, mut left) = (cluster.node(1), 12);
-    let mut exchange = Exchange::open(&node, None).await;
+    let (node, mut left, mut messages) = (cluster.node(1), 12, Vec::new());
+    let endpoint = Endpoint::from_shared(format!("http://{}", node.grpc)).unwrap();
+    let channel = endpoint.initial_stream_window_size(64 << 10).connect().await.unwrap();
+    let (sender, requests) = mpsc::unbounded();
+    let answers = LedgerStreamClient::new(channel).exchange(requests).await.unwrap().into_inner();
+    let mut exchange = Exchange { sender, answers };
     exchange.send(0, vec![Call::GetHold(find); left]);
     // Answers gather while none is read, since they are more than the transport takes.
     let answered = r#"tallydb_request_seconds_count{operation="get_hold"}"#;
@@ -384,10 +387,25 @@ async fn a_message_ends_before_an_answer_that_does_not_fit() {
         let answers = exchange.answers.message().await.unwrap().unwrap().answers;
         left -= answers.len();
         let found = answers.iter().filter(|it| !matches!(it.reply, Some(Reply::Problem(_))));
-        let sizes = Vec::from_iter(found.map(prost::Message::encoded_len));
+        messages.push(found.map(prost::Message::encoded_len).collect());
+    }
+    messages
+}
+
+/// One answer may take nearly all of the 4 MiB that a client accepts, so it must never be added to a full message.
+#[tokio::test]
+async fn a_message_ends_before_an_answer_that_does_not_fit() {
+    for sizes in sizes_of_gathered_answers(55).await {
         assert!(
             sizes.len() <= 1 && sizes.iter().all(|size| (1 << 19..1 << 20).contains(size)),
             "{sizes:?}"
         );
+    }
+}
+
+#[tokio::test]
+async fn smaller_answers_come_in_messages_of_at_most_a_mebibyte() {
+    for sizes in sizes_of_gathered_answers(20).await {
+        assert!(sizes.iter().sum::<usize>() <= 1 << 20, "{sizes:?}");
     }
 }
