@@ -79,6 +79,41 @@ impl Cluster {
         list(self.dir.path().join("archive").join(cluster).join("history")).flat_map(list).collect()
     }
 
+    /// Also empties their caches.
+    fn kill_and_start_all(&self) {
+        (1..=3).for_each(|node| self.lab.kill(NodeId(node)).unwrap());
+        (1..=3).for_each(|node| self.lab.start(NodeId(node)).unwrap());
+    }
+
+    /// Returns an outage in which all these questions have failed. That shows that their history has left the
+    /// nodes, which it does only between outages.
+    fn outage_that_fails(&self, questions: &[Question]) -> ArchiveOutage {
+        let fails = |(method, path, body): &Question| {
+            eventually(|| {
+                let answer = send_once(&self.node(1), method, path, body);
+                let has_failed = answer.text.contains("the archive");
+                (has_failed || ![429, 503, 504].contains(&answer.status)).then_some(has_failed)
+            })
+        };
+        let mut pause = Duration::from_secs(2);
+        eventually(|| {
+            std::thread::sleep(pause);
+            let outage = ArchiveOutage::begin(&self.lab.manifest().unwrap()).unwrap().unwrap();
+            if questions.iter().all(fails) {
+                return Some(outage);
+            }
+            // A node that has read the files between outages answers from its cache.
+            let failed = self.metric("tallydb_archive_failed_reads_total");
+            if self.metric("tallydb_archive_reads_total") == failed {
+                return None;
+            }
+            self.kill_and_start_all();
+            // Nodes that keep restarting would never get to evict the rest.
+            pause *= 2;
+            questions.iter().all(fails).then_some(outage)
+        })
+    }
+
     /// Waits until each question fails, for a reason that has these words.
     fn await_failures(&self, questions: &[Question], words: &str) {
         for (method, path, body) in questions {
@@ -120,20 +155,11 @@ fn archived_history_gives_the_same_answers_or_says_what_is_wrong() {
     cluster.restart_with_archive();
     cluster.await_archive();
 
-    // That these fail shows that the history has left the nodes, which it does only between outages.
-    let outage = eventually(|| {
-        std::thread::sleep(Duration::from_secs(2));
-        let outage = ArchiveOutage::begin(&cluster.lab.manifest().unwrap()).unwrap();
-        let fails = |(method, path, body): &Question| {
-            send_once(&cluster.node(1), method, path, body).text.contains("the archive")
-        };
-        questions.iter().all(fails).then_some(outage)
-    });
+    let outage = cluster.outage_that_fails(&questions);
     cluster.await_failures(&questions, "the archive, which cannot be reached");
     // An audit or a poll fails with the first of its scans that does. The others may still be
     // waiting for a thread, and only the end of their nodes ends them for certain.
-    (1..=3).for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
-    (1..=3).for_each(|node| cluster.lab.start(NodeId(node)).unwrap());
+    cluster.kill_and_start_all();
     let reads = cluster.metric("tallydb_archive_reads_total");
     for number in 0..50 {
         cluster.post("/v1/transfers", transfer(&format!("new-{number}"), 2, 300, 1)).ok();
@@ -342,14 +368,9 @@ fn only_the_old_part_of_a_tags_list_needs_the_archive_and_no_name_does() {
     pay("second", &["old"]);
     cluster.restart_with_archive();
     cluster.await_archive();
-    let outage = eventually(|| {
-        std::thread::sleep(Duration::from_secs(2));
-        let outage = ArchiveOutage::begin(&cluster.lab.manifest().unwrap()).unwrap();
-        let answer = send_once(&cluster.node(1), "GET", "/v1/transfers?tag=old", "");
-        answer.text.contains("the archive").then_some(outage)
-    });
-    (1..=3).for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
-    (1..=3).for_each(|node| cluster.lab.start(NodeId(node)).unwrap());
+    let outage =
+        cluster.outage_that_fails(&[("GET", "/v1/transfers?tag=old".into(), String::new())]);
+    cluster.kill_and_start_all();
 
     let list = |tag| ids(&cluster.get(&format!("/v1/transfers?tag={tag}")).ok()["transfers"]);
     assert!(list("new").is_empty());
