@@ -36,6 +36,6 @@ With the fix it made 3,318, and none failed. `searches_agree_with_a_plain_list` 
 ## Cost
 
 Beyond the budget, a search for an old hold reads about one version for each hold of its pool. One search serves all the writes that wait on that row.
-A decline or a sweep after an expiry needs the exact sum, and so still waits for the whole index.
+A decline or a sweep after an expiry needs the exact sum, and so still waited for the whole index: see [bug 418](bug-418-declines-wait-for-indexes.md).
 
 **Changelog:** none, since no release had it.

@@ -3,9 +3,9 @@
 
 use tally_types::{
     Action, Expect, FoundReservations, Head, Key, MAX_RESERVATIONS, Note, Op, Refusal, Reservation,
-    ReservationIndex, Reserved, Revision, Row, Swing, Timestamp, TurnAction, Value, Version,
-    is_collected,
-    testhooks::{Bug, Limit, limit, planted},
+    ReservationIndex, Reservations, Reserved, Revision, Row, Swing, Timestamp, TurnAction, Value,
+    Version, is_collected,
+    testhooks::{Bug, Limit, limit, planted, reached},
 };
 
 use crate::escrow::Escrow;
@@ -30,6 +30,22 @@ pub(crate) enum Judgement {
 pub(crate) struct Known {
     pub index: Option<ReservationIndex>,
     pub found: FoundReservations,
+}
+
+/// What is reserved at `at`, as exactly as is known. If only a schedule of lapses could tell, it has the next too.
+fn reserved_at(
+    reserved: &Reservations,
+    at: Timestamp,
+    known: Option<&Known>,
+) -> (Reserved, Option<Timestamp>) {
+    let all = reserved.at(at, known.and_then(|known| known.index.as_ref()));
+    match known.filter(|_| !all.is_exact).and_then(|known| known.found.reserved(at)) {
+        Some((all, next_lapse)) => {
+            reached("sum taken from a schedule of lapses");
+            (all, Some(next_lapse))
+        }
+        None => (all, None),
+    }
 }
 
 impl Judgement {
@@ -77,7 +93,7 @@ pub(crate) fn judge(
     let mut held = Held { all: Reserved::NOTHING, left: None };
     if let Some(Row { reserved, .. }) = row.filter(|row| !row.reserved.is_empty()) {
         let index = known.and_then(|known| known.index.as_ref());
-        held.all = reserved.at(at, index);
+        (held.all, _) = reserved_at(reserved, at, known);
         if op.action.is_sweep() && !held.all.is_exact {
             return Judgement::NeedsIndex;
         }
@@ -350,18 +366,16 @@ fn judge_reservation(action: &Action, held: Held, escrow: &Escrow) -> Judgement 
 /// The intent of a sweep that was admitted at `at`. It has the row to itself, so until it is decided only
 /// the lapse of a reservation can change what is there to take.
 #[cold]
-pub(crate) fn measure(
-    sweep: &mut Action,
-    at: Timestamp,
-    head: &Head,
-    index: Option<&ReservationIndex>,
-) {
+pub(crate) fn measure(sweep: &mut Action, at: Timestamp, head: &Head, known: Option<&Known>) {
     let (Action::Sweep { amount, deadline, .. }, Some(row)) = (sweep, &head.row) else {
         unreachable!("only a sweep of a row that exists is measured");
     };
-    let unreserved = i128::from(row.total) - row.reserved.at(at, index).sum;
+    let (reserved, next_lapse) = reserved_at(&row.reserved, at, known);
+    let unreserved = i128::from(row.total) - reserved.sum;
     if unreserved < i128::from(*amount) {
-        (*amount, *deadline) = (unreserved.max(0) as i64, row.reserved.next_lapse(at, index));
+        let index = known.and_then(|known| known.index.as_ref());
+        *amount = unreserved.max(0) as i64;
+        *deadline = next_lapse.unwrap_or_else(|| row.reserved.next_lapse(at, index));
     }
 }
 

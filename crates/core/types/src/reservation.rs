@@ -16,11 +16,13 @@
 //!
 //! The summary is enough to judge most writes, and is exact until the next lapse. Whoever needs more
 //! [rebuilds](Rebuild) a [`ReservationIndex`] from those versions. A leaseholder keeps that in memory.
-//! If it has no room, it *searches* the same versions for just the reservations that writes name.
+//! If it has no room, it *searches* the same versions for just the reservations that writes name, and it has the
+//! exact sum from a schedule of the next few lapses, which the index left behind.
 
 mod follower;
 mod found;
 mod index;
+mod lapses;
 mod rebuild;
 
 use std::{borrow::Cow, sync::Arc};
@@ -237,7 +239,7 @@ impl Reservations {
         index: &mut Option<ReservationIndex>,
         found: &mut FoundReservations,
     ) {
-        let released = change.and_then(|note| found.follow(note));
+        let released = found.follow(change, at);
         let old = match self.list() {
             _ if is_tied && change.is_none() => return,
             Ok(list) if change.is_none() && stays_as_it_is(list, at) => return,

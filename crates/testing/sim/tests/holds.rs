@@ -1,6 +1,6 @@
 //! The races of holds and of changes to accounts, one at a time. All times here are simulated.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use futures::future::{RemoteHandle, join_all};
 use tally_client::{
@@ -15,6 +15,8 @@ use tally_types::{
     testhooks::{self, Limit},
 };
 use tally_workload::recorder::AccountOp;
+
+use crate::cards::{sending, transfer};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 20;
@@ -489,9 +491,11 @@ fn pools_whose_indexes_do_not_fit_together_take_turns() {
         send(&mut scene, AccountOp::Hold(Hold::new(transfer, HOUR).unwrap()));
     }
     for number in 0..5 {
-        // Only an index can tell what is available after an expiry, as a decline must.
-        for pool in [ALICE, BOB, CAROL] {
-            must(&mut scene, pool_hold(pool, &format!("short{number}"), 1, ms(500)));
+        // Only an index can tell what is available after more expiries than a schedule lists, as a decline must.
+        for (pool, short) in
+            [ALICE, BOB, CAROL].into_iter().flat_map(|pool| (0..9).map(move |it| (pool, it)))
+        {
+            must(&mut scene, pool_hold(pool, &format!("short{number}/{short}"), 1, ms(500)));
         }
         scene.run_for(ms(1000));
         let payments =
@@ -557,4 +561,39 @@ fn every_void_is_answered_however_many_pools_lack_their_indexes() {
     }
     let failed = scene.finish(join_all(voids)).iter().filter(|void| void.is_err()).count();
     assert!(failed == 0, "{failed} voids got no answer");
+}
+
+/// Their node has room for the index of one. Each has 17 holds that last, and a cent that was held until just now.
+fn pools_after_an_expiry() -> (Scene, Range<u64>) {
+    let mut layout = Layout::plain(1);
+    layout.limits.indexed_reservations = 20;
+    let (mut scene, pools) = (Scene::new(&layout, &[(ALICE, 1)]), 100..400);
+    for pool in pools.clone() {
+        scene.ask(async move |client| client.open(NewAccount::new(AccountId(pool))).await);
+        assert_eq!(pay(&mut scene, tally_sim::BANK.0, pool, 18), None);
+        let holds = (0..17).map(|number| pool_hold(pool, &number.to_string(), 1, HOUR));
+        let holds = join_all(holds.map(|hold| begin(&scene, ms(0), hold)));
+        scene.finish(holds);
+        must(&mut scene, pool_hold(pool, "short", 1, ms(100)));
+    }
+    scene.run_for(ms(1000));
+    (scene, pools)
+}
+
+#[test]
+fn every_decline_is_answered_however_many_pools_lack_their_indexes() {
+    let (mut scene, pools) = pools_after_an_expiry();
+    let payments = join_all(pools.map(|pool| scene.begin_paying(pool, ALICE, 2)));
+    for paid in scene.finish(payments) {
+        let receipt = paid.result.expect("a payment got no answer");
+        assert_eq!(declined(receipt), Some(Reason::InsufficientFunds));
+    }
+}
+
+#[test]
+fn every_sweep_is_answered_however_many_pools_lack_their_indexes() {
+    let (mut scene, pools) = pools_after_an_expiry();
+    let sweep = |pool| sending(transfer("sweep", pool, ALICE, 100).up_to().unwrap());
+    let sweeps = join_all(pools.map(|pool| begin(&scene, ms(0), sweep(pool))));
+    assert!(scene.finish(sweeps).iter().all(|receipt| receipt.swept == Some(1)));
 }

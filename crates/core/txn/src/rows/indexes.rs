@@ -6,8 +6,9 @@
 //!
 //! All of a node's indexes have one budget. If they would take more, the node ranks their [claims](IndexClaim), and
 //! denies room to the last. Those rows go by their summaries. A write that names one reservation, as a void does, has the
-//! history *searched* for it. That is a rebuild which keeps nothing else, and so needs no room. Only a write that
-//! needs the exact sum, as a refusal may, waits in line for room.
+//! history *searched* for it. That is a rebuild which keeps nothing else, and so needs no room. A write that
+//! needs the exact sum, as a refusal may, has it from the *schedule of lapses* that the index left behind, which is about a
+//! hundredth of its size. Only if there is none, or that has run out, does the write wait in line for room.
 //!
 //! A row with no index makes no checkpoint, so each of its writes makes every rebuild longer. Once it is in *arrears*
 //! by as many versions as it has reservations, it gets a turn in memory too, and makes up for them at 64 times the pace.
@@ -206,8 +207,14 @@ impl Indexes {
     /// As [`Self::want`], for a write.
     #[inline]
     pub(super) fn want_for(&mut self, op: &Op, head: &Head, now: Uptime, out: &mut Outbox) {
-        if is_summarized(head) && op.action.reservation().is_some() {
-            self.0.entry(op.key.clone()).or_default().named = Some(now);
+        if is_summarized(head)
+            && let Some(reservation) = op.action.reservation()
+        {
+            let Indexed { named, known, .. } = self.0.entry(op.key.clone()).or_default();
+            *named = Some(now);
+            if let Some(index) = &known.index {
+                known.found.copy(reservation, index, now);
+            }
         }
         self.want(&op.key, head, now, out);
     }
@@ -306,7 +313,9 @@ impl Indexes {
                     // An earlier tenure may have left arrears.
                     indexed.arrears = indexed.arrears.max(indexed.size);
                 }
-                indexed.known.index = None;
+                if let Some(index) = indexed.known.index.take() {
+                    indexed.known.found.succeed(index);
+                }
                 indexed.fit_rebuild();
             }
         }

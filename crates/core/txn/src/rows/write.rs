@@ -145,7 +145,7 @@ impl Rows {
                 row.floor = row.floor.max(head.changed_by(at));
                 let mut intent = Intent { id: id.clone(), prepared: at, action: op.action.clone() };
                 if op.action.is_sweep() {
-                    measure(&mut intent.action, at, head, self.indexes.get(&op.key, head));
+                    measure(&mut intent.action, at, head, self.indexes.known(&op.key, head));
                 }
                 let lock = out.redo.locks.add_intent(attempt, &op.key, &intent);
                 let mut state =

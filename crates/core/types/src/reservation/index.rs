@@ -7,7 +7,7 @@ use std::{
     ops::Bound::{Excluded, Included, Unbounded},
 };
 
-use super::{Note, Reservation, Reserved, Summary};
+use super::{Note, Reservation, Reserved, Summary, lapses::LapseSchedule};
 use crate::{
     Timestamp,
     testhooks::{Limit, limit},
@@ -85,6 +85,13 @@ impl ReservationIndex {
 
     pub(super) fn left_of(&self, reservation: &Reservation) -> Option<u64> {
         Some(self.all.get(&ByLapse::of(*reservation))?.left)
+    }
+
+    /// It begins at the moment that was last asked about, since many may have lapsed since the last write.
+    pub(super) fn schedule(&self) -> LapseSchedule {
+        let (from, ..) = self.lapsed.get();
+        let later = self.all.range((Excluded(ByLapse::last_at(from)), Unbounded));
+        LapseSchedule::new(from, self.reserved(from), later.map(|(key, it)| (key.until, it.left)))
     }
 
     pub(super) fn to_list(&self) -> Vec<(Reservation, u64)> {

@@ -187,6 +187,67 @@ fn searches_agree_with_a_plain_list() {
     assert!(standing > 1000 && gone > 1000, "{standing} stood, and {gone} were gone");
 }
 
+/// Indexes go at any moment, also after reads ahead of the writes. Most releases know what was left.
+#[test]
+fn schedules_of_lapses_agree_with_a_plain_list() {
+    let mut below = random();
+    let (mut books, mut at, mut told) = (Books::default(), Timestamp(1), 0);
+    // It is never lost, so it can say what a search would have found.
+    let mut twin = Books::default();
+    for step in 0..60_000 {
+        at.0 += if below(5000) == 0 { 100_000 } else { below(8) };
+        books.model.retain(|(each, _)| at < each.until);
+        let place = below(books.model.len().max(1) as u64) as usize;
+        let change = match (below(10), books.model.get_mut(place)) {
+            (..5, _) => {
+                let (until, amount) = (Timestamp((at.0 / 5 + 1 + below(1000)) * 5), below(100));
+                let reservation = Reservation { owner: step, since: at, until, amount };
+                books.model.push((reservation, amount));
+                Some(Note::Stands(reservation, 0))
+            }
+            (5, Some((reservation, left))) => {
+                let amount = below(*left + 1);
+                *left -= amount;
+                Some(Note::Taken(*reservation, amount))
+            }
+            (6, Some(_)) => {
+                let (reservation, left) = books.model.swap_remove(place);
+                if let Some(index) = twin.index.as_ref().filter(|_| below(20) > 0) {
+                    books.found.copy(&reservation, index, Uptime::ZERO);
+                }
+                Some(Note::Released(reservation, below(left + 1)))
+            }
+            _ => None,
+        };
+        twin.write(change, at);
+        if !books.reserved.is_summarized() {
+            books.found = FoundReservations::default();
+        }
+        books.write(change, at);
+        if below(30) == 0
+            && let Some(mut rebuild) = Rebuild::new(&Key::default(), books.head())
+        {
+            assert!(books.read_page(&mut rebuild, usize::MAX));
+            books.index = Some(rebuild.finish());
+            // No rebuild begins in the middle of a version.
+            at.0 += 1;
+        }
+        books.check(Timestamp(at.0 + below(30)));
+        if let Some(index) = books.index.take_if(|_| below(2) == 0) {
+            books.found.succeed(index);
+        }
+        for then in [0, below(100)].map(|ahead| Timestamp(at.0 + ahead)) {
+            let Some((reserved, next_lapse)) = books.found.reserved(then) else { continue };
+            let in_force = || books.model.iter().filter(|(each, _)| then < each.until);
+            let (count, sum) = (in_force().count(), in_force().map(|it| i128::from(it.1)).sum());
+            assert_eq!(reserved, Reserved { count, sum, is_exact: true });
+            assert!(then < next_lapse && in_force().all(|(each, _)| next_lapse <= each.until));
+            told += 1;
+        }
+    }
+    assert!(told > 20_000, "it could tell only {told} times");
+}
+
 #[test]
 fn versions_stay_small_and_a_rebuild_reads_about_one_for_each_reservation() {
     const COUNT: u64 = 5000;
