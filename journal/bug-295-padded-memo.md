@@ -24,4 +24,4 @@ The first version left empty extras behind, so such a hold was unequal to its ca
 
 ## Cost
 
-A routing client's transfer with extras is built once more, and its metadata is checked. That was not measured. A look-up of a hold still loads the padded captures that are stored already, all at once, which is [bug 412](bug-412-stored-padded-captures.md).
+A routing client's transfer with extras is built once more, and its metadata is checked. That was not measured. A look-up of a hold still loaded the padded captures that were stored already, all at once, which was [bug 412](bug-412-stored-padded-captures.md).

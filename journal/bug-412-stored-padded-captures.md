@@ -1,6 +1,6 @@
-# Bug 412: a hold with many padded captures, which an earlier release stored, takes a node beyond its memory
+# Bug 412: a hold with many padded captures, which an earlier release stored, took a node beyond its memory
 
-Found by: a fixer (a model), who ran what [bug 295](bug-295-padded-memo.md)'s entry had left. It is open.
+Found by: a fixer (a model), who ran what [bug 295](bug-295-padded-memo.md)'s entry had left.
 
 ## How it showed
 
@@ -8,13 +8,20 @@ On 05fafd51, a hand-made hold with 4 MiB of padding got 80 captures. After the u
 
 ## Cause
 
-A look-up asks for all of a hold's captures at once. Those that are made now fit in about 4 MiB together, but each of these has the padding.
+A look-up asked for all of a hold's captures at once. Those that are made now fit in about 4 MiB together, but each of these has the padding.
 
-## What was tried
+## Fix
 
-Asking in rounds of 4 or 16 MiB, sized by the last round's records, kept the peak at 153 and 162 MiB. But the look-up was then `unavailable`, on a debug build and a crowded machine, probably because decoding
-the padding then counts towards its deadline. A hold that cannot be read is worse, so that was taken out. The next thing to try is those rounds, with a decoder that skips the padding.
+It asks for four, and then for about 12 MiB at a time, going by the largest so far (`crates/io/client/src/holds.rs`). The padding is skipped, and no longer decoded (`crates/core/ledger/src/memo.rs`).
+
+The rounds alone had been tried before. They kept the peak at 153 and 162 MiB, but the look-up was then `unavailable`, on a debug build and a crowded machine.
 
 ## Test
 
-`tests/faults/access/padded_memo.py memory --stored`, which is expected to fail. With `restore --stored` it shows that such records are backed up and restored.
+`tests/faults/access/padded_memo.py memory --stored` peaked at 435 MiB without the fix, and at 95 with it. With `restore --stored` it shows that such records are backed up and restored.
+
+## Cost
+
+The look-up of a hold with more than four captures takes one more round trip.
+
+By reading, if an earlier release stored four plain captures of a hold and then hand-made, padded ones, those are still asked for together. That was not tried. Rounds of a fixed size would cost a hold of 1,000 captures some sixty round trips.

@@ -106,15 +106,32 @@ pub(crate) fn take_extras(memo: &mut &[u8]) -> Result<Option<Box<Extras>>, Inval
     }
     let has_options = memo.split_off_first() == Some(&HAS_OPTIONS);
     let mut extras: Box<Extras> = wire::take(memo).map_err(|_| malformed())?;
-    if has_options {
+    if has_options && extras.reversal.is_some() {
         extras.options = wire::take(memo).map_err(|_| malformed())?;
+    } else if has_options {
+        let (tags, is_forced, is_tallied, sweep, two_sided) =
+            wire::take(memo).map_err(|_| malformed())?;
+        extras.options = Options { tags, is_forced, is_tallied, sweep, two_sided: Vec::new() };
         // Format 10 stored any such list that a client sent. It means nothing, and a capture must not copy it.
-        if extras.reversal.is_none() && !extras.options.two_sided.is_empty() {
-            extras.options.two_sided = Vec::new();
+        if two_sided > 0 {
+            skip_varints(memo, two_sided).ok_or_else(malformed)?;
             return Ok(Some(extras).filter(|rest| **rest != Extras::default()));
         }
     }
     Ok(Some(extras))
+}
+
+fn skip_varints(bytes: &mut &[u8], mut count: usize) -> Option<()> {
+    while count > 0 {
+        let skipped = bytes.split_off(..count)?;
+        // Each byte ends one of them, unless its high bit is set.
+        count = if skipped.is_ascii() {
+            0
+        } else {
+            skipped.iter().filter(|byte| !byte.is_ascii()).count()
+        };
+    }
+    Some(())
 }
 
 /// What follows the extras in a transfer's memo.
@@ -201,6 +218,14 @@ pub(crate) fn malformed() -> Invalid {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn numbers_of_every_length_are_skipped_exactly() {
+        let numbers = Vec::from_iter((0..64).flat_map(|bits| wire::encode(&AccountId(1 << bits))));
+        let mut bytes = &[&numbers[..], &[0x80, 7]].concat()[..];
+        assert_eq!((skip_varints(&mut bytes, 64), bytes), (Some(()), &[0x80, 7][..]));
+        assert_eq!(skip_varints(&mut &numbers[..numbers.len() - 1], 64), None);
+    }
 
     #[test]
     fn specimens() {

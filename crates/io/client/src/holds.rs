@@ -20,6 +20,8 @@ type Endings = Vec<(HoldEnding, Receipt)>;
 
 /// Reading more of a hold's captures than this is a [large read](Cluster::large_reads).
 const FEW_CAPTURES: u64 = 4;
+/// About how much of them is asked for at once. Only a hold that format 10 stored with padding has more.
+const ROUND_BYTES: usize = 12 << 20;
 
 impl<C: Cluster> Client<C> {
     /// Places or declines a hold. Idempotent: a retry returns the first outcome, whatever has
@@ -356,9 +358,22 @@ impl<C: Cluster> Client<C> {
             from = next;
         }
         ids.reverse();
-        let requests = (0..ids.len()).map(|i| Transfer::find_request(payer, &ids[i]));
-        let found = ids.iter().zip(self.cluster.call_all(requests).await);
-        found.map(|(id, it)| HoldEnding::found(id, it?)?.ok_or(Error::Unintelligible)).collect()
+        self.find_captures(payer, &ids).await
+    }
+
+    /// Each capture's record quotes its hold, so the first few tell how many to ask for at once.
+    async fn find_captures(&self, payer: AccountId, ids: &[TransferId]) -> Result<Endings, Error> {
+        let (mut captures, mut at_once, mut largest) = (Vec::new(), FEW_CAPTURES as usize, 1);
+        while let Some(ids) = ids[captures.len()..].chunks(at_once).next() {
+            let requests = (0..ids.len()).map(|i| Transfer::find_request(payer, &ids[i]));
+            for (id, found) in ids.iter().zip(self.cluster.call_all(requests).await) {
+                let found = found?;
+                largest = largest.max(found.bytes_read());
+                captures.push(HoldEnding::found(id, found)?.ok_or(Error::Unintelligible)?);
+            }
+            at_once = ROUND_BYTES.div_ceil(largest);
+        }
+        Ok(captures)
     }
 
     /// The transfer that a hold became, if it had a capture with no id.
