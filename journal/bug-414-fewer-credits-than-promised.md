@@ -11,10 +11,13 @@ By the limits' arithmetic, it takes about 3 GiB to be sure of one full range, an
 
 Such credits stay in memory on every replica, and a node now refuses them rather than outgrow its memory. That fix stays, since a node that is killed for its memory stops all its ranges.
 
-## What was weighed
+## What was tried
 
-None of these was built. Saved states that do not copy the locks would spare followers most of their share, but a leaseholder takes about a kilobyte for each intent too.
-To keep the promise on any node, committed credits that cannot settle yet would have to wait on disk.
+Saving a range's state copies its locks several times. A build encoded the state and the engine's manifest into buffers of the right size, and had the manifest share the state's bytes.
+With that, and the budget raised from a 64th of the memory to a 22nd, 179,277 credits took nodes of 256 MiB to 367, where 307 are allowed. It kept neither the promise nor the bound, so none of it was merged.
+
+Fewer copies cannot be enough. A leaseholder takes about a kilobyte for each intent, so one full range is about 180 MB, and a node can have any number of ranges.
+To keep the promise on any node, committed credits that cannot settle yet would have to wait on disk. That was not built.
 
 ## Test
 

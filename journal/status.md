@@ -77,7 +77,6 @@ These came too late for the whole suite, and have had no tester. Apply one with 
 |---|---|---|
 | [regions](unmerged/regions.patch) | 252 | It lifts a region's limit only on proof that zones are close. It replaces two tests. Nobody else has read it |
 | [contention](unmerged/contention.patch) | 415, the slow cross-check of archived history, and the case of 240 | It changes who waits for whom. Of 4,240 seeds from 64030000, two failed: 64030206 (`--indexes --large-values --cards --dates --cold-starts`) and 64032996 (`--archive --stores --indexes --large-values --cold-starts`). The case of 240 is unfinished |
-| [memory](unmerged/memory.patch) | Work towards 414, 54 and 412, and the test of 418 | Unfinished. Nobody else has read it |
 
 ### Fixed
 
