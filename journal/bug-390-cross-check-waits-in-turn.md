@@ -23,8 +23,13 @@ Users' keys are cut into pieces as the other spans are.
 
 One more look-up of routes. Each window still reads all users' rows.
 
-## What is left
+## The archive's periods
 
-Seed 62011350 with all seven flags, on a commit that never landed, also ran out of its two minutes. All its data lay in one range, and it had checked history up to its 22nd second, at a steady pace.
-Each window walks the pages of all keys again, and the simulator's 128 KiB of memory and tiny archived periods made the windows a fraction of a second long. No answer was wrong.
-A cure is a scan that skips the pages outside its window. That was not built, and the time limit was left as it is.
+Seeds 62011350, on a commit that never landed, and 63005764, on c8883fb3, also ran out of their two minutes. Both had all seven flags, and all their data in one range. No answer was wrong.
+
+We first blamed the simulator's 128 KiB of memory. But the trace showed that each period of the archive, of some 45 ms, became a window of its own. A window took 25 pages of versions, in two chains, and windows come one after another.
+
+A window now has up to 32 periods, which are read eight at a time. With only that change, the cross-check of seed 63005764 takes 26 s.
+`a_cross_check_does_not_wait_for_each_archived_period_in_turn`, in `crates/testing/sim/tests/archive/cross_check.rs`, took 2.4 s without the fix and 0.9 s with it, and allows 1.5 s.
+
+Each period still passes over the newest version of every row, which stays on the disk. Skipping those was weighed and not built: a scan that wrongly skipped the disk would miss history in silence.

@@ -20,6 +20,8 @@ use tally_types::{
 use crate::{Client, Runtime, Via};
 
 const PARALLEL_SCANS: usize = 8;
+/// A window is cut short at this many periods of one range's archived history.
+const MAX_PERIODS: usize = 32;
 const PAGE_ROWS: u32 = 1000;
 /// How often a page is asked for, while the errors are transient.
 const MAX_TRIES: u32 = 10;
@@ -32,6 +34,40 @@ enum Source {
     Records,
     Versions,
     UsersRows,
+}
+
+/// What is still to be read of a window: some keys, in all of its time or in one period of it.
+#[derive(Clone, Debug)]
+struct Unread {
+    source: Source,
+    span: Span,
+    after: Timestamp,
+    through: Timestamp,
+}
+
+impl Unread {
+    fn new(source: Source, span: Span) -> Self {
+        Self { source, span, after: Timestamp::ZERO, through: Timestamp::MAX }
+    }
+
+    fn within(self, (after, through): (Timestamp, Timestamp)) -> Option<Self> {
+        let (after, through) = (self.after.max(after), self.through.min(through));
+        (after < through).then_some(Self { after, through, ..self })
+    }
+
+    /// Cuts its time at each of the `ends`. The earliest period comes last.
+    fn periods(mut self, ends: &[Timestamp]) -> Result<Vec<Self>, Error> {
+        let mut periods = Vec::new();
+        for &end in ends.iter().rev() {
+            if end <= self.after || end >= self.through {
+                return Err(Error::Unintelligible);
+            }
+            periods.push(Self { after: end, ..self.clone() });
+            self.through = end;
+        }
+        periods.push(self);
+        Ok(periods)
+    }
 }
 
 impl<C: Runtime> Client<C> {
@@ -144,7 +180,7 @@ impl<C: Runtime> Client<C> {
                 let whole_rows =
                     Span { start: Position::of(start.key), end: Position::of(end.key) };
                 if whole_rows.start < whole_rows.end {
-                    scans.push((source, whole_rows));
+                    scans.push(Unread::new(source, whole_rows));
                 }
             }
         }
@@ -159,21 +195,22 @@ impl<C: Runtime> Client<C> {
     async fn fill_window(
         &self,
         check: &mut CrossCheck,
-        mut unasked: Vec<(Source, Span)>,
+        mut unasked: Vec<Unread>,
     ) -> Result<(), Error> {
         let mut scans = FuturesUnordered::new();
         loop {
             while scans.len() < PARALLEL_SCANS
-                && let Some((source, span)) = unasked.pop()
+                && let Some(part) = unasked.pop()
             {
-                let window = check.window();
-                scans.push(async move {
-                    let page = self.page_of(source, &span, window).await;
-                    (source, span, page)
-                });
+                let Some(part) = part.within(check.window()) else { continue };
+                scans.push(async move { (self.page_of(&part).await, part) });
             }
-            let Some((source, span, page)) = scans.next().await else { return Ok(()) };
-            let (page, mut rest) = page?;
+            let Some((page, mut part)) = scans.next().await else { return Ok(()) };
+            let (page, rest) = page?;
+            if let Some(span) = rest {
+                part.span.end = span.start.clone();
+                unasked.push(Unread { span, ..part });
+            }
             match page {
                 Scanned::Records(records) => {
                     records.iter().try_for_each(|(key, record)| check.add_record(key, record))?
@@ -182,22 +219,22 @@ impl<C: Runtime> Client<C> {
                     versions.iter().for_each(|(key, version)| check.add_version(key, version))
                 }
                 Scanned::Rows(rows) => rows.iter().for_each(|(_, head)| check.add_users_row(head)),
-                Scanned::Periods(ends) => {
-                    let end = ends.first().filter(|end| **end > check.window().0);
-                    check.end_by(*end.ok_or(Error::Unintelligible)?);
-                    rest = Some(span);
+                // Each period passes over all the keys again, so they are read side by side.
+                Scanned::Periods(mut ends) if !ends.is_empty() => {
+                    ends.truncate(MAX_PERIODS);
+                    unasked.extend(part.periods(&ends)?);
+                    if let Some(&last) = ends.get(MAX_PERIODS - 1) {
+                        check.end_by(last);
+                    }
                 }
                 _ => return Err(Error::Unintelligible),
             }
-            unasked.extend(rest.map(|rest| (source, rest)));
         }
     }
 
     async fn page_of(
         &self,
-        source: Source,
-        span: &Span,
-        (after, through): (Timestamp, Timestamp),
+        &Unread { source, ref span, after, through }: &Unread,
     ) -> Result<(Scanned, Option<Span>), Error> {
         let ask = async || {
             let (at, kind) = match source {

@@ -1,5 +1,6 @@
 //! Random runs in which history moves to an archive that fails, and proof that they can fail.
 
+mod cross_check;
 mod inheritance;
 mod large_payer;
 
