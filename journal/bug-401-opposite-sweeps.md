@@ -32,4 +32,4 @@ On three real nodes 20 ms apart, `tests/faults/ledger/opposite_sweeps.py` had 20
 ## Cost
 
 A freeze or a sweep can wait for one more drain of its row, behind an older credit of a sweep or of a wide transfer.
-Under a lasting load both ways, an unlucky sweep can still be `overloaded`. With four clients against one, that was 1 to 4 of 50, where it had been 1.
+Under a lasting load both ways, an unlucky sweep could still be `overloaded`, until [bug 415](bug-415-chain-of-sweeps.md) was fixed. With four clients against one, that was 1 to 4 of 50, where it had been 1.

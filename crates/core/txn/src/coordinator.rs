@@ -105,8 +105,7 @@ impl OpenId {
     }
 }
 
-/// The place of the first caller that wants a commit, and its transaction. That copy is the one
-/// that runs.
+/// The place of the first caller that wants a commit, and its transaction. That copy runs.
 fn first_commit(waiting: &[Waiting]) -> Option<(usize, &Arc<Transaction>)> {
     waiting.iter().enumerate().find_map(|(place, waiting)| match &waiting.want {
         Want::Commit(transaction) => Some((place, transaction)),
@@ -187,8 +186,7 @@ impl Coordinator {
         });
     }
 
-    /// Takes a request about an id. Opens the id, unless it is open already or its record is in
-    /// memory.
+    /// Takes a request about an id. Opens the id, unless it is open or its record is in memory.
     pub fn ask(&mut self, id: &Key, caller: Caller, want: Want, context: &mut CoordinatorContext) {
         if let Some(handle) = self.recent.find(id) {
             let (record, index) = &self.recent[handle];
@@ -289,6 +287,11 @@ impl Coordinator {
         };
         match vote {
             _ if round.ignores(vote_id.op) => {}
+            Ok(_) if round.is_probe() => {
+                reached("probe ended");
+                self.open[vote_id.open].contention.note_probed();
+                self.abort(vote_id.open, None, context);
+            }
             Ok(Vote::Prepared(_) | Vote::Measured { .. }) if round.is_confirming(vote_id.op) => {
                 reached("refusal no longer true");
                 self.abort_and_retry(&vote_id, context);
@@ -318,13 +321,18 @@ impl Coordinator {
                 let conclusion = round.count_refusal(Refused { op: vote_id.op, at, why }, context);
                 self.conclude(vote_id.open, conclusion, context);
             }
-            Ok(Vote::Barred(_) | Vote::Unprepared) | Err(_) if round.excuses(vote_id.op) => {}
+            Ok(Vote::Barred(_) | Vote::Unprepared | Vote::Excluded) | Err(_)
+                if round.excuses(vote_id.op) => {}
             Ok(Vote::Barred(bar)) => {
                 self.open[vote_id.open].contention.note_bar(vote_id.attempt);
                 self.retry_above(vote_id.open, bar, context);
             }
             Ok(Vote::Unprepared) if round.is_recovery() => self.abort(vote_id.open, None, context),
             Ok(Vote::Unprepared) => self.abort_and_retry(&vote_id, context),
+            Ok(Vote::Excluded) => {
+                self.open[vote_id.open].contention.note_exclusion(vote_id.op);
+                self.abort_and_retry(&vote_id, context);
+            }
             // Silence is not a "no": the client may have been told that this attempt committed.
             Err(_) if round.may_have_committed() && !planted(Bug::SilenceAborts) => {
                 round.become_recovery();
@@ -547,8 +555,7 @@ impl Coordinator {
         self.abort(handle, reason, context);
     }
 
-    /// Aborts an attempt that may not wait at a row (wait-die), and retries unless it has done so
-    /// too often.
+    /// Aborts an attempt that may not wait at a row (wait-die), and retries up to a limit.
     fn abort_and_retry(&mut self, vote_id: &VoteId, context: &mut CoordinatorContext) {
         let open = &mut self.open[vote_id.open];
         let round = open.round.as_ref().expect("a voted id has a round");

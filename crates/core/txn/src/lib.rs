@@ -163,6 +163,11 @@
 //! wait with intents elsewhere, and only behind older attempts. `coordinator/contention.rs` makes
 //! these choices, and each prepare carries them to its row.
 //!
+//! Neither rule is enough where sweeps follow one another, since such a row is never free. So an id whose attempts
+//! keep meeting exclusive intents is *promoted*, to wait-die as the paper has it: it keeps its age, and waits for
+//! any attempt but an older one that is promoted too. The others abort rather than wait for it with intents.
+//! The log does not say who is promoted, so a deadlock that passes through an inherited intent lasts until a wait times out.
+//!
 //! Whoever waits for a row waits for rounds of replication, so a contended row is spared three:
 //!
 //! - The first row of a retry says at once that it has *admitted* its operation. The coordinator

@@ -57,12 +57,21 @@ pub(crate) struct Timeline<W> {
     pub escrow: Escrow,
     /// No intent here belongs to a younger attempt than this.
     pub youngest: Attempt,
+    /// How many undecided intents belong to promoted attempts, and an age that none of those is older than.
+    promoted: (u32, Attempt),
 }
 
 impl<W> Default for Timeline<W> {
     fn default() -> Self {
         let (intents, waiters, youngest) = (Slots::new(), Slots::new(), Attempt::OLDEST);
-        Self { intents, waiters, sequence: 0, escrow: Escrow::NONE, youngest }
+        Self {
+            intents,
+            waiters,
+            sequence: 0,
+            escrow: Escrow::NONE,
+            youngest,
+            promoted: (0, youngest),
+        }
     }
 }
 
@@ -118,6 +127,22 @@ impl<W> Timeline<W> {
         self.escrow.add_intent(action);
         self.youngest = self.youngest.max(attempt);
         self.insert(prepared, PENDING, intent);
+    }
+
+    /// Notes that the intent which was just added belongs to a promoted attempt of this age.
+    pub fn add_promoted(&mut self, age: Attempt) {
+        let oldest = self.oldest_promoted().map_or(age, |oldest| oldest.min(age));
+        self.promoted = (self.promoted.0 + 1, oldest);
+    }
+
+    /// Notes that such an intent has been decided.
+    pub fn remove_promoted(&mut self) {
+        self.promoted.0 -= 1;
+    }
+
+    /// If any undecided intent belongs to a promoted attempt, an age that none of those is older than.
+    pub fn oldest_promoted(&self) -> Option<Attempt> {
+        (self.promoted.0 > 0).then_some(self.promoted.1)
     }
 
     /// Lets an intent settle, once [`Escrow::commit`] has been told of it.

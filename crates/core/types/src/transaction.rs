@@ -580,6 +580,23 @@ pub enum Patience {
     Older,
     /// Its attempt has no intents, and prepares no other row until this one has answered.
     Anyone,
+    /// Its attempt may have intents on other rows, and has been *promoted* lest it starve. It waits for any attempt
+    /// but an older one that is promoted too. No other attempt with intents waits for it.
+    Promoted,
+    /// As `Anyone`, at the first row of a promoted attempt.
+    PromotedAlone,
+}
+
+impl Patience {
+    /// Whether the attempt has no intent on any other row.
+    pub fn is_alone(self) -> bool {
+        matches!(self, Self::Anyone | Self::PromotedAlone)
+    }
+
+    /// Whether the attempt is [promoted](Self::Promoted).
+    pub fn is_promoted(self) -> bool {
+        matches!(self, Self::Promoted | Self::PromotedAlone)
+    }
 }
 
 /// A participant row's answer to a prepare, as in two-phase commit.
@@ -613,6 +630,8 @@ pub enum Vote {
         /// The attempt must commit before this timestamp, at which a reservation may lapse.
         deadline: Timestamp,
     },
+    /// As `Unprepared`, because another attempt has the row to itself, or is [promoted](Patience::Promoted).
+    Excluded,
 }
 
 /// How an attempt ended. Rows hear of a decision only once no failure can change it.

@@ -52,6 +52,7 @@ mod statements;
 mod stores;
 mod stragglers;
 mod stuck_locks;
+mod sweep_graphs;
 mod sweep_queues;
 mod tenants;
 mod tied_holds;

@@ -15,6 +15,8 @@ use crate::{outbox::VoteId, row::uses_counter};
 const MAX_WASTED_PREPARES: usize = 32;
 /// An id may retry this often, however many rows its transaction has.
 const MIN_RETRIES: usize = 2;
+/// This many exclusions do not count as such retries. Each is followed by a wait, and an id that gives up loses its age.
+const MAX_FREE_EXCLUSIONS: u8 = 16;
 /// An id does not retry after this long. Its caller must hear something before it gives up.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(1200);
 /// How often an id may begin again because its attempt was barred, or passed a deadline.
@@ -32,6 +34,11 @@ pub(super) struct Plan {
     pub first_op: Option<u32>,
     /// Whether the attempt will most likely be declined, and must have no staging record.
     pub is_doomed: bool,
+    /// Whether the attempt only waits for its turn at that operation's row, with a check that changes nothing, and then
+    /// aborts. A sweep cannot prepare a later row first, so this is its way to wait there with no intent.
+    pub is_probe: bool,
+    /// See [`Patience::Promoted`].
+    is_promoted: bool,
     /// See [`Priority::backdated_millis`].
     backdated_millis: u16,
 }
@@ -41,7 +48,9 @@ impl Plan {
     /// asked yet.
     pub fn priority(self, ops: &[Op], number: u32, is_alone: bool) -> Priority {
         let action = &ops[number as usize].action;
-        let patience = if is_alone {
+        let patience = if self.is_promoted {
+            if is_alone { Patience::PromotedAlone } else { Patience::Promoted }
+        } else if is_alone {
             // The attempt has no intents yet, so nobody waits for it.
             Patience::Anyone
         } else if !uses_counter(action)
@@ -69,6 +78,10 @@ pub(super) struct Contention {
     last_aborted: Option<Attempt>,
     /// How many attempts have done so.
     aborts: u32,
+    /// How many of those were [excluded](tally_types::Vote::Excluded).
+    exclusions: u8,
+    /// The operation that was excluded last, until its row has been [probed](Plan::is_probe).
+    excluded_op: Option<u32>,
     /// When the first attempt began that was barred, since the last that aborted rather than wait.
     barred_since: Option<Timestamp>,
     /// How many attempts were barred, or passed a deadline.
@@ -88,15 +101,21 @@ impl Contention {
             self.first_op.filter(|op| (*op as usize) < ops.len() && !transaction.is_sweep());
         let leads =
             span.contains_key(&ops[0].key) || is_precondition(&ops[0]) || transaction.is_sweep();
-        let first_op = contended.or(leads.then_some(0));
+        // An attempt is promoted once no order of its rows can help, and a sweep has only one order.
+        let is_promoted = self.exclusions > u8::from(!transaction.is_sweep());
+        let probed = self.excluded_op.filter(|op| {
+            transaction.is_sweep() && self.exclusions > 1 && (*op as usize) < ops.len()
+        });
+        let first_op = probed.or(contended).or(leads.then_some(0));
         // A transfer keeps its age, or it could be turned away for ever. An attempt that may wait
-        // with intents does not, since it is the younger that may wait.
-        let since = self.since.filter(|_| never_waits_with_intents(ops));
+        // with intents does not, since it is the younger that may wait, unless it is promoted.
+        let since = self.since.filter(|_| is_promoted || never_waits_with_intents(ops));
         let since = since.or(self.barred_since).unwrap_or(began);
         // An attempt that is stamped ahead is as old as if it were not, or it could close no queue until then.
         let since = since.min(began - self.ahead);
         let backdated_millis = u16::try_from((began - since).as_millis()).unwrap_or(u16::MAX);
-        Plan { first_op, is_doomed: self.is_doomed, backdated_millis }
+        let (is_doomed, is_probe) = (self.is_doomed, probed.is_some());
+        Plan { first_op, is_doomed, is_probe, is_promoted, backdated_millis }
     }
 
     /// Notes that an attempt on `ops` aborts rather than wait for the vote `blocked`. The next
@@ -109,6 +128,15 @@ impl Contention {
         self.since.get_or_insert(began);
         self.last_aborted = Some(blocked.attempt);
         self.aborts += 1;
+    }
+
+    /// Notes that the abort which follows is because the operation `op` was excluded.
+    pub fn note_exclusion(&mut self, op: u32) {
+        (self.exclusions, self.excluded_op) = (self.exclusions.saturating_add(1), Some(op));
+    }
+
+    pub fn note_probed(&mut self) {
+        self.excluded_op = None;
     }
 
     /// Notes that a range has barred `attempt`. The next keeps its age, and so its place in its first row's queue. At the
@@ -153,7 +181,8 @@ impl Contention {
         if waited >= RETRY_TIMEOUT {
             return Some(Rejection::Overloaded(Overload::CrowdedAccount));
         }
-        let max_aborts = (MAX_WASTED_PREPARES / row_count).max(MIN_RETRIES);
+        let free = usize::from(self.exclusions.min(MAX_FREE_EXCLUSIONS));
+        let max_aborts = (MAX_WASTED_PREPARES / row_count).max(MIN_RETRIES) + free;
         (self.aborts as usize > max_aborts).then_some(Rejection::Contended)
     }
 

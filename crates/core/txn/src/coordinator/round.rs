@@ -14,8 +14,8 @@ use std::{mem, sync::Arc};
 
 use smallvec::{SmallVec, smallvec};
 use tally_types::{
-    Attempt, Decision, Key, Lead, Op, Outcome, ProtocolRequest, RankedOp, SlabHandle, Span,
-    Timestamp, Transaction, Uptime, Value, testhooks::reached,
+    Action, Attempt, Decision, Expect, Key, Lead, Op, Outcome, ProtocolRequest, RankedOp,
+    SlabHandle, Span, Timestamp, Transaction, Uptime, Value, testhooks::reached,
 };
 
 use super::{
@@ -149,6 +149,11 @@ impl Round {
             locked: Uptime::MAX,
         };
         match plan.first_op {
+            Some(probed) if plan.is_probe => {
+                let key = round.transaction().ops[probed as usize].key.clone();
+                let check = Op { key, expect: Expect::Anything, action: Action::Check };
+                round.ask_for(probed, &check, Timestamp::ZERO, context);
+            }
             Some(first_op) => round.ask(first_op, Timestamp::ZERO, context),
             None => round.advance(context),
         }
@@ -213,6 +218,11 @@ impl Round {
             Subject::Transaction(transaction) => transaction.first_lead(),
             Subject::Recovered(_) => None,
         }
+    }
+
+    /// See [`Plan::is_probe`].
+    pub fn is_probe(&self) -> bool {
+        self.plan.is_probe
     }
 
     pub fn is_recovery(&self) -> bool {

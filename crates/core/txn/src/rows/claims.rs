@@ -67,6 +67,9 @@ impl Rows {
         let (prepared, row) = (state.intent.prepared, self.cache.get(id));
         let row = row.expect("a row with an intent stays cached");
         row.timeline().abort(prepared, handle, &state.intent.action);
+        if state.is_promoted {
+            row.timeline().remove_promoted();
+        }
         out.redo.locks.remove(state.lock);
 
         // A claim above its own outcome is a copy whose vote was not counted, as in `Self::resolve`.

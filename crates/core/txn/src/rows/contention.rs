@@ -21,7 +21,10 @@
 
 use std::{mem, time::Duration};
 
-use tally_types::{Attempt, Key, Map, Patience, Rejection, Timestamp, Uptime, testhooks::reached};
+use tally_types::{
+    Attempt, Key, Map, Patience, Rejection, Timestamp, Uptime, Vote, is_collected,
+    testhooks::reached,
+};
 
 use super::{
     Rows,
@@ -117,15 +120,22 @@ impl Rows {
         // Behind an open queue, the write waits for the row's present intents. Behind a closed
         // queue, it may also wait for any attempt up to the cutoff.
         let youngest_blocker = closure.map_or(youngest, |closure| closure.cutoff);
+        let promoted = row.timeline.as_ref().and_then(|it| it.oldest_promoted());
+        // All waits go down one order, so they have no cycle: the promoted attempts from the oldest to the
+        // youngest, and then the others from the youngest to the oldest.
         let may_wait = match priority.patience {
-            Patience::Anyone => true,
-            // In every cycle of waits, some attempt waits for a younger one.
-            Patience::Older => age >= youngest_blocker,
+            Patience::Anyone | Patience::PromotedAlone => true,
+            Patience::Promoted => promoted.is_none_or(|oldest| age < oldest),
+            Patience::Older => promoted.is_none() && age >= youngest_blocker,
             Patience::Nobody => false,
         };
         if !may_wait {
             reached("attempt aborted rather than wait");
-            return write.writer.abort_attempt(out);
+            // Rivals for a user's key or an id conflict with each other, so waiting would not help them.
+            let is_rival = is_collected(&write.op.key) || write.op.action.is_exclusive();
+            let is_excluded = !is_rival && (row.escrow().exclusive || promoted.is_some());
+            let vote = if is_excluded { Vote::Excluded } else { Vote::Unprepared };
+            return write.writer.abort_attempt(vote, out);
         }
 
         reached("write waits on escrow");
@@ -168,9 +178,10 @@ impl Rows {
                 && write.since - oldest < EXCLUSIVE_HEAD_START + backdated
         };
         // But it passes no older credit whose attempt has intents, since that attempt would have to abort.
-        // Sweeps in opposite directions could then abort each other for ever.
+        // Sweeps in opposite directions could then abort each other for ever. Nor does it pass an older promoted one.
         let would_abort = |Write { writer, op, .. }: &Write| {
-            uses_counter(&op.action) && writer.priority().patience == Patience::Older
+            let patience = writer.priority().patience;
+            uses_counter(&op.action) && (patience == Patience::Older || patience.is_promoted())
         };
         let end = writes.iter().position(would_abort).unwrap_or(writes.len());
         for write in writes.extract_if(..end, goes_first) {

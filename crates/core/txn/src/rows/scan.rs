@@ -15,7 +15,7 @@ use crate::{
     outbox::{Effect, HistoricalRead, HistoricalScan, Outbox},
 };
 
-/// How long an attempt's scan waits for a younger attempt, which may itself be waiting for the
+/// How long an attempt's scan waits for a younger or a promoted attempt, which may itself be waiting for the
 /// scanning attempt. After that, the scanning attempt aborts.
 const SCAN_DEADLOCK_TIMEOUT: Duration = Duration::from_millis(5);
 
@@ -66,7 +66,7 @@ impl Rows {
         }
         reached("scan waits for an intent");
         let timeline = cache.get(key).expect("it was just looked at").timeline();
-        if own.is_some_and(|attempt| attempt < timeline.youngest) {
+        if own.is_some_and(|it| it < timeline.youngest || timeline.oldest_promoted().is_some()) {
             self.scans_behind_younger.push_back((guard.uptime, key.clone(), at));
         }
         self.waiters += 1;

@@ -6,7 +6,7 @@ use std::{mem, time::Duration};
 use tally_storage::Change;
 use tally_types::{
     Action, Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, SlabHandle, SlabMap,
-    Timestamp, Uptime, Value, Version, is_collected, testhooks::reached,
+    Timestamp, Uptime, Value, Version, Vote, is_collected, testhooks::reached,
 };
 
 use super::{
@@ -40,6 +40,8 @@ pub(crate) struct IntentState {
     status: Status,
     /// Whether the row's escrow counts on it, which an implicit commit allows before `status` does.
     is_certain: bool,
+    /// Whether its timeline counts it as the undecided intent of a promoted attempt.
+    pub is_promoted: bool,
     pub firmness: Firmness,
     /// The log entry that makes it durable.
     pub logged_in: u64,
@@ -58,7 +60,16 @@ enum Status {
 impl IntentState {
     pub fn new(intent: Intent, lock: LockNumber, since: Uptime, logged_in: u64) -> Self {
         let (status, firmness) = (Status::Undecided, Firmness::Firm);
-        Self { intent, lock, status, is_certain: false, firmness, logged_in, since }
+        Self {
+            intent,
+            lock,
+            status,
+            is_certain: false,
+            is_promoted: false,
+            firmness,
+            logged_in,
+            since,
+        }
     }
 
     pub fn query_decision(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
@@ -90,16 +101,19 @@ impl Rows {
             // If the attempt's write is still queued, admitting it would only block others.
             if let Some(write) = self.queues.leave(key, attempt) {
                 reached("waiting write cancelled");
-                write.writer.abort_attempt(out);
+                write.writer.abort_attempt(Vote::Unprepared, out);
                 self.serve_closed_queue(guard, key, out);
             }
             return;
         };
-        if self.intents[handle].intent.action.is_claim() {
-            return self.resolve_claim(guard, key, attempt, decision, out);
-        }
         let row = self.cache.get(key).expect("a row with an intent stays cached");
         let state = &mut self.intents[handle];
+        if mem::take(&mut state.is_promoted) {
+            row.timeline().remove_promoted();
+        }
+        if state.intent.action.is_claim() {
+            return self.resolve_claim(guard, key, attempt, decision, out);
+        }
         let Intent { prepared, action, .. } = &state.intent;
         match decision {
             // An intent above its own commit timestamp is a late copy of a prepare that has already

@@ -27,7 +27,7 @@ impl Closure {
     pub fn lets_pass(self, age: Attempt, patience: Patience, action: &Action) -> bool {
         match patience {
             // Nobody waits for an attempt that has no intents, so it is held back however old.
-            Patience::Anyone if is_credit(action) => age == self.by,
+            _ if patience.is_alone() && is_credit(action) => age == self.by,
             // If two closed rows pay each other, the row with the older waiter turns the other's
             // credits away. Were both to take them, neither could ever decline.
             Patience::Nobody if is_credit(action) => age <= self.by,

@@ -151,7 +151,7 @@ impl Writer {
         }
         match self {
             // It promises nothing, so it need not wait for the log.
-            Self::Remote { caller, priority, .. } if priority.patience == Patience::Anyone => {
+            Self::Remote { caller, priority, .. } if priority.patience.is_alone() => {
                 let admitted = Ok(Response::Vote(Vote::Admitted));
                 out.at_once(Effect::Reply(caller, admitted, Reveals::NOTHING));
             }
@@ -182,9 +182,9 @@ impl Writer {
 
     /// Asks the coordinator to abort the attempt. That is always safe, so the answer does not wait
     /// for the log.
-    pub(super) fn abort_attempt(self, out: &mut Outbox) {
-        let Self::Remote { caller, .. } = self else { return self.vote(Vote::Unprepared, out) };
-        out.at_once(Effect::Reply(caller, Ok(Response::Vote(Vote::Unprepared)), Reveals::NOTHING));
+    pub(super) fn abort_attempt(self, vote: Vote, out: &mut Outbox) {
+        let Self::Remote { caller, .. } = self else { return self.vote(vote, out) };
+        out.at_once(Effect::Reply(caller, Ok(Response::Vote(vote)), Reveals::NOTHING));
     }
 
     pub(super) fn reject(self, rejection: Rejection, out: &mut Outbox) {

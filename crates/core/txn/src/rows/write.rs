@@ -135,8 +135,11 @@ impl Rows {
         self.indexes.want_for(op, head, guard.uptime, out);
         let (priority, closure) = (writer.priority(), self.queues.closure(&op.key));
         let may_pass = |attempt| {
-            closure
-                .is_none_or(|it| it.lets_pass(priority.age(attempt), priority.patience, &op.action))
+            // Those in a closed queue were let in to wait for its cutoff, and not for a promoted attempt.
+            closure.is_none_or(|it| {
+                !priority.patience.is_promoted()
+                    && it.lets_pass(priority.age(attempt), priority.patience, &op.action)
+            })
         };
         match (judgement, writer.transaction()) {
             (Judgement::Admit, Some((id, attempt))) if may_pass(attempt) => {
@@ -156,6 +159,10 @@ impl Rows {
                     && !is_contended
                 {
                     state.firmness = Firmness::Revocable;
+                }
+                if priority.patience.is_promoted() {
+                    state.is_promoted = true;
+                    row.timeline_from(&mut self.spare).add_promoted(priority.age(attempt));
                 }
                 let handle = self.intents.insert((attempt, op.key.clone()), state);
                 row.timeline_from(&mut self.spare).add_intent(
