@@ -22,6 +22,9 @@ The flag could not live in the `Session`, as was first suggested: the simulator 
 
 The cause of seeds 52002193 and 52008426 is `a_transfer_that_follows_a_lost_copy_of_its_sequence_outlasts_an_overload`, in `crates/testing/sim/tests/batches/sequences.rs`.
 
+On real nodes it is `tests/faults/ledger/doubt_at_first_overload.py`. That first flooded the payer with batches, which in time overloaded nothing on a fast machine. A flood of large sweeps overloaded 05fafd51 in only one run of four.
+The case now keeps sweeping both of each hold's accounts, so the round trips between zones make the refusal. Of its 240 captures, 198 gave up early on 05fafd51. With the fix none did, and 127 were `overloaded`.
+
 ## Cost
 
 A call that is in doubt keeps trying under overload, where it used to give up.
