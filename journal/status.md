@@ -46,7 +46,6 @@ The demo and the whole set of fault cases have not been run since these.
 | [279](bug-279-full-page-cursor.md) | Narrowed twice: see [bug 357](bug-357-page-over-its-limit.md). No cursor between adjacent nanoseconds can have a mark |
 | [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. Having writes wait for the scan was built and withdrawn: a first payment took 8.3 s |
 | [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
-| [415](bug-415-chain-of-sweeps.md) | A fix is [not merged](#fixes-that-are-not-merged). The fixes of bugs 398 and 401 made it likelier |
 | [392](bug-392-snapshot-on-a-slow-detour.md) | No version of a fix passed both of its tests |
 | [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays, since those nodes took twice their memory |
 | [394](bug-394-plain-time-has-a-mark.md) | The fix of bug 357 caused it. Its entry argues that no mark can do better |
@@ -76,7 +75,6 @@ These came too late for the whole suite, and have had no tester. Apply one with 
 | Patch | Bugs | State |
 |---|---|---|
 | [regions](unmerged/regions.patch) | 252 | It lifts a region's limit only on proof that zones are close. It replaces two tests. Nobody else has read it |
-| [contention](unmerged/contention.patch) | 415, the slow cross-check of archived history, and the case of 240 | It changes who waits for whom. Of 4,240 seeds from 64030000, two failed: 64030206 (`--indexes --large-values --cards --dates --cold-starts`) and 64032996 (`--archive --stores --indexes --large-values --cold-starts`). The case of 240 is unfinished |
 
 ### Fixed
 
