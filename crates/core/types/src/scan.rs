@@ -37,6 +37,11 @@ impl Scan {
         self.0.iter().map(|part| &part.span.start).min().cloned()
     }
 
+    /// What is left, as scans that may go side by side. The one that would have been next comes last.
+    pub fn into_parts(self) -> impl Iterator<Item = Self> {
+        self.0.into_iter().map(|part| Self(vec![part]))
+    }
+
     /// What to ask for next, of a scan with this timestamp and kind.
     pub fn step(&self, at: Timestamp, kind: ScanKind) -> Option<(Span, Timestamp, ScanKind)> {
         let Part { span, after, through } = self.0.last()?;

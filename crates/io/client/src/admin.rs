@@ -2,21 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{StreamExt, stream};
 use tally_ledger::{AccountId, Error, TransferId, keys};
 use tally_types::{
-    Denial, DirectoryRequest, Duty, NodeId, NodeStatus, Order, OrderId, Position, RangeId,
-    RangeRequest, RangeStatus, Request, Response, Scan, ScanKind, Scanned, Span, Timestamp,
+    DirectoryRequest, Duty, NodeId, NodeStatus, Order, OrderId, Position, RangeId, RangeRequest,
+    RangeStatus, Request, Response, Span, Timestamp,
 };
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
 
 /// How many ranges the directory is asked for at once. It answers on its node's own thread.
 const REPORTS_PER_CALL: usize = 4096;
-/// How many ranges have their replicas compared at once.
-const PARALLEL_COMPARISONS: usize = 8;
-/// How often one of them is followed through a change. Moving to other nodes takes five.
-const MAX_RECOUNTS: u32 = 10;
 
 /// A range, in the ledger's terms.
 ///
@@ -66,28 +62,6 @@ impl RangeInfo {
     /// Its exact bounds.
     pub fn span(&self) -> &Span {
         &self.status.route.descriptor.span
-    }
-}
-
-/// What each voter of a range holds, up to one timestamp.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Comparison {
-    /// The range.
-    pub range: RangeId,
-    /// Each voter's checksum, or why it gave none.
-    pub checksums: Vec<(NodeId, Result<u64, Error>)>,
-}
-
-impl Comparison {
-    /// Whether every voter answered, and alike.
-    pub fn agree(&self) -> bool {
-        self.checksums.iter().all(|(_, checksum)| checksum.is_ok()) && !self.diverge()
-    }
-
-    /// Whether two voters answered differently.
-    pub fn diverge(&self) -> bool {
-        let mut checksums = self.checksums.iter().filter_map(|(_, sum)| sum.as_ref().ok());
-        checksums.next().is_some_and(|first| checksums.any(|other| other != first))
     }
 }
 
@@ -204,81 +178,6 @@ impl<C: Cluster> Client<C> {
             Response::Clock(now) => Ok(OrderId::SentAt(now.middle())),
             _ => Err(Error::Unintelligible),
         }
-    }
-
-    /// Has every voter of every range hash all that it holds, up to the present.
-    pub async fn compare_replicas(&self) -> Result<Vec<Comparison>, Error> {
-        let at = self.clock().await?.latest;
-        let comparisons = stream::iter(self.ranges().await?).map(|range| self.follow(range, at));
-        comparisons.buffered(PARALLEL_COMPARISONS).try_concat().await
-    }
-
-    /// Compares whichever ranges now hold the span of `range`. A voter that gives no checksum may
-    /// have been moved away since the listing, so a range that has changed is compared again.
-    async fn follow(&self, mut range: RangeInfo, at: Timestamp) -> Result<Vec<Comparison>, Error> {
-        let (end, mut done, mut tries) = (range.span().end.clone(), Vec::new(), 0..MAX_RECOUNTS);
-        loop {
-            let comparison = self.compare(&range, at).await;
-            // That says nothing about the replicas.
-            let mut errors = comparison.checksums.iter().filter_map(|(_, sum)| sum.as_ref().err());
-            if let Some(denied) = errors.find(|it| **it == Error::Denied(Denial::Forbidden)) {
-                return Err(denied.clone());
-            }
-            if !comparison.agree()
-                && !comparison.diverge()
-                && tries.next().is_some()
-                && let Ok(now) = self.describe(range.span().start.clone(), Via::Route).await
-                && now.generation > range.generation
-            {
-                range = now;
-                continue;
-            }
-            done.push(comparison);
-            if range.span().end >= end {
-                return Ok(done);
-            }
-            range = self.describe(range.span().end.clone(), Via::Route).await?;
-        }
-    }
-
-    async fn compare(&self, range: &RangeInfo, at: Timestamp) -> Comparison {
-        let mut checksums: Vec<_> = range.replicas.iter().map(|node| (*node, Ok(0u64))).collect();
-        let (mut rest, mut shortened) = (Scan::new(range.span().clone()), None);
-        while let Some((mut span, at, kind)) = rest.step(at, ScanKind::Checksum) {
-            span.end = shortened.take().unwrap_or(span.end);
-            let mut answering: Vec<_> = checksums.iter_mut().filter(|(_, s)| s.is_ok()).collect();
-            let nodes: Vec<_> = answering.iter().map(|(node, _)| Via::Node(*node)).collect();
-            let scan = async |via| {
-                let scan = self.scan(span.clone(), at, kind, via).await;
-                scan.map_err(Error::at_picked_timestamp)
-            };
-            let scans = join_all(nodes.into_iter().map(scan)).await;
-            let reached = scans.iter().flatten().map(|(_, rest)| match rest {
-                Some(rest) => rest.start.clone(),
-                None => span.end.clone(),
-            });
-            let reached: Vec<_> = reached.collect();
-            let least = reached.iter().min().unwrap_or(&span.end).clone();
-            // Replicas can stop in different places, as when one has applied a split. Hashes
-            // compare only over the same span, so all go again over what all of them covered.
-            if reached.iter().any(|end| *end != least) {
-                shortened = Some(least);
-                continue;
-            }
-            // One replica may have evicted more than the others. They all go by its periods.
-            let mut answers = scans.iter().flatten().map(|(answer, _)| answer);
-            let periods = answers.find(|answer| matches!(answer, Scanned::Periods(_))).cloned();
-            if rest.advance(periods.unwrap_or(Scanned::Checksum(0)), Some(least)).is_none() {
-                continue;
-            }
-            for ((_, checksum), scan) in answering.iter_mut().zip(scans) {
-                *checksum = match (&*checksum, scan) {
-                    (Ok(sum), Ok((Scanned::Checksum(part), _))) => Ok(sum.rotate_left(1) ^ part),
-                    (_, scan) => scan.and(Err(Error::Unintelligible)),
-                };
-            }
-        }
-        Comparison { range: range.id, checksums }
     }
 
     /// Gives any order, and returns once it is done. A repeat of its `id` then succeeds, and changes nothing.

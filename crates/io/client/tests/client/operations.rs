@@ -222,6 +222,54 @@ fn replicas_diverge_only_if_their_data_does() {
     }
 }
 
+/// Once its ranges have been listed, they merge into one, whose third voter is node 4 in place of node 3.
+struct Merging {
+    inner: Shifting,
+    listed: Vec<Route>,
+    has_merged: Cell<bool>,
+    hashed_by_new_voter: RefCell<Vec<Span>>,
+}
+
+impl Cluster for Merging {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        match request {
+            Request::Range(RangeRequest::Describe(_)) if self.has_merged.get() => {
+                let mut merged = route(2, 2, Position::first(), Position::last(), 1);
+                let voters = [1, 2, 4].map(NodeId).into();
+                merged.descriptor = Descriptor { voters, ..(*merged.descriptor).clone() }.into();
+                Ok(Response::Ranges(vec![status(merged)]))
+            }
+            Request::Range(RangeRequest::Describe(position)) => {
+                let holder = self.listed.iter().find(|it| it.descriptor.span.contains(&position));
+                Ok(Response::Ranges(vec![status(holder.unwrap().clone())]))
+            }
+            Request::Data(DataRequest::Scan { span, .. }) => {
+                self.has_merged.set(true);
+                match via {
+                    Via::Node(NodeId(3)) => return Err(Failure::Unavailable),
+                    Via::Node(NodeId(4)) => self.hashed_by_new_voter.borrow_mut().push(*span),
+                    _ => {}
+                }
+                Ok(Response::Scanned { result: Scanned::Checksum(1), next: None })
+            }
+            other => self.inner.call(other, via).await,
+        }
+    }
+}
+
+/// Bug 428. Each of the listed ranges went on to compare the whole of the merged one.
+#[test]
+fn ranges_that_merge_during_a_comparison_are_hashed_once() {
+    let inner = Shifting { directory_down: true, ..cluster(1) };
+    let listed = inner.layout();
+    let spans = Vec::from_iter(listed.iter().map(|it| it.descriptor.span.clone()));
+    assert!(spans.len() > 2);
+    let (has_merged, hashed_by_new_voter) = Default::default();
+    let client = Client::over(Merging { inner, listed, has_merged, hashed_by_new_voter });
+    assert!(block_on(client.compare_replicas()).unwrap().iter().all(Comparison::agree));
+    assert_eq!(client.cluster().hashed_by_new_voter.take(), spans);
+}
+
 /// The node that picks timestamps is so far ahead of the others that they refuse its timestamps.
 struct FastPicker(Shifting);
 
