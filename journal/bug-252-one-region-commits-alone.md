@@ -70,6 +70,32 @@ The cost is one more kind of directory row. And a zone that is gone for good mus
 The same tester decommissioned a lost zone of B. That left A with two zones of four, so the rule ended and A got a third vote. Three regions that have lasted are now kept until one has *more* than half of the zones.
 To keep them for ever would leave no way to gather a cluster in one region by adding zones there. The test is `three_regions_stay_apart_when_one_comes_to_have_just_half_of_the_zones`, and the case `tests/faults/recoveries/lost_zone_decommissioned.py`.
 
+## Only closeness is evidence
+
+A third tester (a model) found three more ways, which `tests/faults/recoveries/regions_regrouped.py` stages. Each earlier fix had added a case, so this one began with the invariant:
+**no change of voters adds to a region's majority, while there are three regions or more and none has more than half of the zones.**
+A short round trip proves that two zones are close. A long or missing one proves nothing, since any fault makes one. So a limit may be added on suspicion, but is lifted only on proof.
+
+| What broke that | Fix |
+|---|---|
+| A recovery forgot that a region with just half of the zones was being kept apart | That needs no memory any more, and holds for every cluster of four zones or more. To carry a row over would not have helped where the directory is lost, nor after a restore |
+| A detour round a broken link was stored as a least round trip, and split its region | A detour is no reading (`crates/core/directory/src/distances/readings.rs`). Two zones that were never measured against each other may share a region |
+| So was a slow link, which no node reports as broken | Measuring afresh raises a round trip only if one of its ends has come closer to some zone, and the two no longer lie alike to the rest. All rise only if that shows no regions |
+| A real shortcut passed for a zone in two places, so the doubt never ended | That rule is gone. A zone in two places only joins two regions, which is safe unless it leaves none. To find none, each node must bear it out |
+| One node of zone 5 that lay in A made A three zones of five, with no shortcut | The same |
+| A cluster that was spread out around a hub passed for slow zones | That rule is gone too. The two give the very same reports, so one must lose: now the slow zones wait for their repair. A doubt ends without the silent zones once most zones are close |
+| A cluster was spread out while a zone was silent, whose old round trips still linked all the others | Old round trips that fresh ones disprove are left out. What remains gives *tentative* regions, which keep votes from moving, and are not stored |
+| An order was obeyed in the seconds before the regions had lasted | It waits |
+| A voter whose zone had become known since the last review counted in no region | Any zone without a region counts in all |
+
+All but the last have a test in `crates/core/directory/tests/scenarios/regions.rs` that failed before the fix. `no_upsets_lead_placement_to_give_a_region_a_majority` generates broken and slow links, slow zones, shortcuts, hubs, lost directories,
+and zones that move, join and leave. It found the last row, at seed 572 of 600.
+
+Two tests were replaced. One demanded a repair on exactly the hub's reports. The other gave a zone of one node two places, and now has a node in each.
+
+The costs: three slow zones of five in one place, or two of four, put off repairs across zones until most are quick. A cluster of two, one and one zones, or three, two and one, now keeps its largest region to two votes,
+so its commits cross regions, and `status` fails if the others lack the nodes. While every link between two zones is broken, neither gets a vote from another zone.
+
 ## A cluster's first voters
 
 `init` and `recover` know no distances. A recovery keeps each range's voters, but a learner or a leaver that alone had the best log took the place of the first lost voter, in whichever region.
@@ -88,13 +114,7 @@ It is now a sixth voter, so that no region has more than half, and placement dro
 ## What is left
 
 - In two regions of three and two zones, a slow zone of the three looks like a third region until it is quick again. If it is lost meanwhile, it keeps its votes.
-- A cluster in one place that is spread out so that its round trips grow exactly as slow zones' would, as over links that all pass through one hub, is still taken for one place.
-  No rule can tell the two apart, and a slow zone must not regroup them. `known_issue_252_a_cluster_that_is_spread_out_around_a_hub_keeps_its_regions_apart` shows it.
+- A recovery forgets the least round trips. A zone that is slow ever since counts as a region of its own.
+- A zone that moves to a place of its own passes for slow, and stays in its old region. That can keep another zone from being decommissioned.
 - A zone that moves takes its votes along, and no round trip shows that it has come to lie beside zones that are all silent.
 - In a range of three voters, a learner that alone survives still takes a lost voter's place. Its zone may then have two votes, until placement moves one.
-
-A tester of the last fix (a model) found three more, which have had no attempt. `tests/faults/recoveries/regions_regrouped.py` is expected to fail for each.
-
-- A recovery founds the directory anew, and so forgets regions that were kept after a zone was decommissioned. One of them then acknowledged a payment alone.
-- Measuring afresh stores a detour round a broken link as the least round trip, which splits that region in two. It too then committed alone. The tester proposes to stay in doubt while any link is broken.
-- The doubt never ends if real routes have a shortcut, so no vote changes zones again.

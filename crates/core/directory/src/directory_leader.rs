@@ -222,7 +222,8 @@ impl<C: Copy> DirectoryLeader<C> {
     /// Lets time pass. Call it every 10 ms or so.
     pub fn tick(&mut self, now: Uptime) {
         self.expire(now);
-        if self.loader.is_done() {
+        let is_warm = now >= self.began + self.policy.warm_up;
+        if self.loader.is_done() && (is_warm || !self.distances.awaits_zones(&self.node_table)) {
             self.distances.review(now, &self.node_table, &mut self.store);
         }
         self.run_orders(now);

@@ -3,13 +3,14 @@
 //! A fault can only lengthen a round trip. So the least that was ever reported is kept, and stored, and
 //! neither an outage nor a slow node breaks up a region.
 //!
-//! Round trips rise if the least ones show no regions, while the latest ones have shown
-//! the same regions for a while, and slow zones in one place do not explain that. The cluster has then been
-//! spread out since it began.
+//! Round trips rise if the least ones show no regions, while the latest ones have shown the same regions for a while.
+//! The cluster may then have been spread out since it began. Several slow zones look just the same, but to take those for
+//! regions only puts off repairs, until they are quick again.
 //!
 //! Regions that have lasted change in one way only. If the least round trips come to group the zones otherwise, or not
 //! at all, the regions are *in doubt*, and no vote changes zones. That ends once all zones have been [measured afresh](regrouping).
 
+mod readings;
 mod regrouping;
 
 use std::{
@@ -19,31 +20,29 @@ use std::{
 
 use tally_types::{Uptime, testhooks::reached};
 
+use self::readings::{Reader, Readings};
 use crate::{
     node_table::NodeTable,
     range_table::RangeTable,
-    regions::{Regions, RoundTrips, Zones, are_all_nearby},
+    regions::{Regions, RoundTrips, Zones, are_all_nearby, is_gap, pair},
     store::{Fact, Slot, Store},
 };
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
-/// Round trips are rounded up to a multiple of this, so that their rows soon stop changing.
-const RESOLUTION: Duration = Duration::from_micros(250);
 /// New regions are believed after this long if two of them have several zones. Busy nodes in one place
 /// do not look like that, since each is far from all the others.
 const CLEAR_AFTER: Duration = Duration::from_secs(1);
 /// Other regions are believed after this long.
 const LASTING_AFTER: Duration = Duration::from_secs(10);
-/// The delays of two slow zones add up to within this, or to within a quarter of their sum.
-const MAX_DELAY_ERROR: Duration = Duration::from_millis(3);
 
 #[derive(Debug, Default)]
 pub struct Distances {
+    reader: Reader,
     least: RoundTrips,
     stored: RoundTrips,
     /// As last reported, so that a zone which falls silent stays where it was.
     latest: RoundTrips,
-    /// What `least` shows.
+    /// What `least` shows, or else what `latest` may.
     regions: Regions,
     /// Whether those regions have lasted. The first round trips of a busy cluster may be far too long.
     have_lasted: bool,
@@ -70,14 +69,23 @@ impl Distances {
         }
     }
 
-    /// The regions for placement, which loses only time if they turn out to be none.
+    /// The regions, which need not have lasted. Only time is lost if they turn out to be none.
     pub fn regions(&self) -> &Regions {
         &self.regions
     }
 
-    /// The regions, if they are sure enough to refuse an order or to raise an alarm.
-    pub fn lasting_regions(&self) -> Option<&Regions> {
-        self.have_lasted.then_some(&self.regions)
+    /// Whether the regions are sure enough to refuse an order or to raise an alarm.
+    pub fn have_lasted(&self) -> bool {
+        self.have_lasted
+    }
+
+    pub fn is_reviewed(&self) -> bool {
+        self.reviewed_at.is_some()
+    }
+
+    /// Whether the stored rows name a zone that has yet to report, as they do after a recovery. A review would forget it.
+    pub fn awaits_zones(&self, nodes: &NodeTable) -> bool {
+        !self.is_reviewed() && !zones_in(&self.stored).is_subset(&zones_of(nodes).known)
     }
 
     /// Takes in the latest reports, here and in `store`. The stored rows must have been read.
@@ -87,25 +95,26 @@ impl Distances {
         }
         let is_inherited = self.reviewed_at.replace(now).is_none() && !self.stored.is_empty();
         let zones = zones_of(nodes);
-        let mut reported = reported_round_trips(now, nodes);
+        let mut readings = self.reader.read(now, nodes);
         if self.regions.exist() || is_inherited {
-            self.leave_out_half_measured(&mut reported);
+            self.leave_out_half_measured(&mut readings.nearest);
         }
-        self.latest.extend(&reported);
-        for round_trips in [&mut reported, &mut self.latest, &mut self.least] {
+        self.latest.extend(&readings.nearest);
+        for round_trips in [&mut self.latest, &mut self.least] {
             round_trips.retain(|(a, b), _| zones.known.contains(a) && zones.known.contains(b));
         }
         if is_inherited && !self.regions.is_in_doubt() {
-            self.regions = self.find(&zones);
+            self.regions = Regions::find(&zones, &self.least);
             self.have_lasted |= self.regions.exist();
         }
         self.latest
             .iter()
             .for_each(|(pair, round_trip)| lower(&mut self.least, *pair, *round_trip));
-        let (found, may_exist) = (self.find(&zones), zones.count() >= Regions::MIN_KEPT_ZONES);
+        let found = Regions::find(&zones, &self.least);
+        let may_exist = zones.count() >= Regions::MIN_ZONES;
         let was_in_doubt = self.regions.is_in_doubt();
         if may_exist && (was_in_doubt || (self.have_lasted && !self.regions.agree_with(&found))) {
-            self.regroup(now, &zones, &reported);
+            self.regroup(now, &zones, &readings);
         } else {
             self.have_lasted &= found.exist();
             self.regions = found;
@@ -113,7 +122,11 @@ impl Distances {
         if !self.have_lasted {
             self.look_for_regions(now, &zones);
         }
-        self.regions.set_unconfirmed(&zones.known - &wholly_measured(&reported));
+        if !self.have_lasted && !self.regions.may_exist() {
+            let credible = self.without_disproved(&readings.nearest);
+            self.regions = Regions::find(&zones, &credible).into_tentative();
+        }
+        self.regions.set_unconfirmed(&zones.known - &wholly_measured(&readings.nearest));
         if !self.regions.is_in_doubt() {
             self.save(zones.count(), store);
         } else if !was_in_doubt {
@@ -127,11 +140,11 @@ impl Distances {
         if self.is_stuck && self.regions.is_in_doubt() {
             return Some(
                 "The zones' regions have changed, and one region may be able to commit alone. No vote changes \
-                 zones until every zone answers, and has all its nodes in one place. Give each silent zone a node."
+                 zones until every zone answers every other, and has all its nodes in one place. Give each silent zone a node."
                     .into(),
             );
         }
-        let regions = self.lasting_regions()?;
+        let regions = self.have_lasted.then_some(&self.regions)?;
         let mut crowded = ranges.iter().filter_map(|entry| {
             let (id, voters) = (entry.descriptor().id, &entry.descriptor().voters);
             let (region, votes) = regions.fullest(voters.iter().map(|it| nodes.zone_of(*it)))?;
@@ -152,17 +165,27 @@ impl Distances {
         reported.retain(|(a, b), _| !zones.contains(a) && !zones.contains(b));
     }
 
-    /// What the least round trips show.
-    fn find(&self, zones: &Zones) -> Regions {
-        let find = if self.have_lasted { Regions::find_again } else { Regions::find };
-        find(zones, &self.least)
+    /// The latest round trips, less the old ones that fresh ones disprove. If two zones have grown far apart, a
+    /// silent third cannot still be close to both.
+    fn without_disproved(&self, fresh: &RoundTrips) -> RoundTrips {
+        let (mut credible, zones) = (self.latest.clone(), zones_in(&self.latest));
+        let has_risen = |pair, now| self.least.get(pair).is_some_and(|least| is_gap(*least, now));
+        for (&(a, b), &direct) in fresh.iter().filter(|(pair, now)| has_risen(*pair, **now)) {
+            for legs in zones.iter().map(|&third| [pair(a, third), pair(third, b)]) {
+                if let [Some(&first), Some(&second)] = legs.map(|leg| self.latest.get(&leg))
+                    && is_gap(first + second, direct)
+                {
+                    credible.retain(|it, _| !legs.contains(it) || fresh.contains_key(it));
+                }
+            }
+        }
+        credible
     }
 
     /// Keeps the regions in doubt, until fresh round trips have shown the same for a while.
-    fn regroup(&mut self, now: Uptime, zones: &Zones, reported: &RoundTrips) {
-        let fresh = regrouping::measure_afresh(zones, reported, &self.least);
-        let shown =
-            fresh.as_ref().map_or_else(Regions::in_doubt, |it| Regions::find_again(zones, it));
+    fn regroup(&mut self, now: Uptime, zones: &Zones, readings: &Readings) {
+        let fresh = regrouping::measure_afresh(zones, readings, &self.least, &self.stored);
+        let shown = fresh.as_ref().map_or_else(Regions::in_doubt, |it| Regions::find(zones, it));
         let same = self.candidate.take().filter(|(candidate, _)| *candidate == shown);
         let since = same.map_or(now, |(_, since)| since);
         let has_lasted = now - since >= LASTING_AFTER;
@@ -177,10 +200,7 @@ impl Distances {
     }
 
     fn look_for_regions(&mut self, now: Uptime, zones: &Zones) {
-        // A zone that moves from one of two regions to a third looks just like a slow one. To take it for
-        // moved only puts off repairs, until it is quick again.
-        let is_in_one_place = are_all_nearby(&self.least) && self.are_zones_only_slow();
-        let may_rise = !self.regions.exist() && !is_in_one_place;
+        let may_rise = !self.regions.may_exist();
         let shown =
             if may_rise { Regions::find(zones, &self.latest) } else { self.regions.clone() };
         let same = self.candidate.take().filter(|(candidate, _)| *candidate == shown);
@@ -199,21 +219,6 @@ impl Distances {
         if may_rise {
             self.least.clone_from(&self.latest);
         }
-    }
-
-    /// Whether each round trip has risen by just the delays of its two ends. A slow zone adds one delay to all
-    /// of its round trips, whereas a zone that is moved stays close to those that move with it.
-    fn are_zones_only_slow(&self) -> bool {
-        let rises = self.latest.iter().map(|(pair, latest)| (*pair, *latest - self.least[pair]));
-        let mut delays = BTreeMap::new();
-        for ((a, b), rise) in rises.clone() {
-            lower(&mut delays, a, rise);
-            lower(&mut delays, b, rise);
-        }
-        rises.into_iter().all(|((a, b), rise)| {
-            let sum = delays[&a] + delays[&b];
-            rise.abs_diff(sum) <= MAX_DELAY_ERROR.max(sum / 4)
-        })
     }
 
     /// A cluster in one place needs no rows, since any half of its zones show that again.
@@ -248,22 +253,6 @@ fn zones_of(nodes: &NodeTable) -> Zones {
         }
     }
     zones
-}
-
-fn reported_round_trips(now: Uptime, nodes: &NodeTable) -> RoundTrips {
-    let mut latest = RoundTrips::new();
-    for (id, node) in nodes.iter() {
-        let (Some(own), Some(health)) = (nodes.zone_of(id), node.health(now)) else { continue };
-        for timing in health.peers.iter().chain(&health.other_zones) {
-            if let (Some(other), Some(round_trip)) = (nodes.zone_of(timing.peer), timing.round_trip)
-                && other != own
-            {
-                let rounded = RESOLUTION * round_trip.div_duration_f64(RESOLUTION).ceil() as u32;
-                lower(&mut latest, (own.min(other), own.max(other)), rounded);
-            }
-        }
-    }
-    latest
 }
 
 fn lower<K: Ord>(times: &mut BTreeMap<K, Duration>, key: K, to: Duration) {

@@ -9,8 +9,11 @@
 //!                               ^ the last gap before which no group has half of the zones
 //! ```
 //!
-//! With no such gap there are no regions to keep apart. Either each zone is a region, which the rule for
-//! zones covers, or one region has half of the zones, and the cluster was not laid out to outlive it.
+//! Failing that, three groups or more will do if none has more than half. With no such gap either there are no regions
+//! to keep apart. Either each zone is a region, which the rule for zones covers, or the cluster was not laid out to
+//! outlive its largest region.
+//!
+//! What was never measured may be close. So a vote is counted against every region that it may be in.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -46,9 +49,8 @@ impl Zones {
         self.known.len() + self.unknown
     }
 
-    fn besides(&self, groups: &Groups) -> BTreeSet<Zone> {
-        let known = self.known.iter().copied().filter(|zone| !groups.contains_key(zone));
-        known.map(Some).chain((self.unknown > 0).then_some(None)).collect()
+    pub fn pairs(&self) -> usize {
+        self.count() * self.count().saturating_sub(1) / 2
     }
 }
 
@@ -57,8 +59,10 @@ impl Zones {
 pub struct Regions {
     /// Empty if there are no regions to keep apart.
     groups: Groups,
-    /// The zones that were never measured, unless it cannot matter where they are.
-    unmeasured: BTreeSet<Zone>,
+    /// The groups only may be regions. They keep a vote from moving, and are no reason to move one.
+    is_tentative: bool,
+    /// The pairs of grouped zones that were never measured against each other.
+    unmeasured_pairs: BTreeSet<(u16, u16)>,
     /// There were regions, but some zone has moved, and no vote may change zones until it is clear where to.
     is_in_doubt: bool,
     /// The zones that lack fresh round trips, and so may come back somewhere else.
@@ -66,10 +70,8 @@ pub struct Regions {
 }
 
 impl Regions {
-    /// Of fewer zones than this, any two are half, so there are no regions to keep apart.
-    pub const MIN_ZONES: usize = VOTERS;
-    /// Regions that are known are kept down to this many. Below it, the rule for zones covers three.
-    pub const MIN_KEPT_ZONES: usize = 4;
+    /// With fewer zones than this, the rule for zones keeps three regions apart.
+    pub const MIN_ZONES: usize = 4;
 
     /// Groups `zones`, which include all that `round_trips` names.
     pub(crate) fn find(zones: &Zones, round_trips: &RoundTrips) -> Self {
@@ -78,42 +80,38 @@ impl Regions {
         }
         let mut at_gaps = Vec::new();
         let linked = join(round_trips, Duration::MAX, |groups| at_gaps.push(groups.clone()));
-        let unmeasured = zones.besides(&linked);
-        // Zones that have yet to measure each other are not thereby distant.
-        let linked_sizes = sizes(&linked);
-        let is_minority = |(group, size): (u16, usize)| {
-            2 * size < linked_sizes[&linked[&group]] + zones.count() - linked.len()
+        let (linked_sizes, unmeasured) = (sizes(&linked), zones.count() - linked.len());
+        let regions = |groups: &Groups, is_tentative| {
+            let pairs = linked.keys().flat_map(|&b| linked.range(..b).map(move |(&a, _)| (a, b)));
+            Self {
+                groups: groups.clone(),
+                is_tentative,
+                unmeasured_pairs: pairs.filter(|it| !round_trips.contains_key(it)).collect(),
+                ..Self::default()
+            }
         };
-        if let Some(groups) = at_gaps.into_iter().rfind(|it| sizes(it).into_iter().all(is_minority))
-        {
-            return Self { groups, unmeasured, ..Self::default() };
+        // Zones that have yet to measure each other are not thereby distant.
+        let is_minority =
+            |(group, size): (u16, usize)| 2 * size < linked_sizes[&linked[&group]] + unmeasured;
+        if let Some(groups) = at_gaps.iter().rfind(|it| sizes(it).into_iter().all(is_minority)) {
+            return regions(groups, false);
         }
-        let nearby = sizes(&join(round_trips, NEARBY, |_| {}));
-        if nearby.values().any(|size| 2 * size >= zones.count()) {
+        at_gaps.retain(|groups| 2 * largest(groups) <= zones.count());
+        if let Some(groups) = at_gaps.iter().rfind(|it| sizes(it).len() >= 3) {
+            return regions(groups, linked_sizes.len() > 1);
+        }
+        if let Some(groups) = at_gaps.iter().rfind(|it| sizes(it).len() + unmeasured >= 3) {
+            return regions(groups, true);
+        }
+        let nearby = join(round_trips, NEARBY, |_| {});
+        if 2 * largest(&nearby) >= zones.count() || round_trips.len() == zones.pairs() {
             return Self::default();
         }
-        Self { unmeasured, ..Self::default() }
+        regions(&nearby, true)
     }
 
-    /// The same for a cluster that has had regions. It keeps three or more though one has come to have just half of
-    /// the zones, as when another loses a zone for good.
-    pub(crate) fn find_again(zones: &Zones, round_trips: &RoundTrips) -> Self {
-        let found = Self::find(zones, round_trips);
-        if found.exist() {
-            return found;
-        }
-        let mut last = None;
-        join(round_trips, Duration::MAX, |groups| {
-            let sizes = sizes(groups);
-            if sizes.len() >= 3 && sizes.values().all(|size| 2 * size <= zones.count()) {
-                last = Some(groups.clone());
-            }
-        });
-        last.map_or(found, |groups| Self {
-            unmeasured: zones.besides(&groups),
-            groups,
-            ..Self::default()
-        })
+    pub(crate) fn into_tentative(self) -> Self {
+        Self { is_tentative: true, ..self }
     }
 
     pub(crate) fn in_doubt() -> Self {
@@ -138,6 +136,10 @@ impl Regions {
 
     /// Whether there are regions to keep apart.
     pub(crate) fn exist(&self) -> bool {
+        self.may_exist() && !self.is_tentative
+    }
+
+    pub(crate) fn may_exist(&self) -> bool {
         !self.groups.is_empty()
     }
 
@@ -151,14 +153,15 @@ impl Regions {
         self.groups.get(&zone?).copied()
     }
 
+    /// Whether a zone was never measured, and it may matter where that is.
     pub(crate) fn is_unmeasured(&self, zone: Zone) -> bool {
-        self.unmeasured.contains(&zone)
+        self.may_exist() && self.of(zone).is_none()
     }
 
-    /// Whether there are regions, and nothing shows yet which of them a zone is in.
+    /// Whether there may be regions, and nothing shows yet which of them a zone is in.
     pub(crate) fn cannot_place(&self, zone: Zone) -> bool {
         let is_placed = self.of(zone.filter(|it| !self.unconfirmed.contains(it))).is_some();
-        self.is_in_doubt || (self.exist() && !is_placed)
+        self.is_in_doubt || (self.may_exist() && !is_placed)
     }
 
     /// The region that would have half of a range's votes, if zone `to` got the vote of zone `from`, or
@@ -171,7 +174,11 @@ impl Regions {
     ) -> Option<u16> {
         let region = self.of(to).filter(|region| Some(*region) != self.of(from.flatten()))?;
         let all = if from.is_some() { voters.len() } else { VOTERS };
-        let may_be_inside = |zone: &_| self.of(*zone) == Some(region) || self.is_unmeasured(*zone);
+        let may_be_inside = |zone: &Zone| {
+            self.of(*zone) == Some(region)
+                || self.is_unmeasured(*zone)
+                || zone.zip(to).is_some_and(|(a, b)| self.unmeasured_pairs.contains(&pair(a, b)))
+        };
         let votes = voters.filter(may_be_inside).count() + 1
             - usize::from(from.as_ref().is_some_and(may_be_inside));
         (2 * votes >= all).then_some(region)
@@ -201,6 +208,16 @@ pub fn are_all_nearby(round_trips: &RoundTrips) -> bool {
     sizes(&join(round_trips, NEARBY, |_| {})).len() <= 1
 }
 
+/// Whether short round trips link more than half of the zones.
+pub fn are_most_nearby(zones: &Zones, round_trips: &RoundTrips) -> bool {
+    2 * largest(&join(round_trips, NEARBY, |_| {})) > zones.count()
+}
+
+/// The lower first.
+pub fn pair<T: Ord + Copy>(a: T, b: T) -> (T, T) {
+    (a.min(b), a.max(b))
+}
+
 /// Joins the zones that are at most `limit` apart, closest first, and shows `at_gap` the groups at each gap.
 fn join(round_trips: &RoundTrips, limit: Duration, mut at_gap: impl FnMut(&Groups)) -> Groups {
     let mut groups = Groups::from_iter(round_trips.keys().flat_map(|&(a, b)| [(a, a), (b, b)]));
@@ -222,6 +239,10 @@ fn join(round_trips: &RoundTrips, limit: Duration, mut at_gap: impl FnMut(&Group
 
 fn sizes(groups: &Groups) -> BTreeMap<u16, usize> {
     count(groups.values().copied())
+}
+
+fn largest(groups: &Groups) -> usize {
+    sizes(groups).into_values().max().unwrap_or_default()
 }
 
 fn count(groups: impl Iterator<Item = u16>) -> BTreeMap<u16, usize> {

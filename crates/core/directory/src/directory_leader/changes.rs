@@ -13,10 +13,9 @@ impl<C: Copy> DirectoryLeader<C> {
         if self.orders.is_empty() {
             return;
         }
-        if self.is_informed(now) {
-            let regions = self.distances.lasting_regions();
+        if self.is_informed(now) && self.distances.is_reviewed() {
             for (order, change) in
-                self.orders.due(now, &self.range_table, &self.node_table, regions)
+                self.orders.due(now, &self.range_table, &self.node_table, &self.distances)
             {
                 self.start(now, change, Some(order));
             }

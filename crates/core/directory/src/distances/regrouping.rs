@@ -1,37 +1,56 @@
 //! Measuring the zones afresh, once round trips have contradicted their regions.
 //!
-//! A zone that has moved seems, by its least round trips, to be in both its old region and its new one. So those
-//! cannot be kept, and nothing says where a silent zone is now.
+//! A zone that has moved seems, by its least round trips, to be in both its old region and its new one. So some of
+//! those must rise. But any fault lengthens a round trip too, so as few as possible do.
 
 use std::time::Duration;
 
-use crate::regions::{RoundTrips, Zones, is_gap};
+use super::readings::Readings;
+use crate::regions::{Regions, RoundTrips, Zones, are_most_nearby, is_gap, pair};
 
-/// The least round trips to go on with, unless some zone is silent or lies in two places.
+/// The least round trips to go on with, unless some zone is silent or lies in two places, and that matters.
+/// `before` are the least ones from before the doubt.
 pub fn measure_afresh(
     zones: &Zones,
-    reported: &RoundTrips,
+    readings: &Readings,
     least: &RoundTrips,
+    before: &RoundTrips,
 ) -> Option<RoundTrips> {
-    let is_complete = 2 * reported.len() == zones.count() * (zones.count() - 1);
-    if !is_complete || has_shortcut(zones, reported) {
-        return None;
+    let fresh = &readings.nearest;
+    let show_regions = |round_trips: &RoundTrips| Regions::find(zones, round_trips).exist();
+    let is_complete = fresh.len() == zones.pairs();
+    if is_complete {
+        let mut cautious = fresh.clone();
+        for (&(a, b), round_trip) in &mut cautious {
+            let has_moved = |zone| has_come_closer(zone, fresh, before);
+            let have_parted =
+                (has_moved(a) || has_moved(b)) && !lie_alike(zones, fresh, (a, b), least[&(a, b)]);
+            if !have_parted {
+                *round_trip = least[&(a, b)];
+            }
+        }
+        if let Some(chosen) = [&cautious, fresh].into_iter().find(|it| show_regions(it)) {
+            return Some(chosen.clone());
+        }
     }
-    let mut fresh = reported.clone();
-    // What all of a zone's round trips have risen by may be only its slowness.
-    for zone in &zones.known {
-        let own = Vec::from_iter(fresh.iter_mut().filter(|((a, b), _)| a == zone || b == zone));
-        let delay = own.iter().map(|(pair, round_trip)| **round_trip - least[pair]).min()?;
-        own.into_iter().for_each(|(_, round_trip)| *round_trip -= delay);
-    }
-    Some(fresh)
+    // To find no regions lifts every limit, so each node must bear that out, and not just one of each zone.
+    let is_borne_out = match are_most_nearby(zones, fresh) {
+        true => are_most_nearby(zones, &readings.farthest),
+        false => is_complete && !show_regions(&readings.farthest),
+    };
+    (is_borne_out && !show_regions(fresh)).then(|| fresh.clone())
 }
 
-/// Whether two zones are far closer by way of a third, as if that were in two places. No pair may be missing.
-fn has_shortcut(zones: &Zones, round_trips: &RoundTrips) -> bool {
-    let between = |a: u16, b: u16| -> Duration { round_trips[&(a.min(b), a.max(b))] };
-    round_trips.iter().any(|(&(a, b), &direct)| {
-        let mut others = zones.known.iter().filter(|zone| ![a, b].contains(zone));
-        others.any(|&third| is_gap(between(a, third) + between(third, b), direct))
-    })
+/// Whether a zone is far closer to some other than it ever was. No fault does that, so one of the two has moved.
+fn has_come_closer(zone: u16, fresh: &RoundTrips, before: &RoundTrips) -> bool {
+    let mut own = fresh.iter().filter(|((a, b), _)| [*a, *b].contains(&zone));
+    own.any(|(pair, now)| before.get(pair).is_some_and(|before| is_gap(*now, *before)))
+}
+
+/// Whether two zones may still be only `apart`, to judge by their round trips to the others. Those then differ by
+/// about the same for every other zone, even if one of the two is slow. No pair may be missing.
+fn lie_alike(zones: &Zones, fresh: &RoundTrips, (a, b): (u16, u16), apart: Duration) -> bool {
+    let others = || zones.known.iter().copied().filter(|zone| ![a, b].contains(zone));
+    let sum = |x, y| fresh[&pair(a, x)] + fresh[&pair(b, y)];
+    others().all(|x| others().all(|y| !is_gap(2 * apart, sum(x, y).abs_diff(sum(y, x)))))
 }

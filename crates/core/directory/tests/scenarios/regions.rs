@@ -1,9 +1,11 @@
 //! No region gets half of a range's votes (bug 252).
 
+mod upsets;
+
 use std::{cell::Cell, collections::BTreeMap};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tally_directory::Policy;
+use tally_directory::{Policy, row_of_decommissioned};
 use tally_types::{DirectoryRequest, Duty, NodeId, Order, RangeId, Rejection, Response};
 
 use crate::toy::{Toy, fill, seconds};
@@ -158,16 +160,6 @@ fn a_lost_zone_is_rebuilt_elsewhere_if_there_are_no_regions_to_keep_apart() {
 }
 
 #[test]
-fn slow_zones_in_one_place_do_not_become_regions() {
-    let mut toy = cluster(7, |_, _| 2);
-    toy.distance = Some(|a, b| 2 + 40 * (u64::from(a >= 3) + u64::from(b >= 3)));
-    toy.run(seconds(30));
-    set_zones(&mut toy, &[3], false);
-    toy.run(seconds(120));
-    assert_eq!((hazard(&mut toy), most_votes(&toy, &[3])), (None, 0));
-}
-
-#[test]
 fn a_zone_that_leaves_one_of_two_regions_is_a_third_until_it_is_close_again() {
     let two_regions = |a, b| if matches!(a, 3 | 4) == matches!(b, 3 | 4) { 2 } else { 12 };
     let mut toy = cluster(9, two_regions);
@@ -219,15 +211,6 @@ fn a_zone_that_is_rebuilt_in_another_region_lifts_no_limit_while_its_old_neighbo
     set_zones(&mut toy, &[4], false);
     stays_spread(&mut toy);
     assert_eq!(most_votes(&toy, &[3, 5]), 2);
-}
-
-#[test]
-fn a_zone_with_nodes_in_two_regions_lifts_no_limit() {
-    let mut toy = cluster(7, three_regions);
-    toy.distance = Some(|a, b| if (a, b) == (3, 5) { 2 } else { three_regions(a, b) });
-    toy.run(seconds(30));
-    set_zones(&mut toy, &[4], false);
-    stays_spread(&mut toy);
 }
 
 #[test]
@@ -333,13 +316,126 @@ fn no_moves_and_outages_of_zones_lead_placement_to_give_a_region_a_majority() {
     }
 }
 
-/// These are the very round trips of `slow_zones_in_one_place_do_not_become_regions`.
+/// Zones 3 to 5 are each 40 ms from a hub. Three slow zones in one place have the same round trips.
+fn around_a_hub(a: u16, b: u16) -> u64 {
+    2 + 40 * (u64::from(a >= 3) + u64::from(b >= 3))
+}
+
 #[test]
-#[should_panic(expected = "zones [1, 2] have a majority")]
-fn known_issue_252_a_cluster_that_is_spread_out_around_a_hub_keeps_its_regions_apart() {
+fn a_cluster_that_is_spread_out_around_a_hub_keeps_its_regions_apart() {
     let mut toy = cluster(7, |_, _| 2);
-    toy.distance = Some(|a, b| 2 + 40 * (u64::from(a >= 3) + u64::from(b >= 3)));
+    toy.distance = Some(around_a_hub);
     toy.run(seconds(30));
     set_zones(&mut toy, &[3], false);
     stays_spread(&mut toy);
+}
+
+#[test]
+fn a_cluster_that_is_spread_out_while_a_zone_is_silent_keeps_its_regions_apart() {
+    for silent in [4, 5] {
+        let mut toy = cluster(7, |_, _| 2);
+        set_zones(&mut toy, &[silent], false);
+        toy.distance = Some(three_regions);
+        stays_spread(&mut toy);
+    }
+}
+
+#[test]
+fn an_order_waits_for_regions_that_have_yet_to_last() {
+    let mut toy = Toy::new(Policy { automatic: false, ..Policy::default() }, 6, 5);
+    toy.distance = Some(around_a_hub);
+    toy.run(seconds(2));
+    let order = Order::Move { range: RangeId::FIRST_DATA, from: NodeId(5), to: NodeId(6) };
+    assert!(matches!(toy.order(order), Err(Rejection::Invalid(_))));
+}
+
+/// Breaks or mends every link between two zones.
+fn set_link(toy: &mut Toy, zones: [u16; 2], works: bool) {
+    for [own, other] in [zones, [zones[1], zones[0]]] {
+        let others = toy.nodes.values().filter(|it| it.member.zone == other);
+        let others = Vec::from_iter(others.map(|it| it.member.id));
+        for node in toy.nodes.values_mut().filter(|it| it.member.zone == own) {
+            node.broken_links.retain(|it| !others.contains(it));
+            node.broken_links.extend(others.iter().filter(|_| !works));
+        }
+    }
+}
+
+/// Founds the directory anew, as a recovery does that has none of its replicas.
+fn lose_directory(toy: &mut Toy, decommissioned: &[NodeId]) {
+    toy.rows.0 = decommissioned.iter().copied().map(row_of_decommissioned).collect();
+    toy.replace_directory_leader();
+}
+
+#[test]
+fn a_new_directory_keeps_three_regions_apart_though_one_has_half_of_the_zones() {
+    for silent in [&[][..], &[3], &[5]] {
+        let mut toy = cluster(8, three_regions);
+        set_zones(&mut toy, &[4], false);
+        toy.order(Order::Assign(NodeId(4), Duty::Decommission)).unwrap();
+        stays_spread(&mut toy);
+        set_zones(&mut toy, silent, false);
+        lose_directory(&mut toy, &[NodeId(4)]);
+        stays_spread(&mut toy);
+    }
+}
+
+#[test]
+fn a_link_that_is_broken_or_slow_while_another_zone_moves_splits_no_region() {
+    for is_broken in [true, false] {
+        let mut toy = cluster(7, three_regions);
+        PLACES.set([0, 0, 2, 1, 2, 0, 0]);
+        set_link(&mut toy, [1, 2], !is_broken);
+        toy.distance = Some(|a, b| if (a, b) == (1, 2) { 24 } else { by_places(a, b) });
+        toy.run(seconds(30));
+        set_zones(&mut toy, &[4], false);
+        if is_broken {
+            // Placement shuns a node that reports a broken link.
+            set_zones(&mut toy, &[2], false);
+            set_link(&mut toy, [1, 2], true);
+            toy.join(1);
+        }
+        stays_spread(&mut toy);
+    }
+}
+
+#[test]
+fn zones_whose_link_was_always_broken_may_share_a_region() {
+    let mut toy = Toy::new(Policy { automatic: false, ..Policy::default() }, 6, 5);
+    toy.distance = Some(three_regions);
+    set_link(&mut toy, [1, 2], false);
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[2], false);
+    set_link(&mut toy, [1, 2], true);
+    toy.run(seconds(30));
+    let order = Order::Move { range: RangeId::FIRST_DATA, from: NodeId(5), to: NodeId(6) };
+    assert!(matches!(toy.order(order), Err(Rejection::Invalid(_))));
+}
+
+#[test]
+fn a_doubt_ends_although_the_way_through_a_third_region_is_shorter() {
+    for places in [[0, 0, 2, 1, 2, 0, 0], [0, 0, 0, 1, 2, 0, 0]] {
+        PLACES.set([0, 0, 1, 1, 2, 0, 0]);
+        let mut toy = cluster(10, |a, b| {
+            let [a, b] = [a, b].map(|zone| PLACES.get()[usize::from(zone) - 1]);
+            [[2, 12, 60], [12, 2, 20], [60, 20, 2]][a][b]
+        });
+        PLACES.set(places);
+        toy.run(seconds(30));
+        assert!(hazard(&mut toy).is_none_or(|it| it.contains("3 of its 5 votes")), "{places:?}");
+        set_zones(&mut toy, &[3], false);
+        toy.run(seconds(120));
+        assert_eq!(most_votes(&toy, &[3]), 0);
+    }
+}
+
+#[test]
+fn one_node_in_another_region_than_its_zone_lifts_no_limit() {
+    let mut toy = cluster(9, three_regions);
+    toy.join(5);
+    (toy.node(10).lies_in, toy.node(10).fit) = (1, false);
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[3, 4], false);
+    stays_spread(&mut toy);
+    assert!(hazard(&mut toy).unwrap().contains("all its nodes in one place"));
 }

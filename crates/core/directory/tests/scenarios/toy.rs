@@ -31,7 +31,10 @@ pub struct Node {
     pub member: Member,
     pub up: bool,
     pub fit: bool,
+    /// It reaches these nodes by way of a third.
     pub broken_links: Vec<NodeId>,
+    /// The zone whose distances it has, which need not be its own.
+    pub lies_in: u16,
     /// It works, but its reports do not reach the directory leader.
     pub unheard: bool,
 }
@@ -150,8 +153,9 @@ impl Toy {
         let id = NodeId(self.nodes.len() as u16 + 1);
         let [peer, grpc, http] = ["peer", "grpc", "http"].map(|port| format!("node{id}:{port}"));
         let member = Member { id, zone, cores: 4, peer, grpc, http };
-        let broken_links = Vec::new();
-        self.nodes.insert(id, Node { member, up: true, fit: true, broken_links, unheard: false });
+        let (broken_links, lies_in) = (Vec::new(), zone);
+        let node = Node { member, up: true, fit: true, broken_links, lies_in, unheard: false };
+        self.nodes.insert(id, node);
     }
 
     pub fn node(&mut self, id: u16) -> &mut Node {
@@ -358,10 +362,15 @@ impl Toy {
         let Some(distance) = self.distance else { return Default::default() };
         let sets = self.ranges.iter().map(|range| &range.descriptor().voters);
         let peers = BTreeSet::from_iter(sets.filter(|it| it.contains(&node.member.id)).flatten());
+        let direct = |a: &Node, b: &Node| {
+            let works = b.up && !a.broken_links.contains(&b.member.id);
+            works.then(|| distance(a.lies_in.min(b.lies_in), a.lies_in.max(b.lies_in)))
+        };
         let timing = |&peer: &NodeId| {
-            let (own, other) = (node.member.zone, self.nodes[&peer].member.zone);
-            let round_trip = Duration::from_millis(distance(own.min(other), own.max(other)));
-            let round_trip = self.nodes[&peer].up.then_some(round_trip);
+            let other = &self.nodes[&peer];
+            let by_way_of = |third| Some(direct(node, third)? + direct(third, other)?);
+            let detour = || self.nodes.values().filter_map(by_way_of).min();
+            let round_trip = direct(node, other).or_else(detour).map(Duration::from_millis);
             PeerTiming { peer, round_trip, added_delay: Duration::ZERO, stalls: Duration::ZERO }
         };
         let others = self.nodes.keys().filter(|peer| **peer != node.member.id);

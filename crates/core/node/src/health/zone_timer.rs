@@ -49,7 +49,7 @@ impl ZoneTimer {
                 self.zones.entry(member.zone).or_default().nodes.push_back(member.id);
             }
         }
-        if self.zones.len() + 1 < Regions::MIN_KEPT_ZONES {
+        if self.zones.len() + 1 < Regions::MIN_ZONES {
             self.zones.clear();
         }
         // The nodes of a zone ping different ones, so that one slow node does not make its zone look far.
