@@ -160,6 +160,19 @@ fn a_lost_zone_is_rebuilt_elsewhere_if_there_are_no_regions_to_keep_apart() {
 }
 
 #[test]
+fn slow_zones_in_one_place_put_off_a_repair_only_until_most_zones_are_quick() {
+    let mut toy = cluster(7, |_, _| 2);
+    toy.distance = Some(around_a_hub);
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[3], false);
+    toy.run(seconds(60));
+    assert_eq!(hazard(&mut toy), None);
+    toy.distance = Some(|_, b| if b == 5 { 42 } else { 2 });
+    toy.run(seconds(60));
+    assert_eq!((hazard(&mut toy), most_votes(&toy, &[3])), (None, 0));
+}
+
+#[test]
 fn a_zone_that_leaves_one_of_two_regions_is_a_third_until_it_is_close_again() {
     let two_regions = |a, b| if matches!(a, 3 | 4) == matches!(b, 3 | 4) { 2 } else { 12 };
     let mut toy = cluster(9, two_regions);
@@ -211,6 +224,16 @@ fn a_zone_that_is_rebuilt_in_another_region_lifts_no_limit_while_its_old_neighbo
     set_zones(&mut toy, &[4], false);
     stays_spread(&mut toy);
     assert_eq!(most_votes(&toy, &[3, 5]), 2);
+}
+
+#[test]
+fn a_zone_with_nodes_in_two_regions_lifts_no_limit() {
+    let mut toy = cluster(7, three_regions);
+    toy.join(3);
+    toy.node(8).lies_in = 5;
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[4], false);
+    stays_spread(&mut toy);
 }
 
 #[test]
