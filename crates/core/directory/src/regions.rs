@@ -59,7 +59,7 @@ impl Zones {
 pub struct Regions {
     /// Empty if there are no regions to keep apart.
     groups: Groups,
-    /// The groups only may be regions. They keep a vote from moving, and are no reason to move one.
+    /// The groups only may be regions. Placement heeds them, but they are not stored, and raise no alarm.
     is_tentative: bool,
     /// The pairs of grouped zones that were never measured against each other.
     unmeasured_pairs: BTreeSet<(u16, u16)>,
@@ -211,6 +211,18 @@ pub fn are_all_nearby(round_trips: &RoundTrips) -> bool {
 /// Whether short round trips link more than half of the zones.
 pub fn are_most_nearby(zones: &Zones, round_trips: &RoundTrips) -> bool {
     2 * largest(&join(round_trips, NEARBY, |_| {})) > zones.count()
+}
+
+/// The same, without the zones that are far from one of those that they are linked to.
+pub fn are_most_in_one_place(zones: &Zones, round_trips: &RoundTrips) -> bool {
+    let linked = join(round_trips, NEARBY, |_| {});
+    let mut groups = linked.clone();
+    for ((a, b), round_trip) in round_trips {
+        if linked[a] == linked[b] && is_gap(NEARBY, *round_trip) {
+            groups.retain(|zone, _| zone != a && zone != b);
+        }
+    }
+    2 * largest(&groups) > zones.count()
 }
 
 /// The lower first.

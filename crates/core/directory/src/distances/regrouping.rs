@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use super::readings::Readings;
-use crate::regions::{Regions, RoundTrips, Zones, are_most_nearby, is_gap, pair};
+use crate::regions::{
+    Regions, RoundTrips, Zones, are_most_in_one_place, are_most_nearby, is_gap, pair,
+};
 
 /// The least round trips to go on with, unless some zone is silent or lies in two places, and that matters.
 /// `before` are the least ones from before the doubt.
@@ -19,10 +21,13 @@ pub fn measure_afresh(
     let fresh = &readings.nearest;
     let show_regions = |round_trips: &RoundTrips| Regions::find(zones, round_trips).exist();
     let is_complete = fresh.len() == zones.pairs();
-    if is_complete {
+    let has_moved = |zone| has_come_closer(zone, fresh, before);
+    // If no zone is seen to have moved, one that is slow may hide its move.
+    let may_hide_move = !zones.known.iter().copied().any(has_moved)
+        && zones.known.iter().any(|zone| seems_slow(*zone, fresh, least));
+    if is_complete && !may_hide_move {
         let mut cautious = fresh.clone();
         for (&(a, b), round_trip) in &mut cautious {
-            let has_moved = |zone| has_come_closer(zone, fresh, before);
             let have_parted =
                 (has_moved(a) || has_moved(b)) && !lie_alike(zones, fresh, (a, b), least[&(a, b)]);
             if !have_parted {
@@ -35,7 +40,7 @@ pub fn measure_afresh(
     }
     // To find no regions lifts every limit, so each node must bear that out, and not just one of each zone.
     let is_borne_out = match are_most_nearby(zones, fresh) {
-        true => are_most_nearby(zones, &readings.farthest),
+        true => are_most_in_one_place(zones, &readings.farthest),
         false => is_complete && !show_regions(&readings.farthest),
     };
     (is_borne_out && !show_regions(fresh)).then(|| fresh.clone())
@@ -45,6 +50,12 @@ pub fn measure_afresh(
 fn has_come_closer(zone: u16, fresh: &RoundTrips, before: &RoundTrips) -> bool {
     let mut own = fresh.iter().filter(|((a, b), _)| [*a, *b].contains(&zone));
     own.any(|(pair, now)| before.get(pair).is_some_and(|before| is_gap(*now, *before)))
+}
+
+/// Whether all of a zone's round trips are far longer than they have been.
+fn seems_slow(zone: u16, fresh: &RoundTrips, least: &RoundTrips) -> bool {
+    let mut own = fresh.iter().filter(|((a, b), _)| [*a, *b].contains(&zone));
+    own.all(|(pair, now)| is_gap(least[pair], *now))
 }
 
 /// Whether two zones may still be only `apart`, to judge by their round trips to the others. Those then differ by

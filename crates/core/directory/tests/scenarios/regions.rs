@@ -227,6 +227,15 @@ fn a_zone_that_is_rebuilt_in_another_region_lifts_no_limit_while_its_old_neighbo
 }
 
 #[test]
+fn a_zone_that_is_close_to_two_regions_lifts_no_limit() {
+    let mut toy = cluster(7, three_regions);
+    toy.distance = Some(|a, b| if (a, b) == (3, 5) { 2 } else { three_regions(a, b) });
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[4], false);
+    stays_spread(&mut toy);
+}
+
+#[test]
 fn a_zone_with_nodes_in_two_regions_lifts_no_limit() {
     let mut toy = cluster(7, three_regions);
     toy.join(3);
