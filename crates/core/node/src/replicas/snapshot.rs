@@ -3,9 +3,9 @@
 //!
 //! For a snapshot, the leader pins a view of its engine and sends it in chunks. A large range is
 //! divided into *parts*, each with one chunk under way, so that both nodes' threads and the network all
-//! work at once. Either node slows the chunks down while its commits suffer (`throttle.rs`). The
-//! receiver sets the chunks aside, so that a replica which it already has can go on voting, and
-//! swaps them in at the end. Nothing is ever resent: a snapshot that stalls is dropped, and the
+//! work at once. Chunks grow to what their path carries quickly (`chunk_size.rs`), and either node slows them
+//! down while its commits suffer (`throttle.rs`). The receiver sets the chunks aside, so that a replica which it
+//! already has can go on voting, and swaps them in at the end. Nothing is ever resent: a snapshot that stalls is dropped, and the
 //! next heartbeat that finds the member behind starts another. A chunk that is still arriving is no stall.
 //!
 //! A voter with no replica cannot vote, and its group may have no safe quorum without it. So a
@@ -38,6 +38,7 @@
 //! Nothing here opens or closes a replica. That is left to `node/lifecycle.rs` and
 //! `node/install.rs`.
 
+mod chunk_size;
 mod merge;
 mod receive;
 mod send;
@@ -69,7 +70,7 @@ const BUSY_EVERY: Duration = Duration::from_secs(1);
 /// It gives up saying so in the end, so that a hung disk does not hold up the other side for good.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// The size of a chunk. Paying for one must not hold the other snapshots up for long.
+/// The size of the largest chunk. Paying for one must not hold the other snapshots up for long.
 fn chunk_bytes(limits: &Limits) -> usize {
     limits.chunk_bytes.min((limits.snapshot_rate / 8).max(1) as usize)
 }

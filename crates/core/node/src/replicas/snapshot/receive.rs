@@ -269,7 +269,7 @@ impl Receiver {
     pub fn stage(
         &mut self,
         key: SnapshotKey,
-        chunk @ (part, _): (SnapshotPart, u64),
+        chunk @ (part, number): (SnapshotPart, u64),
         data: Bytes,
         state: Option<Bytes>,
         context: &mut SnapshotContext,
@@ -278,6 +278,10 @@ impl Receiver {
         if let Some(incoming) = self.incoming.get_mut(&key)
             && incoming.take_turn(chunk, state, context.host.uptime)
         {
+            // The first chunk came unasked, and so was not paid for.
+            if number > 0 {
+                self.throttle.settle(self.chunk_bytes, data.len());
+            }
             incoming.stage(key, part, data, context);
         }
     }

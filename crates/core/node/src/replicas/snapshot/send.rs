@@ -8,7 +8,8 @@ use tally_storage::{Answer, Handle, Query, SnapshotPart};
 use tally_types::{NodeId, RangeId, Span, Uptime, testhooks::reached};
 
 use super::{
-    KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext, throttle::Throttle,
+    KeepAlive, MAX_CONCURRENT_SNAPSHOTS, STEP_TIMEOUT, SnapshotContext, chunk_size::ChunkSize,
+    throttle::Throttle,
 };
 use crate::{Limits, net::frame::SnapshotStep, store::queries::Job};
 
@@ -47,6 +48,7 @@ struct Source {
     applied: u64,
     /// None until the engine has divided the range.
     parts: Vec<Part>,
+    chunk_size: ChunkSize,
     /// For while it is this side's turn in some part.
     reading: KeepAlive,
     /// When the receiver was last sent a chunk, or was last heard.
@@ -55,7 +57,7 @@ struct Source {
 
 impl Source {
     fn awaits_receiver(&self) -> bool {
-        !self.parts.is_empty() && self.parts.iter().all(|part| part.is_sent)
+        !self.parts.is_empty() && self.parts.iter().all(|part| part.sent_at.is_some())
     }
 }
 
@@ -64,8 +66,10 @@ struct Part {
     /// The number of its next chunk, and where that starts.
     number: u64,
     resume: Option<Bytes>,
-    /// The receiver has yet to ask for that chunk.
-    is_sent: bool,
+    /// When the chunk before that was sent, if the receiver has yet to ask for more.
+    sent_at: Option<Uptime>,
+    /// How many bytes were allowed for the last chunk that was read.
+    max_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -179,8 +183,18 @@ impl Sender {
             (context.pin(), context.engine.last_cut(), context.host.uptime);
         let divide = Query::Divide { view, span: span.clone() };
         let (parts, reading) = (Vec::new(), KeepAlive::new(now));
-        let source =
-            Source { view, pinned_in, span, state, applied, parts, reading, awaited_since: now };
+        let chunk_size = ChunkSize::new(self.chunk_bytes);
+        let source = Source {
+            view,
+            pinned_in,
+            span,
+            state,
+            applied,
+            parts,
+            chunk_size,
+            reading,
+            awaited_since: now,
+        };
         out.step = Step::Sending(source.into());
         self.outgoing.insert(id, out);
         if is_damaged {
@@ -205,7 +219,7 @@ impl Sender {
         };
         for resume in starts {
             self.throttle.push((id, source.parts.len() as u8));
-            source.parts.push(Part { number: 0, resume, is_sent: false });
+            source.parts.push(Part { number: 0, resume, sent_at: None, max_bytes: 0 });
         }
         self.read_chunks(context);
     }
@@ -237,8 +251,9 @@ impl Sender {
             return;
         };
         let Some(part) = source.parts.get_mut(usize::from(index)) else { return };
-        if part.is_sent && part.number == number {
-            (part.is_sent, part.resume) = (false, resume.or(part.resume.take()));
+        if let Some(sent_at) = part.sent_at.take_if(|_| part.number == number) {
+            source.chunk_size.answered(part.max_bytes, context.host.uptime - sent_at);
+            part.resume = resume.or(part.resume.take());
             source.reading.note_progress(context.host.uptime);
             self.throttle.push((id, index));
             self.read_chunks(context);
@@ -296,15 +311,16 @@ impl Sender {
     /// Has the engine read as many of the wanted chunks as the throttle allows.
     fn read_chunks(&mut self, context: &mut SnapshotContext) {
         while let Some((id, index)) = self.throttle.pop(context.host.uptime) {
-            let Some(source) = self.outgoing.get(&id).and_then(|out| out.source()) else {
+            let Some(source) = self.outgoing.get_mut(&id).and_then(|out| out.source_mut()) else {
                 continue;
             };
-            let (span, resume) =
-                (source.span.clone(), source.parts[usize::from(index)].resume.clone());
-            let query =
-                Query::Export { view: source.view, span, resume, max_bytes: self.chunk_bytes };
+            let (part, max_bytes) =
+                (&mut source.parts[usize::from(index)], source.chunk_size.bytes());
+            part.max_bytes = max_bytes;
+            let (span, resume) = (source.span.clone(), part.resume.clone());
+            let query = Query::Export { view: source.view, span, resume, max_bytes };
             context.queries.ask_after(source.pinned_in, query, Job::Export(id, index));
-            self.throttle.charge(self.chunk_bytes);
+            self.throttle.charge(max_bytes);
         }
     }
 
@@ -319,7 +335,7 @@ impl Sender {
         let part = &mut source.parts[usize::from(index)];
         let step = match answer {
             Answer::Chunk { chunk: data, resume } => {
-                self.throttle.settle(self.chunk_bytes, data.len());
+                self.throttle.settle(part.max_bytes, data.len());
                 self.sent_bytes += data.len() as u64;
                 let state = resume.is_none().then(|| source.state.clone());
                 part.resume = resume;
@@ -332,8 +348,8 @@ impl Sender {
             _ => return self.stop(id, context),
         };
         context.tell(*to, id, step);
-        (part.number, part.is_sent, source.awaited_since) =
-            (part.number + 1, true, context.host.uptime);
+        let now = context.host.uptime;
+        (part.number, part.sent_at, source.awaited_since) = (part.number + 1, Some(now), now);
     }
 
     pub fn stop(&mut self, id: u64, context: &mut SnapshotContext) {
