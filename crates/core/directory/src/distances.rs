@@ -24,7 +24,7 @@ use self::readings::{Reader, Readings};
 use crate::{
     node_table::NodeTable,
     range_table::RangeTable,
-    regions::{Regions, RoundTrips, Zones, are_all_nearby, is_gap, pair},
+    regions::{Regions, RoundTrips, Zones, are_all_nearby, are_most_nearby, is_gap, pair},
     store::{Fact, Slot, Store},
 };
 
@@ -135,6 +135,20 @@ impl Distances {
         }
     }
 
+    /// Whether `zones` have been measured, and no region to keep apart has most of `voters`, which lie in them.
+    pub fn rule_out_majority(&self, voters: &[u16], zones: &BTreeSet<u16>) -> bool {
+        let is_measured = zones.is_subset(&zones_in(&self.least));
+        match self.regions.fullest(voters.iter().copied().map(Some)) {
+            Some((_, votes)) => is_measured && 2 * votes <= voters.len(),
+            None if self.regions.is_in_doubt() || self.regions.may_exist() => false,
+            None if zones.len() < Regions::MIN_ZONES => true,
+            None => {
+                is_measured
+                    || are_most_nearby(&Zones { known: zones.clone(), unknown: 0 }, &self.least)
+            }
+        }
+    }
+
     /// What to tell an operator if one region has a majority of some range's votes.
     pub fn advice(&self, nodes: &NodeTable, ranges: &RangeTable) -> Option<String> {
         if self.is_stuck && self.regions.is_in_doubt() {
@@ -153,7 +167,8 @@ impl Distances {
         let (id, region, votes, all) = crowded.next()?;
         Some(format!(
             "Range {id} has {votes} of its {all} votes in {}, which can therefore commit alone. \
-             Placement moves a vote once another region has a node for it. Ranges like this: {}.",
+             Placement moves a vote once another region has a node for it, and a new cluster takes \
+             no write before that. Ranges like this: {}.",
             regions.describe(region),
             crowded.count() + 1
         ))

@@ -79,6 +79,7 @@ mod change_queue;
 mod directory_leader;
 mod distances;
 mod done_orders;
+mod first_voters;
 mod holdings;
 mod ids;
 mod leaderless;

@@ -257,7 +257,7 @@ fn largest(groups: &Groups) -> usize {
     sizes(groups).into_values().max().unwrap_or_default()
 }
 
-fn count(groups: impl Iterator<Item = u16>) -> BTreeMap<u16, usize> {
+pub fn count(groups: impl Iterator<Item = u16>) -> BTreeMap<u16, usize> {
     let mut counts = BTreeMap::new();
     groups.for_each(|group| *counts.entry(group).or_default() += 1);
     counts

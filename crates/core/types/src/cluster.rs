@@ -224,6 +224,9 @@ pub struct ReportResponse {
     pub lane: LaneResponse,
     /// How good a place for leases the node is.
     pub suitability: Suitability,
+    /// Whether a cluster that is still blank may be written to. It may not while one region may have a
+    /// majority of its first voters.
+    pub allows_first_write: bool,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that

@@ -22,10 +22,7 @@ pub fn measure_afresh(
     let show_regions = |round_trips: &RoundTrips| Regions::find(zones, round_trips).exist();
     let is_complete = fresh.len() == zones.pairs();
     let has_moved = |zone| has_come_closer(zone, fresh, before);
-    // If no zone is seen to have moved, one that is slow may hide its move.
-    let may_hide_move = !zones.known.iter().copied().any(has_moved)
-        && zones.known.iter().any(|zone| seems_slow(*zone, fresh, least));
-    if is_complete && !may_hide_move {
+    if is_complete {
         let mut cautious = fresh.clone();
         for (&(a, b), round_trip) in &mut cautious {
             let have_parted =
@@ -34,8 +31,14 @@ pub fn measure_afresh(
                 *round_trip = least[&(a, b)];
             }
         }
-        if let Some(chosen) = [&cautious, fresh].into_iter().find(|it| show_regions(it)) {
-            return Some(chosen.clone());
+        if show_regions(&cautious) {
+            // If no zone is seen to have moved, one that is slow may hide its move.
+            let may_hide_move = !zones.known.iter().copied().any(has_moved)
+                && zones.known.iter().any(|zone| seems_slow(*zone, fresh, least));
+            return (!may_hide_move).then_some(cautious);
+        }
+        if show_regions(fresh) {
+            return Some(fresh.clone());
         }
     }
     // To find no regions lifts every limit, so each node must bear that out, and not just one of each zone.

@@ -1,5 +1,6 @@
 //! No region gets half of a range's votes (bug 252).
 
+mod first_voters;
 mod upsets;
 
 use std::{cell::Cell, collections::BTreeMap};

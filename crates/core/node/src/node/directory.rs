@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use tally_range::Replica;
 use tally_routing::Relays;
 use tally_types::{
-    AdoptionStage, Descriptor, Failure, Health, Interval, RangeId, RangeRequest, Report, Request,
-    Response, Route, testhooks::reached,
+    AdoptionStage, Contents, Descriptor, Failure, Health, Interval, Position, RangeId,
+    RangeRequest, Report, Request, Response, Route, testhooks::reached,
 };
 
 use super::{Node, calls::RequestPurpose};
@@ -98,6 +98,7 @@ impl Node {
         let response = *response;
         self.reporter.reached_cluster = self.host.uptime;
         self.reporter.members_digest = response.members_digest;
+        self.reporter.allows_first_write = response.allows_first_write;
         self.rounds.hear_roll_call(response.roll_call);
         if let Some(grant) = self.guard.hear_of_lanes(response.lane) {
             self.with_each(Replica::take_tenure_back);
@@ -218,6 +219,17 @@ impl Node {
         if self.replicas.iter().any(is_gathering) {
             self.reporter.report_soon();
         }
+    }
+
+    /// Whether the node leads `range`, which is all of a blank cluster's data, and must not yet write to it.
+    pub(super) fn holds_first_write(&self, range: RangeId) -> bool {
+        let is_new = |it: &Replica| {
+            it.state().contents == Contents::Blank && it.descriptor().span.end == Position::last()
+        };
+        range == RangeId::FIRST_DATA
+            && !self.reporter.allows_first_write
+            && self.config.policy.automatic
+            && self.replica(range).is_some_and(|it| it.leads() && is_new(it))
     }
 
     /// Takes a leader's offer of a snapshot, and notes whether a stray in its way is no older.

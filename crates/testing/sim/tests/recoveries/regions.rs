@@ -63,10 +63,9 @@ fn a_learner_that_alone_survives_gives_its_region_no_majority() {
     }
 }
 
-/// Each region has three of nine zones, and the seeds are nodes 1 to 5.
+/// Bug 252. Each region has three of nine zones, and the seeds are nodes 1 to 5.
 #[test]
-#[should_panic(expected = "one region can commit alone")]
-fn known_issue_252_seeds_that_are_mostly_in_one_region_take_no_commit() {
+fn seeds_that_are_mostly_in_one_region_take_no_commit() {
     let regions: Regions = [&[1, 2, 3], &[4, 5, 6], &[7, 8, 9]];
     let mut layout = Layout { spares: 4, new_zones: 4, ..Layout::plain(5) };
     layout.policy.automatic = true;

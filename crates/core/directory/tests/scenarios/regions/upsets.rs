@@ -260,5 +260,5 @@ impl History {
 
 #[test]
 fn no_upsets_lead_placement_to_give_a_region_a_majority() {
-    (0..8).chain([572, 1163]).for_each(|seed| History::new(seed).run());
+    (0..8).chain([572, 1163, 1287]).for_each(|seed| History::new(seed).run());
 }
