@@ -93,6 +93,15 @@ and zones that move, join and leave. It found the last row, at seed 572 of 600.
 
 Two tests were replaced. One demanded a repair on exactly the hub's reports. The other gave a zone of one node two places, and now has a node in each.
 
+A second fixer (a model) read all this, and ran more seeds:
+
+| Found | What was done |
+|---|---|
+| The second test had been dropped because it now failed: a zone that was close to two regions joined them, and lifted every limit | It is back, as `a_zone_that_is_close_to_two_regions_lifts_no_limit`. The zones that end a doubt must all be close to each other, and not just linked |
+| The first replacement is as strict on safety, but no longer demands the repair while three zones are slow | That stays, since no rule can pass both it and the hub's test |
+| At seed 1163 a zone moved and then became slow, and the doubt ended with it in its old region | While no zone is seen to have moved, a slow zone keeps the doubt from ending in the regions that the least round trips show. To keep it from ending at all left seed 1287 in doubt for good |
+| At seed 1396 two regions 12 ms apart came to count as one, beside two others. A majority that a moved zone had made then had nowhere to go | Nothing. `status` fails until a further region has a node |
+
 The costs: three slow zones of five in one place, or two of four, put off repairs across zones until most are quick. A cluster of two, one and one zones, or three, two and one, now keeps its largest region to two votes,
 so its commits cross regions, and `status` fails if the others lack the nodes. While every link between two zones is broken, neither gets a vote from another zone.
 
@@ -102,19 +111,25 @@ so its commits cross regions, and `status` fails if the others lack the nodes. W
 It is now a sixth voter, so that no region has more than half, and placement drops the right one without copying anything. The directory's holder is added in the same way.
 `a_learner_that_alone_survives_gives_its_region_no_majority`, in `crates/testing/sim/tests/recoveries/regions.rs`, fails without that.
 
-**Still open:** the seeds are the first voters, and after a recovery the directory's. If most of them lie in one region, it commits alone until placement has moved a vote, and `status` fails once the regions are seen.
-`known_issue_252_seeds_that_are_mostly_in_one_region_take_no_commit` shows it. These were considered, and not built:
+The seeds are the first voters of a new cluster, and `init` can measure nothing, since no node runs yet. If most of them lay in one region, it committed alone until placement had moved a vote.
+Now the leaseholder of a blank cluster takes no write, and begins no restore, unless the directory's last answer allowed that (`crates/core/directory/src/first_voters.rs`). An order to split waits too, since only an unsplit range knows that the whole cluster is blank.
+The directory allows it at once if each zone has one seed. Otherwise it waits until the zones that answer have been measured, and neither a region nor a zone has a majority that it should not have.
 
-| Design | Why not |
+`seeds_that_are_mostly_in_one_region_take_no_commit` was expected to fail, and now passes. `any_seeds_come_to_take_a_first_write_but_never_with_a_majority_in_one_region` draws 160 layouts.
+The cost is that wait, and a flag in each answer to a report. A new cluster whose other regions have no node to spare takes no write until they have.
+
+| Rejected, on paper | Why |
 |---|---|
-| `init` measures the seeds | No node runs yet |
-| The first ranges stay shut until they are measured | They see only the seeds. Three zones of five in one region is a layout that must serve, and nothing says that more zones will join |
-| A range stops once its region is seen to have a majority | Adding a node would stop a serving cluster for as long as its data takes to copy. The commits before that are unprotected all the same |
+| The first ranges stay shut until they are measured | They see only the seeds, and a range that is shut cannot move a vote |
+| A range stops whenever its region is seen to have a majority | Adding a node would stop a serving cluster for as long as its data takes to copy |
 
 ## What is left
 
 - In two regions of three and two zones, a slow zone of the three looks like a third region until it is quick again. If it is lost meanwhile, it keeps its votes.
-- A recovery forgets the least round trips. A zone that is slow ever since counts as a region of its own.
-- A zone that moves to a place of its own passes for slow, and stays in its old region. That can keep another zone from being decommissioned.
-- A zone that moves takes its votes along, and no round trip shows that it has come to lie beside zones that are all silent.
+- A recovery that has lost the directory forgets the least round trips. A zone that is slow ever since, or since it joined, counts as a region of its own, and so its true region can get a third vote.
+  A zone in a fourth, distant region gives the very same reports. `known_issue_252_a_zone_that_is_slow_ever_since_a_recovery_stays_in_its_region` shows it.
+- A cluster that has data, and gains a region, commits in its old ones until placement has moved the votes. So does one whose first write came before the other regions' nodes had joined.
+- After a recovery the seeds are the directory's voters, wherever they lie, until placement moves them. It has none of the users' data.
+- A zone that moves to a place of its own passes for slow, and stays in its old region. That can keep another zone from being decommissioned, or a later doubt from ending.
+- A zone that moves takes its votes along, and no round trip shows that it has come to lie beside zones that are all silent or slow.
 - In a range of three voters, a learner that alone survives still takes a lost voter's place. Its zone may then have two votes, until placement moves one.

@@ -74,7 +74,6 @@ These came too late for the whole suite, and have had no tester. Apply one with 
 
 | Patch | Bugs | State |
 |---|---|---|
-| [regions](unmerged/regions.patch) | 252 | It lifts a region's limit only on proof that zones are close. It replaces two tests. Nobody else has read it |
 
 ### Fixed
 

@@ -472,3 +472,14 @@ fn one_node_in_another_region_than_its_zone_lifts_no_limit() {
     stays_spread(&mut toy);
     assert!(hazard(&mut toy).unwrap().contains("all its nodes in one place"));
 }
+
+#[test]
+#[should_panic(expected = "zones [1, 2] have a majority")]
+fn known_issue_252_a_zone_that_is_slow_ever_since_a_recovery_stays_in_its_region() {
+    let mut toy = cluster(7, three_regions);
+    toy.distance = Some(|a, b| three_regions(a, b) + if a == 1 { 100 } else { 0 });
+    lose_directory(&mut toy, &[]);
+    toy.run(seconds(30));
+    set_zones(&mut toy, &[5], false);
+    stays_spread(&mut toy);
+}
