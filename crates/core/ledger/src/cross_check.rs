@@ -28,8 +28,8 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 pub use self::unlisted::Exposure;
 use self::unlisted::Traces;
 use crate::{
-    Adjustment, Amendment, Error, Hold, HoldEnding, Invalid, Opening, PeriodClosing, Transfer,
-    actions, batch, keys,
+    Adjustment, Amendment, CommitIds, Error, Hold, HoldEnding, Invalid, Opening, PeriodClosing,
+    Transfer, actions, batch, keys,
     memo::{self, Special},
     pointer, sweep,
     user_keys::{self, KeysWritten},
@@ -194,6 +194,14 @@ impl CrossCheck {
             self.change(record.timestamp, |parts| {
                 parts.id.get_or_insert_with(|| key.clone());
                 parts.found_pointers = parts.found_pointers.wrapping_add(found);
+            });
+            return Ok(());
+        }
+        if CommitIds::is_claim(key, &record.memo) {
+            // Like a version, it is torn unless its commit's record is left.
+            self.change(record.timestamp, |parts| {
+                parts.id.get_or_insert_with(|| key.clone());
+                (parts.has_version, parts.traces.is_general) = (true, true);
             });
             return Ok(());
         }

@@ -156,5 +156,5 @@ pub use receipt::*;
 pub use sequence::{Sequence, Sequenced};
 pub use statement::*;
 pub use tag::{MAX_TAGS, Posting, Tag, Tagged};
-pub use tenant::{Access, Census, Clash, Given, Namespaces, Tenant};
+pub use tenant::{Access, Census, Clash, CommitIds, Given, Namespaces, Tenant};
 pub use transfer::*;

@@ -10,9 +10,11 @@
 //! | Tags | Any. It sees the postings that debit its accounts |
 //! | Outsiders' transfers and holds | [Excerpts](crate::excerpt) of those that debit its accounts |
 //! | Users' keys | Those that start with [its prefix](Tenant::key_prefix) |
+//! | The ids of commits of those | [Its own](CommitIds), which it shares with unconfined callers that write only its keys |
 //! | The bounds of ranges | [Redacted](Tenant::redact) ones |
 
 mod census;
+mod commit_ids;
 mod namespaces;
 mod routes;
 
@@ -26,12 +28,12 @@ use tally_types::{
 
 pub use self::{
     census::Census,
+    commit_ids::CommitIds,
     namespaces::{Clash, Given, Namespaces},
 };
 use crate::{
-    AccountId, Adjustment, Hold, HoldEnding, Invalid, Opening, actions, keys,
-    memo::Special,
-    user_keys::{self, KeyRange},
+    AccountId, Adjustment, Hold, HoldEnding, Invalid, Opening, actions, keys, memo::Special,
+    user_keys::KeyRange,
 };
 
 /// A span of accounts that a caller is confined to. As text it is like `1000-1999`, with both ends included.
@@ -54,10 +56,13 @@ pub enum Access {
 
 impl Access {
     /// Judges the request of a caller that is not confined, on a cluster that may have tenants. Its names and references
-    /// must not clash with theirs, nor lie in their namespaces.
+    /// must not clash with theirs, nor lie in their namespaces, and a commit of their keys [shares its id](CommitIds).
     #[inline]
     pub fn of_unconfined(request: &Request) -> Self {
         let Request::Data(DataRequest::Commit(it)) = request else { return Self::Direct };
+        if CommitIds::of_transaction(it).is_some() {
+            return Self::Mediated;
+        }
         if !it.ops.iter().any(|op| keys::is_unique(&op.key)) {
             return Self::Direct;
         }
@@ -134,7 +139,7 @@ impl Tenant {
             .is_some_and(|(payer, ..)| payer < self.first && self.first <= self.last)
     }
 
-    /// Judges a request by its keys. That is enough only if the request is also [valid](user_keys::admit()).
+    /// Judges a request by its keys. That is enough only if the request is also [valid](crate::user_keys::admit()).
     pub fn access(self, request: &Request) -> Access {
         use RangeRequest::{Beginning, Clock, Describe};
         match request {
@@ -187,11 +192,11 @@ impl Tenant {
     fn access_to_commit(self, transaction: &Transaction) -> Access {
         let Transaction { id, ops, scanned, .. } = transaction;
         let mut spans = scanned.iter().flat_map(|scanned| &scanned.spans);
-        let of_id = match id.first() {
+        let of_id = match CommitIds::of_transaction(transaction) {
             _ if !spans.all(|span| self.covers(span)) => Access::Forbidden,
             _ if self.changes_foreign_hold(transaction) => Access::Forbidden,
-            Some(&user_keys::keys::RECORD_PREFIX) => Access::Mediated,
-            _ => Access::direct_if(self.owns(id)),
+            Some(_) => Access::Mediated,
+            None => Access::direct_if(self.owns(id)),
         };
         ops.iter().map(|op| self.access_to_op(op)).fold(of_id, Access::max)
     }

@@ -6,6 +6,7 @@
 //! the tenant gets [excerpts](tally_ledger::excerpt).
 
 pub(crate) mod census;
+pub(crate) mod commits;
 mod excerpts;
 mod namespaces;
 mod unique;
@@ -13,7 +14,7 @@ mod unique;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_ledger::{Access, MAX_ENTRIES, NameEntry, Posting, Tenant, actions, keys, user_keys};
+use tally_ledger::{Access, MAX_ENTRIES, NameEntry, Posting, Tenant, actions, keys};
 use tally_types::{
     DataRequest, Denial, Failure, Head, Key, Position, Request, Response, Row, ScanKind, Scanned,
     Set, Span, Timestamp, Transaction, Value, Version, When,
@@ -86,13 +87,10 @@ impl<C: Cluster> Agent<'_, C> {
         self.cluster.call(request.into(), self.via).await
     }
 
-    /// Moves a commit's references, and its id if that is no account's, into the tenant's namespace. A name
+    /// Moves a commit's references into the tenant's namespace. A name
     /// or a reference is taken if an unconfined caller has used it in the tenant's span.
     async fn commit(&self, transaction: Arc<Transaction>) -> Result<Response, Failure> {
         let (mut transaction, mut rivals) = (Arc::unwrap_or_clone(transaction), Vec::new());
-        if transaction.id.first() == Some(&user_keys::keys::RECORD_PREFIX) {
-            transaction.id = self.tenant.namespaced(&transaction.id);
-        }
         for (place, op) in transaction.ops.iter_mut().enumerate() {
             if let Some([own, common]) = self.tenant.own_and_common(&op.key) {
                 op.key = own;

@@ -12,7 +12,8 @@ use std::{
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tally_ledger::{
-    Access, Account, AccountId, AsOf, Error, NewAccount, Opened, Receipt, Tenant, Transfer,
+    Access, Account, AccountId, AsOf, CommitIds, Error, NewAccount, Opened, Receipt, Tenant,
+    Transfer,
 };
 use tally_routing::Counters;
 use tally_types::{Failure, History, NodeId, Request, Response, When};
@@ -115,14 +116,16 @@ impl Session {
         match self.tenant {
             Some(_) if Tenant::asks_for_ranges(request) => Access::Mediated,
             Some(tenant) => tenant.access(request),
-            None if self.may_have_tenants() => Access::of_unconfined(request),
+            None if self.may_concern_tenants(request) => Access::of_unconfined(request),
             None => Access::Direct,
         }
     }
 
-    /// Whether its pool has a [mediator](Client::mediate_by), and that has any work to do.
-    pub fn may_have_tenants(&self) -> bool {
-        self.lane.mediator().get().is_some_and(Mediator::is_needed)
+    /// Whether its pool's [mediator](Client::mediate_by) may have to make this request. A tenant that has only used keys
+    /// may be on no list, so a commit of such keys always counts.
+    pub fn may_concern_tenants(&self, request: &Request) -> bool {
+        let mediator = self.lane.mediator().get();
+        mediator.is_some_and(|it| it.is_needed() || CommitIds::of(request).is_some())
     }
 
     #[cold]

@@ -65,14 +65,16 @@ pub(crate) fn fed(event: &Event) -> Option<Op> {
     })))
 }
 
-/// Validates a request as a server would have, before its gateway moved and guarded its names and references.
+/// Validates a request as a server would have, before its gateway moved and guarded its names, references and ids.
 pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
     user_keys::admit(request).or_else(|invalid| {
         let is_list = |key: &Key| **key == [keys::NAMESPACES_PREFIX] || *key == keys::census();
+        let is_id = |key: &Key| key.first() == Some(&user_keys::keys::RECORD_PREFIX);
         let moved = match request {
             Request::Data(DataRequest::Commit(moved)) => moved,
             Request::Data(DataRequest::Read { key, .. }) if is_list(key) => return Ok(()),
             Request::Data(DataRequest::Write(op)) if is_list(&op.key) => return Ok(()),
+            Request::Data(DataRequest::Find(key)) if is_id(key) => return Ok(()),
             // A scenario writes these in the place of a node's backfill.
             Request::Data(DataRequest::Write(op)) if op.key[0] == keys::CORRECTION_PREFIX => {
                 return Ok(());
@@ -83,6 +85,7 @@ pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
         sent.ops.retain(|op| {
             op.action != Action::Check || !(keys::is_unique(&op.key) || is_list(&op.key))
         });
+        sent.ops.pop_if(|op| op.action.is_claim() && is_id(&op.key));
         sent.ops.iter_mut().for_each(|op| op.key = Key::new(keys::as_in_memo(&op.key)));
         if let Some(Opening { name: Some(name), namespace, .. }) = Opening::of(&sent.id, &sent.memo)
             && let Some(op) = sent.ops.iter_mut().find(|op| keys::is_unique(&op.key))

@@ -54,6 +54,7 @@ mod stragglers;
 mod stuck_locks;
 mod sweep_graphs;
 mod sweep_queues;
+mod tenant_commits;
 mod tenants;
 mod tied_holds;
 mod transactions;

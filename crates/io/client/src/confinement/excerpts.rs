@@ -6,11 +6,11 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{excerpt, keys};
 use tally_types::{
-    Committed, CommittedBody, DataRequest, Failure, Follow, Head, Key, Outcome, Position, Record,
-    Request, Response, ScanKind, Scanned, Span, Timestamp, Version, testhooks::reached,
+    Committed, CommittedBody, DataRequest, Failure, Follow, Head, Key, Position, Record, Request,
+    Response, ScanKind, Scanned, Span, Timestamp, Version, testhooks::reached,
 };
 
-use super::{Agent, FORBIDDEN, LOOKUP_WINDOW};
+use super::{Agent, FORBIDDEN, LOOKUP_WINDOW, commits};
 use crate::Cluster;
 
 /// A page of a scan ends once its excerpts take this much.
@@ -22,10 +22,7 @@ type Found = (Position, Key, Record);
 impl<C: Cluster> Agent<'_, C> {
     /// The record with this key, if it is of a commit.
     async fn commit_at(&self, key: &Key) -> Result<Option<Record>, Failure> {
-        match self.call(DataRequest::Find(key.clone())).await? {
-            Response::Record(found) => Ok(found.filter(|it| it.outcome == Outcome::Committed)),
-            _ => Err(Failure::Unavailable),
-        }
+        commits::find(key, (self.cluster, self.via)).await
     }
 
     /// The excerpt of an outsider's record. A decline has none: it debited nobody, and tells of outsiders' accounts.

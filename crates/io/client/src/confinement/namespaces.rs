@@ -15,7 +15,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tally_ledger::{Access, Census, Clash, Given, Namespaces, Tenant};
+use tally_ledger::{Access, Census, Clash, CommitIds, Given, Namespaces, Tenant};
 use tally_types::{
     DataRequest, Failure, Map, Request, Response, Transaction, When, testhooks::reached,
 };
@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use super::{
     FORBIDDEN, LOOKUP_WINDOW, call_for,
     census::{self, CensusCopy},
+    commits,
     unique::{self, Rival},
 };
 use crate::{Cluster, Via, doubt::OneCall};
@@ -69,6 +70,13 @@ impl Mediator {
         request: Request,
         via: Via,
     ) -> Result<Response, Failure> {
+        if let Some(ids) = CommitIds::of(&request)
+            && tenant.is_none_or(|it| it.access(&request) != Access::Forbidden)
+            && let Request::Data(DataRequest::Commit(sent)) = request
+        {
+            let sent = Arc::unwrap_or_clone(sent);
+            return commits::commit((cluster, via), tenant.is_some(), &ids, sent).await;
+        }
         match (tenant, Access::of_unconfined(&request), request) {
             (Some(tenant), access, request) => {
                 let is_giving = access != Access::Direct;

@@ -1,6 +1,7 @@
 //! The `Keys` service.
 
-use tally_client::{self as client, Ending, Timestamp, TransactionBuilder, When};
+use tally_client::{self as client, Commit, Ending, Tenant, Timestamp, TransactionBuilder, When};
+use tally_ledger::Access;
 
 use super::{Api, DEFAULT_PAGE, Result};
 use crate::{access::Caller, proto::*};
@@ -58,13 +59,14 @@ impl Api {
     pub async fn commit_keys(&self, request: CommitRequest) -> Result<CommitResponse> {
         let commit = async {
             let snapshot = request.snapshot.map(Timestamp);
-            let commit = build_commit(&self.client(), request).await?;
+            let (commit, twin) =
+                build_commit(&self.client(), self.authorizer.tenant(), request).await?;
             let payer = commit.transfer().map(|transfer| transfer.payer().0);
             let done = |status: &str, at: Timestamp| {
                 let (status, timestamp) = (status.into(), at.0);
                 Ok(CommitResponse { status, timestamp, reason: None, payer, account: None })
             };
-            match self.client().commit(&commit).await? {
+            match self.commit_unless(&commit, twin.as_ref()).await? {
                 Ending::Committed(at) => done("committed", at),
                 Ending::Duplicate(at) => done("duplicate", at),
                 Ending::Declined(declined) => {
@@ -86,9 +88,36 @@ impl Api {
         };
         self.metrics.observe("commit_keys", commit).await
     }
+
+    /// Sends a commit, unless its `twin` has taken effect.
+    async fn commit_unless(&self, commit: &Commit, twin: Option<&Commit>) -> Result<Ending> {
+        let client = self.client();
+        let Some(twin) = twin else { return Ok(client.commit(commit).await?) };
+        let unconfined = client.clone().confined_to(None);
+        // An earlier release's record does not stop a tenant's commit.
+        let may_send = |tenant: Tenant| tenant.access(&commit.request()) != Access::Forbidden;
+        if self.authorizer.tenant().is_some_and(may_send)
+            && let Some(at) = unconfined.committed_at(twin).await?
+        {
+            return Ok(Ending::Committed(at));
+        }
+        Ok(match client.commit(commit).await? {
+            duplicate @ Ending::Duplicate(_) => {
+                let at = unconfined.committed_at(twin).await.or(Err(client::Error::OutcomeUnknown));
+                at?.map_or(duplicate, Ending::Committed)
+            }
+            ending => ending,
+        })
+    }
 }
 
-async fn build_commit(client: &client::Client, request: CommitRequest) -> Result<client::Commit> {
+/// The commit that a request means. A tenant's scans are cut to its prefix, so the same request can mean another
+/// commit under the other kind of token: its *twin*.
+async fn build_commit(
+    client: &client::Client,
+    tenant: Option<Tenant>,
+    request: CommitRequest,
+) -> Result<(Commit, Option<Commit>)> {
     let CommitRequest { id, snapshot, reads, scans, writes, transfer } = request;
     if id.is_some() && transfer.is_some() {
         return Err(Problem::invalid("id", "cannot go with a transfer, which has its own"));
@@ -99,8 +128,23 @@ async fn build_commit(client: &client::Client, request: CommitRequest) -> Result
         draft.transfer = Some(transfer.resolve(client).await?);
     }
     reads.iter().try_for_each(|key| draft.read(key))?;
-    scans.into_iter().try_for_each(|range| draft.scanned(client.visible_part(range.into())?))?;
     writes.iter().try_for_each(|write| draft.write(&write.key, write.value.as_deref()))?;
-    let commit = draft.finish(id.unwrap_or_default().as_bytes())?;
-    commit.ok_or_else(|| Problem::invalid("writes", "must not be empty: reads need no commit"))
+    let (id, scans) = (id.unwrap_or_default(), Vec::from_iter(scans.into_iter().map(Into::into)));
+    let cut_for = |tenant: Option<Tenant>| {
+        let cut =
+            |range: &client::KeyRange| tenant.map_or(Ok(range.clone()), |it| it.clip_keys(range));
+        scans.iter().map(cut).collect::<std::result::Result<Vec<_>, _>>()
+    };
+    let finish = |mut draft: TransactionBuilder, scans: Vec<_>| {
+        scans.into_iter().try_for_each(|range| draft.scanned(range))?;
+        draft.finish(id.as_bytes())
+    };
+    let other = match tenant {
+        Some(_) => None,
+        None => Tenant::of_keys(writes.iter().map(|write| &write.key[..])),
+    };
+    let (own, twins) = (cut_for(tenant)?, cut_for(other)?);
+    let twin = if twins == own { None } else { finish(draft.clone(), twins).ok().flatten() };
+    let empty = || Problem::invalid("writes", "must not be empty: reads need no commit");
+    Ok((finish(draft, own)?.ok_or_else(empty)?, twin))
 }

@@ -45,11 +45,11 @@ impl WriteValidator {
     /// the node by itself once that is seen to, so that no other call waits for it. It never waits
     /// for its client, so its permits soon come back.
     pub fn divert(&self, admitted: &mut Vec<Call>, caller: &Caller, calls: &Calls) {
-        let may_have_tenants = self.gateway.cluster().may_have_tenants();
         admitted.retain(|call| {
             let premises = Premise::of(&call.request);
             let is_ready = self.awaited_backfill(&call.request).is_none();
-            let is_mediated = may_have_tenants && caller.access(&call.request) != Access::Direct;
+            let is_mediated = self.gateway.cluster().may_concern_tenants(&call.request)
+                && caller.access(&call.request) != Access::Direct;
             if is_ready
                 && !is_mediated
                 && premises.is_empty()

@@ -1,7 +1,9 @@
 //! A tenant's general transactions.
 
 use tally_client::{Ending, grpc};
-use tally_server::proto::{CommitRequest, KeyValue, ScanKeysRequest, keys_client::KeysClient};
+use tally_server::proto::{
+    self, CommitRequest, KeyValue, ScanKeysRequest, keys_client::KeysClient,
+};
 
 use super::*;
 
@@ -36,4 +38,57 @@ async fn a_scan_beyond_a_tenants_keys_commits_unless_its_own_have_changed() {
         ..CommitRequest::default()
     };
     assert_eq!(keys.commit(commit).await.unwrap().into_inner().status, "committed");
+}
+
+/// Bug 424. A scan of all keys is cut to the prefix for only one of the tokens.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_gets_its_first_answer_under_the_other_kind_of_token() {
+    let it = Platform::start();
+    let send = async |token: &String, commit: CommitRequest| {
+        let (address, credentials) = (it.lab.0.node(1).grpc, it.lab.credentials(token));
+        let channel = grpc::channel(&address.to_string(), Some(&credentials)).await.unwrap();
+        let answer = KeysClient::new(channel).commit(commit).await.unwrap().into_inner();
+        (answer.status, answer.timestamp)
+    };
+    let put = |id: &str, key: &str, value: &str| CommitRequest {
+        id: Some(id.into()),
+        writes: vec![KeyValue { key: key.into(), value: Some(value.into()) }],
+        ..CommitRequest::default()
+    };
+    let (admin, key) = (it.lab.connect(&it.admin).await.unwrap(), "tenant/1000/order");
+    for (order, [old, new]) in
+        [[&it.apps[0], &it.admin], [&it.admin, &it.apps[0]]].iter().enumerate()
+    {
+        for kind in ["blind", "reads", "scans", "pays"] {
+            let id = format!("{kind}-{order}");
+            let mut commit = put(&id, key, "open");
+            commit.snapshot = Some(admin.snapshot(&KeyRange::default()).await.unwrap().0);
+            match kind {
+                "blind" => {}
+                "reads" => commit.reads.push(key.into()),
+                _ => commit.scans.push(proto::KeyRange::default()),
+            }
+            if kind == "pays" {
+                let sent = serde_json::from_str(&transfer(&id, 1000, 1001, 1).to_string());
+                (commit.id, commit.transfer) = (None, Some(sent.unwrap()));
+            }
+            let first = send(old, commit.clone()).await;
+            assert_eq!(first.0, "committed", "{id}");
+            send(old, put(&format!("{id}-later"), key, "paid")).await;
+            assert_eq!(send(new, commit.clone()).await, first, "{id}");
+            commit.writes[0].value = None;
+            assert_eq!(send(new, commit).await, ("duplicate".into(), first.1), "{id}");
+            assert_eq!(admin.get(key.as_bytes(), When::Now).await.unwrap().value.unwrap(), b"paid");
+            assert_eq!(send(&it.apps[1], put(&id, "tenant/2000/k", "v")).await.0, "committed");
+        }
+    }
+
+    // A Rust client's copy passes a gateway too, with as many keys and as long an id as there can be.
+    let transaction = admin.begin();
+    (0..4096).for_each(|number| transaction.put(format!("tenant/1000/{number}"), "v").unwrap());
+    let commit = transaction.finish(&[0xff; 128]).unwrap().unwrap();
+    let first = admin.commit(&commit).await.unwrap();
+    assert!(matches!(first, Ending::Committed(_)), "{first:?}");
+    assert_eq!(it.lab.connect(&it.apps[0]).await.unwrap().commit(&commit).await, Ok(first));
+    it.lab.0.run("range verify --transactions").unwrap();
 }
