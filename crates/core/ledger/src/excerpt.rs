@@ -14,6 +14,7 @@ use crate::{
     hold::{Adjusted, NewTerms},
     keys,
     memo::{self, EndingMemo, IS_EXCERPT, Special},
+    pointer,
 };
 
 /// The memo of a transfer's excerpt, after its first byte.
@@ -131,13 +132,23 @@ impl Tenant {
         causes.dedup();
         causes
     }
+
+    /// The outsider's record that the record with this key and memo points to, if it was made with that.
+    pub fn outside_target(self, key: &[u8], memo: &[u8]) -> Option<Key> {
+        let payer = pointer::target(memo).filter(|_| !pointer::backfill::is_backfilled(memo))?;
+        Some(keys::transfer(payer, &keys::parse_transfer(key)?.1)).filter(|it| self.may_share(it))
+    }
 }
 
-/// The one account under which scans list the excerpt of this record: the first whose row it writes, of those that it debits.
-pub fn listed_under(key: &[u8], excerpt: &[u8]) -> Option<AccountId> {
-    let first = |transfer: &Transfer| Some(transfer.payers_leg().account);
+/// The one key at which scans list the excerpt of this record. Every excerpt has one: the first row that it writes, of the
+/// accounts that it debits. A capture that is not final may write none of those, and is then listed at its first pointer.
+pub fn listed_at(key: &[u8], excerpt: &[u8]) -> Option<Key> {
+    let first = |transfer: &Transfer| Some(keys::account(transfer.payers_leg().account));
     match Kind::of_record(key, excerpt).ok()? {
-        Kind::Capture { transfer, is_final: false } => Some(transfer.legs().first()?.account),
+        Kind::Capture { transfer, is_final: false } => Some(match transfer.legs().first() {
+            Some(leg) if leg.amount < 0 => keys::account(leg.account),
+            _ => keys::transfer(transfer.payers_leg().account, transfer.id()),
+        }),
         Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => first(&transfer),
         Kind::Hold(hold) | Kind::Void(hold) => first(hold.transfer()),
         Kind::Adjustment(adjustment) => first(adjustment.before().hold().transfer()),

@@ -23,7 +23,7 @@ pub enum CommittedBody {
     Write(Option<Box<Row>>),
     /// A transaction's memo.
     Memo(Value),
-    /// A transaction whose record lies outside the span, and which wrote this row. Only a gateway makes these.
+    /// A transaction whose record lies outside the span, and which wrote this row, or claimed this id. Only a gateway makes these.
     Outside {
         /// The transaction's id.
         id: Box<Key>,

@@ -1,22 +1,23 @@
 //! Gets a tenant the [excerpts](tally_ledger::excerpt) of what outsiders have paid together with its accounts.
 //!
 //! A scan finds those in the accounts' own histories, where each version names the record that caused it. Pointers
-//! would not do: a void, an adjustment and a capture with no id leave none, and those of format 9 came late.
+//! alone would not do: a void, an adjustment and a capture with no id leave none, and those of format 9 came late. They
+//! lead only to the captures that take nothing from the tenant, and leave its hold in force.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_ledger::{excerpt, keys};
 use tally_types::{
-    Committed, CommittedBody, DataRequest, Failure, Follow, Head, Key, Position, Record, Request,
-    Response, ScanKind, Scanned, Span, Timestamp, Version, testhooks::reached,
+    Committed, CommittedBody, DataRequest, Failure, Follow, Head, Key, Outcome, Position, Record,
+    Request, Response, ScanKind, Scanned, Set, Span, Timestamp, Value, Version, testhooks::reached,
 };
 
 use super::{Agent, FORBIDDEN, LOOKUP_WINDOW, commits};
 use crate::Cluster;
 
-/// A page of a scan ends once its excerpts take this much.
+/// A page of a scan ends once the excerpts that it has read take this much.
 const MAX_EXCERPT_BYTES: usize = 1 << 20;
 
-/// An excerpt, its record's key, and the version that a scan found it by.
+/// An excerpt, its record's key, and the version or the pointer that a scan found it by.
 type Found = (Position, Key, Record);
 
 impl<C: Cluster> Agent<'_, C> {
@@ -95,7 +96,8 @@ impl<C: Cluster> Agent<'_, C> {
         if !matches!(result, Scanned::Periods(_)) {
             match self.scan_some(&mut span, at, ScanKind::Versions(after)).await? {
                 Scanned::Versions(versions) => {
-                    let found = self.excerpts_in(&mut span, versions).await?;
+                    let leads = self.leads(&span, &result, &versions);
+                    let found = self.excerpts_of(&mut span, leads).await?;
                     merge(&mut result, &span, found);
                 }
                 periods => result = periods,
@@ -121,35 +123,69 @@ impl<C: Cluster> Agent<'_, C> {
         Ok(result)
     }
 
-    /// The excerpts that a span's `versions` lead to. If those are large, it cuts the span short.
-    async fn excerpts_in(
+    /// The outsiders' records that a span's `versions` and the pointers on its `page` lead to, in the order of the span.
+    fn leads(
         &self,
-        span: &mut Span,
-        versions: Vec<(Key, Version)>,
-    ) -> Result<Vec<Found>, Failure> {
+        span: &Span,
+        page: &Scanned,
+        versions: &[(Key, Version)],
+    ) -> Vec<(Position, Key)> {
         let mut causes = Vec::new();
         for (key, version) in versions.iter().filter(|it| keys::parse_account(&it.0).is_some()) {
             let position = Position { key: key.clone(), at: version.head.written };
             let own = self.tenant.outside_causes(version).into_iter();
             causes.extend(own.map(|cause| (position.clone(), cause)));
         }
-        let lookups = causes.into_iter().map(|(position, cause)| async move {
+        let by_versions = Set::from_iter(causes.iter().map(|(_, cause)| cause.clone()));
+        for (key, memo) in commits_on(page).into_iter().filter(|it| span.contains_key(it.0)) {
+            let target =
+                self.tenant.outside_target(key, memo).filter(|it| !by_versions.contains(it));
+            causes.extend(target.map(|target| (Position::of(key.clone()), target)));
+        }
+        causes.sort_by(|one, other| one.0.cmp(&other.0));
+        causes
+    }
+
+    /// The excerpts that are listed at these `leads`. If it has to read much for them, it cuts the span short.
+    async fn excerpts_of(
+        &self,
+        span: &mut Span,
+        leads: Vec<(Position, Key)>,
+    ) -> Result<Vec<Found>, Failure> {
+        let lookups = leads.into_iter().map(|(position, cause)| async move {
             Ok::<_, Failure>(self.excerpt(&cause).await?.map(|record| (position, cause, record)))
         });
         let mut lookups = stream::iter(lookups).buffered(LOOKUP_WINDOW);
-        let (mut all, mut bytes) = (Vec::<Found>::new(), 0);
+        let (mut all, mut bytes, mut last) = (Vec::new(), 0, span.start.clone());
         while let Some(found) = lookups.try_next().await? {
             let Some((position, cause, record)) = found else { continue };
-            if bytes >= MAX_EXCERPT_BYTES && all.last().is_some_and(|last| last.0 < position) {
+            if bytes >= MAX_EXCERPT_BYTES && last < position {
                 span.end = position;
                 break;
             }
-            if excerpt::listed_under(&cause, &record.memo) == keys::parse_account(&position.key) {
-                bytes += cause.len() + record.memo.len();
+            (bytes, last) = (bytes + cause.len() + record.memo.len(), position.clone());
+            if excerpt::listed_at(&cause, &record.memo).as_ref() == Some(&position.key) {
                 all.push((position, cause, record));
             }
         }
         Ok(all)
+    }
+}
+
+/// The key and the memo of each record of a commit on a page.
+fn commits_on(page: &Scanned) -> Vec<(&Key, &Value)> {
+    match page {
+        Scanned::Records(records) => {
+            let commits = records.iter().filter(|(_, it)| it.outcome == Outcome::Committed);
+            commits.map(|(key, record)| (key, &record.memo)).collect()
+        }
+        Scanned::Commits(commits) => {
+            Vec::from_iter(commits.iter().filter_map(|it| match &it.body {
+                CommittedBody::Memo(memo) => Some((&it.key, memo)),
+                _ => None,
+            }))
+        }
+        _ => Vec::new(),
     }
 }
 
@@ -164,9 +200,9 @@ fn merge(page: &mut Scanned, span: &Span, found: Vec<Found>) {
             commits.retain(|commit| {
                 span.contains(&commit.position()) && !keys::is_period_closing(&commit.key)
             });
-            commits.extend(found.into_iter().map(|(Position { key, at }, id, record)| {
+            commits.extend(found.into_iter().map(|(Position { key, .. }, id, record)| {
                 let body = CommittedBody::Outside { id: id.into(), memo: record.memo.into() };
-                Committed { timestamp: at, key, body }
+                Committed { timestamp: record.timestamp, key, body }
             }));
         }
         _ => {}

@@ -178,3 +178,41 @@ async fn a_routing_tenant_reads_excerpts_on_many_pages_and_nobody_can_store_one(
     }
     assert_eq!(fed, ids);
 }
+
+fn legs(amounts: &[(u64, i64)]) -> Value {
+    amounts.iter().map(|(account, amount)| json!({"account": account, "amount": amount})).collect()
+}
+
+/// Bug 419.
+#[test]
+fn a_tenants_scans_have_each_capture_of_a_hold_that_debits_it() {
+    let it = Platform::subsidising();
+    let app = &it.apps[0];
+    let after = it.get(&it.admin, "accounts/1").ok()["as_of"].take();
+    let captures = [
+        ("pays-it", legs(&[(1, -2), (1002, 2)])),
+        ("passes-it-by", legs(&[(1, -1), (2, 1)])),
+        ("second-account", legs(&[(1001, -1), (1002, 1)])),
+    ];
+    for (id, legs) in &captures {
+        let capture = json!({"id": id, "final": false, "legs": legs});
+        it.post(&it.admin, "accounts/1/holds/held/capture", capture).ok();
+        it.get(app, &format!("accounts/1001/transfers/{id}")).ok();
+    }
+    let feed = |token: &str| {
+        it.get(token, &format!("changes?after={}", after.as_str().unwrap())).ok()["changes"].take()
+    };
+    let mut whole = feed(&it.admin);
+    assert_eq!(ids(&whole), captures.map(|it| it.0));
+    hidden(&mut whole);
+    assert_eq!(plain(&feed(app)), plain(&whole));
+    assert_eq!(feed(&it.apps[1]), json!([]));
+
+    #[cfg(feature = "sql")]
+    {
+        let auditor = it.token("auditor", "1000-1999");
+        let dsn = format!("{} password={auditor}", sql::dsn(&it.lab.0.node(1)));
+        let query = "SELECT id FROM transfers WHERE hold = 'held' ORDER BY timestamp";
+        assert_eq!(sql::psql(&dsn, query).unwrap(), "part\npays-it\npasses-it-by\nsecond-account");
+    }
+}
