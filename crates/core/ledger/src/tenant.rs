@@ -22,8 +22,8 @@ use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    COLLECTED_PREFIX, DataRequest, DirectoryRequest, Key, Op, RangeRequest, Request, ScanKind,
-    Span, Transaction,
+    Action, COLLECTED_PREFIX, DataRequest, DirectoryRequest, Key, Op, RangeRequest, Request,
+    ScanKind, Span, Transaction,
 };
 
 pub use self::{
@@ -198,7 +198,14 @@ impl Tenant {
             Some(_) => Access::Mediated,
             None => Access::direct_if(self.owns(id)),
         };
-        ops.iter().map(|op| self.access_to_op(op)).fold(of_id, Access::max)
+        // The void of its own hold gives back what that had reserved of an original, whose payer may be an outsider.
+        let is_void = || matches!(keys::parse_record(id), Some((.., Some(keys::Step::Void))));
+        let is_release = |op: &Op| {
+            let takes_nothing = matches!(op.action, Action::Release { taking: 0, .. });
+            takes_nothing && op.key.first() == Some(&keys::ALLOWANCE_PREFIX) && is_void()
+        };
+        let judged = ops.iter().filter(|op| !is_release(op));
+        judged.map(|op| self.access_to_op(op)).fold(of_id, Access::max)
     }
 
     fn access_to_op(self, Op { key, action, .. }: &Op) -> Access {

@@ -194,13 +194,19 @@ impl Transfer {
 
     /// The currency of the payer's account.
     pub fn payers_currency(&self) -> &Currency {
-        &self.payers_leg().currency
+        &self.leading_debit().currency
     }
 
     /// All that it takes from its payer, in however many legs.
     pub fn payers_debit(&self) -> u64 {
-        let own = self.debits().iter().filter(|leg| leg.account == self.payers_leg().account);
+        let own = self.debits().iter().filter(|leg| leg.account == self.leading_debit().account);
         own.map(|leg| leg.amount.unsigned_abs()).sum()
+    }
+
+    /// The payer's leg. In the excerpt of a capture, that of the first account that the capture itself debits.
+    fn leading_debit(&self) -> &Leg {
+        let first = self.legs.first().filter(|leg| self.is_excerpt() && leg.amount < 0);
+        first.unwrap_or(self.payers_leg())
     }
 
     /// One of the payer's debits. If a capture's is zero, it is not among the legs. In an excerpt, the first

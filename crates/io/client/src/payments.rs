@@ -5,7 +5,7 @@ use tally_ledger::{
     Account, AccountId, AsOf, AtomicBatch, Error, HoldEnding, HoldState, Invalid, Placed, Receipt,
     Reference, Status, Transfer, TransferId, TransferKey, keys, pointer,
 };
-use tally_types::{Position, Response, Timestamp, When};
+use tally_types::{Denial, Position, Response, Timestamp, When};
 
 use crate::{Client, Cluster, cluster::WINDOW};
 
@@ -49,6 +49,10 @@ impl<C: Cluster> Client<C> {
     /// Makes `transfer` a [reversal](Transfer::reversing) of a transfer that is not at hand. It has
     /// yet to be sent.
     pub async fn reversal(&self, transfer: Transfer, of: &TransferKey) -> Result<Transfer, Error> {
+        // An excerpt lacks the outsiders' legs, so such a leg would seem not to run against it.
+        if !transfer.legs().iter().all(|leg| self.reaches(leg.account)) {
+            return Err(Denial::Forbidden.into());
+        }
         match self.find_unexplained(of.payer, &of.id).await? {
             Some((original, receipt)) if receipt.status == Status::Committed => {
                 Ok(transfer.reversing(&original)?)
@@ -175,9 +179,12 @@ impl<C: Cluster> Client<C> {
     ) -> Result<(AccountId, Response), Error> {
         let response = self.call(Transfer::find_request(account, id)).await?;
         let Some(payer) = pointer::redirection(&response) else { return Ok((account, response)) };
-        match self.call(Transfer::find_request(payer, id)).await? {
-            found @ Response::Record(Some(_)) => Ok((payer, found)),
-            _ => Err(Error::Unintelligible),
+        let find = async { self.call(Transfer::find_request(payer, id)).await.map(Some) };
+        match self.if_shown(payer, find).await? {
+            Some(found @ Response::Record(Some(_))) => Ok((payer, found)),
+            Some(_) => Err(Error::Unintelligible),
+            // A tenant is not shown an outsider's decline.
+            None => Ok((account, Response::Record(None))),
         }
     }
 

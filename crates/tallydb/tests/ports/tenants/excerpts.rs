@@ -188,7 +188,7 @@ fn legs(amounts: &[(u64, i64)]) -> Value {
 fn a_tenants_scans_have_each_capture_of_a_hold_that_debits_it() {
     let it = Platform::subsidising();
     let app = &it.apps[0];
-    let after = it.get(&it.admin, "accounts/1").ok()["as_of"].take();
+    let after = it.get(&it.admin, "accounts/1").ok()["timestamp"].take();
     let captures = [
         ("pays-it", legs(&[(1, -2), (1002, 2)])),
         ("passes-it-by", legs(&[(1, -1), (2, 1)])),
@@ -214,5 +214,57 @@ fn a_tenants_scans_have_each_capture_of_a_hold_that_debits_it() {
         let dsn = format!("{} password={auditor}", sql::dsn(&it.lab.0.node(1)));
         let query = "SELECT id FROM transfers WHERE hold = 'held' ORDER BY timestamp";
         assert_eq!(sql::psql(&dsn, query).unwrap(), "part\npays-it\npasses-it-by\nsecond-account");
+    }
+}
+
+#[test]
+fn a_tenant_finds_no_outsiders_decline_under_its_own_account() {
+    let it = Platform::subsidising();
+    let mut large = subsidised("transfer", 1000);
+    it.post(&it.admin, "transfers", large.clone()).expect(422);
+    (large["id"], large["expires_in_ms"]) = ("hold".into(), 60_000.into());
+    it.post(&it.admin, "holds", large).expect(422);
+    for path in ["accounts/1001/transfers/transfer", "accounts/1001/holds/hold"] {
+        it.get(&it.admin, path).ok();
+        it.get(&it.apps[0], path).problem(404, "not_found");
+    }
+}
+
+#[test]
+fn a_tenants_reversal_with_a_leg_outside_is_forbidden() {
+    let it = Platform::subsidising();
+    for (payer, id, from, to) in [(1000, "paid", 1002, 1), (1000, "sale-1000", 1001, 2000)] {
+        let mut refund = transfer("refund", from, to, 1);
+        refund["reverses"] = json!({"payer": payer, "id": id});
+        it.post(&it.apps[0], "transfers", refund).problem(403, "forbidden");
+    }
+}
+
+#[test]
+fn a_tenant_may_only_void_its_hold_that_reverses_an_outsiders_payment() {
+    let it = Platform::subsidising();
+    let mut dispute = transfer("dispute", 1002, 1000, 4);
+    (dispute["reverses"], dispute["expires_in_ms"]) =
+        (json!({"payer": 1, "id": "paid"}), 3_600_000.into());
+    it.post(&it.admin, "holds", dispute.clone()).ok();
+    let step =
+        |step, body| it.post(&it.apps[0], &format!("accounts/1002/holds/dispute/{step}"), body);
+    step("capture", json!({})).problem(403, "forbidden");
+    step("adjust", json!({"id": "a", "expires_in_ms": 1})).problem(403, "forbidden");
+    assert_eq!(step("void", json!({})).ok()["status"], "voided");
+    dispute["id"] = "again".into();
+    it.post(&it.apps[0], "holds", dispute.clone()).problem(403, "forbidden");
+    it.post(&it.admin, "holds", dispute).ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_amount_of_a_captures_excerpt_is_that_of_the_first_account_that_it_debits() {
+    let it = Platform::subsidising();
+    let capture = json!({"id": "c", "final": false, "legs": legs(&[(1001, -2), (1002, 2)])});
+    it.post(&it.admin, "accounts/1/holds/held/capture", capture).ok();
+    for (token, amount) in [(&it.apps[0], 2), (&it.admin, 0)] {
+        let (client, id) = (it.lab.connect(token).await.unwrap(), TransferId::new("c").unwrap());
+        let (capture, _) = client.find_transfer(AccountId(1001), &id).await.unwrap().unwrap();
+        assert_eq!(capture.payers_debit(), amount);
     }
 }
