@@ -7,7 +7,7 @@ use tally_storage::{Engine, Log, Result, Write};
 use tally_types::{Denylist, NodeId, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::OrphanLog;
+use crate::{EarlierPlan, OrphanLog};
 
 /// All that a [`Plan`](crate::Plan) needs to know of one store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Inspection {
     pub peers: Vec<NodeId>,
     /// The nodes that it refuses. Only the driver knows those too.
     pub denylist: Denylist,
+    /// The plan that it has been given, if it stands for a store of that plan's parent. The driver knows that too.
+    pub earlier_plan: Option<EarlierPlan>,
     /// Its id, unless it is known to have forgotten something.
     pub store: Option<StoreId>,
     /// Whether its boot token shows that it is no old image of itself.
@@ -67,6 +69,7 @@ impl Inspection {
             seeds,
             peers: Vec::new(),
             denylist: Denylist::default(),
+            earlier_plan: None,
             store,
             is_current,
             stop_note,

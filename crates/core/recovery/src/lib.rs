@@ -29,4 +29,4 @@ mod plan;
 pub use apply::{Applied, apply};
 pub use inspection::Inspection;
 pub use orphan::{OrphanEntry, OrphanLog};
-pub use plan::{Orders, Plan, PlannedRange, Refusal};
+pub use plan::{Basis, EarlierPlan, Orders, Plan, PlannedRange, Refusal};

@@ -1,5 +1,6 @@
 //! The plan of a recovery: the new cluster's ranges, and the store that each is taken from.
 
+mod basis;
 mod cover;
 mod one_stop;
 mod refusal;
@@ -17,7 +18,10 @@ use tally_types::{
 };
 
 use self::cover::{Piece, cover, in_raft_order, is_same};
-pub use self::refusal::Refusal;
+pub use self::{
+    basis::{Basis, EarlierPlan},
+    refusal::Refusal,
+};
 use crate::{Inspection, OrphanLog, orphan};
 
 /// Placement gives a range at most this many voters. So a cluster of one grows to no more, and others join it afterwards.
@@ -57,6 +61,8 @@ pub struct Plan {
     pub adoption: Adoption,
     /// Which files of the archive the new cluster takes over.
     pub inheritance: Inheritance,
+    /// What it was made from, in case another plan is made from its stores.
+    pub basis: Basis,
 }
 
 /// One range of the new cluster.
@@ -89,7 +95,7 @@ impl Plan {
         orders: &Orders,
     ) -> Result<Self, Refusal> {
         let stores = inspections.iter().map(|it| (it.node, it.digest())).collect();
-        let orphans = later_orphans(inspections);
+        let (orphans, basis) = (later_orphans(inspections), Basis::of(inspections));
         let extend = |store: &Inspection| {
             let replicas = orphan::extend(store.replicas.clone(), &orphans, &mut drop);
             let replicas = replicas.map_err(|error| Refusal::Orphan(error.to_string()))?;
@@ -97,6 +103,7 @@ impl Plan {
         };
         let inspections = &inspections.iter().map(extend).collect::<Result<Vec<_>, _>>()?;
         let survivors = Survivors::new(inspections, orders)?;
+        let basis = basis?;
         let [directory, data] = RangeState::founding(&[]).map(|state| state.descriptor);
         let replicas = survivors.replicas().map(|(_, replica)| replica);
         let replicas = Vec::from_iter(replicas.filter(|it| it.state.descriptor.id != directory.id));
@@ -152,6 +159,7 @@ impl Plan {
             ranges,
             orphans,
             adoption,
+            basis,
         })
     }
 

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, thread};
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tally_node::ClusterId;
-use tally_recovery::{Applied, Inspection, Orders, Plan};
+use tally_recovery::{Applied, EarlierPlan, Inspection, Orders, Plan};
 use tally_types::NodeId;
 
 use self::nonce::NonceFile;
@@ -59,10 +59,13 @@ pub fn inspect(config: &Config) -> anyhow::Result<Inspected> {
         let has_only_a_plan = inspection.runs == 0 && inspection.founded.is_some();
         match dir.last_plan()?.filter(|plan| has_only_a_plan || !plan.is_finished) {
             // It has nothing of the new cluster's yet, so it can go into one plan with disks that the
-            // last plan never reached.
+            // last plan never reached, if its basis allows.
             Some(plan) => {
                 inspection.cluster = plan.parent;
-                inspection.founded.take_if(|_| has_only_a_plan);
+                if let Some(cluster) = inspection.founded.take_if(|_| has_only_a_plan) {
+                    inspection.earlier_plan =
+                        Some(EarlierPlan { cluster, basis: dir.basis(cluster)? });
+                }
             }
             None => ensure!(
                 dir.belongs_to(&config.cluster, config.id)?,
@@ -126,6 +129,7 @@ pub fn apply(config: &Config, BoundPlan { plan, nonces }: &BoundPlan) -> anyhow:
         );
         dir.sync_if_copied()?;
         dir.begin_plan(&plan.parent)?;
+        dir.write_basis(ClusterId::of(&plan.cluster), &plan.basis)?;
         let applied = with_store(&dir, dir.clone(), config, |node, store| {
             tally_recovery::apply(plan, node, store, store.engine())
         })?;

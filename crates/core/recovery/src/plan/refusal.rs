@@ -22,6 +22,13 @@ pub enum Refusal {
         .0[0], .0[1]
     )]
     Namesakes([NodeId; 2]),
+    #[error(
+        "these disks cannot go into one plan, since an earlier plan was made without some of what the \
+         others hold. {}Keep one of these groups, and name the other nodes in --lost. If the disks with \
+         no plan are most of the old cluster, or it has run since, keep those",
+        groups(planned, untouched)
+    )]
+    EarlierPlans { planned: Vec<BTreeSet<NodeId>>, untouched: BTreeSet<NodeId> },
     #[error("there are two inspections of node {0}. Give only the latest of its newest disk")]
     InspectedTwice(NodeId),
     #[error(
@@ -56,4 +63,10 @@ pub enum Refusal {
 
 fn list(nodes: &BTreeSet<NodeId>) -> String {
     Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
+}
+
+fn groups(planned: &[BTreeSet<NodeId>], untouched: &BTreeSet<NodeId>) -> String {
+    let planned = planned.iter().map(|nodes| format!("One plan is on {}. ", list(nodes)));
+    let untouched = (!untouched.is_empty()).then(|| format!("No plan is on {}. ", list(untouched)));
+    planned.chain(untouched).collect()
 }

@@ -1,3 +1,4 @@
+mod earlier_plans;
 mod moments;
 
 use std::{sync::Arc, time::Duration};
@@ -56,6 +57,7 @@ fn store(node: u16, replicas: &[&Replayed]) -> Inspection {
         seeds: Vec::new(),
         peers: Vec::new(),
         denylist: Default::default(),
+        earlier_plan: None,
         store: Some(StoreId::FOUNDING),
         is_current: true,
         stop_note: None,

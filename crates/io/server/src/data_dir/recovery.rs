@@ -3,17 +3,21 @@
 //! The file `recovery` says whether a plan is half applied, and names the cluster that it was made from.
 //! It is written before the store is touched, so no node starts on a store that is of two clusters.
 //! The file `inheritance` is for the first starts, which list the inherited files in the archive.
+//! The file `basis` is for another plan that is made before any node has run here.
 
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, ensure};
 use rustix::{io::Errno, process::geteuid};
+use tally_node::ClusterId;
+use tally_recovery::Basis;
 use tally_storage::Inheritance;
 use tally_types::{Member, STORED_FORMATS, wire};
 
 use super::{DataDir, FormatMark, Seal, fingerprint, lock, owner, read, sound};
 
 const FILE: &str = "recovery";
+const BASIS: &str = "basis";
 const INHERITANCE: &str = "inheritance";
 const UNFINISHED: &str = "applying a plan of ";
 const FINISHED: &str = "applied a plan of ";
@@ -141,6 +145,22 @@ impl DataDir {
         let Some(text) = read(&self.path.join(INHERITANCE))? else { return Ok(None) };
         let (heir, inheritance): (String, Inheritance) = wire::decode(&hex::decode(text)?)?;
         Ok(Some(inheritance).filter(|it| heir == cluster && !it.ancestors().is_empty()))
+    }
+
+    /// Notes what the plan of `cluster` was made from. Call this before the store is given to it.
+    pub fn write_basis(&self, cluster: ClusterId, basis: &Basis) -> io::Result<()> {
+        self.write(BASIS, &hex::encode(wire::encode(&(cluster, basis))))
+    }
+
+    /// It is empty unless the plan of `cluster` was the last to be begun here.
+    pub fn basis(&self, cluster: ClusterId) -> anyhow::Result<Basis> {
+        let stored = || -> anyhow::Result<Option<(ClusterId, Basis)>> {
+            let Some(text) = read(&self.path.join(BASIS))? else { return Ok(None) };
+            Ok(Some(wire::decode(&hex::decode(text)?)?))
+        };
+        let stored =
+            stored().context("cannot read the file `basis`. To delete it loses no data")?;
+        Ok(stored.filter(|(of, _)| *of == cluster).map(|(_, basis)| basis).unwrap_or_default())
     }
 
     pub fn finish_plan(&self, parent: &str) -> io::Result<()> {

@@ -1,0 +1,53 @@
+//! Plans of stores that have an earlier plan already (bug 438).
+
+use super::*;
+
+fn untouched(node: u16, index: u64) -> Inspection {
+    store(node, &[&replica(2, "az", 1, (1, index))])
+}
+
+/// The store of a holder, once it has been given to the cluster `id` that is planned from `stores`.
+fn given(node: u16, id: u64, stores: &[Inspection]) -> Inspection {
+    let Plan { adoption, basis, .. } = plan(stores).unwrap();
+    let adopted =
+        replica(2, "az", adoption.generation, (adoption.start.term, adoption.start.index));
+    let earlier_plan = Some(EarlierPlan { cluster: ClusterId(id), basis });
+    Inspection { founded: None, earlier_plan, ..store(node, &[&adopted]) }
+}
+
+#[track_caller]
+fn assert_refused(stores: &[Inspection]) {
+    assert!(matches!(plan(stores), Err(Refusal::EarlierPlans { .. })));
+}
+
+#[test]
+fn a_store_with_a_plan_goes_only_with_logs_that_the_plan_saw() {
+    let five = given(5, 11, &[untouched(4, 6), untouched(5, 7)]);
+    assert_ranges(&[untouched(3, 7), untouched(4, 6), five.clone()], &[(2, "az", &[5])]);
+    let later_term = store(4, &[&replica(2, "az", 1, (2, 6))]);
+    let split_off = store(4, &[&replica(3, "mz", 2, (1, 1))]);
+    for other in [untouched(4, 8), later_term, split_off] {
+        assert_refused(&[other, five.clone()]);
+    }
+    let refusal = plan(&[untouched(1, 8), untouched(2, 8), five]).unwrap_err().to_string();
+    assert!(refusal.contains("One plan is on 5. No plan is on 1,2."), "{refusal}");
+}
+
+#[test]
+fn two_plans_go_together_only_if_one_was_made_from_the_other() {
+    let [four, five] = [(4, 11), (5, 12)].map(|(node, id)| given(node, id, &[untouched(node, 7)]));
+    assert_refused(&[four, five.clone()]);
+    let again = given(4, 13, &[untouched(4, 7), five.clone()]);
+    assert_ranges(&[untouched(3, 7), again.clone(), five.clone()], &[(2, "az", &[4])]);
+    assert_refused(&[untouched(3, 8), again, five]);
+}
+
+#[test]
+fn a_plan_whose_basis_is_unknown_goes_only_with_itself() {
+    let [four, five] = [4, 5].map(|node| {
+        let earlier_plan = Some(EarlierPlan { cluster: ClusterId(11), basis: Basis::default() });
+        Inspection { earlier_plan, ..given(node, 11, &[untouched(node, 7)]) }
+    });
+    assert_ranges(&[four, five.clone()], &[(2, "az", &[4, 5])]);
+    assert_refused(&[untouched(4, 7), five]);
+}

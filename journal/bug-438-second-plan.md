@@ -1,0 +1,33 @@
+# Bug 438: a second plan preferred a disk with an abandoned plan to disks with later commits
+
+Found by: a tester of membership and recovery (a model). 05fafd51 has it.
+
+## How it showed
+
+A plan was applied on one stale disk, and given up. Then the other disks turned up, or the old cluster ran on. A second recovery kept all five disks, and opened with 0 of 20 acknowledged payments.
+
+With disks of two different plans, the new cluster's replicas differed. Strong reads showed 20 or 0, by where the lease was.
+
+## Cause
+
+`inspect` lets a disk that has only a plan stand for a disk of the old cluster, so that an interrupted recovery can begin again.
+But a plan raises generations and terms, so that disk outranked every other. Two plans could also give different contents the same end of log.
+
+## Fix
+
+`apply` keeps the plan's *basis* on each disk: the end of each best log that it saw, apart for each earlier plan. `plan` refuses disks with an earlier plan unless one of those plans saw all that the other disks hold. The refusal names the groups.
+
+| Weighed | Why not |
+|---|---|
+| Require the other disks' digests to be unchanged | A node that only started, with no quorum, changes its digest. The runbook lets that recovery begin again, and the disk with the plan may have the only best log |
+| Rank an adopted replica by its source | Its span may have been trimmed, and its range renumbered. Mixing those with later splits would be a guess |
+| Let a plan inherit the basis of the one before | It may have been made without the earlier plan's holders, and so lack what that one saw |
+
+## Test
+
+`tests/faults/recoveries/abandoned_plan.py` and `two_plans.py`, which failed before. The first follows the refusal's advice, and must find all 20 payments. `plan/tests/earlier_plans.rs` has the rule.
+
+## Cost
+
+If each group has commits that the other lacks, the operator must choose one. The plan then says from when commits may be lost.
+A plan that 05fafd51 applied has no basis. Finish it on every disk before making another, or leave those disks out.
