@@ -97,9 +97,14 @@ impl Decline {
         self.records.iter().map(|(key, _)| key)
     }
 
+    /// The account that each record lies under.
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.keys().map(|key| keys::owner(key).expect("it was checked").0)
+    }
+
     /// The account that its first record lies under.
     pub fn account(&self) -> AccountId {
-        keys::owner(&self.records[0].0).expect("it was checked").0
+        self.accounts().next().expect("it has a record")
     }
 
     fn transaction(&self) -> Transaction {

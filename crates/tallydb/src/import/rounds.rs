@@ -123,7 +123,7 @@ fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
             uses.map(|(account, _)| (account, Use::Exclusive)).collect()
         }
         // Why a capture came too late is read from how its hold had ended by then.
-        Write::Decline(decline) => vec![(decline.account(), Use::Checks)],
+        Write::Decline(decline) => decline.accounts().map(|it| (it, Use::Checks)).collect(),
         Write::Pointer(pointer) => vec![(pointer.payer, Use::Answers)],
         Write::Capture(_, Portion::Legs(legs), _) => all(legs, Use::Receives),
         Write::Opening(account, _) | Write::Change(account, ..) => vec![(*account, Use::Exclusive)],
