@@ -37,4 +37,11 @@ In `crates/testing/sim/tests/cold_starts.rs`, `nodes_that_missed_a_recommission_
 
 - Each answer to a report, and each hello, carries the list: four bytes, and up to two for each decommissioned id. Once a node has ever been told to leave, each node writes its file again when the directory's lease moves.
 - Somebody who has a decommissioned node's key, and forges its list, is believed by a node that has no directory. The remedy for a stolen key is a new authority, as before.
-- The lists that 05fafd51 stored have no version, so none of them is newer than another. A node that missed a recommission under that release, and is needed to elect the directory, must have its file deleted.
+
+## What is left
+
+The lists that 05fafd51 stored have no version, so none of them is newer than another. A node that missed a recommission under that release, and is needed to elect the directory, must have its files deleted.
+A tester of upgrades (a model) showed that on real nodes, and `tests/faults/upgrades/recommissioned_before_upgrade.py` is expected to fail.
+
+No rule on those lists can be right. A peer whose list lacks an id has either heard of its recommission, or missed its decommissioning, or is empty, and all three lists are the same bytes.
+To believe that peer would let a decommissioned node back in. Only the directory's log could tell, and it cannot be read as committed before an election.
