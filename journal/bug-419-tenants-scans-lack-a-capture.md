@@ -24,12 +24,12 @@ That also finds a capture that has no leg in the span at all, and so writes none
 | Follow the versions that credit the tenant too | Each scan would look up every deposit, also for tenants that share no payment. It misses a capture with no leg in the span |
 | Have a capture write every row that its hold debits | It changes the operations that stored records stand for, and finds no stored capture |
 
-**What is left.** Format 9 stored no pointers, and their backfill has later timestamps, which no scan of the capture's own time meets. So such a capture that 0.1.0 made, before there were tenants, is still only in look-ups.
-Following the late pointers was rejected: whether the feed had the capture would depend on where its windows ended.
+**It stays open for books of 0.1.0.** Format 9 stored no pointers, and their backfill has later timestamps, which no scan of the capture's own time meets. So such a capture that 0.1.0 made, before there were tenants, is still only in look-ups.
+Following the late pointers was rejected: whether the feed had the capture would depend on where its windows ended. Scanning the outsiders' records, or all later pointers, for each window would read other tenants' history, or the same pointers, over and over. None of these was built.
 
 ## Test
 
-`a_tenants_scans_have_each_capture_of_a_hold_that_debits_it`, and `tests/faults/access/tenant_capture_index.py`.
+`a_tenants_scans_have_each_capture_of_a_hold_that_debits_it`, and `tests/faults/access/tenant_capture_index.py`. For 0.1.0, `tests/faults/upgrades/tenants_old_capture.py` is expected to fail.
 
 ## Cost
 
