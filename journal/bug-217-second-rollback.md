@@ -29,7 +29,7 @@ one `tallydb dev` directory share a lineage, and may take turns at one path. So 
 
 ## What remains
 
-Only one earlier store is remembered. An image from before two stores that leaders vouched for, all in one boot, counts as rebooted unless a peer can show otherwise. That is within the fault model for any minority.
+Only one earlier store is remembered. An image from before two stores that leaders vouched for, all in one boot, counts as rebooted unless a peer can show otherwise. That is within the fault model for any minority. [Bug 437](bug-437-image-from-before-an-emptied-disk.md) narrowed this.
 
 ## Attempts to break it
 

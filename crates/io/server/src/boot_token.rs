@@ -16,7 +16,7 @@ mod search;
 use std::{
     ffi::OsStr,
     fs::{self, DirBuilder, File},
-    io,
+    io::{self, Read},
     os::unix::{
         ffi::OsStrExt,
         fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
@@ -42,6 +42,8 @@ const EXTENSION: &str = "token";
 const UNITS_RUNTIME_DIR: &str = "/run/tallydb";
 /// The boot's id and the token are padded to this length, and then get a checksum.
 const CONTENT_BYTES: usize = 128;
+/// No token is longer, but a file that another user has named like one may be.
+const MAX_FILE_BYTES: u64 = 8 << 10;
 /// What `statfs` calls tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// A token whose data dir is gone is deleted at this age. Until then the volume may only be away.
@@ -209,11 +211,12 @@ fn check_runtime_dir(dir: &Path) -> anyhow::Result<()> {
         found.is_dir() && found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0,
         "it must be a directory of this user's, and not a link, that no other user can write to"
     );
-    ensure!(
-        MEMORY_FILE_SYSTEMS.contains(&(statfs(dir)?.f_type as u32)),
-        "it must be on a memory file system, such as tmpfs"
-    );
+    ensure!(is_in_memory(dir)?, "it must be on a memory file system, such as tmpfs");
     Ok(())
+}
+
+fn is_in_memory(path: &Path) -> io::Result<bool> {
+    Ok(MEMORY_FILE_SYSTEMS.contains(&(statfs(path)?.f_type as u32)))
 }
 
 /// The tokens that the node has kept anywhere but at `current`. Neither a disk of format 10 nor one that
@@ -236,9 +239,9 @@ fn delete(tokens: impl IntoIterator<Item = PathBuf>) {
     }
 }
 
-/// Whether a token has this node's cluster and id.
+/// Whether a token has this node's cluster and id. It may be another user's, if the node is started as root.
 fn is_of_this_node(config: &Config, token: &Path) -> bool {
-    let may_be_own = check_runtime_dir(folder_of(token)).is_ok()
+    let may_be_own = is_in_memory(folder_of(token)).unwrap_or(false)
         && token.file_name().is_some_and(|name| {
             name.as_bytes().starts_with(format!("node{}-", config.id).as_bytes())
         });
@@ -259,7 +262,9 @@ fn is_same_file(a: &Path, b: &Path) -> bool {
 
 /// The data dir that a token's file names.
 fn data_dir_in(token: &Path) -> io::Result<PathBuf> {
-    Ok(OsStr::from_bytes(fs::read(token)?.get(slot_bytes()..).unwrap_or_default()).into())
+    let mut content = Vec::new();
+    File::open(token)?.take(MAX_FILE_BYTES).read_to_end(&mut content)?;
+    Ok(OsStr::from_bytes(content.get(slot_bytes()..).unwrap_or_default()).into())
 }
 
 /// Deletes the old tokens of data dirs that no longer exist. Other nodes may be doing the same.

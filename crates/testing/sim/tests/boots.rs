@@ -99,6 +99,33 @@ fn a_majority_that_is_rolled_back_again_with_no_reboot_still_refuses() {
     }
 }
 
+/// After two emptyings, the tokens no longer name the images' stores.
+#[test]
+fn a_majority_that_is_rolled_back_to_before_its_disks_were_emptied_refuses() {
+    for emptyings in [1, 2] {
+        let mut scene = five_nodes();
+        Outage::Kill.strike(&mut scene, &ALL);
+        let images = [(); 2].map(|()| ALL.map(|node| scene.copy_disk(node)));
+        start(&mut scene, &ALL);
+        for node in ALL.repeat(emptyings) {
+            scene.kill(node);
+            scene.swap_disk_without_reboot(node, Default::default());
+            scene.start(node);
+            scene.run_for(ms(10_000));
+        }
+        scene.pay(ALICE, BOB, 5).result.unwrap();
+        scene.ignore_invariants();
+        for disks in images {
+            Outage::Kill.strike(&mut scene, &ALL);
+            for (node, disk) in ALL.into_iter().zip(disks) {
+                scene.swap_disk_without_reboot(node, disk);
+            }
+            start(&mut scene, &ALL);
+            assert_nobody_serves(&mut scene);
+        }
+    }
+}
+
 #[test]
 fn any_three_processes_serve_after_all_five_were_killed() {
     for three in [[N1, N2, N3], [N3, N4, N5], [N1, N4, N5]] {

@@ -42,9 +42,9 @@ pub struct BootToken {
 pub(super) enum Proof {
     /// The store has all that it acknowledged.
     Current,
-    /// The store lacks something that it synced.
+    /// The store lacks something that it synced, or another has taken its place.
     Behind,
-    /// There is no token, or it is another store's. The store may be current, or an old image.
+    /// There is no token, or it shows nothing of this store. The store may be current, or an old image.
     Absent,
 }
 
@@ -67,6 +67,13 @@ impl BootToken {
     /// Whether `store` ran earlier in this boot, and its log got beyond `syncs`.
     pub(super) fn recalls_more_of(self, store: StoreId, syncs: u64) -> bool {
         self.earlier.is_some_and(|(earlier, reached)| earlier == store && reached > syncs)
+    }
+
+    /// Whether the last store that a leader vouched for is of another lineage than `store`. That one has taken
+    /// its place, however many came between them, and `store` lacks whatever it acknowledged.
+    pub(super) fn knows_successor_of(self, store: StoreId) -> bool {
+        let vouched = if self.is_vouched { Some(self.store) } else { self.earlier.map(|it| it.0) };
+        self.store != store && vouched.is_some_and(|it| !it.is_of_lineage(store))
     }
 
     /// The count that the log holds. The store's record is in no Raft group, so the count takes the

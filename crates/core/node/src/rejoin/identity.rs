@@ -181,10 +181,12 @@ impl LogRecord {
         if planted(Bug::OldDiskVotes) {
             return Proof::Current;
         }
-        if token.is_some_and(|it| it.recalls_more_of(self.mark.store, syncs)) {
+        let store = self.mark.store;
+        if token.is_some_and(|it| it.recalls_more_of(store, syncs) || it.knows_successor_of(store))
+        {
             return Proof::Behind;
         }
-        let Some(token) = token.filter(|it| it.store == self.mark.store) else {
+        let Some(token) = token.filter(|it| it.store == store) else {
             return Proof::Absent;
         };
         // The log is ahead if the process ended between a sync and its token.
