@@ -16,10 +16,19 @@ While one frame takes long, the driver tells its node twice a second that more h
 
 Two other ways were weighed, and not built. A timeout that doubles after each stall would also slow every repair on a network that loses frames. Chunks that shrink when answers are slow would also shrink when the receiver throttles itself, and it pays for a whole chunk each time.
 
+## The case still failed now and then
+
+On a busy machine, one run in eight carried 24 MB and was broken, and another carried 13 MB. The first guess was the timeout of a snapshot's first two steps, but an offer that times out wastes no bytes.
+
+A link on which no whole frame arrives for three heartbeats counts as broken, and one chunk blocked it for seconds. Later chunks could then go round it, where nothing kept their snapshot alive. That is [bug 392](bug-392-snapshot-on-a-slow-detour.md).
+The failed runs were not traced, so this cause is inferred: traces of later runs show the path changing to and fro.
+
+Chunks now begin small, and grow only while they are answered quickly. After that the case held in 22 runs of 22, which carried 7 to 11 MB. In the two traces that were read no snapshot had stalled. The extra bytes were half of a range that had split meanwhile.
+
 ## Test
 
 `an_empty_node_catches_up_though_one_chunk_takes_many_seconds_to_reach_it` failed without the fix. Also `snapshot_on_slow_link.py`, among the fault cases.
 
 ## Cost
 
-Each connection for frames wakes twice a second. A snapshot that takes a detour was not helped, since its bytes come from the node in between. That is [bug 392](bug-392-snapshot-on-a-slow-detour.md).
+Each connection for frames wakes twice a second. Bug 392 has the cost of small chunks.

@@ -10,9 +10,19 @@ In the simulator, an empty node could reach a range's leader only through a thir
 
 A snapshot is kept past 3 s of silence only while bytes come straight from its sender. On a detour they come from the node in between, or have yet to reach that node.
 
-## Still open
+## Fix
 
-It takes a broken link, and a detour on which 1 MiB needs over 3 s. Nothing is lost, and no answer is wrong. The range lacks that replica until either link is mended.
+A snapshot's chunks begin at 4 KiB, and double while they are answered within 100 ms of the quickest answer (`crates/core/node/src/replicas/snapshot/chunk_size.rs`). So no chunk blocks a link for long, whether on a detour or not.
+They never shrink, so that load cannot starve a repair. The receiver's throttle now pays for a chunk's true size.
+
+That alone passed neither test. Three parts, each with one record of 16 KB, still block such a link for half a second, and it then counts as broken. A node that had no path left sent its frames over the link that really was broken, and so lost a chunk.
+It now keeps its last detour (`crates/core/node/src/net/links.rs`), if that has lasted three heartbeats.
+To keep any detour sent the votes of a node that had been paused round a link that worked, which an existing scenario showed.
+
+## Cost
+
+A large snapshot takes eight round trips to reach its full chunks. If the node in between dies just as the broken link heals, frames can go to it until the news of that link has aged, which takes a second.
+Records are not cut, so a detour must still carry one record of each part in 3 s.
 
 ## Tried and failed
 
@@ -25,11 +35,9 @@ The table says whether the snapshot arrived, in cells of three and of five nodes
 | The receiver answers by way of the node whose frame is arriving. A node that finds no path keeps its last detour | News of links waits behind a chunk, and the blocked link counts as broken | Yes with both | Yes with three, no with five |
 | After slow frames, a snapshot waits as long again | The small frames that pile up behind the chunks take over 3 s to cross | Not with both, on 12 world seeds of 12 | Yes with both, on all 12 |
 
-Why the last step undid the first case was not found. None of this was kept: it changes how all frames are routed, and lets any slow link in a cell put off the retry of a lost snapshot.
+Why the last step undid the first case was not found. Only the last detour was kept. The rest lets any slow link in a cell put off the retry of a lost snapshot.
 Not counting a busy link as broken was built too. It did not help, and frames would wait behind a trickle where they now go round it.
-
-Untried: small chunks on a detour. No frame would then block a link for long, which is behind all of these causes. The receiver's throttle would have to stop paying for a whole chunk each time.
 
 ## Test
 
-`known_issue_392_a_snapshot_takes_a_detour_whose_last_link_is_slow` and `known_issue_392_a_snapshot_takes_a_detour_whose_first_link_is_slow` are expected to fail. It was not staged on real processes.
+`a_snapshot_takes_a_detour_whose_last_link_is_slow` and `a_snapshot_takes_a_detour_whose_first_link_is_slow` failed without the fix. A link that is both broken and bypassed slowly was not staged on real processes.

@@ -266,7 +266,7 @@ fn an_empty_node_catches_up_though_one_chunk_takes_many_seconds_to_reach_it() {
     scene.verify();
 }
 
-/// Node 3 is emptied, and reaches Alice's leaseholder only through node 1. These links are slow.
+/// Bug 392. Node 3 is emptied, and reaches Alice's leaseholder only through node 1. These links are slow.
 fn assert_snapshot_takes_detour(voters: u16, slow: &[(u16, u16)]) {
     let mut scene = Scene::new(&Layout::plain(voters), &[(ALICE, 2), (BOB, 1)]);
     open(&mut scene, NEAR..NEAR + 1);
@@ -288,15 +288,13 @@ fn assert_snapshot_takes_detour(voters: u16, slow: &[(u16, u16)]) {
 }
 
 #[test]
-#[should_panic(expected = "the snapshot never arrived")]
-fn known_issue_392_a_snapshot_takes_a_detour_whose_last_link_is_slow() {
+fn a_snapshot_takes_a_detour_whose_last_link_is_slow() {
     assert_snapshot_takes_detour(3, &[(1, 3)]);
     assert_snapshot_takes_detour(5, &[(1, 3)]);
 }
 
 #[test]
-#[should_panic(expected = "the snapshot never arrived")]
-fn known_issue_392_a_snapshot_takes_a_detour_whose_first_link_is_slow() {
+fn a_snapshot_takes_a_detour_whose_first_link_is_slow() {
     assert_snapshot_takes_detour(3, &[(2, 1)]);
     assert_snapshot_takes_detour(5, &[(2, 1), (4, 1), (5, 1)]);
 }

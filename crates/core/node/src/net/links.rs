@@ -13,7 +13,7 @@
 //! 2. Every heartbeat lists the broken links that its sender knows of, so the news spreads one hop
 //!    in each round. News that is not repeated by its source ages, and is forgotten.
 //! 3. A node whose link to a neighbour is broken finds the shortest path that avoids all broken
-//!    links, and sends its frames to the first node on that path.
+//!    links, and sends its frames to the first node on that path. If there is none, it keeps its last.
 //!
 //! ```text
 //! 2 ──✕──▶ 3      3 tells 1 "I do not hear 2", and 1 tells 2.
@@ -68,6 +68,8 @@ struct Neighbour {
     since_heartbeat: u8,
     /// Where frames for it go, if not straight to it.
     next_hop: Option<NodeId>,
+    /// The rounds since that changed.
+    detour_rounds: u8,
     /// Where its frames come from, if not straight from it.
     last_hop: Option<NodeId>,
 }
@@ -101,6 +103,7 @@ impl Links {
             let neighbour = self.neighbours.entry(node).or_default();
             neighbour.since_direct = neighbour.since_direct.saturating_add(1);
             neighbour.since_heartbeat = neighbour.since_heartbeat.saturating_add(1);
+            neighbour.detour_rounds = neighbour.detour_rounds.saturating_add(1);
             if neighbour.since_direct >= SILENT_ROUNDS {
                 self.broken.insert((node, self.me), 0);
             }
@@ -214,6 +217,14 @@ impl Links {
         let first_hops = if needs_paths { self.first_hops() } else { BTreeMap::new() };
         for (&node, neighbour) in &mut self.neighbours {
             let next_hop = first_hops.get(&node).copied().filter(|hop| *hop != node);
+            // With no path, the last detour is a better chance than the broken link. It may only be busy.
+            // But one that has not lasted may rest on half of the news, as after a pause.
+            let is_kept = self.broken.contains_key(&(self.me, node))
+                && neighbour.detour_rounds >= SILENT_ROUNDS;
+            let next_hop = next_hop.or(neighbour.next_hop.filter(|_| is_kept));
+            if next_hop != neighbour.next_hop {
+                neighbour.detour_rounds = 0;
+            }
             if next_hop.is_some() && next_hop != neighbour.next_hop {
                 reached("link routed round");
                 self.rerouted.push(node);
