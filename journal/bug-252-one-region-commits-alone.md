@@ -116,6 +116,7 @@ Now the leaseholder of a blank cluster takes no write, and begins no restore, un
 The directory allows it at once if each zone has one seed. Otherwise it waits until the zones that answer have been measured, and neither a region nor a zone has a majority that it should not have.
 
 `seeds_that_are_mostly_in_one_region_take_no_commit` was expected to fail, and now passes. `any_seeds_come_to_take_a_first_write_but_never_with_a_majority_in_one_region` draws 160 layouts.
+`tests/faults/recoveries/seeds_in_one_region.py` is broken on c8883fb3, and holds now.
 The cost is that wait, and a flag in each answer to a report. A new cluster whose other regions have no node to spare takes no write until they have.
 
 | Rejected, on paper | Why |
