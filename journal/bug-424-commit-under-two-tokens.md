@@ -31,9 +31,25 @@ Four more things were needed.
 - **Earlier releases claimed nothing.** A tenant's commit first looks up the common id, and takes that record only if its digest is the commit's own. Any other may be a stranger's.
   A memo does not list its keys, so an old unconfined commit and a tenant's *different* one can still have one id. Two copies can also race while a node of an earlier release is the gateway of one.
 - **A gateway cuts a tenant's scans to its prefix** ([bug 346](bug-346-tenants-scan-never-commits.md)), which changes the digest. The retry was then `duplicate`, also with a transfer. The gateway now builds the request both ways, and knows either.
+  With no writes, it takes the tenant from the tokens, by the transfer's payer. A tester (a model) found that missing.
 - **The cross-check** counts a claim as a part of its commit, so one that a recovery has left alone is torn.
 
 No other write has its id in a namespace. A transfer, a hold and a change have theirs under an account, and an opening is known by its account or [its name](bug-411-name-said-to-differ.md).
+
+## What is still open
+
+The same tester found that the two forms of a request with a scan beyond the prefix have different read sets. So a stranger's write makes the unconfined copy a `conflict`, and the tenant's copy, still on its way, commits afterwards.
+One id still takes effect once, but the conflict is not final. `tests/faults/access/commit_with_a_wide_scan.py late` is expected to fail. It was found too late for any of these to be built:
+
+| Weighed | Trouble |
+|---|---|
+| Judge the unconfined copy by the tenant's reads | A real unconfined transaction would commit on stale reads |
+| Judge the tenant's copy by the whole scan | Its conflicts would tell it of others' writes |
+| Make the tenant's reads stale before answering, by a write in their range | Its other transactions conflict too, and a scan wholly outside the prefix leaves no read |
+| Store a fence for the tenant's form, which each such commit checks | The likeliest. It is a new kind of row, and must not stop a later run that has the same form |
+
+A commit with a transfer and no writes names no prefix. If its tenant has no token left, an unconfined copy is still `duplicate` (that case's `revoked`). The books' list of spans would serve, and was not tried.
+Also, a `duplicate` that a common id caused does not stop the tenant's own copy, since that id must not show to it. After that, the unconfined copy is `committed` too.
 
 ## Test
 

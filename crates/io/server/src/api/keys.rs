@@ -4,7 +4,10 @@ use tally_client::{self as client, Commit, Ending, Tenant, Timestamp, Transactio
 use tally_ledger::Access;
 
 use super::{Api, DEFAULT_PAGE, Result};
-use crate::{access::Caller, proto::*};
+use crate::{
+    access::{Authorizer, Caller},
+    proto::*,
+};
 
 /// The most keys in one `Get`, whose answer then has less than 17 MiB. Each stage of a read has room for that.
 const MAX_GET: usize = 256;
@@ -59,8 +62,7 @@ impl Api {
     pub async fn commit_keys(&self, request: CommitRequest) -> Result<CommitResponse> {
         let commit = async {
             let snapshot = request.snapshot.map(Timestamp);
-            let (commit, twin) =
-                build_commit(&self.client(), self.authorizer.tenant(), request).await?;
+            let (commit, twin) = build_commit(&self.client(), &self.authorizer, request).await?;
             let payer = commit.transfer().map(|transfer| transfer.payer().0);
             let done = |status: &str, at: Timestamp| {
                 let (status, timestamp) = (status.into(), at.0);
@@ -115,7 +117,7 @@ impl Api {
 /// commit under the other kind of token: its *twin*.
 async fn build_commit(
     client: &client::Client,
-    tenant: Option<Tenant>,
+    authorizer: &Authorizer,
     request: CommitRequest,
 ) -> Result<(Commit, Option<Commit>)> {
     let CommitRequest { id, snapshot, reads, scans, writes, transfer } = request;
@@ -139,9 +141,13 @@ async fn build_commit(
         scans.into_iter().try_for_each(|range| draft.scanned(range))?;
         draft.finish(id.as_bytes())
     };
-    let other = match tenant {
-        Some(_) => None,
-        None => Tenant::of_keys(writes.iter().map(|write| &write.key[..])),
+    let tenant = authorizer.tenant();
+    let other = match (tenant, &draft.transfer) {
+        (Some(_), _) => None,
+        (None, Some(transfer)) if writes.is_empty() && !scans.is_empty() => {
+            authorizer.tenants().into_iter().find(|it| it.has(transfer.payer()))
+        }
+        (None, _) => Tenant::of_keys(writes.iter().map(|write| &write.key[..])),
     };
     let (own, twins) = (cut_for(tenant)?, cut_for(other)?);
     let twin = if twins == own { None } else { finish(draft.clone(), twins).ok().flatten() };
