@@ -23,9 +23,17 @@ But a plan raises generations and terms, so that disk outranked every other. Two
 | Rank an adopted replica by its source | Its span may have been trimmed, and its range renumbered. Mixing those with later splits would be a guess |
 | Let a plan inherit the basis of the one before | It may have been made without the earlier plan's holders, and so lack what that one saw |
 
+## Attempts to break it
+
+A tester of that fix (a model) lost 20 payments in another way, which 05fafd51 has too. A leader died with a split in its log that never committed, and the first plan rightly passed it over.
+But `apply` stores such a replica as of the end of its log, so the second plan took the split for proven, and preferred its empty right half.
+The basis now keeps the proofs of each replica that was not proven, and the next plan puts them back.
+
+By reading, the same could mislead a later recovery of the *new* cluster, if that lost every adopted replica of a range before snapshots had replaced the others. That plan would say that commits may be lost.
+
 ## Test
 
-`tests/faults/recoveries/abandoned_plan.py` and `two_plans.py`, which failed before. The first follows the refusal's advice, and must find all 20 payments. `plan/tests/earlier_plans.rs` has the rule.
+`tests/faults/recoveries/abandoned_plan.py`, `two_plans.py` and `unproven_split.py`, which failed before. The first follows the refusal's advice, and must find all 20 payments. `plan/tests/earlier_plans.rs` has the rule.
 
 ## Cost
 

@@ -95,15 +95,15 @@ impl Plan {
         orders: &Orders,
     ) -> Result<Self, Refusal> {
         let stores = inspections.iter().map(|it| (it.node, it.digest())).collect();
-        let (orphans, basis) = (later_orphans(inspections), Basis::of(inspections));
+        let orphans = later_orphans(inspections);
         let extend = |store: &Inspection| {
-            let replicas = orphan::extend(store.replicas.clone(), &orphans, &mut drop);
+            let replicas = orphan::extend(basis::replicas_of(store), &orphans, &mut drop);
             let replicas = replicas.map_err(|error| Refusal::Orphan(error.to_string()))?;
             Ok(Inspection { replicas, ..store.clone() })
         };
         let inspections = &inspections.iter().map(extend).collect::<Result<Vec<_>, _>>()?;
         let survivors = Survivors::new(inspections, orders)?;
-        let basis = basis?;
+        let basis = Basis::of(inspections)?;
         let [directory, data] = RangeState::founding(&[]).map(|state| state.descriptor);
         let replicas = survivors.replicas().map(|(_, replica)| replica);
         let replicas = Vec::from_iter(replicas.filter(|it| it.state.descriptor.id != directory.id));

@@ -10,7 +10,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_node::ClusterId;
-use tally_types::{LogPoint, RangeId};
+use tally_range::{Proof, Replayed};
+use tally_types::{AdoptionStage, LogPoint, NodeId, RangeId};
 
 use super::{Refusal, cover::in_raft_order};
 use crate::Inspection;
@@ -18,9 +19,15 @@ use crate::Inspection;
 /// A range, on stores that have the plan of this cluster or else none. Logs of different plans cannot be compared.
 type LogId = (Option<u64>, RangeId);
 
-/// The end of each best log that a plan was made from, in order.
+/// What a plan was made from.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Basis(Vec<(LogId, LogPoint)>);
+pub struct Basis {
+    /// The end of each best log, in order.
+    ends: Vec<(LogId, LogPoint)>,
+    /// The proofs of each replica that was not proven, in order. If the plan does not choose such a replica, it is stored as
+    /// of the end of its log, and no longer shows that its last split or merge may never have committed.
+    unproven: Vec<((NodeId, RangeId), Vec<Proof>)>,
+}
 
 /// The plan that a store has been given, if no node has run on it since.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,12 +56,17 @@ impl Basis {
         let mut ends = Vec::from_iter(stores.iter().flat_map(log_ends));
         ends.sort_by_key(|(log, end)| (*log, Reverse(in_raft_order(*end))));
         ends.dedup_by_key(|(log, _)| *log);
-        Ok(Self(ends))
+        let replicas = stores.iter().flat_map(|store| {
+            let unproven = store.replicas.iter().filter(|it| !it.is_proven());
+            unproven.map(|it| ((store.node, it.state.descriptor.id), it.proofs.clone()))
+        });
+        let unproven = BTreeMap::from_iter(replicas).into_iter().collect();
+        Ok(Self { ends, unproven })
     }
 
     fn reaches(&self, (log, end): (LogId, LogPoint)) -> bool {
-        let place = self.0.binary_search_by_key(&log, |(log, _)| *log);
-        place.is_ok_and(|place| in_raft_order(end) <= in_raft_order(self.0[place].1))
+        let place = self.ends.binary_search_by_key(&log, |(log, _)| *log);
+        place.is_ok_and(|place| in_raft_order(end) <= in_raft_order(self.ends[place].1))
     }
 }
 
@@ -62,6 +74,21 @@ impl EarlierPlan {
     fn covers(&self, store: &Inspection) -> bool {
         plan_of(store) == Some(self.cluster.0) || log_ends(store).all(|it| self.basis.reaches(it))
     }
+}
+
+/// A store's replicas. Those that an earlier plan did not choose are only as far proven as they were before it.
+pub(super) fn replicas_of(store: &Inspection) -> Vec<Replayed> {
+    let mut replicas = store.replicas.clone();
+    let Some(EarlierPlan { basis, .. }) = &store.earlier_plan else { return replicas };
+    for Replayed { state, proofs, .. } in &mut replicas {
+        let key = (store.node, state.descriptor.id);
+        if state.descriptor.standing == AdoptionStage::Outdated
+            && let Ok(place) = basis.unproven.binary_search_by_key(&key, |(key, _)| *key)
+        {
+            proofs.clone_from(&basis.unproven[place].1);
+        }
+    }
+    replicas
 }
 
 fn plan_of(store: &Inspection) -> Option<u64> {

@@ -51,3 +51,22 @@ fn a_plan_whose_basis_is_unknown_goes_only_with_itself() {
     assert_ranges(&[four, five.clone()], &[(2, "az", &[4, 5])]);
     assert_refused(&[untouched(4, 7), five]);
 }
+
+#[test]
+fn a_split_that_never_committed_is_not_proven_by_an_earlier_plan() {
+    let before = replica(2, "az", 1, (1, 6));
+    let halves = [replica(2, "am", 2, (1, 7)), replica(3, "mz", 2, (1, 1))];
+    let [left, right] = halves.clone().map(|it| unproven(it, &[&before]));
+    let others = store(2, &[&replica(2, "az", 1, (2, 30))]);
+    let mut one = store(1, &[&left, &right]);
+    for id in [11, 12] {
+        let Plan { basis, .. } = assert_ranges(&[one, others.clone()], &[(2, "az", &[2])]);
+        let [left, right] = halves.clone().map(|Replayed { mut state, .. }| {
+            state.outdate();
+            Replayed::proven(state)
+        });
+        let earlier_plan = Some(EarlierPlan { cluster: ClusterId(id), basis });
+        one = Inspection { founded: None, earlier_plan, ..store(1, &[&left, &right]) };
+    }
+    assert_ranges(&[one, others], &[(2, "az", &[2])]);
+}
