@@ -29,6 +29,8 @@ A tester of that fix (a model) lost 20 payments in another way, which 05fafd51 h
 But `apply` stores such a replica as of the end of its log, so the second plan took the split for proven, and preferred its empty right half.
 The basis now keeps the proofs of each replica that was not proven, and the next plan puts them back.
 
+It also killed a second `apply` as that began. The first plan's basis had been overwritten by then, so a sound third plan was refused. A disk now keeps the basis of the plan that its store has too (`basis_overwritten.py`).
+
 By reading, the same could mislead a later recovery of the *new* cluster, if that lost every adopted replica of a range before snapshots had replaced the others. That plan would say that commits may be lost.
 
 ## Test

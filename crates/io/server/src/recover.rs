@@ -129,7 +129,7 @@ pub fn apply(config: &Config, BoundPlan { plan, nonces }: &BoundPlan) -> anyhow:
         );
         dir.sync_if_copied()?;
         dir.begin_plan(&plan.parent)?;
-        dir.write_basis(ClusterId::of(&plan.cluster), &plan.basis)?;
+        dir.add_basis(ClusterId::of(&plan.cluster), &plan.basis, found.founded)?;
         let applied = with_store(&dir, dir.clone(), config, |node, store| {
             tally_recovery::apply(plan, node, store, store.engine())
         })?;
@@ -181,6 +181,7 @@ fn with_store<T: Send>(
     config: &Config,
     work: impl FnOnce(&tally_node::Config, &Store) -> tally_storage::Result<T> + Send,
 ) -> anyhow::Result<T> {
+    opened.await_closed_log()?;
     let node = node_config(config, dir, TokenFile::find(config, dir)?)?;
     let work =
         || work(&node, &Store::open(opened, config, DiskHealth::new(DiskFaults::default()))?);

@@ -14,7 +14,7 @@ use tally_recovery::Basis;
 use tally_storage::Inheritance;
 use tally_types::{Member, STORED_FORMATS, wire};
 
-use super::{DataDir, FormatMark, Seal, fingerprint, lock, owner, read, sound};
+use super::{DataDir, FormatMark, Seal, await_lock, fingerprint, lock, owner, read, sound};
 
 const FILE: &str = "recovery";
 const BASIS: &str = "basis";
@@ -147,23 +147,61 @@ impl DataDir {
         Ok(Some(inheritance).filter(|it| heir == cluster && !it.ancestors().is_empty()))
     }
 
-    /// Notes what the plan of `cluster` was made from. Call this before the store is given to it.
-    pub fn write_basis(&self, cluster: ClusterId, basis: &Basis) -> io::Result<()> {
-        self.write(BASIS, &hex::encode(wire::encode(&(cluster, basis))))
+    /// Notes what the plan of `cluster` was made from, before the store is given to it. Of the other plans,
+    /// only the one that the store has `now` keeps its basis.
+    pub fn add_basis(
+        &self,
+        cluster: ClusterId,
+        basis: &Basis,
+        now: Option<ClusterId>,
+    ) -> anyhow::Result<()> {
+        let mut bases = self.bases()?;
+        bases.retain(|(of, _)| Some(*of) == now && *of != cluster);
+        bases.push((cluster, basis.clone()));
+        Ok(self.write(BASIS, &hex::encode(wire::encode(&bases)))?)
     }
 
-    /// It is empty unless the plan of `cluster` was the last to be begun here.
+    /// What the plan of `cluster` was made from. It is empty if that is not known.
     pub fn basis(&self, cluster: ClusterId) -> anyhow::Result<Basis> {
-        let stored = || -> anyhow::Result<Option<(ClusterId, Basis)>> {
-            let Some(text) = read(&self.path.join(BASIS))? else { return Ok(None) };
-            Ok(Some(wire::decode(&hex::decode(text)?)?))
+        let found = self.bases()?.into_iter().find(|(of, _)| *of == cluster);
+        Ok(found.map(|(_, basis)| basis).unwrap_or_default())
+    }
+
+    fn bases(&self) -> anyhow::Result<Vec<(ClusterId, Basis)>> {
+        let stored = || -> anyhow::Result<Vec<(ClusterId, Basis)>> {
+            let Some(text) = read(&self.path.join(BASIS))? else { return Ok(Vec::new()) };
+            Ok(wire::decode(&hex::decode(text)?)?)
         };
-        let stored =
-            stored().context("cannot read the file `basis`. To delete it loses no data")?;
-        Ok(stored.filter(|(of, _)| *of == cluster).map(|(_, basis)| basis).unwrap_or_default())
+        stored().context("cannot read the file `basis`. To delete it loses no data")
+    }
+
+    /// Waits until a log that this process has closed can be opened again. A child that another thread is
+    /// starting shares the log's lock until it runs its own program, and the log does not wait for its lock.
+    pub fn await_closed_log(&self) -> anyhow::Result<()> {
+        match fs::File::open(self.store().join("log/LOCK")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            file => Ok(await_lock(file?)?.unlock()?),
+        }
     }
 
     pub fn finish_plan(&self, parent: &str) -> io::Result<()> {
         self.write(FILE, &format!("{FINISHED}{parent}"))
     }
+}
+
+#[test]
+fn a_log_is_waited_for_until_its_lock_is_free() {
+    let home = tempfile::tempdir().unwrap();
+    let dir = DataDir::open(home.path(), "east", 1).unwrap();
+    dir.await_closed_log().unwrap();
+    let path = dir.store().join("log/LOCK");
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    let held = lock(&path).unwrap();
+    let holder = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        held.unlock().unwrap();
+    });
+    dir.await_closed_log().unwrap();
+    fs::File::open(&path).unwrap().try_lock().unwrap();
+    holder.join().unwrap();
 }
