@@ -1,6 +1,6 @@
 # Bug 429: a queued write loses its place whenever its coordinator's lease moves (open)
 
-Found by: a fixer (a model), while it traced the simulator's runs that stall after their faults have ended.
+Found by: the simulator (seed 64007845 with `--cards --cold-starts`, on c8883fb3).
 
 ## How it showed
 
@@ -9,11 +9,13 @@ It has been shown only in the simulator.
 
 ## Cause
 
-An attempt that waits ends with its coordinator's tenure, and the next joins the back of the payer's queue.
+Only a coordinator knows how long an id has waited. Each copy for a successor is the youngest in its row's queue.
 
 ## Fix
 
-One was built, with changes to how coordinators and rows treat a waiting attempt. It was still being reworked when the code was closed, and had passed no sweep of seeds, so it is not merged.
+One was built: a client's call that is in doubt counts as having waited 1.2 s. Calls say so already, so no message changes.
+Its first version believed relayed calls too, in which that bit is noise. With the layout and load of that seed, 10 of 32 seeds then failed, against 3 without it.
+The second passed the simulator's scenarios, but was not measured in that way before the last checks began. So it is not merged.
 
 ## Test
 

@@ -1,15 +1,19 @@
 # Bug 440: a write that runs out of time in a moving queue is `unavailable` (open)
 
-Found by: a fixer (a model), while it worked on [bug 429](bug-429-place-lost-with-the-coordinator.md).
+Found by: a fixer (a model), in 3 of 32 seeds with the layout and load of the seed of [bug 429](bug-429-place-lost-with-the-coordinator.md). Without the fix of bug 415, 4 of them ended as `outcome_unknown` instead.
 
 ## How it showed
 
-300 sweeps of one payer need over five seconds in all, with zones 10 ms apart. Those that find no turn should be `overloaded`, since the cluster is healthy, but some are `unavailable`.
+300 sweeps of one payer need over five seconds in all, with zones 10 ms apart. Those that find no turn should be `overloaded`, since the cluster is healthy, but 226 were `unavailable`.
 Both say that nothing happened. It has been shown only in the simulator.
+
+## Cause
+
+A write that has queued for 1.5 s is rejected alike whether its row is stuck or keeps serving others.
 
 ## Fix
 
-It was worked on together with that of bug 429, and is not merged either. The cause was not written down.
+One was built with that of bug 429, and is not merged either: a write that has missed two turns at its first row counts as contended.
 
 ## Test
 

@@ -61,6 +61,6 @@ and a node that is short of that gives up scans before it drops a feed. The next
 | Count the scans as memory, and drop feeds as before | A few impatient consumers would evict each other, and lose all their progress |
 | The node reads on after the consumer has hung up | The next poll would have to take the feed over from a running task |
 
-`all_the_scans_of_a_dropped_call_count_for_the_next`, in `crates/testing/sim/tests/pushed_feed.rs`, fails if only one scan is kept. In one run of `abandoned_polls.py` on a debug build, the four pages came at polls 2, 6, 14 and 9.
+`all_the_scans_of_a_dropped_call_count_for_the_next`, in `crates/testing/sim/tests/pushed_feed.rs`, should fail if only one scan is kept, but was not run in that way. In one run of `abandoned_polls.py` on a debug build, the four pages came at polls 2, 6, 14 and 9.
 
 The cost is that parked feeds use more of the memory that they were already allowed. A Rust client's feed whose call was dropped can hold 64 answers of about 1 MiB, where it held one.

@@ -5,32 +5,14 @@ The bugs are those of release 05fafd51 and later. All testers, fixers and review
 
 ## The latest checks
 
-The product's code was last changed in be088621. The machine was busy for all of these.
+The code was last changed in 54d457ca. These ran side by side, at a load average of up to 290 on 32 cores.
 
-| Check | Commit | Result |
-|---|---|---|
-| `.ci/run` | be088621 | Every stage passed but the last, the black-box slice of reboots, rollbacks and recovery. A clean-up stopped that too soon, so it has not run with the fix of bug 351 |
-| The whole black-box suite, with seed 20270109 | c8883fb3 | All 160 scenarios passed at their first run, with 502 faults and 44.8 million operations |
-| 18,630 new seeds, from 64000000, in all 128 mixes of flags | c8883fb3 | Seven failed, all with `--cold-starts`. In 64000335 (with `--archive --indexes`), 64012550 (with `--archive --stores --dates`), and 64000990, 64001171, 64010899 and 64018004 (all seven flags), a client's task never ended. In 64007845 (with `--cards`), a healed cluster gave `outcome_unknown` |
-| Clients' records against the promises, 79,433 calls | 951b1332 | 28 held, 141 held in part, and 52 were not checked. Three are broken, by bugs 424 to 426. The checker caught 27 of 27 planted errors. Five of its checks were loosened after they objected |
+| Check | Result |
+|---|---|
+| `make demo` | Passed |
+| `.ci/run`, `make faults`, the black-box suite with seed 20270110, new seeds, and the check of records | Not yet ended. So far two scenarios and two fault cases have failed, none with a loss or a wrong answer |
 
-### Earlier checks
-
-The demo and the whole set of fault cases have not been run since these.
-
-| Check | Commit | Result |
-|---|---|---|
-| `.ci/run`, and the demo | 8b3cc3dd | Passed. CI took 36 minutes, with part of its lints built already |
-| All fault cases | 1b48af1c | 276 passed, 8 failed as expected, and 3 failed: see below |
-| 6,425 new seeds, from 63000000, in 126 mixes of flags | 8b3cc3dd | One failed, and is not diagnosed: 63005764 with all seven flags, where "a client's task never ended", as with 62011350 below |
-| Clients' records against the promises, 76,024 calls | 8b3cc3dd | 39 held, 101 held in part, and 78 were not checked. Six are marked broken by one check: see below |
-| The whole black-box suite | | Not run |
-
-- `doubt_at_first_overload.py` could not stage its overload.
-- `snapshot_on_slow_link.py` (383) was broken. It held in one more run on that build, so it fails now and then. The cause is not known.
-- `abandoned_polls.py` (71) was broken, and is on 05fafd51 too. The cause is not known.
-- The check of records objected to `period_closed` for captures of two holds. In both, another capture with no id, of the same money and dated on a closed day, had just been declined, and the second got that stored outcome.
-  One gave an amount and the other none, so the checker took them for different requests. The checker was wrong: a retry with another date is promised the first outcome, and 05fafd51 answers alike.
+[The earlier runs](test-runs.md#after-release-05fafd51) include failures.
 
 ## Bugs
 
@@ -40,40 +22,33 @@ The demo and the whole set of fault cases have not been run since these.
 
 | Bug | What was tried |
 |---|---|
-| [252](bug-252-one-region-commits-alone.md) | Fixed for repairs, moves, decommissioning, rebuilt zones and recoveries. A further fix is [not merged](#fixes-that-are-not-merged). `init` knows no distances, and a hub's round trips equal those of slow zones |
+| [252](bug-252-one-region-commits-alone.md) | Fixed for repairs, moves, decommissioning, recoveries, hubs and most layouts of seeds. What is left needs distances that slow or silent zones do not give, or would stop a cluster that has data. The case of three zones was found too late |
+| [424](bug-424-commit-under-two-tokens.md) | Fixed, but for a commit with a scan beyond the tenant's prefix. Designs for that were only weighed, for lack of time |
 | [378](bug-378-hold-expires-between-imports.md) | Renewing the hold was built, and taken out: an expiry would no longer have been final |
 | [273](bug-273-retry-after-import.md) | Fixed with the flag. A plain feed lacks what a fix would need |
 | [279](bug-279-full-page-cursor.md) | Narrowed twice: see [bug 357](bug-357-page-over-its-limit.md). No cursor between adjacent nanoseconds can have a mark |
 | [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. Having writes wait for the scan was built and withdrawn: a first payment took 8.3 s |
+| [419](bug-419-tenants-scans-lack-a-capture.md) | Fixed, but for captures that 0.1.0 stored. No fix was built for those |
 | [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
-| [392](bug-392-snapshot-on-a-slow-detour.md) | No version of a fix passed both of its tests |
-| [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays, since those nodes took twice their memory |
+| [296](bug-296-stale-denylist.md) | Fixed, but for lists that 05fafd51 stored. Its entry argues that no rule can order those |
+| [442](bug-442-blank-cluster-holds-its-write.md) | The fix of bug 252 caused it. No fix was built |
+| [429](bug-429-place-lost-with-the-coordinator.md) | One fix made matters worse. The second came too late to be measured |
+| [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays. An attempt with fewer copies kept neither the promise nor the bound |
 | [394](bug-394-plain-time-has-a-mark.md) | The fix of bug 357 caused it. Its entry argues that no mark can do better |
-| [412](bug-412-stored-padded-captures.md) | One attempt failed |
-| [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to 154, where 153 are allowed. Floods of the largest `Get` still reach 185 |
+| [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to about 150, where 153 are allowed, so that case goes either way. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
 | [94](bug-94-flood-in-doubt.md) | An early refusal was measured and dropped, since it hid more commits than it spared doubts |
-| [424](bug-424-commit-under-two-tokens.md) | Designs were only weighed |
-| [419](bug-419-tenants-scans-lack-a-capture.md) | No fix was built |
-| [418](bug-418-declines-wait-for-indexes.md) | No fix was built |
-| [421](bug-421-libraries-keep-a-cut-off-node.md) | No fix was built |
-| [422](bug-422-libraries-refuse-large-batches.md) | No fix was built |
+| [440](bug-440-queue-is-unavailable.md) | A fix came too late to be measured |
 
-These are known too, and have no test that is expected to fail. All but the first are from reading.
+These are known too, and have no test that is expected to fail. Most are from reading.
 
-- The simulator's seed 62011350, with all seven flags, fails because its closing cross-check needs over 120 s. No answer is wrong ([bug 390](bug-390-cross-check-waits-in-turn.md)).
-- A boot token on a memory file system that the node cannot see, such as its last container's, is not deleted (351).
-- A zone that moves takes its votes along, and is not noticed beside zones that are all silent (252).
+- A boot token on a memory file system that the node cannot see, such as its last container's, is not deleted (351). The service's user cannot delete one that root left (436).
+- Two later stores of an image's own lineage can still hide a rollback (437).
+- An unconfined commit that was `duplicate` can be `committed` later, once a tenant has sent the same. It takes effect once (424).
 - A cluster without tokens cannot record a tenant's span, so its refusal of that tenant's names and references lasts (364).
 - A plan from survivors that missed a decommissioning makes that node a voter again (384).
+- A split that never committed can mislead a recovery of a cluster that has only just been recovered (438).
 - A planned move can stay shut if a node was started during the stop (253). Archiving waits if every node's first start was on a bare mount point (343).
 - A node that dies just after its late write leaves that part (396). An import does not wait for late expiries if its lines have no `timestamp` (410).
-
-### Fixes that are not merged
-
-These came too late for the whole suite, and have had no tester. Apply one with `git apply --3way`, or `git am` for the second, and delete it once it is merged.
-
-| Patch | Bugs | State |
-|---|---|---|
 
 ### Fixed
 
@@ -248,6 +223,29 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [417](bug-417-lab-recover-waits-for-a-leaver.md) | `lab recover` waited for a decommissioned node |
 | [420](bug-420-history-only-from-the-stream.md) | The libraries learned their history only from the stream |
 | [423](bug-423-short-timeout-on-an-idle-feed.md) | A library with a short timeout got `unavailable` from an idle feed |
+| [438](bug-438-second-plan.md) | A second recovery plan preferred a disk with an abandoned plan, and opened without payments that kept disks held |
+| [436](bug-436-root-leaves-the-owners-token.md) | After a start as root, a rollback went unnoticed |
+| [437](bug-437-image-from-before-an-emptied-disk.md) | After disks had been emptied twice, a rollback went unnoticed |
+| [424](bug-424-commit-under-two-tokens.md) | A `Commit` took effect twice under two kinds of token |
+| [425](bug-425-revoked-at-the-deadline.md) | A revoked token still paid on the node that was asked |
+| [426](bug-426-action-page-ahead.md) | The action log gave a `through` in the future |
+| [427](bug-427-dated-statement-wraps.md) | A statement by business date showed a wrapped balance |
+| [419](bug-419-tenants-scans-lack-a-capture.md) | A tenant's feed and scans lacked a capture that its look-ups showed |
+| [431](bug-431-tenant-finds-another-hold.md) | A tenant's look-up by reference gave another hold |
+| [432](bug-432-imported-capture-of-nothing.md) | The retry of an imported capture of nothing was an `id_conflict` |
+| [433](bug-433-stopped-batch-hides-a-commit.md) | A stopped ordered batch said that a committed payment was not sent |
+| [434](bug-434-tenants-and-outsiders-payments.md) | A tenant got four answers about outsiders' payments that the manual does not give |
+| [439](bug-439-pointer-before-its-decline.md) | An import stopped for good at a pointer whose decline had not been sent |
+| [415](bug-415-chain-of-sweeps.md) | A sweep in the middle of a chain stayed `overloaded` |
+| [418](bug-418-declines-wait-for-indexes.md) | Declines and sweeps on many large pools ran out of time |
+| [412](bug-412-stored-padded-captures.md) | A padded hold's look-up took a node beyond its memory |
+| [392](bug-392-snapshot-on-a-slow-detour.md) | A snapshot on a slow detour never ended |
+| [421](bug-421-libraries-keep-a-cut-off-node.md) | The libraries stayed on a cut-off node |
+| [422](bug-422-libraries-refuse-large-batches.md) | The libraries refused large batches |
+| [428](bug-428-comparison-waits-in-turn.md) | `range verify` hashed a merged range once for each range that it had absorbed |
+| [430](bug-430-go-passes-on-headers.md) | Go passed on the gRPC headers of its caller's context |
+| [435](bug-435-outage-behind-a-cache.md) | A test of the archive's outage could fail by chance |
+| [441](bug-441-apply-meets-its-own-lock.md) | `recover apply` could fail to lock a log that it had just closed |
 
 ## Existing tests that were changed
 
@@ -298,6 +296,15 @@ Each such change is to be checked by somebody who did not write it.
 | 409 | The scenario of pools that take turns also sends declines, since voids no longer rebuild indexes | As strict, by a tester's reading |
 | 364 | The simulator's validator lets a gateway use the census's row | Looser by that one key, by a tester's reading |
 | 351 | The test of a copy's token writes unvouched tokens, and a new one requires that a copy which served deletes its original's. Tests of one fixture take turns | A tester found that it no longer checks that a move deletes a vouched token. That is not mended |
+| 252 | `slow_zones_in_one_place_do_not_become_regions` now demands a repair only once most zones are quick. It had demanded one on the very reports on which the test of a hub forbids it | Weaker on liveness, by another fixer's reading. That is a cost of the fix |
+| 240 | `doubt_at_first_overload.py` is overloaded by sweeps and round trips, since its flood no longer did that. It is broken on 05fafd51 | The same verdicts and limits, by another fixer's reading. It no longer covers a flood |
+| 435 | Two tests of the archive restart the nodes if their caches hide the outage | As strict, by another fixer's reading |
+| 418 | The scenario of pools that take turns has nine short holds in a round, and not one | As strict, by another fixer's reading |
+| 421, 422 | The libraries' stand-in node answers the new probe, and ordered tries are also played with large batches | As strict, by another fixer's reading |
+| 351, 331, 386 | The tests of a moved token, of small answers on a stream and of a clean start's memory have their lost strength back | As strict or stricter, by another fixer's reading |
+| 417 | A lab no longer waits for a node that says that it is decommissioned | Rightly looser by that case, by another fixer's reading |
+| 424 | The simulator's validator lets a gateway look up and claim a commit's id | Looser, and needed, by another fixer's reading |
+| 438 | The testers' new cases must now keep the payments, or be refused with advice that does | Not by a second reader |
 
 ## Costs
 
@@ -338,7 +345,12 @@ The changes after c8883fb3 have not been timed. Each bug's entry has its own cos
 - While a region is away, a range has three or four live voters (252).
 - A node with no directory for 10 s believes a refused peer's newer denylist (296).
 - A Go program that uses account 0 must say so (360).
-- A small node takes fewer credits behind a doubt (407), and pools whose indexes do not fit together are slow (385). Those are open, as bugs 414 and 418.
+- A small node takes fewer credits behind a doubt (407). That is open, as bug 414.
+- A new cluster's first write waits while one region has most of its seeds, and three slow zones of five put off repairs across zones (252).
+- Five scripted loads of contended sweeps commit up to 28% fewer requests (415).
+- A snapshot takes about eight round trips to reach its full chunks (383).
+- In one run, 18 impatient consumers of the feed on 600 ranges cost the nodes 26% more CPU, for 12% more changes (71).
+- Putting back a majority of old disks, after empty ones have served in their place, needs `recover` (437).
 - Until the census of namespaces has ended, 5,000 transfers with references took 1.6 to 1.9 s, against 0.3 s, on a debug build and a busy machine (364).
 - Two clusters of one name on one machine delete each other's boot tokens (351). So the tests of a fixture take turns.
 - An upgrade reads all records once more, in the background (388).
@@ -374,7 +386,7 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K14 | Volumes cloned block by block, at the same addresses, can take over real ranges. If every volume goes back to before a recovery, a later disk does not stop them | Stays a limit |
 | K15 | An image of a lone node of 0.1.0 serves its old books until a peer calls | Not yet tried |
 | K16 | The founder's image from before its first start, beside empty disks on all other voters, founds the cluster again | Not yet tried |
-| K17 | A boot token remembers one earlier store. An older image, or one of an earlier boot, passes as rebooted | Not yet tried |
+| K17 | A boot token remembers one earlier store. An older image, or one of an earlier boot, passes as rebooted | For an older image, bug 437 is fixed |
 | K18 | A replaced machine that starts while its replacement is down takes the id back, and the replacement is refused | Not yet tried |
 | K19 | If the old cluster ran on past a restore or recovery (as nodes named lost but only cut off do), or its clock lied, one timestamp has two answers. A full page's cursor, one of 0.1.0, or one of a sibling restore is accepted | Bug 279 is fixed in part, and bug 379 is fixed |
 | K20 | A recovery loses commits and action log entries that only lost disks held. The log does not mark the place. A torn cluster goes back to its cut, which can be 225 s earlier | Stays a limit |
@@ -404,17 +416,23 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K44 | Wide transfers on a few poor accounts starve in a healthy cluster (3 to 12 of 100 batches get an outcome). Only the error's name was mended | Reproduced. Five changes of policy did not cure it, and the promises allow `overloaded` there |
 | K45 | A transfer in doubt blocks reads of its accounts in other ranges. A range with no majority answers past reads only as far as its log reaches | Stays a limit |
 | K46 | Indexes of holds count against no memory budget. Each split makes captures on a busy pool wait for a rebuild | Bug 385 is fixed |
-| K47 | One slow or lossy link is not avoided. A scan of over 2.5 s cannot take a detour. Syncs of 800 ms count as a hung disk. Snapshots on links under 25 Mbit/s were not tried | Bugs 78 and 383 are fixed, and bug 392 is open |
+| K47 | One slow or lossy link is not avoided. A scan of over 2.5 s cannot take a detour. Syncs of 800 ms count as a hung disk. Snapshots on links under 25 Mbit/s were not tried | Bugs 78, 383 and 392 are fixed |
 | K48 | After an upgrade, first debits of long accounts, and all reads by date, are `unavailable` until a scan has passed | Stays a limit |
 | K49 | A decline whose reason is in a failed archive is `outcome_unknown`. A merge through a large payer's archived ids fails again and again, and stops its range for 2 s each time. A file that no log names stops archiving | For the merge, bug 399 is fixed |
 | K50 | Disks grow for good. No archive has held over half an hour of load. Small files and partitions are never joined. A zone away for over 2 GiB of log is copied whole | Stays a limit |
 
 ## The latest testers
 
-Each found new bugs, so the list above is not complete.
+Most found new bugs, so the list above is not complete.
 
 | Part | Build | Finds | What was sound |
 |---|---|---|---|
+| The fixes of tenants, statements and imports | 0fd4b683 | More of bug 424 | 7,485 commits, most raced under both tokens, and 6,144 retries after archiving, a restore and a recovery |
+| The fixes of regions, snapshots and plans | 0fd4b683 | Bug 442, and more of bugs 252 and 438 (twice) | 40 random sequences of plans, and four catch-ups on links from 512 kbit/s |
+| The fixes of holds, contention, the feed and the libraries | 0fd4b683 | None | About 174,000 outcomes replayed against a model, and 65,000 receipts of large batches. Its checkers had no planted errors |
+| Upgrades from both releases | b379bda6 | Bugs 431 to 433 and 439, and more of bug 296 | About 100,000 compared reads and retries, and 116 power cuts in a first start |
+| Membership, regions and blackouts | b379bda6 | Bugs 436 to 438 | 221,617 commits through 135 rounds of faults, 55 recoveries and 26 blackouts |
+| Clients' records against every promise | b379bda6 | None. Bugs 424 to 426 were still open | 108,446 calls. It reached all promises but one, most of them in part |
 | Clients' records against every promise | c8883fb3 | Bugs 424 to 426 | 64,377 calls through 25 faults, and the other staged checks |
 | The four libraries and SQL | c8883fb3 | Bugs 419 to 423 | 10,500 random writes through five drivers, and 350 snapshots of SQL under faults |
 | Declines, holds and batches with other features | c8883fb3 | Bug 427 | 203,933 events against a model, over HTTP only, in about ten minutes. Which pairs they covered was not measured |
@@ -427,17 +445,22 @@ Each found new bugs, so the list above is not complete.
 
 No tester has tried the last changes for bugs 54, 375, 376, 397 and 407, or the fix of bug 402. Those of bugs 396, 399 and 404 were only read.
 
-A tester tried the fixes of bugs 364, 409 and 413 on single nodes of 951b1332, and found nothing that repeated. None has staged the latest fixes of bugs 351, 410, 416, 417, 420 and 423, or the last change for bug 364.
+A tester tried the fixes of bugs 364, 409 and 413 on single nodes of 951b1332, and found nothing that repeated. The fixes of bugs 410 and 416 were tried only in small cases, and those of bugs 430, 435 and 441 by no tester.
 
 Their leads, not yet tried:
 
-- `only_the_old_part_of_a_tags_list_needs_the_archive_and_no_name_does` once failed to stage its archive, on 26c9cac8 and a busy machine. It passed in `.ci/run`. The cause is not known.
+- In one of 50 rounds with two processes under one id, both exited with 7. The id stayed down until `replaced` was deleted.
+- By reading, shrinking from seven or more seeds to five voters may briefly give one region a majority.
+- By reading, a library whose only answer came from a node that did not yet know its history is held to no cluster (420).
+- By reading, a tenant may be listed with too short a span, if only a narrower token of its survives the upgrade.
+- After two restores under 0.1.0, reads in the first gap are answered. That release seems to have stored nothing of it.
+- A `backup --follow` of 05fafd51 that ran through the upgrade had printed no error 8 s later.
+- A tenant's hand-made void on the routing port was not tried, though a void may now release an outsider's allowance (434).
+- After three slow catch-ups, `range verify` said that not every range is safe. Its table prints `\u000a` between checksums that differ.
+- `abandoned_polls.py` and `cached_metadata.py` once failed on a debug build and a busy machine.
+- `holds.captured` is null for a hold with no capture, which the manual does not say. Go's test driver panics on an early `outcome_unknown`.
 - Seen once: with the archive away, a new transfer that repeats a revoked tenant's reference is `unavailable` (364).
-- By reading, only one catch-up scan outlives an abandoned poll (71), and a snapshot's first two steps still time out after 3 s (383).
-- A tenant is `forbidden` to void a hold within its span that reverses an outsider's payment. It gets 403, and not 404, for an outsider's decline under its own account. Its reversal with a leg outside is `invalid`, and not `forbidden`. The checker was loosened for all three.
 - An atomic batch that gives one account two currencies is `invalid`, which no document says.
-- A tenant's `transfers.amount` was once 0 for a capture that took 9 from it.
-- By reading, Go's audit and feed pass on the gRPC metadata of the caller's context.
 - Accounts with credits behind a doubt once stayed unreadable for 62 s after the dead nodes had returned.
 - After a partition, `status` passed while a node's safe time was up to 47 s behind. That lasted under a second, but a slow link may stretch it.
 - While a zone is replaced by a new one in the same region, that region has three zones of six.

@@ -218,3 +218,32 @@ No scenario writes enough to make a level of ids.
 
 - `make demo`, the README's commands and `make test` passed on a bare Debian 12, run by an ordinary user with `sudo`, on 3b8425e.
 - With holds and changes to accounts, on 3e9eea6: seeds 4,000 to 6,999 passed, and so did three minutes of chaos with 25 faults and 22,025 such steps.
+
+## After release 05fafd51
+
+[The status](status.md#the-latest-checks) has the latest checks. The machine was busy for all of these.
+
+`.ci/run` passed on 5085c377. On 0fd4b683 one test failed, by [bug 441](bug-441-apply-meets-its-own-lock.md), and 3,220 new seeds passed. Before those:
+
+| Check | Commit | Result |
+|---|---|---|
+| `.ci/run` | be088621 | Every stage passed but the last, the black-box slice of reboots, rollbacks and recovery. A clean-up stopped that too soon, so it has not run with the fix of bug 351 |
+| The whole black-box suite, with seed 20270109 | c8883fb3 | All 160 scenarios passed at their first run, with 502 faults and 44.8 million operations |
+| 18,630 new seeds, from 64000000, in all 128 mixes of flags | c8883fb3 | Seven failed, all with `--cold-starts`. In 64000335 (with `--archive --indexes`), 64012550 (with `--archive --stores --dates`), and 64000990, 64001171, 64010899 and 64018004 (all seven flags), a client's task never ended. In 64007845 (with `--cards`), a healed cluster gave `outcome_unknown` |
+| Clients' records against the promises, 79,433 calls | 951b1332 | 28 held, 141 held in part, and 52 were not checked. Three are broken, by bugs 424 to 426. The checker caught 27 of 27 planted errors. Five of its checks were loosened after they objected |
+
+Before those:
+
+| Check | Commit | Result |
+|---|---|---|
+| `.ci/run`, and the demo | 8b3cc3dd | Passed. CI took 36 minutes, with part of its lints built already |
+| All fault cases | 1b48af1c | 276 passed, 8 failed as expected, and 3 failed: see below |
+| 6,425 new seeds, from 63000000, in 126 mixes of flags | 8b3cc3dd | One failed, and is not diagnosed: 63005764 with all seven flags, where "a client's task never ended", as with 62011350 below |
+| Clients' records against the promises, 76,024 calls | 8b3cc3dd | 39 held, 101 held in part, and 78 were not checked. Six are marked broken by one check: see below |
+| The whole black-box suite | | Not run |
+
+- `doubt_at_first_overload.py` could not stage its overload.
+- `snapshot_on_slow_link.py` (383) was broken. It held in one more run on that build, so it fails now and then. The cause is not known.
+- `abandoned_polls.py` (71) was broken, and is on 05fafd51 too. The cause is not known.
+- The check of records objected to `period_closed` for captures of two holds. In both, another capture with no id, of the same money and dated on a closed day, had just been declined, and the second got that stored outcome.
+  One gave an amount and the other none, so the checker took them for different requests. The checker was wrong: a retry with another date is promised the first outcome, and 05fafd51 answers alike.
