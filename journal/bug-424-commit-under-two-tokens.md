@@ -62,3 +62,6 @@ None of this was measured.
 
 - A tenant's commit with no transfer takes one more round, for the look-up. So does a conflict, and a scan beyond the prefix takes two more.
 - An unconfined commit of one tenant's keys has one more operation, and stores a second record, with a memo of 18 bytes. A Rust client's passes a gateway. That is so in a cluster without tokens too, whose books may be a tenant's.
+
+The last tester (a model) found that a commit with a transfer and no writes is also `duplicate` while the tenant's first token is under a second old, since the node's list of tokens lacks it. It pays once.
+`tests/faults/access/fresh_tenant.py` is expected to fail.

@@ -33,6 +33,12 @@ It also killed a second `apply` as that began. The first plan's basis had been o
 
 By reading, the same could mislead a later recovery of the *new* cluster, if that lost every adopted replica of a range before snapshots had replaced the others. That plan would say that commits may be lost.
 
+## What is left
+
+The last tester (a model) deleted a damaged `basis`, as `inspect` advises, on the node with such a split. The next plan was accepted by another disk's basis, but proofs are put back only from a disk's own, so 20 payments were lost again.
+That advice, "To delete it loses no data", is therefore wrong. It was found after the code had been closed, and no fix was built. Proofs could be taken from any disk with the same plan.
+`tests/faults/recoveries/basis_deleted.py` is expected to fail.
+
 ## Test
 
 `tests/faults/recoveries/abandoned_plan.py`, `two_plans.py` and `unproven_split.py`, which failed before. The first follows the refusal's advice, and must find all 20 payments. `plan/tests/earlier_plans.rs` has the rule.

@@ -24,6 +24,7 @@ The code was last changed in 54d457ca. These ran side by side, at a load average
 |---|---|
 | [252](bug-252-one-region-commits-alone.md) | Fixed for repairs, moves, decommissioning, recoveries, hubs and most layouts of seeds. What is left needs distances that slow or silent zones do not give, or would stop a cluster that has data. The case of three zones was found too late |
 | [424](bug-424-commit-under-two-tokens.md) | Fixed, but for a commit with a scan beyond the tenant's prefix. Designs for that were only weighed, for lack of time |
+| [438](bug-438-second-plan.md) | Fixed, unless a disk's `basis` is deleted. That was found after the code had been closed |
 | [378](bug-378-hold-expires-between-imports.md) | Renewing the hold was built, and taken out: an expiry would no longer have been final |
 | [273](bug-273-retry-after-import.md) | Fixed with the flag. A plain feed lacks what a fix would need |
 | [279](bug-279-full-page-cursor.md) | Narrowed twice: see [bug 357](bug-357-page-over-its-limit.md). No cursor between adjacent nanoseconds can have a mark |
@@ -31,6 +32,7 @@ The code was last changed in 54d457ca. These ran side by side, at a load average
 | [419](bug-419-tenants-scans-lack-a-capture.md) | Fixed, but for captures that 0.1.0 stored. No fix was built for those |
 | [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
 | [296](bug-296-stale-denylist.md) | Fixed, but for lists that 05fafd51 stored. Its entry argues that no rule can order those |
+| [443](bug-443-current-disk-on-an-old-machine.md) | The fix of bug 437 caused it. No fix was built |
 | [442](bug-442-blank-cluster-holds-its-write.md) | The fix of bug 252 caused it. No fix was built |
 | [429](bug-429-place-lost-with-the-coordinator.md) | One fix made matters worse. The second came too late to be measured |
 | [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays. An attempt with fewer copies kept neither the promise nor the bound |
@@ -427,6 +429,7 @@ Most found new bugs, so the list above is not complete.
 
 | Part | Build | Finds | What was sound |
 |---|---|---|---|
+| The last fixes of boot tokens, plans and commits | 54d457ca | Bug 443, and more of bugs 424 and 438 | |
 | The fixes of tenants, statements and imports | 0fd4b683 | More of bug 424 | 7,485 commits, most raced under both tokens, and 6,144 retries after archiving, a restore and a recovery |
 | The fixes of regions, snapshots and plans | 0fd4b683 | Bug 442, and more of bugs 252 and 438 (twice) | 40 random sequences of plans, and four catch-ups on links from 512 kbit/s |
 | The fixes of holds, contention, the feed and the libraries | 0fd4b683 | None | About 174,000 outcomes replayed against a model, and 65,000 receipts of large batches. Its checkers had no planted errors |
