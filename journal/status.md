@@ -9,8 +9,20 @@ The code was last changed in 54d457ca. These ran side by side, at a load average
 
 | Check | Result |
 |---|---|
+| `.ci/run`, with the fixtures of both released formats | Passed, in 39 minutes, with the dependencies built already |
 | `make demo` | Passed |
-| `.ci/run`, `make faults`, the black-box suite with seed 20270110, new seeds, and the check of records | Not yet ended. So far two scenarios and two fault cases have failed, none with a loss or a wrong answer |
+| `make faults` | **Failed.** 320 cases passed, 14 failed as expected, and 3 did not do what they should |
+| The black-box suite, with seed 20270110 | **158 of 160 scenarios passed,** with 489 faults and 35.0 million operations |
+| 6,100 new seeds, from 65010000, in all 128 mixes of flags | All passed. There was no time for 50,000 |
+| Clients' records against the promises, 84,550 calls through 31 faults | No promise was broken, and 41 of 41 planted errors were caught. But its rolling upgrade lacked a binary, so it exited with "could not tell", and counts 219 promises as held only in part. Three more held in the project's own cases, and two were not checked |
+
+None of those failures showed a loss or a wrong answer, and none was run again to make it pass.
+
+- `power_loss.py --archive --seconds 60` had every balance right after nine cuts. In its closing `range verify`, two nodes answered `overloaded`. The load or the fix of bug 428, which does more steps at once, may be why. That is not known.
+- `sustained_reads.py 128` is listed as open (54), and held, with 146 MiB where 153 are allowed. It can go either way.
+- `history_from_unary.py` lacked a variable that `make faults` does not set. It now sets that itself, and then held.
+- In *issuer-recover* the suite itself crashed. By reading, it encodes a stream's request on another goroutine, while the caller may already be changing it. That is not mended.
+- *issuer-reshape* failed while it was being staged: it kept asking for a lease on a node that was no voter of the range. Why that node had no vote is not known.
 
 [The earlier runs](test-runs.md#after-release-05fafd51) include failures.
 
@@ -336,7 +348,21 @@ The same was done with 1b48af1c. Again every run was verified, and no request fa
 
 These show no cost in time, though the host was busier in the old build's runs. About 6% more bytes are written, for a reason that has not been looked for.
 
-The changes after c8883fb3 have not been timed. Each bug's entry has its own cost. These matter most:
+And with 54d457ca, the last change to the code. Every run was verified, and no request failed.
+
+| Runs 1, 2 and 3 | 05fafd51 | 54d457ca |
+|---|---|---|
+| Commit p50, ms | 17.2, 21.2, 42.3 | 17.5, 32.6, 39.1 |
+| Commit p99, ms | 107.5, 73.6, 124.5 | 62.7, 87.9, 383.0 |
+| Read p50, ms | 8.9, 11.9, 26.8 | 8.4, 20.1, 21.4 |
+| Nodes' CPU for a transfer, µs | 68.3, 66.4, 64.5 | 65.0, 68.4, 65.4 |
+| Bytes written for a transfer | 677, 640, 615 | 651, 594, 580 |
+| The cores' wait for their host, s | 3.5, 57.7, 220.4 | 2.2, 145.9, 162.5 |
+
+CPU and bytes show no cost. The host was so busy after the first pair that latency neither shows one nor rules one out.
+In the new build's last run the p99 climbed to 545 ms over the last six seconds, for no known reason.
+
+Each bug's entry has its own cost. These matter most:
 
 - Disks are of format 11 and messages of format 12, so the upgrade stops every node.
 - Bug 262, in one run of a debug build on a busy machine: a batch of 10,000 unconfined transfers on a secure cluster took 0.31 s without references and 0.64 s with them. There is no figure from before. An ordered batch of 200 whose references were all taken in the other namespace took 12 s.
@@ -429,7 +455,7 @@ Most found new bugs, so the list above is not complete.
 
 | Part | Build | Finds | What was sound |
 |---|---|---|---|
-| The last fixes of boot tokens, plans and commits | 54d457ca | Bug 443, and more of bugs 424 and 438 | |
+| The last fixes of boot tokens, plans and commits | 54d457ca | Bug 443, and more of bugs 424 and 438 | 12 replacements of a disk on its own machine, and 16 rounds of broken links and detours |
 | The fixes of tenants, statements and imports | 0fd4b683 | More of bug 424 | 7,485 commits, most raced under both tokens, and 6,144 retries after archiving, a restore and a recovery |
 | The fixes of regions, snapshots and plans | 0fd4b683 | Bug 442, and more of bugs 252 and 438 (twice) | 40 random sequences of plans, and four catch-ups on links from 512 kbit/s |
 | The fixes of holds, contention, the feed and the libraries | 0fd4b683 | None | About 174,000 outcomes replayed against a model, and 65,000 receipts of large batches. Its checkers had no planted errors |
@@ -452,6 +478,7 @@ A tester tried the fixes of bugs 364, 409 and 413 on single nodes of 951b1332, a
 
 Their leads, not yet tried:
 
+- Unreleased builds with messages of format 12 cannot all talk to each other, though they do not say so.
 - In one of 50 rounds with two processes under one id, both exited with 7. The id stayed down until `replaced` was deleted.
 - By reading, shrinking from seven or more seeds to five voters may briefly give one region a majority.
 - By reading, a library whose only answer came from a node that did not yet know its history is held to no cluster (420).

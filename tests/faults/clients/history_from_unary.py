@@ -6,6 +6,7 @@ the question is only whether the client has a `history` to store with its first 
 """
 
 import asyncio
+import os
 import tempfile
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -16,6 +17,8 @@ from histories import run
 from lab import BINARY, undecided
 from steps import CONTROL, PART, conclude
 from with_libraries import attempt, connect, leg
+
+os.environ["TALLYDB"] = BINARY
 
 CROWD = """
 import sys, tallydb
