@@ -7,8 +7,8 @@
 //! a cluster is upgraded one node at a time, with nothing to agree on. A release must go on reading
 //! whatever an earlier release may have stored, since history is never rewritten.
 //!
-//! The step to stored format 11, from 9 or 10, is the exception: it takes one release, and all nodes
-//! stop for it.
+//! The step to format 13, from stored format 9, 10 or 11, is the exception: it takes one release, and
+//! all nodes stop for it.
 
 use std::fmt;
 
@@ -24,10 +24,10 @@ pub struct Formats {
 }
 
 /// This release's formats for messages.
-pub const FORMATS: Formats = Formats { writes: 12, oldest: 12, newest: 12 };
+pub const FORMATS: Formats = Formats { writes: 13, oldest: 13, newest: 13 };
 
-/// This release's formats for disks and backups. Formats 1 to 8 were never released.
-pub const STORED_FORMATS: Formats = Formats { writes: 11, oldest: 9, newest: 11 };
+/// This release's formats for disks and backups. Formats 1 to 8 and 12 were never released.
+pub const STORED_FORMATS: Formats = Formats { writes: 13, oldest: 9, newest: 13 };
 
 const _: () = assert!(FORMATS.reads(FORMATS.writes) && STORED_FORMATS.reads(STORED_FORMATS.writes));
 

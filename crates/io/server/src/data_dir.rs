@@ -318,9 +318,9 @@ impl FormatMark {
     fn admit(&self, formats: Formats) -> anyhow::Result<()> {
         formats.check(self.holds)?;
         // All nodes stop for this step, so there is no peer to refuse it.
-        let is_step_to_11 = formats.writes == 11;
+        let is_step_to_13 = formats.writes == 13;
         ensure!(
-            formats.writes <= self.ready_for || is_step_to_11,
+            formats.writes <= self.ready_for || is_step_to_13,
             "the last release here cannot read format {}, which this one writes; run the one \
              between, or restore a backup into a new cluster",
             formats.writes
@@ -522,8 +522,8 @@ mod tests {
     }
 
     #[test]
-    fn disks_of_formats_9_and_10_are_admitted_and_none_before() {
-        for format in 6..=10 {
+    fn disks_of_formats_9_to_11_are_admitted_and_none_before() {
+        for format in 6..=11 {
             let mark = FormatMark { holds: format, ready_for: format };
             assert_eq!(mark.admit(STORED_FORMATS).is_ok(), format >= 9);
         }

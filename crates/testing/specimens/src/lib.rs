@@ -23,8 +23,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tally_types::{FORMATS, STORED_FORMATS, wire};
 
 /// The formats of the last release, whose specimens are never refreshed.
-const RELEASED_STORED: u8 = 10;
-const RELEASED_SENT: u8 = 11;
+const RELEASED_STORED: u8 = 11;
+const RELEASED_SENT: u8 = 12;
 
 /// Pins a type that travels between nodes, or to routing clients.
 pub fn sent<T: Serialize + DeserializeOwned>(name: &str) {
@@ -32,11 +32,13 @@ pub fn sent<T: Serialize + DeserializeOwned>(name: &str) {
     compare(file, &specimens::<T>(), FORMATS.writes > RELEASED_SENT);
 }
 
-/// Pins a stored type that is newer than format 9. What format 10 stored of it must still mean the
+/// Pins a stored type that is newer than format 9. What later releases stored of it must still mean the
 /// same, so from then on the type may only gain variants, at the end of its enums.
 pub fn newly_stored<T: Serialize + DeserializeOwned>(name: &str) {
-    if fs::exists(path("stored-10", name)).unwrap() {
-        read_released::<T>(10, name);
+    for format in 10..=RELEASED_STORED {
+        if fs::exists(path(&format!("stored-{format}"), name)).unwrap() {
+            read_released::<T>(format, name);
+        }
     }
     compare_stored("stored", name, &specimens::<T>());
 }
