@@ -3,7 +3,7 @@
 **Decision.** Names are the field's standard terms, with one meaning each. The crates are sorted by whether they may do I/O. Both changes were
 made in one step, with behaviour pinned.
 
-**Status.** Current. `crates/tallydb/tests/tidy.rs` keeps the layers apart, and keeps the retired names out.
+**Status.** Current. `crates/testing/tidy/tests/tidy.rs` keeps the layers apart, and keeps the retired names out.
 
 **Prior art.** TigerBeetle's rule against overloading names; the sans-IO layout of quinn-proto; characterization tests, from Feathers,
 *Working Effectively with Legacy Code*.

@@ -21,7 +21,7 @@ fn files(dir: &Path) -> Vec<(PathBuf, String)> {
 }
 
 fn project() -> Vec<(PathBuf, String)> {
-    files(Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap())
+    files(Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3).unwrap())
 }
 
 fn is_kind(path: &Path, kinds: &[&str]) -> bool {
@@ -79,8 +79,8 @@ fn every_source_file_and_test_that_is_named_exists() {
 
 #[test]
 fn the_feeds_guide_names_every_field_of_a_change() {
-    let guide = include_str!("../../../docs/developers/change-feed.md");
-    let messages = include_str!("../../../proto/tallydb/v1/changes.proto");
+    let guide = include_str!("../../../../docs/developers/change-feed.md");
+    let messages = include_str!("../../../../proto/tallydb/v1/changes.proto");
     let (change, _) = messages.split_once("message Change {").unwrap().1.split_once("\n}").unwrap();
     let names = change.lines().filter_map(|line| line.split_once(" = ")?.0.rsplit(' ').next());
     let (named, missing): (Vec<_>, Vec<_>) =

@@ -44,7 +44,7 @@ const MAX_LINES: usize = 700;
 const MAX_METHODS: usize = 185;
 
 fn crates() -> &'static Path {
-    Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
 }
 
 /// Every Rust file under `dir` but this one, with its text.
