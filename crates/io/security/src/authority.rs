@@ -14,9 +14,11 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use tally_types::NodeId;
 use time::OffsetDateTime;
+
+use crate::pem;
 
 /// The authority's certificate, in its own directory and in each identity's.
 pub const CA_FILE: &str = "ca.pem";
@@ -78,9 +80,18 @@ impl Authority {
     /// The authority in `dir`.
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let open = || {
-            let pem = fs::read_to_string(dir.join(CA_FILE))?;
-            let key = KeyPair::from_pem(&fs::read_to_string(dir.join(CA_KEY_FILE))?)?;
-            anyhow::Ok(Self { issuer: Issuer::from_ca_cert_pem(&pem, key)?, pem })
+            let pem = pem::read(&dir.join(CA_FILE))?;
+            let key = KeyPair::from_pem(&pem::read(&dir.join(CA_KEY_FILE))?)?;
+            // While an authority is being replaced, the file has several certificates.
+            let is_own = |der: &CertificateDer| {
+                x509_parser::parse_x509_certificate(der).is_ok_and(|(_, parsed)| {
+                    parsed.public_key().subject_public_key.data == key.public_key_raw()
+                })
+            };
+            let own = pem::certificates(&pem).context(CA_FILE)?.into_iter().find(is_own);
+            let own =
+                own.with_context(|| format!("{CA_FILE} has no certificate of {CA_KEY_FILE}"))?;
+            anyhow::Ok(Self { issuer: Issuer::from_ca_cert_der(&own, key)?, pem })
         };
         open().with_context(|| format!("no authority in {}", dir.display()))
     }

@@ -5,7 +5,7 @@ use std::{error::Error, fmt, fs, io, iter, path::Path, sync::Arc};
 use anyhow::Context;
 use rustls::{CertificateError, InvalidMessage};
 
-use crate::Token;
+use crate::{Token, pem};
 
 /// What a client needs for a secure cluster. It has none for any other.
 #[derive(Clone, Debug)]
@@ -22,6 +22,13 @@ impl Credentials {
         let pem =
             fs::read_to_string(ca).with_context(|| format!("cannot read {}", ca.display()))?;
         Ok(Self { ca: pem.into(), token })
+    }
+
+    /// The authorities' certificates, as PEM of which a parser will pass over none.
+    pub fn authorities(&self) -> Result<String, TlsMismatch> {
+        let text = pem::tidy(&self.ca);
+        pem::certificates(&text).map_err(|_| TlsMismatch::Malformed)?;
+        Ok(text)
     }
 }
 

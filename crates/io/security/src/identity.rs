@@ -2,7 +2,7 @@
 
 use std::{fmt, path::Path, sync::Arc, time::SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rustls::{
     ClientConfig, CommonState, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
@@ -15,6 +15,7 @@ use rustls::{
 use crate::{
     Subject,
     authority::{CA_FILE, CERT_FILE, KEY_FILE},
+    pem,
 };
 
 /// A node's or a time server's certificate and key, and the authorities that it trusts.
@@ -37,20 +38,28 @@ impl Identity {
         certificates(dir, CA_FILE)?.into_iter().try_for_each(|root| roots.add(root))?;
         let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
         let chain = certificates(dir, CERT_FILE)?;
-        let key = PrivateKeyDer::from_pem_file(dir.join(KEY_FILE)).context(KEY_FILE)?;
+        let key = pem::read(&dir.join(KEY_FILE))?;
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).context(KEY_FILE)?;
 
         let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let servers = servers.build()?;
         servers.verify_server_cert(&chain[0], &chain[1..], &me.name(), &[], UnixTime::now())?;
         let expires = first_expiry(&chain, &certificates(dir, CA_FILE)?)?;
         let diallers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let diallers = diallers.build()?;
+        // A time server dials nobody.
+        if me != Subject::TimeServer {
+            diallers.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).context(
+                "nodes dial each other, so the certificate must be for clients' use too (clientAuth)",
+            )?;
+        }
 
         let server = ServerConfig::builder_with_provider(provider.clone());
         let server = server.with_protocol_versions(&[&TLS13])?;
         let for_clients = server.clone().with_no_client_auth();
         let mut for_clients = for_clients.with_single_cert(chain.clone(), key.clone_key())?;
         for_clients.ignore_client_order = true;
-        let for_members = server.with_client_cert_verifier(diallers.build()?);
+        let for_members = server.with_client_cert_verifier(diallers);
         let mut for_members = for_members.with_single_cert(chain.clone(), key.clone_key())?;
         let mut to_members = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
@@ -128,8 +137,5 @@ fn first_expiry(chain: &[CertificateDer], roots: &[CertificateDer]) -> anyhow::R
 }
 
 fn certificates(dir: &Path, file: &'static str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let all = CertificateDer::pem_file_iter(dir.join(file)).and_then(Iterator::collect);
-    let all: Vec<_> = all.context(file)?;
-    ensure!(!all.is_empty(), "{file} has no certificate");
-    Ok(all)
+    pem::certificates(&pem::read(&dir.join(file))?).context(file)
 }

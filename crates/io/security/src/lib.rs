@@ -13,6 +13,7 @@
 mod authority;
 mod credentials;
 mod identity;
+mod pem;
 mod role;
 mod token;
 

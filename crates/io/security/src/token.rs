@@ -44,7 +44,7 @@ impl FromStr for Token {
     type Err = Infallible;
 
     fn from_str(text: &str) -> Result<Self, Infallible> {
-        Ok(Self(text.trim().into()))
+        Ok(Self(text.trim_start_matches('\u{feff}').trim().into()))
     }
 }
 

@@ -8,7 +8,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use tally_security::{Authority, CA_FILE, Identity, Subject, Token};
+use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair};
+use tally_security::{Authority, CA_FILE, Credentials, Identity, Subject, TlsMismatch, Token};
 use tally_types::NodeId;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -79,4 +80,76 @@ fn an_identity_expires_with_its_own_authority_if_that_comes_first() {
     fs::write(node.join(CA_FILE), both.concat()).unwrap();
     let left = Identity::load(&node, NODE).unwrap().expires().duration_since(SystemTime::now());
     assert!((9 * HOUR..=10 * HOUR).contains(left.as_ref().unwrap()), "{left:?}");
+}
+
+/// Bug 462.
+#[test]
+fn files_that_were_joined_or_saved_with_a_mark_lose_no_certificate() {
+    let dir = tempfile::tempdir().unwrap();
+    let [ours, theirs, node] = ["ours", "theirs", "node"].map(|name| dir.path().join(name));
+    Authority::create(&ours, HOUR).unwrap().issue(NODE, &[], HOUR, &node).unwrap();
+    Authority::create(&theirs, HOUR).unwrap();
+    let [ours, theirs] = [ours, theirs].map(|dir| fs::read_to_string(dir.join(CA_FILE)).unwrap());
+    let authorities =
+        |text: &str| Credentials { ca: text.into(), token: Token::generate() }.authorities();
+    for file in ["key.pem", "cert.pem"].map(|name| node.join(name)) {
+        fs::write(&file, format!("\u{feff}{}", fs::read_to_string(&file).unwrap())).unwrap();
+    }
+
+    let clean = format!("{theirs}{ours}");
+    for text in [
+        format!("{}{ours}", theirs.trim()),
+        format!("\u{feff}{theirs}\u{feff}{ours}"),
+        clean.replace('\n', "\r\n"),
+        clean.replace('\n', "\n  "),
+    ] {
+        assert_eq!(authorities(&text), Ok(clean.clone()));
+        fs::write(node.join(CA_FILE), &text).unwrap();
+        Identity::load(&node, NODE).unwrap();
+    }
+    for text in
+        [String::new(), format!("{theirs}{}", &ours[1..]), format!("{theirs}{}", &ours[..200])]
+    {
+        assert_eq!(authorities(&text), Err(TlsMismatch::Malformed));
+        fs::write(node.join(CA_FILE), &text).unwrap();
+        let refusal = refusal(&node, NODE);
+        assert!(refusal.contains("ca.pem: "), "{refusal}");
+    }
+    let token = Token::generate();
+    assert_eq!(format!("\u{feff}{}\r\n", token.reveal()).parse(), Ok(token));
+}
+
+/// Bug 464.
+#[test]
+fn a_certificate_that_is_only_for_servers_suits_a_time_server_and_no_node() {
+    let dir = tempfile::tempdir().unwrap();
+    Authority::create(dir.path(), HOUR).unwrap();
+    let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let key = KeyPair::from_pem(&read("ca.key")).unwrap();
+    let issuer = Issuer::from_ca_cert_pem(&read(CA_FILE), key).unwrap();
+    let names = [NODE, Subject::TimeServer].map(|subject| subject.to_string());
+    let mut params = CertificateParams::new(names).unwrap();
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    let key = KeyPair::generate().unwrap();
+    fs::write(dir.path().join("cert.pem"), params.signed_by(&key, &issuer).unwrap().pem()).unwrap();
+    fs::write(dir.path().join("key.pem"), key.serialize_pem()).unwrap();
+    assert!(refusal(dir.path(), NODE).contains("clientAuth"));
+    Identity::load(dir.path(), Subject::TimeServer).unwrap();
+}
+
+/// Bug 465.
+#[test]
+fn an_authority_signs_only_under_the_certificate_of_its_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let [ours, theirs, node] = ["ours", "theirs", "node"].map(|name| dir.path().join(name));
+    let [own, other] = [&ours, &theirs].map(|dir| {
+        Authority::create(dir, HOUR).unwrap();
+        fs::read_to_string(dir.join(CA_FILE)).unwrap()
+    });
+    fs::write(ours.join(CA_FILE), &other).unwrap();
+    let refusal = format!("{:#}", Authority::open(&ours).err().unwrap());
+    assert!(refusal.ends_with("ca.pem has no certificate of ca.key"), "{refusal}");
+    fs::write(ours.join(CA_FILE), other + &own).unwrap();
+    Authority::open(&ours).unwrap().issue(NODE, &[], HOUR, &node).unwrap();
+    Identity::load(&node, NODE).unwrap();
 }

@@ -58,7 +58,8 @@ impl Unary {
     ) -> anyhow::Result<Self> {
         let mut http = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false);
         if let Some(credentials) = &credentials {
-            http = http.add_root_certificate(Certificate::from_pem(credentials.ca.as_bytes())?);
+            let authorities = credentials.authorities()?;
+            http = http.add_root_certificate(Certificate::from_pem(authorities.as_bytes())?);
         }
         let node = |address| Node { address, channel: OnceCell::new(), failed: Mutex::default() };
         Ok(Self(Arc::new(Shared {
