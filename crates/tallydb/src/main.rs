@@ -38,6 +38,7 @@ use clap::{CommandFactory, Parser};
 use remote::Remote;
 use rustix::fs::Mode;
 use tally_server::{ConfigArgs, LogFormat};
+use tally_system::stderr;
 
 #[global_allocator]
 static ALLOCATOR: memory::Allocator = memory::Allocator;
@@ -137,6 +138,16 @@ fn release() -> &'static str {
 }
 
 impl Command {
+    /// Whether something waits for it to end, to start it again. It must then end even if nothing reads why.
+    fn is_service(&self) -> bool {
+        match self {
+            Self::Start(_) | Self::TimeServer(_) | Self::Dev(_) => true,
+            #[cfg(feature = "sql")]
+            Self::SqlServer(_) => true,
+            _ => false,
+        }
+    }
+
     fn run(self) -> anyhow::Result<()> {
         match &self {
             Self::Start(ConfigArgs(config)) => config.log_format.start("info"),
@@ -206,13 +217,16 @@ fn main() -> ExitCode {
     if !matches!(command, Command::Cert(_)) {
         rustix::process::umask(Mode::RWXG | Mode::RWXO);
     }
-    match command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("tallydb: {}", output::escaped_lines(format_args!("{error:#}")));
-            exit::code(&error)
-        }
+    let is_service = command.is_service();
+    let result = command.run();
+    stderr::flush();
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    let message = format!("tallydb: {}\n", output::escaped_lines(format_args!("{error:#}")));
+    match is_service {
+        true => stderr::write_last(&message),
+        false => eprint!("{message}"),
     }
+    exit::code(&error)
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! One gRPC connection to one node, with the client's credentials.
 
-use std::{io, os::fd::AsRawFd, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsRawFd, time::Duration};
 
 use hyper_util::rt::TokioIo;
 use tally_security::TlsMismatch;
+use tally_system::resolver::resolve;
 use tally_types::{FORMATS, NodeId};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -79,8 +80,10 @@ pub(crate) fn stated_node(headers: &MetadataMap) -> Option<NodeId> {
 /// Connects to the node at `address`: over TLS, and only so, if there are `credentials`.
 pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result<Channel, Trouble> {
     let scheme = if credentials.is_some() { "https" } else { "http" };
-    let address = without_scheme(address);
-    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
+    // Ahead of the time limit on connecting, which then finds the answer kept.
+    look_up(address, credentials).await?;
+    let target = host_and_port(address, credentials);
+    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{}", without_scheme(address)))?
         .connect_timeout(CONNECT_TIMEOUT)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
@@ -89,20 +92,40 @@ pub async fn channel(address: &str, credentials: Option<&Credentials>) -> Result
         .keep_alive_timeout(Duration::from_secs(8));
     let mut bearer = None;
     let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
-    if let Some(Credentials { ca, token }) = credentials {
-        let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&**ca));
+    if let Some(credentials @ Credentials { token, .. }) = credentials {
+        let authorities = Certificate::from_pem(credentials.authorities()?);
+        let tls = ClientTlsConfig::new().ca_certificate(authorities);
         let tls = tls.domain_name(&host).timeout(CONNECT_TIMEOUT);
         endpoint = endpoint.tls_config(tls).map_err(|_| TlsMismatch::Malformed)?;
         // No real token is unfit for a header, so the node may as well refuse this one.
         let value = token.bearer().parse().unwrap_or(AsciiMetadataValue::from_static("Bearer ?"));
         bearer.insert(value).set_sensitive(true);
     }
-    let default_port = if credentials.is_some() { 443 } else { 80 };
-    let port = endpoint.uri().port_u16().unwrap_or(default_port);
-    let connector = tower::service_fn(move |_| connect(host.clone(), port));
+    let connector = tower::service_fn(move |_| connect(target.clone()));
     match endpoint.connect_with_connector(connector).await {
         Ok(channel) => Ok(InterceptedService::new(channel, Bearer(bearer))),
         Err(error) => Err(TlsMismatch::behind(&error).map_or(error.into(), Trouble::from)),
+    }
+}
+
+/// Refuses an address that [`channel`] could never connect to. It may have a scheme, and no port.
+pub fn check_address(address: &str) -> io::Result<()> {
+    tally_system::address::check(&host_and_port(address, None))
+}
+
+/// Finds the host of an address. This can take longer than connecting may.
+pub(crate) async fn look_up(
+    address: &str,
+    credentials: Option<&Credentials>,
+) -> io::Result<Vec<SocketAddr>> {
+    resolve(&host_and_port(address, credentials)).await
+}
+
+fn host_and_port(address: &str, credentials: Option<&Credentials>) -> String {
+    let address = without_scheme(address).trim_end_matches('/');
+    match address.rsplit(']').next().is_some_and(|end| end.contains(':')) {
+        true => address.into(),
+        false => format!("{address}:{}", if credentials.is_some() { 443 } else { 80 }),
     }
 }
 
@@ -114,15 +137,15 @@ fn without_scheme(address: &str) -> &str {
 /// since a server that closes with bytes unread resets the connection, and its alert can then be lost.
 pub(crate) async fn speaks_tls(address: &str) -> io::Result<bool> {
     const ALERT: u8 = 21;
-    let mut socket = TcpStream::connect(without_scheme(address)).await?;
+    let mut socket = TcpStream::connect(&look_up(address, None).await?[..]).await?;
     socket.write_all(b"PRI *").await?;
     // A port in the clear would wait for the rest.
     socket.shutdown().await?;
     Ok(socket.read_u8().await? == ALERT)
 }
 
-async fn connect(host: String, port: u16) -> io::Result<TokioIo<TcpStream>> {
-    let socket = TcpStream::connect((host, port)).await?;
+async fn connect(address: String) -> io::Result<TokioIo<TcpStream>> {
+    let socket = TcpStream::connect(&resolve(&address).await?[..]).await?;
     tune_for_latency(&socket, QUICK_RESEND)?;
     Ok(TokioIo::new(socket))
 }

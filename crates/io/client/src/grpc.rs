@@ -33,12 +33,12 @@ use tonic::{Code, Status, Streaming, metadata::MetadataMap};
 
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
 pub use crate::channel::{
-    Bearer, Channel, QUICK_RESEND, channel, check_format, state_format, state_node,
+    Bearer, Channel, QUICK_RESEND, channel, check_address, check_format, state_format, state_node,
     tune_for_latency,
 };
 use crate::{
     Client, Credentials, Inbox, Settings, Tenant, Transport,
-    channel::{CONNECT_TIMEOUT, Trouble, speaks_tls, stated_cluster, stated_node},
+    channel::{CONNECT_TIMEOUT, Trouble, look_up, speaks_tls, stated_cluster, stated_node},
 };
 
 /// The messages, client and server trait generated from `routing.proto`.
@@ -130,6 +130,10 @@ impl Client {
         settings: Settings,
     ) -> Result<Self, ConnectError> {
         let credentials = settings.credentials.clone();
+        let addresses: Vec<_> = addresses.iter().map(|it| it.trim().to_owned()).collect();
+        if let Err(error) = addresses.iter().try_for_each(|it| check_address(it)) {
+            return Err(ConnectError { addresses, source: error.into() });
+        }
         let book = Arc::new(Book { given: addresses, credentials, ..Book::default() });
         let seeds = match book.refresh().await {
             Ok(seeds) => seeds,
@@ -185,10 +189,13 @@ impl Book {
             return Err("no address was given".into());
         }
         let met_other = &AtomicBool::new(false);
-        let answers = asked.into_iter().map(|address| Box::pin(self.members(address, met_other)));
-        let answer = timeout(CONNECT_TIMEOUT, select_ok(answers)).await;
-        self.is_replaced.store(met_other.load(Relaxed) && !matches!(answer, Ok(Ok(_))), Relaxed);
-        let members = answer??.0?;
+        let ask = |address: String| async move {
+            look_up(&address, self.credentials.as_ref()).await?;
+            timeout(CONNECT_TIMEOUT, self.members(address, met_other)).await?
+        };
+        let answer = select_ok(asked.into_iter().map(|address| Box::pin(ask(address)))).await;
+        self.is_replaced.store(met_other.load(Relaxed) && answer.is_err(), Relaxed);
+        let members = answer?.0?;
         let mut addresses = self.addresses.lock();
         for (id, zone, address) in members {
             addresses.insert(id, address);

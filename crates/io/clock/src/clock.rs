@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
     sync::Arc,
     thread,
     time::Duration,
@@ -10,6 +10,7 @@ use std::{
 
 use parking_lot::RwLock;
 use tally_security::Identity;
+use tally_system::resolver::resolve;
 use tally_types::{DenseMark, Interval, NodeId, Now, Timestamp};
 
 use crate::{
@@ -174,7 +175,7 @@ impl Link {
     fn ask(&mut self) -> io::Result<Sample> {
         match self.socket.take() {
             Some(socket) => self.exchange(socket),
-            None => self.ask_any(self.address.to_socket_addrs()?),
+            None => self.ask_any(keys::runtime()?.block_on(resolve(&self.address))?),
         }
     }
 

@@ -18,6 +18,7 @@ use std::{
 
 use ring::hmac::{self, HMAC_SHA256};
 use tally_security::{Identity, Subject};
+use tally_system::open_files::Share;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -112,7 +113,7 @@ impl Keys {
     }
 
     async fn serve(self, listener: tokio::net::TcpListener, acceptor: TlsAcceptor) {
-        let permits = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let permits = Arc::new(Semaphore::new(Share::Handshakes.at_most(MAX_HANDSHAKES)));
         loop {
             let permit = permits.clone().acquire_owned().await;
             let Ok((socket, from)) = listener.accept().await else {
@@ -135,6 +136,6 @@ impl Keys {
     }
 }
 
-fn runtime() -> io::Result<Runtime> {
+pub(crate) fn runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
 }

@@ -12,7 +12,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
-use tally_client::{Client, Credentials, Denial, Error, Expected, Invalid, Token};
+use tally_client::{
+    Client, Credentials, Denial, Error, Expected, Invalid, Token, grpc::check_address,
+};
 use tally_security::Role;
 
 use crate::Config;
@@ -61,7 +63,12 @@ impl ClusterArgs {
         Ok(match self.description()? {
             Some(lab) => lab.addresses(),
             None if self.address.is_empty() => vec![Config::default().grpc_listen.to_string()],
-            None => self.address.clone(),
+            None => {
+                let listed = self.address.iter().map(|it| it.trim()).filter(|it| !it.is_empty());
+                let checked = listed.map(|it| check_address(it).map(|()| it.to_owned()));
+                let all: Result<_, _> = checked.collect();
+                all.map_err(|error| Invalid::new("--address", error.to_string()))?
+            }
         })
     }
 
@@ -174,6 +181,20 @@ mod tests {
         assert!(args.credentials().unwrap().is_none());
         args.address.push("127.0.0.1:10".into());
         assert!(args.addresses().unwrap_err().to_string().contains("not both"));
+    }
+
+    /// Bug 461.
+    #[test]
+    fn spaces_around_addresses_are_dropped_and_a_malformed_one_is_refused() {
+        let addresses = |list: &str| {
+            let address = list.split(',').map(Into::into).collect();
+            ClusterArgs { address, ..ClusterArgs::default() }.addresses()
+        };
+        assert_eq!(addresses("a:1, https://b ,\tc:3,").unwrap(), ["a:1", "https://b", "c:3"]);
+        for list in ["a:1,b:2 c:3", "a:1,b:2;c:3", "a:1,b:74010", "a:1,b:port"] {
+            let error = addresses(list).unwrap_err();
+            assert!(error.is::<Invalid>() && error.to_string().contains("host:port"), "{error}");
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::
 use serde::{Deserialize, Serialize};
 use tally_directory::Policy;
 use tally_security::{Identity, Subject, TokenHash};
+use tally_system::address;
 use tally_types::{Member, NodeId};
 
 pub use self::memory::Budgets;
@@ -261,7 +262,11 @@ impl Config {
         }
         ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
         ensure!(self.lab || self.faults == Faults::default(), "`faults` needs `lab`");
+        for server in &self.time_servers {
+            address::check(server).context("`time_servers`")?;
+        }
         for (index, seed) in self.seeds.iter().enumerate() {
+            address::check(&seed.address).context("`seeds`")?;
             ensure!(ids.contains(&seed.id.0), "seed {seed} has an id out of range");
             let repeated = self.seeds[..index].iter().any(|other| other.id == seed.id);
             ensure!(!repeated, "`seeds` names node {} twice", seed.id);
@@ -274,6 +279,11 @@ impl Config {
             if advertise.is_none() && (listen.ip().is_unspecified() || listen.port() == 0) {
                 bail!("nobody can connect to {listen}, so `{port}_advertise` is needed");
             }
+            advertise
+                .as_deref()
+                .map(address::check)
+                .transpose()
+                .context(format!("`{port}_advertise`"))?;
             self.may_listen(port, listen)?;
         }
         self.pg_listen.map_or(Ok(()), |listen| self.may_listen("pg", listen))?;

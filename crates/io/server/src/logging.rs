@@ -10,6 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_node::Status;
+use tally_system::stderr;
 use tally_types::OverloadCounts;
 use tracing_subscriber::EnvFilter;
 
@@ -33,8 +34,9 @@ impl LogFormat {
         // off to keep the log short; neither gain nor cost was measured. Turn them on to chase a
         // stall. See journal/the-tail.md.
         let filter = EnvFilter::try_from_env("TALLYDB_LOG").unwrap_or_else(|_| level.into());
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-        // It would report a failed write on standard error too, and panic once the terminal is gone.
+        let logger =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| stderr::Queued);
+        // It would report its own failures straight to standard error.
         let logger = logger.log_internal_errors(false);
         match self {
             Self::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
@@ -46,8 +48,15 @@ impl LogFormat {
 /// Logs each second's changes together, so that no failure can flood the log.
 pub(crate) async fn log_status_changes(inbox: Arc<Inbox>) {
     let (mut before, mut refused_before) = (Status::default(), OverloadCounts::ZERO);
+    let mut dropped_before = 0;
     for second in 1u64.. {
         tokio::time::sleep(Duration::from_secs(1)).await;
+        // This line is itself dropped, and so tried again, until standard error is read.
+        let dropped = stderr::dropped_lines();
+        if dropped > dropped_before {
+            tracing::warn!(dropped, "lines of the log were dropped, since nothing read them");
+            dropped_before = dropped;
+        }
         let refused = overloads::totals();
         log_overloads(&refused_before, &refused);
         refused_before = refused;

@@ -30,6 +30,7 @@ use hyper_util::{
 use socket2::SockRef;
 use tally_client::grpc::{QUICK_RESEND, tune_for_latency};
 use tally_security::Identity;
+use tally_system::open_files::Share;
 use tally_types::Overload;
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -52,6 +53,8 @@ use crate::{
 
 /// The most bytes in a request's head.
 const MAX_HEAD_BYTES: u32 = 64 << 10;
+/// The most requests under way on one connection.
+const MAX_STREAMS: u32 = 16_384;
 /// A connection may be idle between requests, or leave an answer unread, for this many times the
 /// client timeout.
 pub const IDLE_TIMEOUT_FACTOR: u32 = 4;
@@ -110,7 +113,11 @@ impl Port {
         let tls = identity.map(|identity| identity.for_clients(&[alpn]).into());
         let hosts = OwnHosts::of(config);
         let resend_after = if alpn == "h2" { QUICK_RESEND } else { HTTP_RESEND };
-        let permits = Arc::new(Semaphore::new(config.max_connections as usize));
+        let connections = Share::ClientPort.at_most(config.max_connections as usize);
+        if connections < config.max_connections as usize {
+            tracing::warn!(alpn, connections, "the limit on open files lowers `max_connections`");
+        }
+        let permits = Arc::new(Semaphore::new(connections));
         Self {
             listener,
             permits,
@@ -172,7 +179,10 @@ impl ConnectionSettings {
             .max_header_list_size(MAX_HEAD_BYTES)
             .initial_stream_window_size(self.window_bytes)
             .initial_connection_window_size(self.window_bytes)
-            .max_concurrent_streams(16_384)
+            .max_concurrent_streams(MAX_STREAMS)
+            // All of a connection's calls may time out while the node pauses. The default ends the
+            // connection at 20, and other callers' answers with it.
+            .max_pending_accept_reset_streams(MAX_STREAMS as usize)
             .keep_alive_interval(self.timeout);
         protocol
     }

@@ -5,6 +5,7 @@
 //! state.
 
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     env, io,
     os::{fd::AsFd, unix::process::CommandExt},
     panic,
@@ -12,9 +13,9 @@ use std::{
     thread,
 };
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{consts::SIGHUP, iterator::Signals};
 use tally_storage_disk::DiskLog;
+use tally_system::stderr;
 use tokio::{
     net::TcpStream,
     runtime::{Builder, Runtime},
@@ -28,6 +29,7 @@ use crate::packing;
 /// Ends the process at once. `std::process::exit` would run the engine's static destructors under
 /// threads that still use it.
 pub fn exit(code: i32) -> ! {
+    stderr::flush();
     signal_hook::low_level::exit(code)
 }
 
@@ -38,24 +40,25 @@ pub fn restart() -> ! {
     // The link is the node's own program even after an upgrade has replaced the file.
     let program = env::current_exe().ok().filter(|path| path.exists());
     let program = program.unwrap_or_else(|| "/proc/self/exe".into());
+    stderr::flush();
     let error = packing::unpacked(|| Command::new(program).arg0(name).args(arguments).exec());
     tracing::error!(%error, "cannot restart");
     exit(1)
 }
 
-/// Makes a panic on any thread end the process, and allows as many sockets as the system does.
-pub fn prepare() {
-    let report = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
-        report(info);
+/// Makes a panic on any thread end the process, whether or not its report is read.
+pub fn end_on_panic() {
+    panic::set_hook(Box::new(|info| {
+        let (thread, backtrace) = (thread::current(), Backtrace::capture());
+        let mut report = format!("thread '{}' {info}\n", thread.name().unwrap_or("<unnamed>"));
+        if backtrace.status() == BacktraceStatus::Captured {
+            report += &backtrace.to_string();
+        }
+        stderr::write_last(&report);
         if !DiskLog::catches(info) {
-            exit(101)
+            signal_hook::low_level::exit(101)
         }
     }));
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }
 
 /// Has the process go on after SIGHUP, which tools send to a daemon to have it reload or reopen its
@@ -109,7 +112,7 @@ mod tests {
     #[test]
     fn a_log_with_a_gap_is_reported_as_corrupt_and_only_other_panics_end_the_process() {
         if let Some(dir) = env::var_os(DAMAGED) {
-            prepare();
+            end_on_panic();
             let Err(Error::Corrupt(reason)) = DiskLog::open(dir) else { return };
             println!("{reason}");
             let _ = thread::spawn(|| panic!("any other")).join();

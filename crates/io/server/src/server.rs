@@ -5,6 +5,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, bail, ensure};
 use tally_clock::Clock;
 use tally_security::Identity;
+use tally_system::open_files;
 use tally_types::NodeId;
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -95,7 +96,8 @@ pub fn init(label: &str, config: Config) -> anyhow::Result<String> {
 /// process: gracefully on SIGTERM or SIGINT, and at once on a panic or a disk error.
 pub fn run(config: Config) -> anyhow::Result<()> {
     config.validate()?;
-    process::prepare();
+    process::end_on_panic();
+    open_files::raise_limit()?;
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
     let boot_token = TokenFile::open(&config, &dir)?;
     ensure!(!dir.is_replaced()?, IdInUse);

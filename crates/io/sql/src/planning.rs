@@ -46,6 +46,7 @@ impl Connection {
                     result = &mut thread => drop(answer.send(result)),
                     () = answer.closed() => if timeout(GRACE, thread).await.is_err() {
                         tracing::error!("a query that was stopped is still being planned");
+                        tally_system::stderr::flush();
                         process::exit(1);
                     },
                 }

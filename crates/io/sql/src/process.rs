@@ -44,6 +44,7 @@ pub fn confine(args: &Args) -> anyhow::Result<Runtime> {
     thread::Builder::new().name("tally-watchdog".into()).spawn(move || {
         wait_until_stuck(&watched, Duration::from_secs(1));
         tracing::error!("every thread is stuck in a query");
+        tally_system::stderr::flush();
         std::process::exit(1);
     })?;
     Ok(runtime)

@@ -14,15 +14,19 @@ use crate::{Answer, eventually, exchange, transfer};
 const TALLYDB: &str = env!("CARGO_BIN_EXE_tallydb");
 
 /// A process that is killed when this is dropped.
-struct Dev {
-    process: Child,
-    http: String,
+pub struct Dev {
+    pub process: Child,
+    pub http: String,
 }
 
 impl Dev {
     /// Returns once it says that it is ready.
     fn start(temporary: &Path, flags: &[&str]) -> Self {
-        let mut command = Command::new(TALLYDB);
+        Self::start_by(Command::new(TALLYDB), temporary, flags)
+    }
+
+    /// The same, with a `command` that runs the binary.
+    pub fn start_by(mut command: Command, temporary: &Path, flags: &[&str]) -> Self {
         command.args(["dev", "--http", "127.0.0.1:0"]).args(flags).env("TMPDIR", temporary);
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
@@ -35,7 +39,7 @@ impl Dev {
         exchange(tally_lab::http_client(None), method, &url, &body.to_string())
     }
 
-    fn pay(&self) {
+    pub fn pay(&self) {
         for id in [1, 2] {
             self.ask("POST", "/v1/accounts", json!({"id": id, "allow_negative": true})).ok();
         }

@@ -39,6 +39,7 @@ mod slow_clients;
 #[cfg(feature = "sql")]
 mod sql;
 mod stream;
+mod surroundings;
 mod tags;
 mod tenants;
 #[cfg(feature = "sql")]

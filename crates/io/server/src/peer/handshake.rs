@@ -6,12 +6,13 @@
 
 use std::{
     io::{self, ErrorKind},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 
 use futures::stream;
 use tally_node::ClusterId;
+use tally_system::{open_files::Share, resolver::resolve};
 use tally_types::NodeId;
 use tokio::{
     io::AsyncWriteExt,
@@ -32,7 +33,8 @@ use crate::{Seed, advice, sent::Sent, sessions::Sessions};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Permits for connections that have yet to show that they come from a node. Further connections
 /// wait to be accepted.
-static PENDING_HANDSHAKES: Semaphore = Semaphore::const_new(1024);
+static PENDING_HANDSHAKES: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(Share::Handshakes.at_most(1024)));
 
 impl Peers {
     /// Tries each address that a node may have.
@@ -73,7 +75,8 @@ impl Peers {
     }
 
     async fn dial_at(&self, address: &str, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
-        let socket = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(address)).await??;
+        let found = resolve(address).await?;
+        let socket = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(&found[..])).await??;
         connection::tune(&socket)?;
         let mut socket =
             timeout(HANDSHAKE_TIMEOUT, link::connect(socket, self.identity.as_ref(), to)).await??;

@@ -16,6 +16,7 @@ use rocksdb::{
     ErrorKind, FlushOptions, LogLevel, Options, ReadOptions, WriteOptions, properties,
 };
 use tally_storage::{Access, BlockStore, Error, Result};
+use tally_system::open_files::Share;
 
 use super::spares::Spares;
 use crate::{format, io_error, sync_marker::SyncMarker};
@@ -53,7 +54,8 @@ impl RocksStore {
         // RocksDB would start afresh if it had lost the file that names its manifest.
         let fresh = !format::holds(dir, |name| name.ends_with(".sst"))?;
         let mut options = database_options()?;
-        options.set_max_open_files((cache_bytes / OPEN_FILE_BYTES).max(MIN_OPEN_FILES) as i32);
+        let open_files = Share::Tables.at_most(cache_bytes / OPEN_FILE_BYTES);
+        options.set_max_open_files(open_files.max(MIN_OPEN_FILES) as i32);
         options.create_if_missing(fresh);
         options.create_missing_column_families(fresh);
         let families = || {
@@ -267,7 +269,8 @@ fn database_options() -> Result<Options> {
     options.set_writable_file_max_buffer_size(WRITE_BYTES);
     options.set_bytes_per_sync(WRITE_BYTES / 2);
     // Only a flush that has failed leaves anything for the shutdown.
-    let others = "strict_bytes_per_sync=true;avoid_flush_during_shutdown=true";
+    // A manifest past its size is replaced once it has doubled, and not at six times its compacted size.
+    let others = "strict_bytes_per_sync=true;avoid_flush_during_shutdown=true;max_manifest_space_amp_pct=100";
     options.get_options_from_string(others).map_err(engine_error)
 }
 

@@ -1,0 +1,13 @@
+//! What a process takes from the system around it, used so that trouble there cannot hang or end it.
+//!
+//! - [`stderr`] queues the log's lines, since whatever reads them may stop.
+//! - [`resolver`] looks up hosts' names, and keeps each answer for when a name server is silent.
+//! - [`address`] checks the form of an address before it is needed.
+//! - [`open_files`] divides the limit on open files, so that clients cannot take the store's.
+//!
+//! Left out: disks and clocks, which have crates of their own.
+
+pub mod address;
+pub mod open_files;
+pub mod resolver;
+pub mod stderr;
