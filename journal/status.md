@@ -260,6 +260,7 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [430](bug-430-go-passes-on-headers.md) | Go passed on the gRPC headers of its caller's context |
 | [435](bug-435-outage-behind-a-cache.md) | A test of the archive's outage could fail by chance |
 | [441](bug-441-apply-meets-its-own-lock.md) | `recover apply` could fail to lock a log that it had just closed |
+| [444](bug-444-bench-on-real-books.md) | `bench` moved customers' money |
 
 ## Existing tests that were changed
 

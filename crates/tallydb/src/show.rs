@@ -7,8 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
-use tally_client::{Client, RangeId};
+use anyhow::{Context, ensure};
+use tally_client::{Client, RangeId, with_retries};
 use tally_lab::{Lab, State};
 use tally_range::timing::MAX_LEASE_DURATION;
 use tally_server::{Act, Acts, RunningAct};
@@ -46,6 +46,9 @@ pub fn run(dir: &Path, Args { act, spare }: Args) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let client = manifest.connect().await?;
+        // Another cluster may have taken the ports of a lab that is down.
+        let reached = with_retries(|| client.cluster_name()).await?;
+        ensure!(reached == manifest.cluster, "another cluster, {reached}, has this lab's ports");
         let show = Show { lab, running, client };
         let result = match act {
             Act::Traffic => show.traffic().await,

@@ -9,7 +9,11 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use tally_lab::Manifest;
 use tempfile::TempDir;
+
+#[path = "bench/real_books.rs"]
+mod real_books;
 
 const TALLYDB: &str = env!("CARGO_BIN_EXE_tallydb");
 /// A light load and a long timeout, for a busy machine.
@@ -29,10 +33,19 @@ impl Lab {
         self.0.path()
     }
 
-    fn spawn(&self, command: &str) -> Child {
+    fn command(&self, command: &str) -> Command {
         let mut tallydb = Command::new(TALLYDB);
-        tallydb.args(command.split(' ')).env("TALLYDB_DIR", self.dir()).current_dir(self.dir());
-        tallydb.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        tallydb.args(command.split(' ')).current_dir(self.dir());
+        tallydb.stdout(Stdio::piped()).stderr(Stdio::piped());
+        tallydb
+    }
+
+    fn spawn(&self, command: &str) -> Child {
+        self.command(command).env("TALLYDB_DIR", self.dir()).spawn().unwrap()
+    }
+
+    fn manifest(&self) -> Manifest {
+        Manifest::read(self.dir()).unwrap()
     }
 
     #[track_caller]
@@ -140,7 +153,7 @@ fn a_stream_s_load_is_verified_across_the_death_of_its_node() {
 #[test]
 fn several_machines_make_one_run() {
     let lab = Lab::up(3);
-    let address = tally_lab::Lab::new(lab.dir()).unwrap().manifest().unwrap().spare_address();
+    let address = lab.manifest().spare_address();
     let bench = format!("{BENCH} --seconds 3 --machines 3 --clients 10");
     let guests = [(); 2].map(|()| lab.spawn(&format!("{bench} --join {address}")));
     let run = lab.run(&format!("{bench} --listen {address}"));

@@ -24,6 +24,9 @@ const STREAMED_REQUESTS_PER_THREAD: f64 = 150_000.0;
 const UNARY_REQUESTS_PER_THREAD: f64 = 15_000.0;
 
 /// Offers load to a cluster, measures it, and checks every answer
+///
+/// It makes money up, for good. So with --address it runs only on books that are blank, which takes
+/// an admin's token, or that were blank when it first ran on them.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Args {
     #[command(flatten)]

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tally_clock::{Clock, Config, Drift, Reference, Source, TimeServer};
 use tally_types::{Interval, NodeId, Timestamp, wire};
 
-use crate::{Args, WAIT_TIMEOUT, args::Choices, run::Share, worker::Origin};
+use crate::{Args, WAIT_TIMEOUT, args::Choices, books::Books, run::Share, worker::Origin};
 
 /// Time for the threads to start, before the first request is due.
 const HEAD_START: Duration = Duration::from_millis(50);
@@ -92,6 +92,11 @@ impl Host {
         Ok(host)
     }
 
+    /// Tells the guests which cluster they may load.
+    pub fn announce(&mut self, books: &Books) -> anyhow::Result<()> {
+        self.guests.iter_mut().try_for_each(|guest| send(guest, books))
+    }
+
     /// Waits until every guest is connected to the cluster.
     pub fn await_guests(&mut self) -> anyhow::Result<()> {
         self.guests.iter_mut().try_for_each(receive).context("a machine left before the load")
@@ -154,6 +159,10 @@ impl Guest {
         let clock = Clock::start(NodeId(0), &config)?;
         clock.wait(WAIT_TIMEOUT).interval.context("the host's clock does not answer over UDP")?;
         Ok((Self { host, clock }, assignment))
+    }
+
+    pub fn await_books(&mut self) -> anyhow::Result<Books> {
+        receive(&mut self.host).context("the host has left, and its output says why")
     }
 
     /// Says that this machine is ready, and waits for the host to be.

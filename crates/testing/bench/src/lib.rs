@@ -2,7 +2,8 @@
 //!
 //! A run has five stages:
 //!
-//! 1. `setup` splits the key space, then opens and funds whichever accounts are missing.
+//! 1. `books` makes sure that the cluster holds nobody's real money. `setup` splits the key space,
+//!    then opens and funds whichever accounts are missing.
 //! 2. `baseline` reads every balance at one timestamp. The history starts from there, so a run can
 //!    follow another on the same cluster.
 //! 3. Each `worker` thread sends its share of the `workload` as it falls due, whether or not
@@ -22,6 +23,7 @@
 
 mod args;
 mod baseline;
+mod books;
 mod distributed;
 mod feed;
 mod gateway;

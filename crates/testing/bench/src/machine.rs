@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     Args,
+    books::Books,
     gateway::Gateways,
     meter::{Measurements, Meter},
     run::Share,
@@ -84,17 +85,17 @@ impl LoadThread {
     pub fn all_of(
         machine: usize,
         args: &Args,
-
+        books: &Books,
         schedules: Vec<Schedule>,
     ) -> anyhow::Result<Vec<Self>> {
         let threads = schedules.len();
         let own = schedules.into_iter().enumerate().skip(machine).step_by(args.machines.into());
-        own.map(|(index, schedule)| Self::connect(args, schedule, index, threads)).collect()
+        own.map(|(index, schedule)| Self::connect(args, books, schedule, index, threads)).collect()
     }
 
     fn connect(
         args: &Args,
-
+        books: &Books,
         schedule: Schedule,
         index: usize,
         threads: usize,
@@ -110,6 +111,7 @@ impl LoadThread {
         let count = (index..args.clients.map_or(threads, usize::from)).step_by(threads).count();
         let (clients, gateways) = runtime.block_on(async {
             let pool = Client::connect_with(args.cluster.addresses()?, settings).await?;
+            books.admit(&pool).await?;
             let clients = (0..count).map(|_| pool.sibling().with_timeout(args.timeout)).collect();
             anyhow::Ok((clients, Gateways::connect(args, &pool, index, max_in_flight).await?))
         })?;

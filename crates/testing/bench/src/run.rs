@@ -23,6 +23,7 @@ use tokio::runtime::Builder;
 
 use crate::{
     Args, FeedFigures, Summary, Usage, WAIT_TIMEOUT, baseline,
+    books::Books,
     distributed::{Guest, Host},
     feed::Consumer,
     machine::{LoadThread, Machine},
@@ -127,8 +128,9 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
     let mut host = Host::gather(args, choices)?;
 
     let runtime = Builder::new_multi_thread().worker_threads(SETUP_THREADS).enable_all().build()?;
-    let client = runtime.block_on(prepare(args, &scope))?;
-    let load_threads = LoadThread::all_of(0, args, schedules)?;
+    let (client, books) = runtime.block_on(prepare(args, &scope))?;
+    host.announce(&books)?;
+    let load_threads = LoadThread::all_of(0, args, &books, schedules)?;
     let mut recorder = history.recorder();
     let baseline = runtime.block_on(baseline::record_opening(&client, &scope, &mut recorder))?;
     host.await_guests()?;
@@ -201,9 +203,10 @@ pub fn assist(args: &Args, host: &str) -> anyhow::Result<()> {
     let Plan { scope, length, schedules } = args.plan(assignment.choices)?;
     let (file, _) = create_history(args)?;
     let history = HistoryFile::new(file.try_clone()?)?;
+    let books = guest.await_books()?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let client = runtime.block_on(args.cluster.connect())?;
-    let load_threads = LoadThread::all_of(assignment.machine, args, schedules)?;
+    let load_threads = LoadThread::all_of(assignment.machine, args, &books, schedules)?;
     let origin = guest.start()?;
     let machine = Machine {
         args,
@@ -232,10 +235,12 @@ fn create_history(args: &Args) -> anyhow::Result<(File, PathBuf)> {
 }
 
 /// Readies the cluster, and returns a client with a long timeout.
-async fn prepare(args: &Args, scope: &Scope) -> anyhow::Result<Client> {
+async fn prepare(args: &Args, scope: &Scope) -> anyhow::Result<(Client, Books)> {
     let connect = |_| args.cluster.connect();
     let clients = try_join_all((0..SETUP_THREADS).map(connect)).await?;
     let mut clients: Vec<_> = clients.iter().map(|it| it.with_timeout(WAIT_TIMEOUT / 4)).collect();
+    let books = Books::claim(&args.cluster, &clients[0], scope).await?;
+    try_join_all(clients.iter().map(|client| books.admit(client))).await?;
     let began = Instant::now();
     setup::split(&clients[0], scope.funded, args.ranges).await?;
     let split = began.elapsed();
@@ -244,5 +249,5 @@ async fn prepare(args: &Args, scope: &Scope) -> anyhow::Result<Client> {
         let (split, rest) = (split.as_secs_f64(), (began.elapsed() - split).as_secs_f64());
         eprintln!("set-up     ranges took {split:.1} s, and funding {funded} accounts {rest:.1} s");
     }
-    Ok(clients.swap_remove(0))
+    Ok((clients.swap_remove(0), books))
 }

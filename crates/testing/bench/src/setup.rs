@@ -17,7 +17,7 @@ use tally_client::{
 use crate::{baseline, progress, workload::Scope};
 
 /// Money comes from accounts that start here, far from any that a person would pick.
-const FIRST_MINT: u64 = 7_700_000_000_000_000_000;
+pub const FIRST_MINT: u64 = 7_700_000_000_000_000_000;
 /// One mint for everything would overflow.
 const ACCOUNTS_PER_MINT: u64 = 1 << 16;
 const ACCOUNTS_PER_BATCH: usize = 1000;
