@@ -1,22 +1,17 @@
 //! `tallydb feed`.
 
-pub mod for_import;
-mod old_pointers;
-
 use std::{
     io::{self, IsTerminal, Write},
     time::Duration,
 };
 
-use tally_client::{AccountId, Client, Cluster, Denial, Timestamp, feed::MAX_CHANGES};
+use tally_client::{AccountId, Client, Timestamp, feed::MAX_CHANGES};
 use tally_server::proto::Change;
 
 use crate::{
     output::{Output, escaped_lines},
-    remote::{Verb, parse_time},
+    remote::{Verb, parse_time, until_answered},
 };
-
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
 pub struct Feed {
@@ -29,13 +24,6 @@ pub struct Feed {
     /// Stop once everything that has been acknowledged so far is printed
     #[arg(long, conflicts_with = "through")]
     once: bool,
-    /// Add what `tallydb import` needs for retries to keep their outcomes: declines, changes that did
-    /// nothing, and each request as it was sent. Implies --once, unless --through is given
-    // Gains retries that are safe across an import; its cost, a scan of all records, was not measured. Off
-    // because a digest is of the plain lines. Turn it on for every export. See
-    // journal/bug-273-retry-after-import.md.
-    #[arg(long, conflicts_with_all = ["salvage", "first_account", "last_account"])]
-    for_import: bool,
     /// Read a recovered cluster that is shut. What follows its cut may be torn or have gaps
     // Gains the transfers that a backup as of the cut lacks; there is nothing to measure. Off because
     // a consumer would take them for commits. Turn it on where docs/operators/runbook.md says to. See
@@ -52,23 +40,14 @@ pub struct Feed {
 
 impl Verb for Feed {
     async fn run(self, client: &Client, _: Output) -> anyhow::Result<()> {
-        if self.for_import && client.cluster().tenant().is_some() {
-            let refusal = anyhow::Error::from(tally_client::Error::from(Denial::Forbidden));
-            return Err(
-                refusal.context("an export is of all accounts, so its token cannot be confined")
-            );
-        }
         let client = if self.salvage { &client.salvaging() } else { client };
         let accounts = AccountId(self.first_account)..=AccountId(self.last_account);
         let mut feed = client.feed(accounts, self.after)?;
         if let Some(through) = self.through {
             until_answered(async || client.check_moment("through", through).await).await?;
         }
-        if self.for_import && self.through.is_none() {
-            old_pointers::wait_for_backfill(client).await?;
-        }
         let end = match self.through {
-            None if self.once || self.for_import => client.any_clock().await?.latest,
+            None if self.once => client.any_clock().await?.latest,
             through => through.unwrap_or(Timestamp::MAX),
         };
         let mut lines = Vec::new();
@@ -78,13 +57,9 @@ impl Verb for Feed {
                     .await?;
             lines.clear();
             let events = &page.events[..page.events.partition_point(|it| it.timestamp <= end)];
-            if self.for_import {
-                for_import::write_events(client, events, &mut lines).await?;
-            } else {
-                for event in events {
-                    Change::from(event).write_line(&mut lines);
-                    lines.push(b'\n');
-                }
+            for event in events {
+                Change::from(event).write_line(&mut lines);
+                lines.push(b'\n');
             }
             // The escapes are JSON's, but a digest is of the bytes without them.
             if io::stdout().is_terminal() {
@@ -95,26 +70,8 @@ impl Verb for Feed {
                 written => written?,
             }
             if page.through >= end {
-                break;
+                return Ok(());
             }
         }
-        if self.for_import {
-            let span = (self.after.unwrap_or_default(), end);
-            for_import::write_declines(client, span, &mut io::stdout()).await?;
-        }
-        Ok(())
-    }
-}
-
-/// Tries for as long as the errors are transient.
-async fn until_answered<T>(
-    mut attempt: impl AsyncFnMut() -> Result<T, tally_client::Error>,
-) -> Result<T, tally_client::Error> {
-    loop {
-        match attempt().await {
-            Err(error) if error.is_passing() => eprintln!("tallydb: {error}; trying again"),
-            result => return result,
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }

@@ -65,7 +65,7 @@ impl Verb for Import {
             eprintln!(
                 "tallydb: this is a plain feed, or an export that was cut short. If the old books declined a \
                  request, or it changed nothing there, its retry will run here as a new one. To prevent \
-                 that, import a whole `tallydb feed --for-import`"
+                 that, import a whole `tallydb export`"
             );
         }
         keep_in_force(client, clock, short_lived).await?;

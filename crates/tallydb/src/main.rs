@@ -16,6 +16,7 @@ mod demo;
 mod dev;
 mod digest;
 mod exit;
+mod export;
 mod feed;
 mod holds;
 mod import;
@@ -99,6 +100,8 @@ enum Command {
     /// It goes on until it is stopped, and waits out failures. To resume, give --after the timestamp
     /// of the last line, unless that line may have been followed by another with the same timestamp.
     Feed(Remote<feed::Feed>),
+    /// Print the whole books as JSON lines, for `import`
+    Export(Remote<export::Export>),
     /// Replay JSON lines in the form that `feed` prints
     ///
     /// It checks the whole file before it changes anything. After an interruption, run it again.
@@ -181,6 +184,7 @@ impl Command {
             Self::Statement(remote) => remote.run(),
             Self::Audit(remote) => remote.run(),
             Self::Feed(remote) => remote.run(),
+            Self::Export(remote) => remote.run(),
             Self::Import(remote) => remote.run(),
             Self::Digest(args) => digest::run(args),
             Self::Actions(remote) => remote.run(),

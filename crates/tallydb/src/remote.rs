@@ -14,6 +14,8 @@ use tonic::{Code, Response, Status};
 
 use crate::{exit::No, outage, output::Output};
 
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
 /// A command that needs a cluster.
 pub trait Verb: clap::Args {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()>;
@@ -100,6 +102,19 @@ pub fn answer<T>(result: Result<Response<T>, Status>) -> anyhow::Result<T> {
         }
         _ => Error::OutcomeUnknown.into(),
     })
+}
+
+/// Tries for as long as the errors are transient.
+pub async fn until_answered<T>(
+    mut attempt: impl AsyncFnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
+    loop {
+        match attempt().await {
+            Err(error) if error.is_passing() => eprintln!("tallydb: {error}; trying again"),
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
 }
 
 /// Takes nanoseconds since the Unix epoch, or an RFC 3339 time.

@@ -18,7 +18,7 @@ with Lab(*FLAGS) as old, Lab(*FLAGS) as new:
         must(new, "restore", "--from", path)
     else:
         with open(path, "w") as file:
-            file.write(old.cli("feed", "--for-import").stdout)
+            file.write(old.cli("export").stdout)
         must(new, "import", path)
     said = new.cli(*PLACE).stdout
     (broken if "first placed for" in said else holds)(said)

@@ -1,4 +1,4 @@
-"""A cluster's own `feed --for-import` has an atomic batch that spends an earlier top-up. It must go in.
+"""A cluster's own `export` has an atomic batch that spends an earlier top-up. It must go in.
 
 --control exports the plain feed.
 """
@@ -14,7 +14,7 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
     for account in 2, 3:
         old.ok("/v1/transfers", transfer(f"top-up-{account}", 1, account, 100))
     old.ok("/v1/transfers/batch", {"mode": "atomic", "transfers": [transfer("a", 2, 1, 31), transfer("b", 3, 2, 44)]})
-    if (feed := old.cli("feed", "--once" if CONTROL else "--for-import")).returncode:
+    if (feed := old.cli("feed --once" if CONTROL else "export")).returncode:
         undecided(feed.stderr)
     with open(f"{new.dir}/ledger.jsonl", "w") as file:
         file.write(feed.stdout)

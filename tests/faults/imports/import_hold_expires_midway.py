@@ -23,7 +23,7 @@ with Lab(*FLAGS) as old, Lab(*FLAGS) as new:
     old.ok("/v1/accounts/2/holds/order/capture", {"id": "parcel", "amount": 60, "final": False})
     for change in () if CONTROL else ("freeze", "unfreeze"):
         old.ok(f"/v1/accounts/2/{change}", {"id": change})
-    if (exported := old.cli("feed", "--for-import")).returncode:
+    if (exported := old.cli("export")).returncode:
         undecided(exported.stderr)
     with open(path := f"{old.dir}/ledger.jsonl", "w") as file:
         file.write(exported.stdout)

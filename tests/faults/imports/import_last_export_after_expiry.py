@@ -15,7 +15,7 @@ LIFE_SECONDS = 8
 
 
 def export(lab: Lab) -> str:
-    if (done := lab.cli("feed", "--for-import")).returncode:
+    if (done := lab.cli("export")).returncode:
         undecided(done.stderr)
     with open(path := f"{lab.dir}/ledger.jsonl", "w") as file:
         file.write(done.stdout)

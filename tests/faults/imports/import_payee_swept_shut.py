@@ -16,7 +16,7 @@ with Lab(*FLAGS) as old, Lab(*FLAGS) as new:
     old.ok("/v1/accounts/3/close", {"id": "leaving"} if CONTROL else {"id": "leaving", "sweep_to": 1})
     old.ok("/v1/accounts/2/holds/order/adjust", transfer("less", 2, 3, 40))
     old.ok("/v1/transfers", transfer("wages", 1, 2, 1000))
-    if (exported := old.cli("feed", "--for-import")).returncode:
+    if (exported := old.cli("export")).returncode:
         undecided(exported.stderr)
     with open(path := f"{old.dir}/ledger.jsonl", "w") as file:
         file.write(exported.stdout)

@@ -1,4 +1,4 @@
-"""After an import of `feed --for-import`, the retry of a hold or an adjustment must give its first expiry.
+"""After an import of `export`, the retry of a hold or an adjustment must give its first expiry.
 
 A hold of an hour, or with `brief` of ten minutes, is placed and lowered.
 Both requests are sent again to the new cluster.
@@ -18,7 +18,7 @@ REQUESTS = {
 with Lab(*FLAGS) as old, Lab(*FLAGS) as new:
     old.open([1, 2], allow_negative=True)
     first = {path: int(old.ok(path, body)["expires_at"]) for path, body in REQUESTS.items()}
-    if (exported := old.cli("feed", "--for-import")).returncode:
+    if (exported := old.cli("export")).returncode:
         undecided(exported.stderr)
     with open(ledger := f"{old.dir}/ledger.jsonl", "w") as file:
         file.write(exported.stdout)

@@ -32,7 +32,7 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
     time.sleep(5.1)
     expected, path = outcomes(old), f"{old.dir}/ledger.jsonl"
     with open(path, "w") as file:
-        file.write(old.cli("feed", "--for-import").stdout)
+        file.write(old.cli("export").stdout)
     if (done := new.cli("import", path)).returncode:
         undecided(done.stderr[-300:])
     if (got := outcomes(new)) != expected:

@@ -35,7 +35,7 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
         done = new.cli("restore", "--from", place)
     else:
         with open(place, "w") as file:
-            file.write(old.cli("feed", "--for-import" if "--for-import" in sys.argv else "--once").stdout)
+            file.write(old.cli("export" if "--for-import" in sys.argv else "feed --once").stdout)
         done = new.cli("import", place)
     if done.returncode:
         undecided(done.stderr[-300:])

@@ -18,7 +18,7 @@ with Lab(*FLAGS) as old, Lab(*FLAGS) as new:
     if not until(lambda: old.call("/v1/accounts/1000", role=token)[0] == 200, 10):
         undecided(f"no token: {made.stderr[-200:]}")
 
-    exported = old.cli("feed", "--for-import", "--token", token)
+    exported = old.cli("export", "--token", token)
     if exported.returncode == FORBIDDEN and not CONTROL:
         holds("the export was refused")
     if exported.returncode:

@@ -25,7 +25,7 @@ with Lab("--nodes", 1, "--memory-mib", 256) as lab:
     must(lab, "lab up")
     with Lab("--nodes", 1, "--memory-mib", 256) as target:
         with open(export := f"{target.dir}/export.jsonl", "w") as file:
-            file.write(lab.cli("feed", "--for-import").stdout)
+            file.write(lab.cli("export").stdout)
         tries = [target.cli("import", export) for _ in range(3)]
         if any(it.returncode for it in tries):
             balance = target.call("/v1/accounts/5")[1].get("balance")

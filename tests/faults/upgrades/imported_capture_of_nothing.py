@@ -1,6 +1,6 @@
 """Under 05fafd51 a capture of the rest of a hold, of which nothing is left, commits on a frozen account.
 
-After the upgrade, `feed --for-import` and `import`, its retry must get its outcome. With --control nothing is frozen.
+After the upgrade, `export` and `import`, its retry must get its outcome. With --control nothing is frozen.
 """
 
 import lab as labs
@@ -23,7 +23,7 @@ with Lab("--nodes", 1, "--memory-mib", 256) as lab:
     lab.ok(CAPTURE, {"id": "rest"})
     with Lab("--nodes", 1, "--memory-mib", 256) as target:
         with open(export := f"{target.dir}/export.jsonl", "w") as file:
-            file.write(lab.cli("feed", "--for-import").stdout)
+            file.write(lab.cli("export").stdout)
         must(target, "import", export)
         status, reply = target.call(CAPTURE, {"id": "rest"})
         if status != 200:

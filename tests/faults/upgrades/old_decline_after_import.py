@@ -22,7 +22,7 @@ with Lab(*FLAGS) as old:
     if old.call("/v1/transfers", transfer("split", 2, 3, 10))[0] != 409:
         undecided("the id is free in the old books")
     with open(path := f"{old.dir}/ledger.jsonl", "w") as file:
-        file.write(old.cli("feed", "--for-import").stdout)
+        file.write(old.cli("export").stdout)
     with Lab(*FLAGS) as new:
         # A real import outlasts a new cluster's own scan of its books. An earlier import stands for that.
         with open(first := f"{old.dir}/first.jsonl", "w") as file:

@@ -11,7 +11,7 @@ use tally_ledger::{MAX_LEGS, imported::Decline, pointer::backfill::Pointer};
 use tally_types::{Key, Outcome, Value, wire};
 
 use super::line::{Line, Write};
-use crate::feed::for_import::{Added, Sent};
+use crate::export::lines::{Added, Sent};
 
 /// About three times the longest line that the feed can print.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -143,7 +143,7 @@ struct Head<'a> {
     timestamp: Option<IgnoredAny>,
 }
 
-/// Reads a line, if it is of a kind that `feed --for-import` adds.
+/// Reads a line, if it is of a kind that an export adds.
 fn added(kind: &str, text: &str) -> Result<Option<Added>, String> {
     match kind {
         "request" | "together" | "record" | "end" => {

@@ -21,7 +21,7 @@ use super::{
     holds::HoldAccounts,
     metadata,
 };
-use crate::feed::for_import::Sent;
+use crate::export::lines::Sent;
 
 pub struct Line {
     pub number: u64,

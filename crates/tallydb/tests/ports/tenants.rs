@@ -77,7 +77,7 @@ fn payment(id: &str, from: u64, to: u64, reference: &str) -> Value {
 fn a_tenant_cannot_pass_its_feed_off_as_an_export() {
     let it = Platform::start();
     let auditor = it.token("auditor", "1000-1999");
-    let output = it.lab.command(&format!("feed --for-import --token {auditor}")).output().unwrap();
+    let output = it.lab.command(&format!("export --token {auditor}")).output().unwrap();
     let complaint = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && complaint.contains("cannot be confined"), "{complaint}");
     assert_eq!(output.stdout, b"");

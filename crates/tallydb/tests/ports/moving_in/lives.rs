@@ -19,7 +19,7 @@ fn a_file_that_is_refused_for_an_expired_hold_extends_no_other() {
     let cluster = Cluster::start(1);
     let holds = [placing("open", cluster.in_days(2)), placing("lapsed", "2020-01-01T00:00:00Z")];
     assert_eq!(cluster.import(&holds).0, 0);
-    let feed = || String::from_utf8(cluster.output_of(&["feed", "--for-import"]).stdout).unwrap();
+    let feed = || String::from_utf8(cluster.output_of(&["export"]).stdout).unwrap();
     let before = feed();
     let (code, printed) = cluster.import(&[part_of("open"), part_of("lapsed")]);
     assert!(code == 2 && printed.contains("line 2: hold_expired"), "{printed}");

@@ -72,7 +72,7 @@ fn every_retry_gets_its_first_outcome_after_an_import_and_changes_nothing() {
         outcome(answer.json)
     };
     requests().iter().for_each(|request| drop(send(&old, request)));
-    let export = String::from_utf8(old.output_of(&["feed", "--for-import"]).stdout).unwrap();
+    let export = String::from_utf8(old.output_of(&["export"]).stdout).unwrap();
     let feed = |of: &Cluster| String::from_utf8(of.output_of(&["feed", "--once"]).stdout).unwrap();
     let changes = export.lines().filter(|line| line.contains("\"timestamp\""));
     assert!(changes.eq(feed(&old).lines()));
@@ -91,8 +91,7 @@ fn every_retry_gets_its_first_outcome_after_an_import_and_changes_nothing() {
     assert_eq!(stored_metadata(&new, "some"), "\"quoted\"");
 
     let third = Cluster::empty(1, Options::default());
-    let (code, printed) =
-        third.run_on(&["import"], &new.output_of(&["feed", "--for-import"]).stdout);
+    let (code, printed) = third.run_on(&["import"], &new.output_of(&["export"]).stdout);
     assert_eq!(code, 0, "{printed}");
     for request in &requests() {
         assert_eq!(send(&third, request), send(&old, request), "{request:?}");
@@ -124,7 +123,7 @@ fn an_adjustment_with_a_short_life_keeps_its_outcome_and_does_not_end_its_hold()
         assert_eq!(retry(1).ok()["expires_at"], "1577836800000000000");
         retry(2).problem(409, "id_conflict");
         assert_eq!(cluster.balance(2), "1008");
-        export = cluster.output_of(&["feed", "--for-import"]).stdout;
+        export = cluster.output_of(&["export"]).stdout;
     }
 }
 
@@ -132,12 +131,12 @@ fn an_adjustment_with_a_short_life_keeps_its_outcome_and_does_not_end_its_hold()
 fn an_import_says_if_a_feed_lacks_its_declines() {
     let cluster = Cluster::start(1);
     let [plain, whole] =
-        ["--once", "--for-import"].map(|it| cluster.output_of(&["feed", it]).stdout);
+        [&["feed", "--once"][..], &["export"]].map(|it| cluster.output_of(it).stdout);
     let cut = whole.strip_suffix(b"{\"kind\":\"end\"}\n").unwrap_or(&whole);
     let by_hand = br#"{"kind": "account_opened", "account": 7}"#;
     for (file, is_lacking) in [(&plain[..], true), (cut, true), (&whole, false), (by_hand, false)] {
         let (code, printed) = cluster.run_on(&["import"], file);
-        assert_eq!((code, printed.contains("--for-import")), (0, is_lacking), "{printed}");
+        assert_eq!((code, printed.contains("tallydb export")), (0, is_lacking), "{printed}");
     }
 }
 
@@ -167,8 +166,7 @@ fn a_hold_keeps_its_expiry_and_its_answers_whatever_became_of_its_accounts() {
     // The second export has the first import's own adjustments.
     for _ in 0..2 {
         let new = Cluster::empty(1, Options::default());
-        let (code, printed) =
-            new.run_on(&["import"], &old.output_of(&["feed", "--for-import"]).stdout);
+        let (code, printed) = new.run_on(&["import"], &old.output_of(&["export"]).stdout);
         assert_eq!(code, 0, "{printed}");
         let found = new.get("/v1/accounts/1/holds/lasting").ok();
         for answer in [found, send(&new, &lasting), send(&new, &lowering)] {

@@ -1,4 +1,4 @@
-//! The lines that `--for-import` adds to the feed, so that a retry gets its first outcome after an import.
+//! The lines that an export adds to the feed, so that a retry gets its first outcome after an import.
 
 use std::{collections::BTreeMap, io::Write, ops::Not, time::Duration};
 
@@ -15,8 +15,8 @@ use tally_ledger::{
 use tally_server::proto;
 use tally_types::{Key, Record, Response, Scan, ScanKind, Scanned, wire};
 
-use super::{old_pointers::OldPointers, until_answered};
-use crate::import::metadata::as_sent;
+use super::old_pointers::OldPointers;
+use crate::{import::metadata::as_sent, remote::until_answered};
 
 /// How many captures are looked up at once.
 pub(super) const PARALLEL_LOOKUPS: usize = 256;

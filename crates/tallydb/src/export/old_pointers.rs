@@ -9,7 +9,8 @@ use tally_client::{AccountId, Client, Cluster, Error, Timestamp, Via, When};
 use tally_ledger::pointer::backfill::{Pointer, Progress};
 use tally_types::{Key, Record, Response};
 
-use super::{for_import::PARALLEL_LOOKUPS, until_answered};
+use super::lines::PARALLEL_LOOKUPS;
+use crate::remote::until_answered;
 
 const POLL: Duration = Duration::from_millis(100);
 /// A wait is mentioned after this many polls.
