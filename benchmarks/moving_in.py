@@ -91,10 +91,10 @@ def main() -> None:
         assert tallydb("digest", feed.name).decode().strip() == audit["digest"]
 
         with new_lab() as new:
-            for name in ("import", "the same again"):
-                start = time.monotonic()
-                tallydb("import", "--dir", new, feed.name)
-                print(f"{name}: {changes / (time.monotonic() - start):,.0f} changes/s", flush=True)
+            Path(feed.name).write_bytes(tallydb("export", "--dir", old))
+            start = time.monotonic()
+            tallydb("import", "--dir", new, feed.name)
+            print(f"import: {changes / (time.monotonic() - start):,.0f} changes/s", flush=True)
             assert balances(new) == balances(old)
 
 

@@ -12,7 +12,7 @@ The feed has only what changed, and not what was asked for.
 
 ## Fix
 
-`feed --for-import` adds lines, and alters none, since the digest hashes them (`tallydb/src/feed/for_import.rs`). A commit is sent again as it was first sent. A sweep keeps the amount that was asked for, but is capped at what it moved:
+`feed --for-import`, which is now `export`, adds lines, and alters none, since the digest hashes them (`tallydb/src/export/lines.rs`). A commit is sent again as it was first sent. A sweep keeps the amount that was asked for, but is capped at what it moved:
 holds expire at other points of an import, so more may be available.
 
 A decline is carried as its stored records, and written by a transaction whose one operation expects `Never` (`ledger/src/imported.rs`). Its row always refuses, so nothing can move, and the coordinator records the given refusal.
@@ -43,5 +43,7 @@ commits, and gives another life than it asks for. The same test now checks the e
 ## A plain feed
 
 No fix is possible for a file without the flag. A request that did nothing leaves no line, so the file is the same whether or not it was ever sent, and the new cluster must run it if it was not.
-Refusing such files would break the documented way to move books out of 05fafd51 and 0.1.0, which have no flag. So an export now ends with a line of its own, and `import` says what is missing from a feed that lacks it,
-as one that was cut short does too (`an_import_says_if_a_feed_lacks_its_declines`). That is a notice, and no fix. Without the flag, the fault case is expected to fail.
+At first `import` only printed a notice, since refusing such files would have broken the documented way to move books out of 05fafd51 and 0.1.0. That was no fix.
+
+Now a file with a `timestamp` is refused unless it is [one sealed export](sealed-export.md). Books of older releases are upgraded or restored, and then exported.
+`a_file_of_other_books_is_refused_unless_it_is_one_whole_export` tries a plain feed, and an export that is cut or spliced at each line. `tests/faults/imports/retry_after_import.py` requires the refusal, and then the first outcomes.

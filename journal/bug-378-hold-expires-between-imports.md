@@ -1,4 +1,4 @@
-# Bug 378: a hold that runs out between two imports cannot get its capture (open)
+# Bug 378: a hold that runs out between two imports cannot get its capture
 
 Found by: a tester of the operator's tools (a model). 05fafd51 has it.
 
@@ -10,7 +10,11 @@ A hold was in force at a first import. The old cluster then captured it in time,
 
 An import cannot know that another will follow, so it gives each hold its true expiry, and nothing revived a hold.
 
-## What was fixed
+## Fix
+
+A cluster takes [one export](sealed-export.md), and a hold's lines must be in one file. A later export is refused before any write, whether or not its holds have run out. The layers of a backup bring later changes over.
+
+## An earlier, partial fix, now deleted
 
 The first pass looks up the hold of each capture, adjustment and void, unless the cluster is blank. If a line is still to come and its hold has expired, the file is refused before anything is written.
 The advice is to import one whole export into an empty cluster. That is the only way in which such a capture comes over.
@@ -30,10 +34,10 @@ But a hold could be `expired`, and later `captured`. A merchant who had been tol
 
 ## Test
 
-`tests/faults/imports/import_last_export_after_expiry.py` requires the second import to bring the capture, and is expected to fail.
-`import_refuses_expired_hold.py` requires the refusal with nothing written, and that the advised way brings the capture.
-Also `a_line_whose_hold_has_run_out_since_an_earlier_import_refuses_the_file`, and the tests in `crates/tallydb/tests/ports/moving_in/lives.rs`.
+`tests/faults/imports/import_last_export_after_expiry.py` used to require the second import to bring the capture. It now requires a refusal with nothing written, before and after the hold's expiry, and the capture by a backup's layer
+and by an export into an empty cluster. `a_later_export_is_refused_whatever_its_holds_and_a_backups_layer_brings_the_capture` does the same in `make test`, and
+`a_file_that_goes_on_with_an_earlier_files_hold_is_refused_whether_or_not_that_has_run_out` has files of the user's own.
 
 ## Cost
 
-A second import makes up to two more adjustments for each hold that it goes on with, and one more each time that it is resumed. If it stops, those holds last 30 days unless it is run again. Neither that nor the look-ups were measured.
+Users can no longer import a later export.

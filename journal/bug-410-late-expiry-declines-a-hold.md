@@ -25,3 +25,7 @@ A line with no `timestamp` counts as one of just now, if one of its accounts has
 ## Cost
 
 A prompt import of such a file takes up to ten seconds longer.
+
+## Since then
+
+[A later export is refused](sealed-export.md), so this wait and its tests are deleted. An import waits only if the new cluster's clock has yet to pass the export's last change.

@@ -2,7 +2,7 @@
 
 **Decision.** `tallydb import` replays the feed's lines as ordinary, idempotent writes. It checks the whole file first, keeps no state, and never lets a plain transfer be declined.
 
-**Status.** In use.
+**Status.** In use. Other books now come only as [a sealed export](sealed-export.md), for which the cluster keeps one row.
 
 ## The problem
 

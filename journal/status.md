@@ -37,8 +37,6 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 | [252](bug-252-one-region-commits-alone.md) | Fixed for repairs, moves, decommissioning, recoveries, hubs and most layouts of seeds. What is left needs distances that slow or silent zones do not give, or would stop a cluster that has data. The case of three zones was found too late |
 | [424](bug-424-commit-under-two-tokens.md) | Fixed, but for a commit with a scan beyond the tenant's prefix. Designs for that were only weighed, for lack of time |
 | [438](bug-438-second-plan.md) | Fixed, unless a disk's `basis` is deleted. That was found after the code had been closed |
-| [378](bug-378-hold-expires-between-imports.md) | Renewing the hold was built, and taken out: an expiry would no longer have been final |
-| [273](bug-273-retry-after-import.md) | Fixed with the flag. A plain feed lacks what a fix would need |
 | [279](bug-279-full-page-cursor.md) | Narrowed twice: see [bug 357](bug-357-page-over-its-limit.md). No cursor between adjacent nanoseconds can have a mark |
 | [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. Having writes wait for the scan was built and withdrawn: a first payment took 8.3 s |
 | [419](bug-419-tenants-scans-lack-a-capture.md) | Fixed, but for captures that 0.1.0 stored. No fix was built for those |
@@ -62,7 +60,7 @@ These are known too, and have no test that is expected to fail. Most are from re
 - A plan from survivors that missed a decommissioning makes that node a voter again (384).
 - A split that never committed can mislead a recovery of a cluster that has only just been recovered (438).
 - A planned move can stay shut if a node was started during the stop (253). Archiving waits if every node's first start was on a bare mount point (343).
-- A node that dies just after its late write leaves that part (396). An import does not wait for late expiries if its lines have no `timestamp` (410).
+- A node that dies just after its late write leaves that part (396).
 
 ### Fixed
 
@@ -384,7 +382,6 @@ Each bug's entry has its own cost. These matter most:
 - Two clusters of one name on one machine delete each other's boot tokens (351). So the tests of a fixture take turns.
 - An upgrade reads all records once more, in the background (388).
 - A node whose token's path has changed walks the machine's memory file systems once (351).
-- The import of a later export can wait for ten seconds (410).
 - Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
 - Beyond 3 MiB on a statement's page, a transfer's further entries do not repeat its metadata (303).
 - The first use of a copied store waits until it is on the disk (340).

@@ -1,22 +1,27 @@
-//! `tallydb export`.
+//! `tallydb export`: the whole books as of one moment, for `tallydb import`.
+//!
+//! An export is the change feed from its beginning, with the [`lines`] that keep every request's outcome, and then
+//! a [`seal`]. One that fails has no seal, so no import takes it.
 
+pub mod contents;
 pub mod lines;
 mod old_pointers;
+pub mod seal;
 
-use std::{
-    io::{self, IsTerminal, Write},
-    time::Duration,
-};
+use std::time::Duration;
 
 use tally_client::{
-    Client, Cluster, Denial, Timestamp,
+    Client, Cluster, Denial, Expected, Invalid, When,
     feed::{ALL_ACCOUNTS, MAX_CHANGES},
 };
 
+use self::{lines::Added, seal::SealedOutput};
 use crate::{
-    output::{Output, escaped_lines},
+    output::Output,
     remote::{Verb, until_answered},
 };
+
+const REFUSAL: &str = "the books cannot be exported";
 
 #[derive(Debug, clap::Args)]
 pub struct Export {}
@@ -31,22 +36,43 @@ impl Verb for Export {
         }
         let mut feed = client.feed(ALL_ACCOUNTS, None)?;
         old_pointers::wait_for_backfill(client).await?;
-        let end = client.any_clock().await?.latest;
+        let history = until_answered(async || client.history().await).await?.id();
+        let end = until_answered(async || client.any_clock().await).await?.latest;
+        if until_answered(async || contents::has_unfinished_import(client, When::At(end)).await)
+            .await?
+        {
+            let problem = "an import into them is unfinished. Run it again first";
+            return Err(Invalid::new(REFUSAL, problem).into());
+        }
+        if until_answered(async || contents::has_users_keys(client, end).await).await? {
+            return Err(users_keys().into());
+        }
+
+        let (mut out, mut text) = (SealedOutput::default(), Vec::new());
+        Added::Export { history: history.clone() }.write_line(&mut text);
+        out.print(&text)?;
         loop {
             let page =
                 until_answered(async || feed.next(MAX_CHANGES, Duration::from_millis(200)).await)
                     .await?;
-            let mut text = Vec::new();
+            text.clear();
             let events = &page.events[..page.events.partition_point(|it| it.timestamp <= end)];
             lines::write_events(client, events, &mut text).await?;
-            if io::stdout().is_terminal() {
-                text = escaped_lines(String::from_utf8_lossy(&text)).into_bytes();
-            }
-            io::stdout().write_all(&text)?;
+            out.print(&text)?;
             if page.through >= end {
                 break;
             }
         }
-        lines::write_declines(client, (Timestamp::ZERO, end), &mut io::stdout()).await
+        lines::write_declines(client, end, &mut out).await?;
+        // Blank books may have been restored meanwhile.
+        let present = until_answered(async || client.history().await).await?;
+        Expected::Seen(history.into()).check(&present.id())?;
+        Ok(out.finish()?)
     }
+}
+
+fn users_keys() -> Invalid {
+    let problem = "they have users' own keys, or the outcomes of transactions on those, which an \
+                   export would lose. Move them with `tallydb backup` and `tallydb restore`";
+    Invalid::new(REFUSAL, problem)
 }

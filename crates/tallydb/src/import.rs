@@ -1,8 +1,8 @@
-//! `tallydb import`: replays a file in the change feed's form.
+//! `tallydb import`: replays an export, or a file that was written by hand in the change feed's form.
 //!
-//! The file is read twice. The first pass only checks it, so a bad line changes nothing. The second sends it, a
-//! window at a time, in the [`rounds`] that its accounts allow. Every line is an idempotent write, so the
-//! command keeps no state: after an interruption, it is run again.
+//! The whole file is checked first, so a bad line changes nothing. An export must also be [`sealed`], and the
+//! books must be empty or have that very export. Then the file is sent, a window at a time, in the [`rounds`] that
+//! its accounts allow. Every line is an idempotent write, so after an interruption the command is run again.
 
 mod expiry;
 mod file;
@@ -11,6 +11,7 @@ mod line;
 mod lives;
 pub mod metadata;
 mod rounds;
+mod sealed;
 mod send;
 mod survey;
 mod sweeps;
@@ -18,12 +19,11 @@ mod transfers;
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, future::join, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use tally_client::{Client, Error, TransferKey, with_retries};
-use tally_types::Map;
+use tally_client::{Client, Error, with_retries};
 
 use self::{
     expiry::Clock,
@@ -46,10 +46,11 @@ const WINDOW_BYTES: u64 = 32 << 20;
 const PARALLEL_WRITES: usize = 2048;
 /// How often progress is told, if standard error is no terminal.
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const FILE_CHANGED: &str = "the file has changed since it was checked; run the command again";
 
 #[derive(Debug, clap::Args)]
 pub struct Import {
-    /// JSON lines, as `tallydb feed` prints them, or - for standard input
+    /// What `tallydb export` printed, or JSON lines of your own, or - for standard input
     file: PathBuf,
 }
 
@@ -58,63 +59,57 @@ impl Verb for Import {
         let cannot_read = || format!("cannot read {}", self.file.display());
         let path = if self.file == *"-" { "/dev/stdin".as_ref() } else { &*self.file };
         let mut file = ChangeFile::new(open_input(path)?).with_context(cannot_read)?;
-        let (clock, mut holds) = (Clock::read(client).await?, Holds::default());
-        let Survey { writes, changes, expiries, short_lived, latest } =
-            survey(client, clock, &mut file, &mut holds).await?;
-        if file.is_plain_feed() {
-            eprintln!(
-                "tallydb: this is a plain feed, or an export that was cut short. If the old books declined a \
-                 request, or it changed nothing there, its retry will run here as a new one. To prevent \
-                 that, import a whole `tallydb export`"
-            );
-        }
-        keep_in_force(client, clock, short_lived).await?;
-        clock.wait_for_expiries_through(latest).await;
-        holds.rewind();
+        let export = sealed::verify(&mut file)?;
         file.rewind()?;
-
-        let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len}, {eta} left")?;
-        let (bar, mut reported) = (ProgressBar::new(writes).with_style(style), Duration::ZERO);
-        let mut rounds = Rounds::default();
-        while bar.position() < writes {
-            let (start, mut lines) = (file.offset(), 0);
-            let clock = Clock::read(client).await.map_err(unfinished)?;
-            let most = WINDOW_LINES.min(writes - bar.position());
-            while lines < most && file.offset() - start < WINDOW_BYTES {
-                let mut line =
-                    file.next_line()?.and_then(Result::ok).context("the file has changed")?;
-                holds.add(client, &mut line).await.map_err(unfinished)??;
-                if let Some((hold, expiry)) = line.hold.as_mut().zip(expiries.get(&line.number)) {
-                    hold.expiry = *expiry;
-                }
-                rounds.add(line, clock.now());
-                lines += 1;
+        let clock = Clock::read(client).await?;
+        let survey = survey(client, clock, &mut file, export.is_some()).await?;
+        ensure!(!file.has_changed()?, FILE_CHANGED);
+        if let Some(export) = export {
+            if let Some(row) = sealed::begin(client, &export).await? {
+                clock.pass(survey.latest).await;
+                replay(client, &mut file, &survey).await?;
+                sealed::finish(client, &row).await.map_err(unfinished)?;
             }
-            for round in rounds.take() {
-                send(client, clock, round, &bar).await?;
-                if bar.is_hidden() && bar.elapsed() >= reported + REPORT_INTERVAL {
-                    reported = bar.elapsed();
-                    eprintln!("tallydb: {} of {writes} changes", bar.position());
-                }
-            }
+        } else {
+            sealed::refuse_while_unfinished(client).await?;
+            replay(client, &mut file, &survey).await?;
         }
-        bar.finish_and_clear();
+        let changes = survey.changes;
         output
             .print(format!("All {changes} changes are in the books."), json!({"changes": changes}))
     }
 }
 
-/// Extends the holds of earlier imports, so that none runs out while the lines above its own are sent.
-async fn keep_in_force(
-    client: &Client,
-    clock: Clock,
-    holds: Map<TransferKey, u64>,
-) -> anyhow::Result<()> {
-    let results = stream::iter(holds).map(async |(hold, number)| {
-        let result = with_retries(|| lives::keep_in_force(client, clock, &hold)).await;
-        result.map_err(|error| (number, error))
-    });
-    report(results.buffer_unordered(PARALLEL_WRITES).collect::<Vec<_>>().await)
+async fn replay(client: &Client, file: &mut ChangeFile, survey: &Survey) -> anyhow::Result<()> {
+    let Survey { writes, ref expiries, .. } = *survey;
+    file.rewind()?;
+    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len}, {eta} left")?;
+    let (bar, mut reported) = (ProgressBar::new(writes).with_style(style), Duration::ZERO);
+    let (mut holds, mut rounds) = (Holds::default(), Rounds::default());
+    while bar.position() < writes {
+        let (start, mut lines) = (file.offset(), 0);
+        let clock = Clock::read(client).await.map_err(unfinished)?;
+        let most = WINDOW_LINES.min(writes - bar.position());
+        while lines < most && file.offset() - start < WINDOW_BYTES {
+            let mut line = file.next_line()?.and_then(Result::ok).context(FILE_CHANGED)?;
+            holds.add(&mut line).context(FILE_CHANGED)?;
+            if let Some((hold, expiry)) = line.hold.as_mut().zip(expiries.get(&line.number)) {
+                hold.expiry = *expiry;
+            }
+            rounds.add(line, clock.now());
+            lines += 1;
+        }
+        ensure!(!file.has_changed()?, FILE_CHANGED);
+        for round in rounds.take() {
+            send(client, clock, round, &bar).await?;
+            if bar.is_hidden() && bar.elapsed() >= reported + REPORT_INTERVAL {
+                reported = bar.elapsed();
+                eprintln!("tallydb: {} of {writes} changes", bar.position());
+            }
+        }
+    }
+    bar.finish_and_clear();
+    Ok(())
 }
 
 async fn send(

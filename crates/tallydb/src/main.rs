@@ -101,8 +101,10 @@ enum Command {
     /// of the last line, unless that line may have been followed by another with the same timestamp.
     Feed(Remote<feed::Feed>),
     /// Print the whole books as JSON lines, for `import`
+    ///
+    /// They have the outcome of every request, and end with a seal. Stop the clients first.
     Export(Remote<export::Export>),
-    /// Replay JSON lines in the form that `feed` prints
+    /// Fill an empty cluster from an export, or replay JSON lines of your own
     ///
     /// It checks the whole file before it changes anything. After an interruption, run it again.
     Import(Remote<import::Import>),

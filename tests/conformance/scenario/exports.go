@@ -42,12 +42,16 @@ type line struct {
 	Reverses                 *api.Identity
 }
 
-func printFeed(cluster *lab.Lab) (text []byte) {
-	lab.Await("the whole feed", func() (err error) {
-		text, err = exec.Command(cluster.Binary, "feed", "--dir", cluster.Dir, "--once").Output()
+func printed(cluster *lab.Lab, words ...string) (text []byte) {
+	lab.Await("the whole "+words[0], func() (err error) {
+		text, err = exec.Command(cluster.Binary, append(words, "--dir", cluster.Dir)...).Output()
 		return err
 	})
 	return text
+}
+
+func printFeed(cluster *lab.Lab) []byte {
+	return printed(cluster, "feed", "--once")
 }
 
 func parseFeed(text []byte) (lines []line) {
@@ -112,7 +116,7 @@ func judgeDigests(digests []digest, lines []line) (found check.Violations) {
 // importElsewhere moves the books into a new cluster. The command is killed again and again, and that cluster's nodes fail.
 func importElsewhere(r *run) {
 	text, path := printFeed(r.lab), filepath.Join(r.lab.Dir, "ledger.jsonl")
-	lab.Must(os.WriteFile(path, text, 0o644))
+	lab.Must(os.WriteFile(path, printed(r.lab, "export"), 0o644))
 	target := r.sibling("imported")
 	defer target.lab.Run("down")
 	target.lab.Up(5)

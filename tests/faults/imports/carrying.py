@@ -19,14 +19,14 @@ def payment(id: str, payer: int, payee: int, amount: int, /, **more: object) -> 
 
 
 def export(lab: Lab) -> str:
-    done = lab.cli("feed", "--once")
+    done = lab.cli("export")
     if done.returncode:
-        undecided(f"no feed: {done.stderr[-300:]}")
+        undecided(f"no export: {done.stderr[-300:]}")
     return done.stdout
 
 
 def load(lab: Lab, lines: str | list[Json]) -> int:
-    """Imports a feed's text, or a list of changes. Returns the exit code."""
+    """Imports an export's text, or a list of changes. Returns the exit code."""
     path = f"{lab.dir}/ledger.jsonl"
     with open(path, "w") as file:
         file.write(lines if isinstance(lines, str) else "".join(json.dumps(line) + "\n" for line in lines))

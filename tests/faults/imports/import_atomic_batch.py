@@ -1,6 +1,6 @@
 """A cluster's own `export` has an atomic batch that spends an earlier top-up. It must go in.
 
---control exports the plain feed.
+--control sends the batch as an ordered one.
 """
 
 from lab import Lab, broken, holds, transfer, undecided
@@ -13,8 +13,9 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
     old.open([2, 3])
     for account in 2, 3:
         old.ok("/v1/transfers", transfer(f"top-up-{account}", 1, account, 100))
-    old.ok("/v1/transfers/batch", {"mode": "atomic", "transfers": [transfer("a", 2, 1, 31), transfer("b", 3, 2, 44)]})
-    if (feed := old.cli("feed --once" if CONTROL else "export")).returncode:
+    batch = [transfer("a", 2, 1, 31), transfer("b", 3, 2, 44)]
+    old.ok("/v1/transfers/batch", {"mode": "ordered" if CONTROL else "atomic", "transfers": batch})
+    if (feed := old.cli("export")).returncode:
         undecided(feed.stderr)
     with open(f"{new.dir}/ledger.jsonl", "w") as file:
         file.write(feed.stdout)

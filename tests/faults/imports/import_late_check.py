@@ -7,7 +7,7 @@ import time
 
 from carrying import load, opening, payment
 from lab import broken, holds, undecided
-from steps import CONTROL, small_lab
+from steps import CONTROL, Json, small_lab
 
 NEXT_WEEK = str(time.time_ns() + 7 * 86_400 * 10**9)
 BAD = {
@@ -24,13 +24,20 @@ BAD_TRANSFERS = {
     "a timestamp in ms": payment("t", 1, 2, 5, timestamp=1798000000000),
     "long metadata": payment("t", 1, 2, 5, metadata="x" * 20_000),
 }
+
+
+def about(line: Json, hold: str) -> Json:
+    return line | {"id": hold, "hold": hold} if "hold" in line else line
+
+
 with small_lab() as lab:
     hold = payment("h", 1, 2, 5, kind="hold", payer="1", expires_at=NEXT_WEEK)
-    if load(lab, [opening(1, allow_negative=True), opening(2), hold]):
+    if load(lab, [opening(1, allow_negative=True), opening(2)]):
         undecided("the import failed")
     partial = []
     for account, (name, line) in enumerate((BAD_TRANSFERS if CONTROL else BAD).items(), 100):
-        if load(lab, [opening(account), line]) and lab.call(f"/v1/accounts/{account}")[0] == 200:
+        lines = [opening(account), hold | {"id": f"h{account}"}, about(line, f"h{account}")]
+        if load(lab, lines) and lab.call(f"/v1/accounts/{account}")[0] == 200:
             partial.append(name)
     if partial:
         broken(f"part of the file was imported in spite of {'; '.join(partial)}")

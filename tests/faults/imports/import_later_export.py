@@ -1,6 +1,6 @@
-"""A feed is imported, a hold is extended in the old cluster, and the longer feed is imported.
+"""An export is imported, a hold is extended in the old cluster, and the later export is imported.
 
-The hold must expire when it would have, unless the import refuses. --control imports only the longer feed.
+The hold must expire when it would have, unless the import refuses. --control imports only the later export.
 """
 
 from carrying import export, load

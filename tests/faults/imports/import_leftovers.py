@@ -28,10 +28,11 @@ with Lab("--nodes", 1, "--zones", 1, "--memory-mib", 256) as lab:
     lab.open([2])
     expiry = time.time_ns() + 14 * DAY
     hold = transfer("room", 1, 2, 400, kind="hold", expires_at=str(expiry)) | {"payer": "1"}
-    load(hold)
+    if PART != "nothing":
+        load(hold)
     if PART == "nothing":
         capture = transfer("bill", 1, 2, 7, kind="transfer", hold="room", final=True) | {"payer": "1"}
-        load(capture if CONTROL else {**capture, "legs": []}, may_refuse=True)
+        load(hold, capture if CONTROL else {**capture, "legs": []}, may_refuse=True)
         what, wanted, found = "the amount moved", 7 * CONTROL, int(lab.ok("/v1/accounts/2")["balance"])
     elif PART == "limit":
         opening = {"kind": "account_opened", "account": "3"}

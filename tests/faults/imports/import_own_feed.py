@@ -1,4 +1,4 @@
-"""A cluster's own feed, untouched, must be importable into an empty cluster.
+"""A cluster's own export, untouched, must be importable into an empty cluster.
 
 dispute    A dispute is voided, and another payee then refunds the same payer. --control refunds the other payer.
 captures   A hold with 12 KiB of metadata has 200 captures. --control gives it short metadata.
@@ -31,4 +31,4 @@ with small_lab() as old, small_lab() as new:
     if code:
         undecided("the import failed")
     else:
-        holds("the feed was imported")
+        holds("the export was imported")

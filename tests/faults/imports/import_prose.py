@@ -1,4 +1,4 @@
-"""A transfer's metadata is prose, as the command line, gRPC and the libraries allow. Its feed is imported.
+"""A transfer's metadata is prose, as the command line, gRPC and the libraries allow. Its export is imported.
 
 gRPC must give the same text in both clusters. --control uses JSON.
 """

@@ -1,16 +1,17 @@
-"""A cluster's feed is imported into a new one. A client then sends a request again, unchanged, that the old cluster had
-committed.
+"""A cluster's books are imported into a new one. A client then sends a request again, unchanged, that the old cluster
+had committed.
 
     unfreeze     an unfreeze of an open account, which was frozen later
     freeze       a freeze of a frozen account, which was unfrozen later
     capture      a final capture
     adjustment   a hold's new expiry
 
-It must get its first status, and change nothing. --control moves the books with a backup.
---for-import exports the feed with that flag.
+It must get its first status, and change nothing. A plain feed is tried first, and must be refused with nothing written.
+--control moves the books with a backup.
 """
 
 import sys
+from pathlib import Path
 
 from lab import Lab, broken, holds, transfer, undecided
 from steps import CONTROL
@@ -34,8 +35,10 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
         old.cli("backup", "--to", place)
         done = new.cli("restore", "--from", place)
     else:
-        with open(place, "w") as file:
-            file.write(old.cli("export" if "--for-import" in sys.argv else "feed --once").stdout)
+        Path(place).write_text(old.cli("feed", "--once").stdout)
+        if new.cli("import", place).returncode != 2 or new.cli("feed", "--once").stdout:
+            broken("a plain feed was imported")
+        Path(place).write_text(old.cli("export").stdout)
         done = new.cli("import", place)
     if done.returncode:
         undecided(done.stderr[-300:])

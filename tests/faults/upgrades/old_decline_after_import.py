@@ -15,6 +15,9 @@ with Lab(*FLAGS) as old:
     old.open([2], allow_negative=True)
     if old.call("/v1/transfers", {"id": "split", "legs": LEGS})[1].get("status") != "declined":
         undecided("the transfer was not declined")
+    # These stand for a long history, whose import outlasts the new cluster's own scan of its books.
+    for number in range(400):
+        old.ok(f"/v1/accounts/3/{'unfreeze' if number % 2 else 'freeze'}", {"id": f"change-{number}"})
     old.cli("lab down")
     labs.BINARY = NEW
     must(old, "lab up")
@@ -24,11 +27,6 @@ with Lab(*FLAGS) as old:
     with open(path := f"{old.dir}/ledger.jsonl", "w") as file:
         file.write(old.cli("export").stdout)
     with Lab(*FLAGS) as new:
-        # A real import outlasts a new cluster's own scan of its books. An earlier import stands for that.
-        with open(first := f"{old.dir}/first.jsonl", "w") as file:
-            file.write(old.cli("feed", "--once").stdout)
-        must(new, "import", first)
-        until(lambda: False, 5)
         must(new, "import", path)
         until(lambda: new.call("/v1/accounts/2/transfers/split")[0] == 200, 15)
         reply = new.call("/v1/transfers", transfer("split", 2, 3, 10))[1]

@@ -8,7 +8,9 @@ use tally_types::{
 
 use crate::{
     Adjustment, Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES,
-    NewAccount, Opening, PeriodClosing, Sequence, Transfer, TransferId, actions, batch, keys,
+    NewAccount, Opening, PeriodClosing, Sequence, Transfer, TransferId, actions, batch,
+    imported::Origin,
+    keys,
     memo::{self, Special},
     metadata, parse_row_value,
     pointer::backfill::Pointer,
@@ -68,12 +70,16 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
             admit_special(transaction)
         }
         DataRequest::Commit(transaction) => admit_transfer(transaction),
+        DataRequest::Write(op) if op.key == keys::origin() => {
+            require(Origin::admits(op), "op", "neither begins nor finishes an import")
+        }
         DataRequest::Write(op) => require(is_opening(op), "op", "does not open an account"),
         DataRequest::Find(key) => {
             require(keys::parse_record(key).is_some(), "key", "does not name a record")
         }
         DataRequest::Read { key, .. } if is_about_account(key) => Ok(()),
         DataRequest::Read { key, .. } if keys::is_of_all_dates(key) => Ok(()),
+        DataRequest::Read { key, .. } if *key == keys::origin() => Ok(()),
         DataRequest::Read { key, .. } => admit_row(key),
         DataRequest::History { key, limit, .. } | DataRequest::HistoryAfter { key, limit, .. } => {
             // A statement looks one entry ahead, to learn whether there is another page.

@@ -8,6 +8,10 @@
 //!
 //! An imported hold or adjustment has an [`ImportedLife`]. So a hold can wait for its later lines, while retries are told
 //! its first expiry.
+//!
+//! The [`Origin`] keeps the books to one export.
+
+mod origin;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -17,6 +21,7 @@ use tally_types::{
     Transaction, Value,
 };
 
+pub use self::origin::Origin;
 use crate::{
     AccountId, Adjustment, Error, HoldEnding, Invalid, Placed, Transfer, batch,
     cross_check::ledger_ops,

@@ -29,6 +29,7 @@
 //! 0b | account, big-endian | day | commit       a dated entry of format 9
 //! 0c                                            the spans of the tenants' namespaces
 //! 0d                                            the census of namespaces
+//! 0d | 01                                       the export that the books came from
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
@@ -197,6 +198,11 @@ pub(crate) fn in_tenants_namespaces(common: &[u8]) -> Span {
 /// The key of the [`Census`](crate::Census).
 pub fn census() -> Key {
     Key::new(&[CENSUS_PREFIX])
+}
+
+/// The key of the [`Origin`](crate::imported::Origin).
+pub fn origin() -> Key {
+    Key::new(&[CENSUS_PREFIX, 1])
 }
 
 /// The names that start with `prefix`, in all namespaces.

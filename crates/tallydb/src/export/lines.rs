@@ -1,6 +1,6 @@
 //! The lines that an export adds to the feed, so that a retry gets its first outcome after an import.
 
-use std::{collections::BTreeMap, io::Write, ops::Not, time::Duration};
+use std::{collections::BTreeMap, ops::Not, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -10,21 +10,24 @@ use tally_client::{
 };
 use tally_ledger::{
     imported::{self, Decline},
-    keys, metadata,
+    keys, metadata, user_keys,
 };
 use tally_server::proto;
 use tally_types::{Key, Record, Response, Scan, ScanKind, Scanned, wire};
 
-use super::old_pointers::OldPointers;
+use super::{old_pointers::OldPointers, seal::SealedOutput};
 use crate::{import::metadata::as_sent, remote::until_answered};
 
 /// How many captures are looked up at once.
 pub(super) const PARALLEL_LOOKUPS: usize = 256;
 
 /// A line that is no change.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Added {
+    /// The first line: the id of the history that the export is of. It has no moment, so that books which have
+    /// not changed give the same export again.
+    Export { history: String },
     /// How the change on the next line was asked for.
     Request(Sent),
     /// This many of the next changes, or of the next records, are of one transaction.
@@ -38,8 +41,8 @@ pub enum Added {
         #[serde(with = "hex")]
         memo: Vec<u8>,
     },
-    /// The last line of a whole export.
-    End,
+    /// The last line, which is the [seal](super::seal) of those above.
+    End { lines: u64, sha256: String },
 }
 
 /// What a request had, and its change does not show.
@@ -73,7 +76,7 @@ pub struct Sent {
 }
 
 impl Added {
-    fn write_line(&self, lines: &mut Vec<u8>) {
+    pub fn write_line(&self, lines: &mut Vec<u8>) {
         serde_json::to_writer(&mut *lines, self).expect("it is always JSON");
         lines.push(b'\n');
     }
@@ -151,11 +154,11 @@ async fn sent(client: &Client, event: &Event) -> Result<Sent, Error> {
     Ok(sent)
 }
 
-/// Writes the records of all requests that changed nothing, between two timestamps, and ends the export.
+/// Writes the records of all requests that changed nothing, up to a moment.
 pub async fn write_declines(
     client: &Client,
-    (after, through): (Timestamp, Timestamp),
-    out: &mut impl Write,
+    through: Timestamp,
+    out: &mut SealedOutput,
 ) -> anyhow::Result<()> {
     let mut write = |records: &[(Key, Record)]| {
         let mut lines = Vec::new();
@@ -166,18 +169,21 @@ pub async fn write_declines(
             let (key, outcome, memo) = (key.to_vec(), wire::encode(outcome), memo.to_vec());
             Added::Record { key, outcome, memo }.write_line(&mut lines);
         }
-        out.write_all(&lines)
+        out.print(&lines)
     };
     // A scan goes by key, so the records of one transaction come far apart.
     let (mut scan, mut shared) = (Scan::new(keys::span()), BTreeMap::<_, Vec<_>>::new());
-    let (kind, mut pointers) = (ScanKind::Records(after), OldPointers::default());
+    let (kind, mut pointers) = (ScanKind::Records(Timestamp::ZERO), OldPointers::default());
     while let Some(page) = until_answered(async || {
         client.next_page(&mut scan, through, kind, Via::RouteWithRetries).await
     })
     .await?
     {
         let Scanned::Records(records) = page else { return Err(Error::Unintelligible.into()) };
-        pointers.gather(client, &records, after).await?;
+        if records.iter().any(|(key, record)| user_keys::may_have_written(key, record)) {
+            return Err(super::users_keys().into());
+        }
+        pointers.gather(client, &records).await?;
         for (key, record) in records.into_iter().filter(|(key, it)| Decline::includes(key, it)) {
             if Decline::stands_alone(&key, &record) {
                 write(&[(key, record)])?;
@@ -187,8 +193,5 @@ pub async fn write_declines(
         }
     }
     shared.values().try_for_each(|records| write(records))?;
-    pointers.into_records().try_for_each(|record| write(&[record]))?;
-    let mut line = Vec::new();
-    Added::End.write_line(&mut line);
-    Ok(out.write_all(&line)?)
+    Ok(pointers.into_records().try_for_each(|record| write(&[record]))?)
 }

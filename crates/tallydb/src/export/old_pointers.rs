@@ -2,10 +2,10 @@
 //!
 //! Each is a commit of its own, which neither the feed nor its decline's record shows.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_client::{AccountId, Client, Cluster, Error, Timestamp, Via, When};
+use tally_client::{AccountId, Client, Cluster, Error, Via, When};
 use tally_ledger::pointer::backfill::{Pointer, Progress};
 use tally_types::{Key, Record, Response};
 
@@ -39,17 +39,14 @@ pub async fn wait_for_backfill(client: &Client) -> Result<(), Error> {
 #[derive(Default)]
 pub struct OldPointers {
     pointers: Vec<(Key, Record)>,
-    /// Their declines, if those are older than the export. An earlier import may have left them out.
-    declines: BTreeMap<Key, Record>,
 }
 
 impl OldPointers {
-    /// Picks them out of some records of an export that begins `after` this timestamp.
+    /// Picks them out of some records.
     pub async fn gather(
         &mut self,
         client: &Client,
         records: &[(Key, Record)],
-        after: Timestamp,
     ) -> Result<(), Error> {
         let all = records.iter().filter_map(|it| Some((Pointer::of(&it.0, &it.1.memo)?, it)));
         let lookups = stream::iter(all).map(async |(pointer, stored)| {
@@ -63,16 +60,13 @@ impl OldPointers {
                 && pointer.is_of_decline(&record)
             {
                 self.pointers.push(stored.clone());
-                if record.timestamp <= after {
-                    self.declines.insert(pointer.target(), record);
-                }
             }
         }
         Ok(())
     }
 
-    /// The records to export. No pointer comes before its decline.
+    /// The records to export, after all declines.
     pub fn into_records(self) -> impl Iterator<Item = (Key, Record)> {
-        self.declines.into_iter().chain(self.pointers)
+        self.pointers.into_iter()
     }
 }

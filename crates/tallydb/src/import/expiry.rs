@@ -23,8 +23,6 @@ pub enum Expiry {
     Provisional,
     /// It must leave the hold with this expiry.
     Final(Timestamp),
-    /// The file gives the hold no expiry, so it must leave the one that an earlier file gave.
-    Earlier,
 }
 
 impl Expiry {
@@ -35,7 +33,7 @@ impl Expiry {
     pub fn life(self, first_expiry: Timestamp, clock: Clock) -> ImportedLife {
         let (expiry, shortest) = match self {
             Self::Final(at) => (at, SHORTEST_LIFE),
-            Self::Provisional | Self::Earlier => (first_expiry, Self::PROVISIONAL_LIFE),
+            Self::Provisional => (first_expiry, Self::PROVISIONAL_LIFE),
         };
         let left = Duration::from_nanos(expiry.0.saturating_sub(clock.now().0));
         ImportedLife { lasts: left.clamp(shortest, MAX_HOLD_DURATION), first_expiry }
@@ -55,11 +53,11 @@ impl Clock {
         self.0 + self.1.elapsed()
     }
 
-    /// Waits until the holds of earlier imports that had expired in the old books by this moment have here too.
-    pub async fn wait_for_expiries_through(self, moment: Timestamp) {
-        let left = (moment + TOLERANCE.1).0.saturating_sub(self.now().0);
+    /// Waits until it has passed an export's last change, so that each hold which had expired by then does so at once.
+    pub async fn pass(self, moment: Timestamp) {
+        let left = Duration::from_nanos(moment.0.saturating_sub(self.now().0));
         // A moment far ahead is of a wrong clock, and no wait would help.
-        tokio::time::sleep(Duration::from_nanos(left).min(TOLERANCE.0 + TOLERANCE.1)).await;
+        tokio::time::sleep(left.min(TOLERANCE.1)).await;
     }
 }
 
@@ -103,7 +101,7 @@ impl Planner {
 
     /// By the numbers of lines, each expiry that is not provisional.
     pub fn finish(&self) -> Map<u64, Expiry> {
-        let of = |hold: &OpenHold| hold.expiry.map_or(Expiry::Earlier, |(at, _)| Expiry::Final(at));
-        self.holds.values().map(|hold| (hold.last, of(hold))).collect()
+        let of = |hold: &OpenHold| Some((hold.last, Expiry::Final(hold.expiry?.0)));
+        self.holds.values().filter_map(of).collect()
     }
 }

@@ -1,8 +1,10 @@
 //! Reading a file of changes, line by line.
 
 use std::{
+    borrow::Cow,
     fs::File,
     io::{self, BufRead, BufReader, Read, Seek},
+    time::SystemTime,
 };
 
 use serde::{Deserialize, de::IgnoredAny};
@@ -26,8 +28,10 @@ pub struct ChangeFile {
     /// The lines and the bytes that have been read.
     number: u64,
     offset: u64,
-    /// Whether a change with a timestamp has been read since the last [`Added::End`].
-    is_plain_feed: bool,
+    /// Whether a line has been read that only a cluster prints.
+    is_of_other_books: bool,
+    /// Its length and its time of change, when it was opened.
+    version: (u64, SystemTime),
 }
 
 impl ChangeFile {
@@ -40,11 +44,12 @@ impl ChangeFile {
             file = copy;
         }
         Ok(Self {
+            version: version(&file)?,
             reader: BufReader::new(file),
             text: Vec::new(),
             number: 0,
             offset: 0,
-            is_plain_feed: false,
+            is_of_other_books: false,
         })
     }
 
@@ -62,9 +67,14 @@ impl ChangeFile {
         self.offset
     }
 
-    /// Whether the lines so far are of other books, but lack those books' declines.
-    pub fn is_plain_feed(&self) -> bool {
-        self.is_plain_feed
+    /// Whether the lines so far are of a feed or an export, and were not written by hand.
+    pub fn is_of_other_books(&self) -> bool {
+        self.is_of_other_books
+    }
+
+    /// Whether it has been written to since it was opened.
+    pub fn has_changed(&self) -> io::Result<bool> {
+        Ok(version(self.reader.get_ref())? != self.version)
     }
 
     /// The next change, batch or decline, or what is wrong with the line that was last read.
@@ -79,8 +89,9 @@ impl ChangeFile {
                 Some(Ok(text)) => text,
             };
             let head = serde_json::from_str::<Head>(&text).unwrap_or_default();
-            self.is_plain_feed |= head.timestamp.is_some();
-            let read = added(head.kind, &text).and_then(|added| match added {
+            self.is_of_other_books |=
+                head.timestamp.is_some() || matches!(&*head.kind, "export" | "record" | "end");
+            let read = added(&head.kind, &text).and_then(|added| match added {
                 None => parts.add_change(self.number, &text, sent.take().unwrap_or_default()),
                 Some(_) if sent.is_some() => Err("must be the change of the request above".into()),
                 Some(Added::Request(request)) => {
@@ -92,10 +103,7 @@ impl ChangeFile {
                     Ok(())
                 }
                 Some(Added::Together { .. }) => Err("count: cannot be so here".into()),
-                Some(Added::End) => {
-                    self.is_plain_feed = false;
-                    Ok(())
-                }
+                Some(Added::Export { .. } | Added::End { .. }) => Ok(()),
                 Some(Added::Record { key, outcome, memo }) => {
                     parts.add_record(&key, &outcome, &memo)
                 }
@@ -109,7 +117,7 @@ impl ChangeFile {
     }
 
     /// The next line that is not blank, or what is wrong with it.
-    fn next_text(&mut self) -> io::Result<Option<Result<String, &'static str>>> {
+    pub fn next_text(&mut self) -> io::Result<Option<Result<String, &'static str>>> {
         loop {
             self.text.clear();
             let mut bounded = self.reader.by_ref().take(MAX_LINE_BYTES as u64);
@@ -137,16 +145,22 @@ impl ChangeFile {
     }
 }
 
+fn version(file: &File) -> io::Result<(u64, SystemTime)> {
+    let metadata = file.metadata()?;
+    Ok((metadata.len(), metadata.modified()?))
+}
+
 #[derive(Default, Deserialize)]
 struct Head<'a> {
-    kind: &'a str,
+    #[serde(borrow)]
+    kind: Cow<'a, str>,
     timestamp: Option<IgnoredAny>,
 }
 
 /// Reads a line, if it is of a kind that an export adds.
 fn added(kind: &str, text: &str) -> Result<Option<Added>, String> {
     match kind {
-        "request" | "together" | "record" | "end" => {
+        "export" | "request" | "together" | "record" | "end" => {
             serde_json::from_str(text).map(Some).map_err(|error| error.to_string())
         }
         _ => Ok(None),

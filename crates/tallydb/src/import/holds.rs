@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use tally_client::{
-    AccountId, Change, Client, Currency, Error, Hold, HoldTerms, Invalid, Leg, Placed, Portion,
-    Receipt, Status, Timestamp, TransferId, TransferKey, with_retries,
+    AccountId, Change, Currency, Hold, HoldTerms, Invalid, Leg, Placed, Portion, Receipt, Status,
+    Timestamp, TransferId, TransferKey,
 };
 use tally_types::{Map, Set};
 
@@ -17,13 +17,10 @@ use super::{
 #[derive(Default)]
 pub struct Holds {
     open: Map<TransferKey, Held>,
-    /// Those that the file does not place, as the cluster had them before the import.
-    earlier: Map<TransferKey, Held>,
     /// The accounts that the lines so far have left frozen.
     frozen: Set<AccountId>,
 }
 
-#[derive(Clone)]
 struct Held {
     accounts: Rc<HoldAccounts>,
     terms: HoldTerms,
@@ -55,37 +52,29 @@ impl HoldAccounts {
 }
 
 impl Holds {
-    /// Goes back to the start of the file.
-    pub fn rewind(&mut self) {
-        self.open.clear();
-        self.frozen.clear();
-    }
-
-    /// Takes the next line, and gives it its hold. The inner error says what is wrong with the line.
-    pub async fn add(
-        &mut self,
-        client: &Client,
-        line: &mut Line,
-    ) -> Result<Result<(), Invalid>, Error> {
+    /// Takes the next line, and gives it its hold.
+    pub fn add(&mut self, line: &mut Line) -> Result<(), Invalid> {
         match line.write {
             Write::Change(account, _, Change::Freeze) => _ = self.frozen.insert(account),
             Write::Change(account, _, Change::Unfreeze) => _ = self.frozen.remove(&account),
             _ => {}
         }
-        let Some(key) = line.hold.as_ref().map(|hold| hold.key.clone()) else { return Ok(Ok(())) };
+        let Some(key) = line.hold.as_ref().map(|hold| hold.key.clone()) else { return Ok(()) };
         let held = match (&line.write, self.open.remove(&key)) {
             (Write::Hold(transfer, original), _) => {
                 let hold = Hold::new(transfer.clone(), Expiry::PROVISIONAL_LIFE)?;
                 let receipt = Receipt::new(key.payer, Timestamp::ZERO, Status::Committed);
                 Some(Held::new(Placed { hold, receipt }.terms(), original.clone()))
             }
-            (_, Some(held)) => Some(held),
-            (_, None) => self.look_up(client, &key).await?,
+            (_, held) => held,
         };
         let Some(mut held) = held else {
             let TransferKey { payer, id } = key;
-            let problem = format!("account {payer} is the payer of no open hold {id:?}");
-            return Ok(Err(Invalid::new("unknown_hold", problem)));
+            let problem = format!(
+                "no line above leaves a hold {id:?} of payer {payer} open. All of a hold's lines must \
+                 be in one file"
+            );
+            return Err(Invalid::new("unknown_hold", problem));
         };
         // Release 05fafd51 let a capture of nothing pass a freeze. Any other with no legs is refused below.
         let checked = if line.ends_hold() { held.accounts.debited() } else { &[key.payer] };
@@ -96,22 +85,7 @@ impl Holds {
         if !line.ends_hold() {
             self.open.insert(key, held);
         }
-        Ok(result)
-    }
-
-    async fn look_up(&mut self, client: &Client, key: &TransferKey) -> Result<Option<Held>, Error> {
-        if !self.earlier.contains_key(key)
-            && let Some(found) = with_retries(|| client.find_hold_now(key.payer, &key.id)).await?
-            && found.value.placed.receipt.payer == key.payer
-        {
-            let original = found.value.placed.hold.transfer().reverses().cloned();
-            let mut held = Held::new(found.value.terms, original);
-            for (capture, _) in &found.value.captures {
-                held.count(capture.id(), capture.legs());
-            }
-            self.earlier.insert(key.clone(), held);
-        }
-        Ok(self.earlier.get(key).cloned())
+        result
     }
 }
 

@@ -5,8 +5,8 @@
 use std::fmt::Display;
 
 use tally_client::{
-    Client, Cluster, Error, FoundHold, HoldState, Invalid, Leg, Receipt, Timestamp, TransferId,
-    TransferKey, Via, When,
+    AsOf, Client, Cluster, Error, FoundHold, HoldState, Invalid, Leg, Receipt, Timestamp,
+    TransferId, TransferKey, Via, When,
 };
 use tally_ledger::{Adjustment, HoldTerms};
 use tally_types::{DataRequest, Key, Response};
@@ -14,29 +14,25 @@ use tally_types::{DataRequest, Key, Response};
 use super::{
     expiry::{Clock, Expiry, TOLERANCE},
     line::{Line, OfHold, Write},
-    send::require_commit,
 };
 
 const OWN_PREFIX: &str = "import-";
 
-/// What must be done about a line's hold before the line is sent.
-pub enum Need {
-    Nothing,
-    /// An earlier import placed this hold, which will soon expire. See [`keep_in_force`].
-    Life(TransferKey),
-    /// The hold has expired, and nothing revives one.
-    TooLate,
-}
-
-/// Looks up what a capture, an adjustment or a void needs.
-pub async fn need(client: &Client, clock: Clock, line: &Line) -> Result<Need, Error> {
-    let key @ TransferKey { payer, id } = &line.hold.as_ref().expect("it is about a hold").key;
-    let found = client.find_hold_now(*payer, id).await?.map(|it| it.value);
-    let Some(hold) = found.filter(|it| is_short_lived(it, clock)) else { return Ok(Need::Nothing) };
-    let need = match hold.state {
-        HoldState::Expired => Need::TooLate,
-        _ if is_imported(&hold) => Need::Life(key.clone()),
-        _ => return Ok(Need::Nothing),
+/// What is wrong with a capture, an adjustment or a void that has yet to be made, if the books have its hold
+/// from an earlier file, which left it no life for this line.
+pub async fn check_life(client: &Client, line: &Line) -> Result<Option<Invalid>, Error> {
+    let TransferKey { payer, id } = &line.hold.as_ref().expect("it is about a hold").key;
+    let Some(AsOf { value: hold, .. }) = client.find_hold_now(*payer, id).await? else {
+        return Ok(None);
+    };
+    let problem = match hold.state {
+        HoldState::Expired => too_late(),
+        HoldState::Held if hold.terms.expires() < changed_at(&hold) + Expiry::PROVISIONAL_LIFE => {
+            let problem = "has its last expiry already, and could run out before this line. All of \
+                           a hold's lines must be in one file";
+            Invalid::new("hold", problem)
+        }
+        _ => return Ok(None),
     };
     let is_made = match &line.write {
         Write::Adjustment(id, _) => is_used(client, &hold, id).await?,
@@ -45,39 +41,14 @@ pub async fn need(client: &Client, clock: Clock, line: &Line) -> Result<Need, Er
         }
         _ => false,
     };
-    Ok(if is_made { Need::Nothing } else { need })
+    Ok((!is_made).then_some(problem))
 }
 
 /// What is wrong with a line whose hold has expired.
 pub fn too_late() -> Invalid {
-    let problem = "the hold has run out in these books, as it may after an earlier import, and no \
-                   mending of the line brings it back. Import one whole export into an empty cluster";
+    let problem = "the hold has run out in these books, and nothing brings it back. All of a hold's \
+                   lines must be in one file, and be imported within 30 days";
     Invalid::new("hold_expired", problem)
-}
-
-/// Gives the hold of an earlier import a provisional life again, unless it has been captured or voided.
-pub async fn keep_in_force(client: &Client, clock: Clock, key: &TransferKey) -> Result<(), Error> {
-    let hold = find(client, key, When::Now).await?;
-    if !is_short_lived(&hold, clock) {
-        return Ok(());
-    }
-    let life = Expiry::Provisional.life(true_expiry(client, &hold).await?, clock);
-    let (id, asked) = (own_id(changed_at(&hold))?, (None, Some(Expiry::PROVISIONAL_LIFE)));
-    let adjusted = client.import_adjustment((key.payer, &key.id), &id, asked, life).await?;
-    Ok(require_commit(adjusted.receipt.status)?)
-}
-
-/// Gives an imported hold its true expiry back, if the file does not say what that is.
-pub async fn end_provisional_life(
-    client: &Client,
-    clock: Clock,
-    key: &TransferKey,
-) -> Result<(), Error> {
-    let hold = find(client, key, When::Now).await?;
-    if !is_imported(&hold) {
-        return Ok(());
-    }
-    settle(client, clock, key, changed_at(&hold), true_expiry(client, &hold).await?).await
 }
 
 /// Makes an adjustment as it was sent, as far as that is known.
@@ -89,13 +60,8 @@ pub async fn adjust(
     legs: &[Leg],
 ) -> Result<Receipt, Error> {
     let key = (hold.key.payer, &hold.key.id);
-    let send = |asked| client.import_adjustment(key, id, asked, hold.life(clock));
-    let adjusted = match send((Some(legs).filter(|_| !hold.no_legs), hold.expires_in)).await {
-        // An import of a plain feed did not know the request.
-        Err(Error::IdConflict(_)) => send((Some(legs), None)).await?,
-        adjusted => adjusted?,
-    };
-    Ok(adjusted.receipt)
+    let asked = (Some(legs).filter(|_| !hold.no_legs), hold.expires_in);
+    Ok(client.import_adjustment(key, id, asked, hold.life(clock)).await?.receipt)
 }
 
 /// Sees that the line which committed at `written` has left its hold with the `wanted` expiry. It undoes
@@ -200,16 +166,6 @@ async fn find(client: &Client, hold: &TransferKey, when: When) -> Result<FoundHo
 async fn is_used(client: &Client, hold: &FoundHold, id: &TransferId) -> Result<bool, Error> {
     let any = hold.terms.adjust(id.clone(), None, Some(Expiry::PROVISIONAL_LIFE))?;
     Ok(client.cluster().call(any.find_request(), Via::Route).await? != Response::Record(None))
-}
-
-fn is_imported(hold: &FoundHold) -> bool {
-    hold.placed.hold.first_expiry().is_some()
-}
-
-fn is_short_lived(hold: &FoundHold, clock: Clock) -> bool {
-    hold.state == HoldState::Expired
-        || hold.state == HoldState::Held
-            && hold.terms.expires() < clock.now() + Expiry::PROVISIONAL_LIFE
 }
 
 fn own_id(rest: impl Display) -> Result<TransferId, Invalid> {

@@ -21,7 +21,6 @@ pub async fn send(client: &Client, clock: Clock, line: &Line) -> Result<(), Erro
     match hold.expiry {
         Expiry::Provisional => Ok(()),
         Expiry::Final(at) => lives::settle(client, clock, &hold.key, receipt.timestamp, at).await,
-        Expiry::Earlier => lives::end_provisional_life(client, clock, &hold.key).await,
     }
 }
 

@@ -1,4 +1,4 @@
-//! The first pass, which checks the whole file and writes nothing.
+//! The pass that checks every line of the file, and writes nothing.
 
 use std::{
     hash::{BuildHasher, Hash, RandomState},
@@ -8,7 +8,7 @@ use std::{
 use futures::future::try_join_all;
 use tally_client::{
     AccountId, AccountName, Capture, Change, Client, Error, Invalid, Reference, Timestamp,
-    Transfer, TransferId, TransferKey, When, with_retries,
+    Transfer, TransferId, TransferKey, with_retries,
 };
 use tally_ledger::keys;
 use tally_types::{Key, Map, Set};
@@ -18,8 +18,7 @@ use super::{
     file::ChangeFile,
     holds::Holds,
     line::{Line, Write},
-    lives::{self, Need},
-    rounds,
+    lives,
 };
 
 /// It stops at this many bad lines.
@@ -27,67 +26,62 @@ const MAX_PROBLEMS: usize = 20;
 /// How many lines' holds are looked up at once.
 const PARALLEL_LOOKUPS: usize = 1024;
 
-/// What the first pass learns.
+/// What that pass learns.
 pub struct Survey {
     /// A batch is one write of several changes, and a decline is a write of none.
     pub writes: u64,
     pub changes: u64,
     /// See [`Planner::finish`].
     pub expiries: Map<u64, Expiry>,
-    /// The holds that [need a longer life](Need::Life), each with the number of its first line to come.
-    pub short_lived: Map<TransferKey, u64>,
-    /// The latest old timestamp of a line on an account that the file does not open, and that may have other files' holds.
-    /// A line with none may be of just now, which matters only if such an account has money held.
+    /// The latest timestamp of the old books.
     pub latest: Timestamp,
 }
 
+/// `is_export` says that the file is one, and that its seal is right.
 pub async fn survey(
     client: &Client,
     clock: Clock,
     file: &mut ChangeFile,
-    holds: &mut Holds,
+    is_export: bool,
 ) -> anyhow::Result<Survey> {
     let (mut writes, mut changes, mut problems) = (0, 0, Vec::new());
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
-    let (is_blank, mut of_holds) = (with_retries(|| client.history()).await?.is_blank, Vec::new());
-    let (mut short_lived, mut latest) = (Map::default(), Timestamp::ZERO);
-    let (began, mut undated) = (clock.now(), Set::default());
+    let (mut holds, mut of_holds, mut latest) = (Holds::default(), Vec::new(), Timestamp::ZERO);
+    let follows_other_files = !is_export && !with_retries(|| client.history()).await?.is_blank;
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
     {
+        if file.is_of_other_books() && !is_export {
+            break;
+        }
         writes += 1;
-        let checked = match line {
-            Ok(mut line) => {
-                let count = match &line.write {
-                    Write::Batch(lines) => lines.len() as u64,
-                    Write::Decline(_) | Write::Pointer(_) => 0,
-                    _ => 1,
-                };
-                changes += count;
-                let fits_hold = holds.add(client, &mut line).await?;
-                planner.add(&line);
-                if !is_blank && !rounds::accounts(&line).all(|it| earlier.has_opened(it)) {
-                    latest = latest.max(line.timestamp);
-                    if line.timestamp == Timestamp::ZERO && count > 0 {
-                        undated
-                            .extend(rounds::accounts(&line).filter(|it| !earlier.has_opened(*it)));
-                    }
-                }
-                let checked = earlier.add(&line, clock).and(fits_hold);
-                let needs_hold = line.hold.is_some() && !matches!(line.write, Write::Hold(..));
-                of_holds.extend((needs_hold && checked.is_ok() && !is_blank).then_some(line));
-                checked.map_err(|it| it.to_string())
-            }
-            Err(problem) => Err(problem),
-        };
+        let checked = line.and_then(|mut line| {
+            changes += match &line.write {
+                Write::Batch(lines) => lines.len() as u64,
+                Write::Decline(_) | Write::Pointer(_) => 0,
+                _ => 1,
+            };
+            latest = latest.max(line.timestamp);
+            let fits_hold = holds.add(&mut line);
+            planner.add(&line);
+            earlier.add(&line, clock).and(fits_hold).map_err(|it| it.to_string())?;
+            let needs_hold = line.hold.is_some() && !matches!(line.write, Write::Hold(..));
+            of_holds.extend((needs_hold && follows_other_files).then_some(line));
+            Ok(())
+        });
         problems.extend(checked.err().map(|problem| (file.number(), problem)));
         if of_holds.len() == PARALLEL_LOOKUPS {
-            problems.extend(
-                check_lives(client, clock, &mem::take(&mut of_holds), &mut short_lived).await?,
-            );
+            problems.extend(check_lives(client, &mem::take(&mut of_holds)).await?);
         }
     }
-    problems.extend(check_lives(client, clock, &of_holds, &mut short_lived).await?);
+    if !is_export && file.is_of_other_books() {
+        return Err(no_export().into());
+    }
+    if !is_export && writes == 0 {
+        let problem = "nothing was imported. If it comes from `tallydb export`, that has failed";
+        return Err(Invalid::new("the file is empty", problem).into());
+    }
+    problems.extend(check_lives(client, &of_holds).await?);
     if problems.is_empty() {
         problems.extend(planner.too_distant(clock).map(|(number, it)| (number, it.to_string())));
     }
@@ -99,39 +93,22 @@ pub async fn survey(
         let problem = format!("nothing was imported{}{more}", String::from_iter(lines));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
-    if has_any_held(client, &Vec::from_iter(undated)).await? {
-        latest = latest.max(began);
-    }
-    Ok(Survey { writes, changes, expiries: planner.finish(), short_lived, latest })
+    Ok(Survey { writes, changes, expiries: planner.finish(), latest })
 }
 
-async fn has_any_held(client: &Client, accounts: &[AccountId]) -> Result<bool, Error> {
-    for some in accounts.chunks(PARALLEL_LOOKUPS) {
-        let read = with_retries(|| client.balances(some, When::Now)).await?;
-        if read.value.iter().flatten().any(|it| it.available != it.balance) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+fn no_export() -> Invalid {
+    let problem = "it has a `timestamp`, or a line that only an export has, but does not begin as an \
+                   export does. A feed or a part of an export lacks outcomes of the old books, so a \
+                   retry could run again here. Nothing was imported. Use all that one `tallydb \
+                   export` printed. In a file of your own, give dates as `effective_at`";
+    Invalid::new("the file is no whole export", problem)
 }
 
-/// Notes which of these lines' holds need a longer life, and returns the problems of those that can get none.
-async fn check_lives(
-    client: &Client,
-    clock: Clock,
-    lines: &[Line],
-    short_lived: &mut Map<TransferKey, u64>,
-) -> Result<Vec<(u64, String)>, Error> {
-    let needs = lines.iter().map(|line| with_retries(move || lives::need(client, clock, line)));
-    let mut problems = Vec::new();
-    for (line, need) in lines.iter().zip(try_join_all(needs).await?) {
-        match need {
-            Need::Nothing => {}
-            Need::Life(hold) => _ = short_lived.entry(hold).or_insert(line.number),
-            Need::TooLate => problems.push((line.number, lives::too_late().to_string())),
-        }
-    }
-    Ok(problems)
+/// The problems of those lines whose holds an earlier file has finished with.
+async fn check_lives(client: &Client, lines: &[Line]) -> Result<Vec<(u64, String)>, Error> {
+    let checks = lines.iter().map(|line| with_retries(move || lives::check_life(client, line)));
+    let problems = lines.iter().zip(try_join_all(checks).await?);
+    Ok(problems.filter_map(|(line, problem)| Some((line.number, problem?.to_string()))).collect())
 }
 
 /// What only one line can have. The cluster would take a second for a retry of the first, or decline it.
@@ -226,10 +203,6 @@ struct Earlier {
 impl Earlier {
     fn hash(&self, claim: &Claim) -> [u64; 2] {
         self.hashers.each_ref().map(|hasher| hasher.hash_one(claim))
-    }
-
-    fn has_opened(&self, account: AccountId) -> bool {
-        self.claims.contains_key(&self.hash(&Claim::Account(account)))
     }
 
     fn add(&mut self, line: &Line, clock: Clock) -> Result<(), Invalid> {

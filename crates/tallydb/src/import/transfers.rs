@@ -65,8 +65,10 @@ async fn step(
     is_in_doubt: &Cell<bool>,
 ) -> Result<Step, Error> {
     let Some(sequence) = Sequence::longest(lines.iter().map(|line| &line.transfer)) else {
+        // The forecast comes first, or it could meet the same line, made meanwhile by another run.
+        let forecast = foresee(client, &lines[0].transfer).await?;
         if already_in(client, &lines[..1]).await? == 0 {
-            foresee(client, &lines[0].transfer).await?.require_commit()?;
+            forecast.require_commit()?;
             send_alone(client, &lines[0]).await?;
         }
         return Ok(Step::Done(1));

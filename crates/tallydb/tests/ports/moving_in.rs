@@ -1,5 +1,6 @@
-//! `tallydb import`, and the digest of history.
+//! `tallydb export` and `tallydb import`, and the digest of history.
 
+mod exports;
 mod lines;
 mod lives;
 mod retries;
@@ -12,6 +13,36 @@ impl Cluster {
     fn output_of(&self, words: &[&str]) -> Output {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tallydb"));
         command.args(words).env("TALLYDB_DIR", self.dir.path()).output().unwrap()
+    }
+
+    fn blank() -> Self {
+        Self::empty(1, Options::default())
+    }
+
+    #[track_caller]
+    fn printed(&self, words: &[&str]) -> String {
+        let output = self.output_of(words);
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    fn export(&self) -> String {
+        self.printed(&["export"])
+    }
+
+    #[track_caller]
+    fn takes(&self, file: &str) {
+        let (code, printed) = self.run_on(&["import"], file.as_bytes());
+        assert_eq!(code, 0, "{printed}");
+    }
+
+    /// A new cluster that has imported this one's export.
+    #[track_caller]
+    fn moved(&self) -> Self {
+        let new = Self::blank();
+        new.takes(&self.export());
+        new
     }
 
     /// Runs a command on a file with this text. Returns its exit code, and all that it printed.
@@ -82,14 +113,12 @@ fn books(cluster: &Cluster) -> Vec<Value> {
 }
 
 #[test]
-fn a_feed_is_imported_whole_however_often_and_from_wherever_it_was_cut() {
-    let (old, new) = (varied_ledger(), Cluster::start(1));
-    let feed = String::from_utf8(old.output_of(&["feed", "--once"]).stdout).unwrap();
-    let beginning = Vec::from_iter(feed.lines().take(20)).join("\n");
-    let as_windows_saves_it = format!("\u{feff}{}\r\n", feed.replace('\n', "\r\n"));
-    for text in [&beginning, &as_windows_saves_it, &feed] {
-        let (code, printed) = new.run_on(&["import"], text.as_bytes());
-        assert_eq!(code, 0, "{printed}");
+fn an_export_is_imported_whole_however_often_and_however_it_was_saved() {
+    let (old, new) = (varied_ledger(), Cluster::blank());
+    let export = old.export();
+    let as_windows_saves_it = format!("\u{feff}{}\r\n", export.replace('\n', "\r\n"));
+    for text in [&as_windows_saves_it, export.trim_end(), &export.replace('\n', " \n\n")] {
+        new.takes(text);
     }
     assert_eq!(books(&new), books(&old));
     let [was, is] = [&old, &new].map(|it| it.get("/v1/transfers?reference=order").ok());
@@ -178,7 +207,7 @@ fn a_line_that_is_added_until_its_hash_wraps_does_not_pass_the_digest() {
 
 #[test]
 fn a_capture_that_takes_nothing_from_its_payer_is_imported_as_it_was() {
-    let (old, new) = (varied_ledger(), Cluster::start(1));
+    let old = varied_ledger();
     old.post("/v1/holds", hold("split", &[(11, -10), (12, -10), (15, 20)], 600_000)).ok();
     for (id, amount, is_final) in [("some", 3, false), ("more", 9, true)] {
         let mut capture = transfer(id, 12, 15, amount);
@@ -186,19 +215,17 @@ fn a_capture_that_takes_nothing_from_its_payer_is_imported_as_it_was() {
         let answer = old.post("/v1/accounts/11/holds/split/capture", capture).ok();
         assert_eq!(answer["status"], "captured");
     }
-    let (code, printed) = new.run_on(&["import"], &old.output_of(&["feed", "--once"]).stdout);
-    assert_eq!(code, 0, "{printed}");
+    let new = old.moved();
     assert_eq!(books(&new), books(&old));
 }
 
 #[test]
 fn a_short_hold_that_was_lowered_during_a_freeze_keeps_its_expiry() {
-    let (old, new) = (varied_ledger(), Cluster::start(1));
+    let old = varied_ledger();
     old.post("/v1/holds", hold("short", &[(11, -9), (15, 9)], 3_600_000)).ok();
     old.post("/v1/accounts/15/freeze", json!({"id": "freeze"})).ok();
     old.post("/v1/accounts/11/holds/short/adjust", transfer("less", 11, 15, 4)).ok();
-    let (code, printed) = new.run_on(&["import"], &old.output_of(&["feed", "--once"]).stdout);
-    assert_eq!(code, 0, "{printed}");
+    let new = old.moved();
     let [was, is] = [&old, &new].map(|it| {
         let hold = it.get("/v1/accounts/11/holds/short").ok();
         hold["expires_at"].as_str().unwrap().parse::<u64>().unwrap()

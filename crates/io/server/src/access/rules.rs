@@ -158,6 +158,7 @@ pub fn of_request(request: &Request) -> Permission {
     match request {
         Request::Data(request) => match request {
             DataRequest::Commit(it) if tally_ledger::imported::is_imported(it) => Administer,
+            DataRequest::Write(op) if op.key == tally_ledger::keys::origin() => Administer,
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
             DataRequest::Read { .. }
             | DataRequest::History { .. }
@@ -246,6 +247,8 @@ fn only_an_admin_may_make_the_writes_of_an_import() {
     let (account, payer, id) = (AccountId(2), AccountId(1), sweep.id().clone());
     let pointer = tally_ledger::pointer::backfill::Pointer { account, payer, id };
     assert_eq!(of_request(&pointer.request()), Administer);
+    let origin = imported::Origin { history: String::new(), contents: [0; 16], is_finished: false };
+    assert_eq!([origin.begin(), origin.finish()].each_ref().map(of_request), [Administer; 2]);
 
     let (id, lasts) = (TransferId::new("b").unwrap(), std::time::Duration::from_secs(1));
     let life = imported::ImportedLife { lasts, first_expiry: Timestamp(1) };

@@ -10,15 +10,9 @@ impl Cluster {
         self.run_on(&["import"], text.as_bytes())
     }
 
-    #[track_caller]
-    fn import_feed_of(&self, old: &Self) {
-        let (code, printed) = self.run_on(&["import"], &old.output_of(&["feed", "--once"]).stdout);
-        assert_eq!(code, 0, "{printed}");
-    }
-
     /// Checks that the last of `lines` is blamed for this `cause`, and that nothing is written.
     #[track_caller]
-    fn refuses_file(&self, lines: &[Value], cause: &str) {
+    pub fn refuses_file(&self, lines: &[Value], cause: &str) {
         let (code, printed) = self.import(&[&[opening(99)], lines].concat());
         let blame = format!("line {}: {cause}", lines.len() + 1);
         assert!(code == 2 && printed.contains(&blame), "{blame}, but {printed}");
@@ -122,39 +116,23 @@ fn a_line_is_not_done_if_its_id_has_another_files_record() {
     let first = json!({"metadata": {"month": 3}});
     let refund = json!({"kind": "transfer", "reverses": {"payer": 1, "id": "funding"}});
     let refund = with(&transfer("r", 2, 1, 5), refund);
-    for line in [payment("t"), refund, cluster.placing(), capture(), opening(7)] {
+    let placing = with(&cluster.placing(), with(&first, json!({"id": "k"})));
+    let captured = with(&capture(), json!({"id": "k", "hold": "k"}));
+    let (alone, after_hold) = (|line| (None, line), (Some(placing), captured));
+    let files = [payment("t"), refund, cluster.placing(), opening(7)].map(alone);
+    for (above, line) in files.into_iter().chain([after_hold]) {
+        let import =
+            |line| cluster.import(&Vec::from_iter(above.clone().into_iter().chain([line])));
         let line = with(&line, first.clone());
         for _ in 0..2 {
-            assert_eq!(cluster.import(std::slice::from_ref(&line)).0, 0, "{line}");
+            assert_eq!(import(line.clone()).0, 0, "{line}");
         }
         let mut others = vec![json!({"metadata": {"month": 4}})];
         others.extend((line["kind"] == "transfer").then(|| json!({"effective_at": "2026-04-01"})));
         for other in others {
-            let (code, printed) = cluster.import(&[with(&line, other)]);
+            let (code, printed) = import(with(&line, other));
             assert!(code == 2 && printed.contains("already"), "{line}: {printed}");
         }
-    }
-}
-
-#[test]
-fn a_later_export_brings_a_holds_new_expiry_once() {
-    let (old, new) = (Cluster::start(1), Cluster::start(1));
-    let changes = [("longer", 2, 14 * DAY_MS), ("shorter", 2, DAY_MS / 2), ("shut", 300, DAY_MS)];
-    for (id, payee, _) in changes {
-        old.post("/v1/holds", hold(id, &[(1, -9), (payee, 9)], 2 * DAY_MS)).ok();
-    }
-    let earlier = old.output_of(&["feed", "--once"]).stdout;
-    assert_eq!(new.run_on(&["import"], &earlier).0, 0);
-    for (id, _, lasts) in changes {
-        let path = format!("/v1/accounts/1/holds/{id}/adjust");
-        old.post(&path, json!({"id": "new", "expires_in_ms": lasts})).ok();
-    }
-    old.post("/v1/accounts/300/freeze", json!({"id": "freeze"})).ok();
-    old.post("/v1/accounts/1/holds/shut/adjust", transfer("less", 1, 300, 4)).ok();
-    new.import_feed_of(&old);
-    assert_eq!(new.run_on(&["import"], &earlier).0, 0);
-    for (id, ..) in changes {
-        assert!(old.expiry(id).abs_diff(new.expiry(id)) < 150_000_000_000, "{id}");
     }
 }
 
@@ -193,7 +171,7 @@ pub fn stored_metadata(cluster: &Cluster, id: &str) -> String {
 
 #[test]
 fn a_refund_is_imported_after_the_void_of_a_dispute() {
-    let (old, new) = (Cluster::start(1), Cluster::start(1));
+    let old = Cluster::start(1);
     let order = json!({"reverses": {"payer": 1, "id": "order"}});
     old.post("/v1/accounts", json!({"id": 400})).ok();
     let shares = legs(&[(1, -50), (2, -50), (300, 50), (400, 50)]);
@@ -202,7 +180,7 @@ fn a_refund_is_imported_after_the_void_of_a_dispute() {
     old.post("/v1/accounts/300/metadata", json!({"id": "note", "metadata": {}})).ok();
     old.post("/v1/accounts/300/holds/dispute/void", json!({})).ok();
     old.post("/v1/transfers", with(&order, transfer("refund", 400, 1, 50))).ok();
-    new.import_feed_of(&old);
+    assert_eq!(old.moved().balance(1), old.balance(1));
 }
 
 #[test]
@@ -244,7 +222,6 @@ fn a_malformed_line_of_any_kind_is_noticed_before_anything_is_written() {
     let placing = cluster.placing();
     for (line, field, value) in [
         (capture(), "effective_at", json!(20_261_231)),
-        (capture(), "timestamp", json!(1_798_000_000_000u64)),
         (capture(), "legs", transfer("", 1, 300, 5)["legs"].take()),
         (capture(), "metadata", json!("a\0")),
         (opening(7), "credit_limit", json!(-5)),
@@ -264,7 +241,8 @@ fn a_capture_with_no_legs_moves_nothing() {
     let (placing, nothing) = (cluster.placing(), with(&capture(), json!({"legs": []})));
     cluster.refuses_file(&[placing.clone(), nothing.clone()], "legs");
     let lines = [placing, with(&capture(), json!({"id": "all", "final": false})), nothing];
-    assert_eq!([0, 1, 2].map(|first| cluster.import(&lines[first..]).0), [0; 3]);
+    assert_eq!([(); 2].map(|()| cluster.import(&lines).0), [0; 2]);
+    assert_eq!(cluster.balance(2), "1005");
 }
 
 #[test]
@@ -296,9 +274,7 @@ fn a_capture_of_more_than_is_left_refuses_the_file() {
     let (placing, cause) = (cluster.placing(), "legs: exceed what is left");
     cluster.refuses_file(&[placing.clone(), part("a", 6)], cause);
     cluster.refuses_file(&[placing.clone(), part("a", 3), part("b", 3)], cause);
-    assert_eq!(cluster.import(&[placing, part("a", 3)]).0, 0);
-    cluster.refuses_file(&[part("b", 3)], cause);
-    assert_eq!(cluster.import(&[part("a", 3), part("b", 2)]).0, 0);
+    assert_eq!(cluster.import(&[placing, part("a", 3), part("b", 2)]).0, 0);
 }
 
 #[test]

@@ -128,19 +128,6 @@ fn an_adjustment_with_a_short_life_keeps_its_outcome_and_does_not_end_its_hold()
 }
 
 #[test]
-fn an_import_says_if_a_feed_lacks_its_declines() {
-    let cluster = Cluster::start(1);
-    let [plain, whole] =
-        [&["feed", "--once"][..], &["export"]].map(|it| cluster.output_of(it).stdout);
-    let cut = whole.strip_suffix(b"{\"kind\":\"end\"}\n").unwrap_or(&whole);
-    let by_hand = br#"{"kind": "account_opened", "account": 7}"#;
-    for (file, is_lacking) in [(&plain[..], true), (cut, true), (&whole, false), (by_hand, false)] {
-        let (code, printed) = cluster.run_on(&["import"], file);
-        assert_eq!((code, printed.contains("tallydb export")), (0, is_lacking), "{printed}");
-    }
-}
-
-#[test]
 fn a_hold_keeps_its_expiry_and_its_answers_whatever_became_of_its_accounts() {
     let mut old = Cluster::start(1);
     let lasting = ("/v1/holds", hold("lasting", &[(1, -9), (300, 9)], DAY_MS / 2));
