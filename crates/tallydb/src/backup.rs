@@ -9,7 +9,7 @@ use std::{
 use serde_json::json;
 use tally_backup::{BucketError, Error, Progress, Repository, Summary, Target};
 use tally_client::{Client, Invalid, Timestamp};
-use tally_server::ClusterDescription;
+use tally_server::{ClusterDescription, place};
 use tokio::{
     signal::unix::{SignalKind, signal},
     time::timeout,
@@ -28,7 +28,7 @@ const MAX_SILENCE: Duration = Duration::from_secs(30);
 #[derive(Debug, clap::Args)]
 pub struct Backup {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables. It can hold many backups
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = place::url)]
     to: String,
     /// Copy only the history since the newest backup there
     // Gains space and time: a layer costs only what has changed. Off because such a layer is
@@ -50,7 +50,7 @@ pub struct Backup {
     // Gains a smaller backup; by how much was not measured. Off because the backup is then worth
     // only as much as the archive. Turn it on if the archive is kept as safe as the backups. No
     // journal entry covers the choice; journal/bug-16-self-contained-layer.md has its risk.
-    #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL")]
+    #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL", value_parser = place::url)]
     archive: Option<String>,
     /// Copy what the archive holds too, so that the backup needs nothing else
     // Gains a backup that outlives the archive. Off because `archive` is given in order to copy
@@ -63,7 +63,7 @@ pub struct Backup {
 #[derive(Debug, clap::Args)]
 pub struct Restore {
     /// Where the backups are
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = place::url)]
     from: String,
     /// The moment to restore: any timestamp or RFC 3339 time up to the newest backup [default: that]
     #[arg(long, value_parser = parse_time)]
@@ -75,7 +75,7 @@ pub struct Restore {
     #[arg(long)]
     allow_no_keys: bool,
     /// Where the old cluster's archive is now [default: where it was at the backup]
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = place::url)]
     old_archive: Option<String>,
 }
 

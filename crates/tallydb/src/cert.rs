@@ -11,7 +11,7 @@ pub enum Command {
     /// Make a cluster's authority. Clients need its ca.pem; keep its ca.key off the nodes
     Ca {
         /// The directory to write
-        #[arg(long, value_name = "DIR")]
+        #[arg(long, value_name = "DIR", value_parser = tally_server::place::path)]
         out: PathBuf,
         /// How long it is valid
         #[arg(long, default_value = "10years", value_parser = parse_duration)]
@@ -38,7 +38,7 @@ pub struct Order {
     #[arg(long, required = true, value_delimiter = ',')]
     host: Vec<String>,
     /// The directory to write
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = tally_server::place::path)]
     out: PathBuf,
     /// How long it is valid
     #[arg(long, default_value = "1year", value_parser = parse_duration)]

@@ -32,7 +32,7 @@ pub struct Args {
     /// nothing]
     // Gains books that outlast the process. Off so that each test starts clean; a fresh start took
     // 0.6 s, and a resumed one 1.5 s. Turn it on to keep your data. See journal/the-way-in.md.
-    #[arg(long)]
+    #[arg(long, value_parser = tally_server::place::path)]
     dir: Option<PathBuf>,
     /// Where to serve HTTP; port 0 picks a free one. With this flag, the other ports are free ones
     /// unless they are given too [default: 127.0.0.1:7402]

@@ -16,6 +16,7 @@ use crate::output::{Output, millis, table};
 pub struct Args {
     /// The lab's directory, which holds lab.json, the logs and the nodes' data
     #[arg(long, global = true, env = "TALLYDB_DIR", value_name = "DIR")]
+    #[arg(value_parser = tally_server::place::path)]
     dir: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,

@@ -30,6 +30,7 @@ pub enum Command {
     Inspect {
         /// The file to write, or `-` for standard output
         #[arg(long, value_name = "FILE", default_value = "-")]
+        #[arg(value_parser = tally_server::place::path)]
         out: PathBuf,
         #[command(flatten)]
         config: ConfigArgs,
@@ -65,7 +66,7 @@ pub struct PlanArgs {
     #[arg(long)]
     name: Option<String>,
     /// The file to write
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = tally_server::place::path)]
     out: PathBuf,
     #[command(flatten)]
     output: Output,

@@ -1,6 +1,7 @@
 //! A place for files, which is named by a URL. Backups are kept in one too.
 
 mod directory;
+mod encoded;
 mod s3;
 
 use std::{
@@ -17,7 +18,10 @@ use object_store::{
     local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 
-use crate::{Error, Result};
+use crate::{
+    Result,
+    place::{Place, refusal},
+};
 
 /// How long one request may take, such as the upload of a whole file.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -34,7 +38,8 @@ pub struct Bucket {
 
 impl Bucket {
     /// Takes a path, `file:///path` or `s3://bucket/prefix`. S3's settings come from the usual
-    /// `AWS_` variables. A directory need not exist until something is written.
+    /// `AWS_` variables. A directory need not exist until something is written. What somebody has
+    /// typed goes through [`place::url`](crate::place::url) first.
     ///
     /// A request that fails is retried for a few seconds.
     pub fn open(url: &str) -> Result<Self> {
@@ -49,31 +54,27 @@ impl Bucket {
     }
 
     fn open_with(url: &str, retries: RetryConfig) -> Result<Self> {
-        let Some(directory) = Self::directory_of(url)? else {
-            let place = &url["s3://".len()..];
-            let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-            let s3 = s3::from_env().with_bucket_name(bucket).with_retry(retries);
-            let store = Arc::new(PrefixStore::new(s3.build()?, prefix));
-            return Ok(Self { store, directory: None });
+        let directory = match Place::of(url)? {
+            Place::Directory(path) => absolute(path)?,
+            Place::S3 { bucket, prefix } => {
+                let s3 = s3::from_env().with_bucket_name(bucket).with_retry(retries).build()?;
+                let store = encoded::under(Arc::new(s3), prefix);
+                let store = store.or(Err(refusal(url, "has `..` or a control character")))?;
+                return Ok(Self { store, directory: None });
+            }
         };
-        let prefix = Path::from_absolute_path(&directory).or(Err(Error::Url(url.into())))?;
+        let prefix = Path::from_absolute_path(&directory);
+        let prefix = prefix.or(Err(refusal(url, "has a character that no place may have")))?;
         let store = PrefixStore::new(LocalFileSystem::new(), prefix);
         Ok(Self { store: Arc::new(store), directory: Some(directory) })
     }
 
     /// The directory that a URL names, or `None` if it is S3's.
     pub fn directory_of(url: &str) -> Result<Option<PathBuf>> {
-        let path = match url.split_once("://") {
-            None => url,
-            Some(("file", path)) => path,
-            Some(("s3", _)) => return Ok(None),
-            Some(_) => return Err(Error::Url(url.into())),
-        };
-        let directory = directory::resolve(std::path::absolute(path)?);
-        if directory.components().any(|it| it == Component::ParentDir) {
-            return Err(Error::Url(url.into()));
+        match Place::of(url)? {
+            Place::Directory(path) => absolute(path).map(Some),
+            Place::S3 { .. } => Ok(None),
         }
-        Ok(Some(directory))
     }
 
     /// All of a file, if it exists.
@@ -172,6 +173,14 @@ impl Bucket {
         };
         blocking(sync).await
     }
+}
+
+fn absolute(path: &str) -> Result<PathBuf> {
+    let directory = directory::resolve(std::path::absolute(path)?);
+    if directory.components().any(|it| it == Component::ParentDir) {
+        return Err(refusal(path, "has `..` after a folder that does not exist"));
+    }
+    Ok(directory)
 }
 
 async fn blocking<T: Send + 'static>(

@@ -29,6 +29,7 @@ mod decompress;
 mod file;
 mod inheritance;
 mod names;
+pub mod place;
 mod rows;
 mod store;
 
@@ -45,7 +46,7 @@ use tally_types::ArchiveFault;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Error {
-    #[error("{0} is not a directory, or a file:// or s3:// URL")]
+    #[error("{0}")]
     Url(String),
     #[error("the object store did not answer in time")]
     Timeout,

@@ -7,6 +7,7 @@ use std::{fmt, fs, net::SocketAddr, path::PathBuf, str::FromStr, time::Duration}
 use anyhow::{Context, bail, ensure};
 use clap::{ArgMatches, Args, Command, FromArgMatches, error::ErrorKind, parser::ValueSource};
 use serde::{Deserialize, Serialize};
+use tally_archive::place;
 use tally_directory::Policy;
 use tally_security::{Identity, Subject, TokenHash};
 use tally_system::address;
@@ -254,12 +255,7 @@ impl Config {
         ensure!(self.retention >= Duration::from_secs(1), "`retention` must be at least 1s");
         let is_old_enough = self.archive_after >= Duration::from_secs(1);
         ensure!(is_old_enough, "`archive_after` must be at least 1s");
-        let bucket = self.archive.as_deref().map(tally_archive::Bucket::open);
-        bucket.transpose().context("`archive` cannot be used")?;
-        for place in &self.backup_places {
-            let is_absolute = ["/", "file:///", "s3://"].iter().any(|it| place.starts_with(it));
-            ensure!(is_absolute, "`backup_places` takes absolute paths and s3:// URLs: {place:?}");
-        }
+        self.check_places()?;
         ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
         ensure!(self.lab || self.faults == Faults::default(), "`faults` needs `lab`");
         for server in &self.time_servers {
@@ -295,6 +291,24 @@ impl Config {
         ensure!(self.token_grace >= Duration::from_secs(3), "`token_grace` must be at least 3s");
         ensure!(self.max_connections > 0, "`max_connections` must be at least 1");
         ensure!(!self.client_timeout.is_zero(), "`client_timeout` must not be zero");
+        Ok(())
+    }
+
+    fn check_places(&self) -> anyhow::Result<()> {
+        let folders =
+            [("data_dir", Some(&self.data_dir)), ("runtime_dir", self.runtime_dir.as_ref())];
+        for (name, folder) in folders {
+            let checked = folder.map(|folder| place::path(&folder.to_string_lossy()));
+            checked.transpose().with_context(|| format!("`{name}` cannot be used"))?;
+        }
+        let open = |url: &str| tally_archive::Bucket::open(&place::url(url)?);
+        self.archive.as_deref().map(open).transpose().context("`archive` cannot be used")?;
+        // With no bucket, it allows all of them.
+        for url in self.backup_places.iter().filter(|url| *url != "s3://") {
+            place::url(url).context("`backup_places` cannot be used")?;
+            let is_absolute = ["/", "file:///", "s3://"].iter().any(|it| url.starts_with(it));
+            ensure!(is_absolute, "`backup_places` takes absolute paths and s3:// URLs: {url:?}");
+        }
         Ok(())
     }
 
@@ -515,6 +529,13 @@ mod tests {
             [config.inbox_weight(), limits.queued_reads, limits.engine_reads].map(|it| it >> 10)
         });
         assert_eq!(counts, [[2, 8, 4], [8, 32, 16], [32, 128, 64], [64, 128, 64]]);
+    }
+
+    #[test]
+    fn the_places_in_a_file_are_checked() {
+        let is_sound = |file| merged(file, &[]).unwrap().check_places().is_ok();
+        assert!(is_sound("data_dir = './~/data'\nbackup_places = ['/', 's3://']"));
+        assert!(!is_sound("data_dir = '~/data'") && !is_sound("archive = 's3:/books'"));
     }
 
     #[test]

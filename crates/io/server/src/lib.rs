@@ -105,3 +105,4 @@ pub use logging::LogFormat;
 pub use process::outlive_hangups;
 pub use replaced::IdInUse;
 pub use server::{init, mint, run};
+pub use tally_archive::place;

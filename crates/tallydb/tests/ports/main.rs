@@ -29,6 +29,7 @@ mod orders;
 mod outages;
 mod overloads;
 mod payments;
+mod places;
 mod printing;
 mod process;
 mod ranges;

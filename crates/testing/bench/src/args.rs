@@ -119,7 +119,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1 << 20, value_name = "N")]
     pub max_in_flight: usize,
     /// Keep the history here, for `tallydb check`
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = tally_server::place::path)]
     pub history: Option<PathBuf>,
     /// Share the load among this many machines. Give each the same flags, and --listen or --join
     // Gains more load than one machine can offer: ten offered 800,000 transfers a second

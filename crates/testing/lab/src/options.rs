@@ -41,7 +41,7 @@ pub struct Options {
     // Gains a lab whose engines grow by 6.3 bytes a transfer, and not 72. Off as on a node, and
     // because it cannot be undone. Turn it on, or give `archive_after`, to try the archive or for
     // long runs. See journal/archive.md.
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = tally_server::place::url)]
     pub archive: Option<String>,
     /// The age at which it moves, by default to DIR/archive [default: 1h, or as before]
     #[arg(long, value_parser = parse_duration)]
