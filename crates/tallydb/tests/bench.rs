@@ -164,6 +164,40 @@ fn several_machines_make_one_run() {
     assert!(run["clock_error_ms"].as_f64() > Some(0.0), "{run}");
 }
 
+/// Starts a run on three machines, of which the first, the host, has these further flags.
+fn share(lab: &Lab, bench: &str, hosts_flags: &str) -> [Child; 3] {
+    let address = lab.manifest().spare_address();
+    [hosts_flags, "--join", "--join"]
+        .map(|role| lab.spawn(&format!("{bench} --machines 3 {role} {address}")))
+}
+
+#[test]
+fn machines_share_the_accounts_and_the_check_and_keep_one_history() {
+    let lab = Lab::up(1);
+    // Each machine has a mint's accounts. Holds and the feed leave the replay to the host.
+    let bench = "bench --json --accounts 132000 --rate 50 --timeout 60s --seconds 2";
+    for workload in ["history", "hostile --feed rust"] {
+        let bench = format!("{bench} --workload {workload}");
+        let [run, ..] = share(&lab, &bench, "--history kept --listen").map(|it| finish(it, true));
+        assert!(run["checked"]["balances"].as_u64() > Some(132_000), "{run}");
+        assert_eq!(lab.run("check kept --json")["counts"], run["checked"]);
+    }
+    let funded = lab.run("statement 132000 --json --timeout 60s");
+    assert_eq!(funded["entries"].as_array().unwrap().last().unwrap()["amount"], "200000000000");
+}
+
+#[test]
+fn a_shared_check_finds_money_that_moves_behind_its_back() {
+    let lab = Lab::up(1);
+    let bench = format!("{BENCH} --seconds 20 --workload hot-payee --seed 1");
+    let [host, guests @ ..] = share(&lab, &bench, "--listen");
+    lab.await_load();
+    lab.run("transfer send 1=-1 2=1 --timeout 60s");
+    let run = finish(host, false);
+    assert!(run["problems"][0].as_str().unwrap().starts_with("account "), "{run}");
+    guests.into_iter().for_each(|guest| _ = finish(guest, true));
+}
+
 #[test]
 fn a_trace_is_replayed() {
     let lab = Lab::up(1);

@@ -81,7 +81,7 @@ fn a_machine_that_is_given_another_cluster_sends_it_nothing() {
     let guest = real.spawn_by_address(&format!("{bench} --join {address}"));
     let host = lab.spawn(&format!("{bench} --listen {address}"));
     assert_refused(guest, "two clusters");
-    assert_refused(host, "a machine left");
+    assert_refused(host, "two clusters");
     assert_eq!(real.state(), before);
 }
 

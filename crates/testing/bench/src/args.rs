@@ -121,14 +121,15 @@ pub struct Args {
     /// Keep the history here, for `tallydb check`
     #[arg(long, value_name = "FILE", value_parser = tally_server::place::path)]
     pub history: Option<PathBuf>,
-    /// Share the load among this many machines. Give each the same flags, and --listen or --join
+    /// Share the set-up, the load and the check among this many machines, which must all reach one
+    /// another on any TCP port. Give each the same flags, and --listen or --join
     // Gains more load than one machine can offer: ten offered 800,000 transfers a second
     // (docs/measurements/scale.md). Off because it needs those machines. Turn it on when the
     // generator is the limit. See journal/scale-history.md.
     #[arg(long, default_value_t = 1, value_name = "N", requires = "meeting")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub machines: u16,
-    /// Be the machine that sets up, reports and checks, and await the others on this TCP and UDP port
+    /// Be the machine that reports, and await the others on this TCP and UDP port
     #[arg(long, value_name = "HOST:PORT", group = "meeting")]
     pub listen: Option<String>,
     /// Be one of the others

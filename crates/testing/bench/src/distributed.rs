@@ -1,8 +1,9 @@
 //! One run from several machines.
 //!
-//! All are started with the same flags. The *host* sets the cluster up, tells each *guest* which
-//! share of the load is its own and when to start, and afterwards takes in their figures and
-//! histories. So there is one summary, and one check of every answer that any machine got.
+//! All are started with the same flags, and meet at the *host*, which tells each *guest* where the
+//! others are. From then on all take the same steps, as a [`Team`]: each opens and reads its share of the
+//! accounts, offers its share of the load, and does its share of the check. The host makes the choices,
+//! and prints the one summary.
 //!
 //! The host's oscillator is the history's clock. Guests follow it with an interval clock, and
 //! record the earliest that a request can have started and the latest that it can have ended. The
@@ -10,18 +11,19 @@
 
 use std::{
     fs::File,
-    io::{self, Read, Seek, Write},
-    net::{TcpListener, TcpStream, UdpSocket},
+    io::{self, Seek},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, UdpSocket},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tally_checker::{Team, receive, send};
 use tally_clock::{Clock, Config, Drift, Reference, Source, TimeServer};
-use tally_types::{Interval, NodeId, Timestamp, wire};
+use tally_types::{Interval, NodeId, Timestamp};
 
-use crate::{Args, WAIT_TIMEOUT, args::Choices, books::Books, run::Share, worker::Origin};
+use crate::{Args, WAIT_TIMEOUT, args::Choices, worker::Origin};
 
 /// Time for the threads to start, before the first request is due.
 const HEAD_START: Duration = Duration::from_millis(50);
@@ -53,147 +55,154 @@ fn widen(now: Interval, length: Duration, zero: Timestamp) -> [u64; 2] {
 
 /// What a guest is told when it arrives.
 #[derive(Serialize, Deserialize)]
-pub struct Assignment {
+struct Assignment {
     /// The host is machine 0.
-    pub machine: usize,
-    pub choices: Choices,
+    machine: usize,
+    choices: Choices,
     flags: String,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Start {
-    /// On the host's clock.
-    zero: Timestamp,
-    /// Roughly the same moment, on the cluster's.
-    timestamp: Timestamp,
+/// The machines of a run, as one of them knows them. It may be the only one.
+pub struct Meeting {
+    pub team: Team,
+    pub choices: Choices,
+    /// The host's, if there are several machines.
+    clock: Option<Clock>,
 }
 
-/// The machine that sets a run up and checks it. It may have no guests.
-pub struct Host {
-    guests: Vec<TcpStream>,
-    reference: Reference,
-}
+impl Meeting {
+    /// Waits until every machine has come. The host's `choices` prevail.
+    pub fn convene(args: &Args, choices: Choices) -> anyhow::Result<Self> {
+        match (&args.listen, &args.join) {
+            (Some(address), _) => Self::host(args, address, choices),
+            (_, Some(address)) => Self::join(args, address),
+            _ => Ok(Self { team: Team::default(), choices, clock: None }),
+        }
+    }
 
-impl Host {
-    /// Waits until every guest has come.
-    pub fn gather(args: &Args, choices: Choices) -> anyhow::Result<Self> {
-        let mut host = Self { guests: Vec::new(), reference: Reference::from_wall_clock() };
-        let Some(address) = &args.listen else { return Ok(host) };
+    fn host(args: &Args, address: &str, choices: Choices) -> anyhow::Result<Self> {
         let listener =
             TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        let (socket, source) = (UdpSocket::bind(address)?, Source::Reference(host.reference));
-        let server = TimeServer::new(socket, source, Duration::ZERO);
+        let (socket, reference) = (UdpSocket::bind(address)?, Reference::from_wall_clock());
+        let server = TimeServer::new(socket, Source::Reference(reference), Duration::ZERO);
         thread::Builder::new().name("time".into()).spawn(move || server.serve())?;
+        let (mut guests, mut addresses) = (Vec::new(), Vec::new());
         for machine in 1..args.machines.into() {
-            let (mut guest, _) = listener.accept()?;
-            send(&mut guest, &Assignment { machine, choices, flags: args.common_flags() })?;
-            host.guests.push(guest);
+            let (guest, from) = listener.accept()?;
+            send(&guest, &Assignment { machine, choices, flags: args.common_flags() })?;
+            let port = receive(&guest).with_context(|| format!("a machine left ({from})"))?;
+            addresses.push(SocketAddr::new(from.ip().to_canonical(), port));
+            guests.push(guest);
         }
-        Ok(host)
+        guests.iter().try_for_each(|guest| send(guest, &addresses))?;
+        let clock = (!guests.is_empty()).then(|| Clock::local(reference, Duration::ZERO));
+        Ok(Self { team: Team::new(0, guests)?, choices, clock })
     }
 
-    /// Tells the guests which cluster they may load.
-    pub fn announce(&mut self, books: &Books) -> anyhow::Result<()> {
-        self.guests.iter_mut().try_for_each(|guest| send(guest, books))
-    }
+    fn join(args: &Args, address: &str) -> anyhow::Result<Self> {
+        let host = with_retries(|| TcpStream::connect(address));
+        let host = host.with_context(|| format!("cannot reach {address}"))?;
+        let Assignment { machine, choices, flags } = receive(&host)?;
+        ensure!(flags == args.common_flags(), "the host has other flags: {flags}");
+        let (own, hosts) = (host.local_addr()?.ip(), host.peer_addr()?.ip());
+        let any: IpAddr =
+            if own.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let listener = TcpListener::bind((any, 0))?;
+        send(&host, &listener.local_addr()?.port())?;
+        let guests: Vec<SocketAddr> = receive(&host).context("the host has left")?;
 
-    /// Waits until every guest is connected to the cluster.
-    pub fn await_guests(&mut self) -> anyhow::Result<()> {
-        self.guests.iter_mut().try_for_each(receive).context("a machine left before the load")
-    }
-
-    /// Fixes the moment at which the load starts. The cluster's time is now about `timestamp`.
-    pub fn start(&mut self, timestamp: Timestamp) -> anyhow::Result<Origin> {
-        if self.guests.is_empty() {
-            return Ok(Origin { instant: Instant::now() + HEAD_START, timestamp, host: None });
-        }
-        let instant = Instant::now() + LONG_HEAD_START;
-        let zero = self.reference.now() + LONG_HEAD_START;
-        let timestamp = timestamp + (LONG_HEAD_START - HEAD_START);
-        self.guests.iter_mut().try_for_each(|guest| send(guest, &Start { zero, timestamp }))?;
-        let clock = Clock::local(self.reference, Duration::ZERO);
-        Ok(Origin { instant, timestamp, host: Some(HostClock { clock, zero }) })
-    }
-
-    /// Waits until every guest's requests have ended, and adds what they measured to `share`.
-    pub fn collect(&mut self, share: &mut Share) -> anyhow::Result<()> {
-        for guest in &mut self.guests {
-            share.add(receive(guest).context("cannot get a machine's figures")?);
-        }
-        Ok(())
-    }
-
-    /// Adds the guests' histories to the host's, which must be finished.
-    pub fn merge_histories(self, history: &File) -> anyhow::Result<()> {
-        for mut guest in self.guests {
-            let length = receive(&mut guest)?;
-            tally_checker::append(history, &mut guest, length)?;
-            send(&mut guest, &())?;
-        }
-        Ok(())
-    }
-}
-
-/// A machine that only offers load.
-pub struct Guest {
-    host: TcpStream,
-    clock: Clock,
-}
-
-impl Guest {
-    pub fn join(args: &Args, address: &str) -> anyhow::Result<(Self, Assignment)> {
-        let deadline = Instant::now() + WAIT_TIMEOUT;
-        let mut host = loop {
-            match TcpStream::connect(address) {
-                Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(100)),
-                result => break result.with_context(|| format!("cannot reach {address}"))?,
+        let mut links = vec![(0, host)];
+        for (other, mut address) in (1..machine).zip(guests) {
+            if address.ip().is_loopback() {
+                address.set_ip(hosts);
             }
-        };
-        let assignment: Assignment = receive(&mut host)?;
-        ensure!(
-            assignment.flags == args.common_flags(),
-            "the host has other flags: {}",
-            assignment.flags
-        );
+            let link = TcpStream::connect(address)
+                .with_context(|| format!("cannot reach another machine at {address}"))?;
+            send(&link, &machine)?;
+            links.push((other, link));
+        }
+        listener.set_nonblocking(true)?;
+        for _ in machine + 1..args.machines.into() {
+            let (link, _) =
+                with_retries(|| listener.accept()).context("a machine did not connect")?;
+            links.push((receive(&link)?, link));
+        }
+        links.sort_by_key(|(machine, _)| *machine);
+        let team = Team::new(machine, links.into_iter().map(|(_, link)| link).collect())?;
+
         let config = Config { servers: vec![address.into()], ..Config::default() };
         let clock = Clock::start(NodeId(0), &config)?;
         clock.wait(WAIT_TIMEOUT).interval.context("the host's clock does not answer over UDP")?;
-        Ok((Self { host, clock }, assignment))
+        Ok(Self { team, choices, clock: Some(clock) })
     }
 
-    pub fn await_books(&mut self) -> anyhow::Result<Books> {
-        receive(&mut self.host).context("the host has left, and its output says why")
+    pub fn is_host(&self) -> bool {
+        self.team.me() == 0
     }
 
-    /// Says that this machine is ready, and waits for the host to be.
-    pub fn start(&mut self) -> anyhow::Result<Origin> {
-        send(&mut self.host, &())?;
-        let Start { zero, timestamp } = receive(&mut self.host).context("the host has left")?;
-        let now = self.clock.now().interval.context("the host's clock has stopped answering")?;
-        let host = Some(HostClock { clock: self.clock.clone(), zero });
-        Ok(Origin { instant: Instant::now() + (zero - now.earliest), timestamp, host })
+    /// Waits for every machine's result of a step. If any has failed, all do.
+    pub fn all<T: Serialize + DeserializeOwned>(
+        &self,
+        own: anyhow::Result<T>,
+    ) -> anyhow::Result<Vec<T>> {
+        match own {
+            Err(error) => {
+                _ = self.team.gather(Err::<T, _>(format!("{error:#}")));
+                Err(error)
+            }
+            Ok(own) => {
+                let results = self.team.gather(Ok::<_, String>(own))?.into_iter().enumerate();
+                let blame = |machine, error| anyhow!("machine {machine} failed: {error}");
+                results.map(|(machine, it)| it.map_err(|error| blame(machine, error))).collect()
+            }
+        }
     }
 
-    /// Returns once the host has it all.
-    pub fn send_results(mut self, share: &Share, mut history: &File) -> anyhow::Result<()> {
-        send(&mut self.host, share)?;
-        send(&mut self.host, &history.metadata()?.len())?;
-        history.rewind()?;
-        io::copy(&mut history, &mut self.host)?;
-        receive(&mut self.host)
+    /// Has the host take a step, and gives every machine the result.
+    pub fn by_host<T: Serialize + DeserializeOwned>(
+        &self,
+        step: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let results = self.all(self.is_host().then(step).transpose())?;
+        Ok(results.into_iter().flatten().next().expect("the host has taken the step"))
+    }
+
+    /// Fixes the moment at which the load starts. The cluster's time is now about `timestamp`.
+    pub fn start(&self, timestamp: Timestamp) -> anyhow::Result<Origin> {
+        let Some(clock) = self.clock.clone() else {
+            return Ok(Origin { instant: Instant::now() + HEAD_START, timestamp, host: None });
+        };
+        let now = || clock.now().interval.context("the host's clock has stopped answering");
+        let zero = self.by_host(|| Ok(now()?.earliest + LONG_HEAD_START))?;
+        let instant = Instant::now() + (zero - now()?.earliest);
+        let timestamp = timestamp + (LONG_HEAD_START - HEAD_START);
+        Ok(Origin { instant, timestamp, host: Some(HostClock { clock, zero }) })
+    }
+
+    /// Adds the guests' histories to the host's. All must be finished.
+    pub fn merge_histories(&self, mut history: &File) -> io::Result<()> {
+        if self.is_host() {
+            for guest in (1..self.team.size()).map(|machine| self.team.link(machine)) {
+                tally_checker::append(history, guest, receive(guest)?)?;
+            }
+        } else {
+            send(self.team.link(0), &history.metadata()?.len())?;
+            history.rewind()?;
+            io::copy(&mut history, &mut self.team.link(0))?;
+        }
+        self.team.gather(()).map(drop)
     }
 }
 
-fn send(stream: &mut TcpStream, message: &impl Serialize) -> anyhow::Result<()> {
-    let body = wire::encode(message);
-    Ok(stream.write_all(&[&u32::try_from(body.len())?.to_le_bytes(), &body[..]].concat())?)
-}
-
-fn receive<T: DeserializeOwned>(stream: &mut TcpStream) -> anyhow::Result<T> {
-    let (mut length, mut body) = ([0; 4], Vec::new());
-    stream.read_exact(&mut length)?;
-    stream.take(u32::from_le_bytes(length).into()).read_to_end(&mut body)?;
-    Ok(wire::decode(&body)?)
+/// Tries again and again, since machines do not start at once.
+fn with_retries<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    loop {
+        match attempt() {
+            Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(100)),
+            result => return result,
+        }
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@
 //! 4. Transfers of unknown outcome are sent again until they have one. Every balance is read again.
 //! 5. [`tally_checker`] replays the history. Only then is the run `verified`.
 //!
-//! Several machines can share stage 3, as `distributed` explains. Nothing else may use a run's
+//! Several machines can share every stage, as `distributed` explains. Nothing else may use a run's
 //! accounts while it lasts, except through [`alongside`].
 //!
 //! The load goes through the Rust client, or with `--via` through nodes' gateways (`gateway`).
@@ -57,10 +57,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Unlike other commands it makes money up, so it never falls back on the usual address.
     let is_named = args.cluster.description()?.is_some() || !args.cluster.address.is_empty();
     anyhow::ensure!(is_named, Invalid::new("cluster", "give --dir or --address"));
-    if let Some(host) = &args.join {
-        return run::assist(&args, host);
-    }
     let summary = run::measure(&args, |_| {})?;
+    if args.join.is_some() {
+        return Ok(());
+    }
     if args.json {
         eprintln!("{summary}");
         println!("{}", serde_json::to_string(&summary)?);

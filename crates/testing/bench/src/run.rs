@@ -14,17 +14,17 @@ use std::{
 use anyhow::Context;
 use clap::Parser;
 use futures::future::try_join_all;
-
 use serde::{Deserialize, Serialize};
-use tally_checker::{Event, HistoryFile, check_file};
+use tally_checker::{Event, HistoryFile, check_shared};
 use tally_client::{Client, Timestamp, with_retries};
 use tally_server::ClusterArgs;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::{
-    Args, FeedFigures, Summary, Usage, WAIT_TIMEOUT, baseline,
+    Args, FeedFigures, Summary, Usage, WAIT_TIMEOUT,
+    baseline::{self, Reader},
     books::Books,
-    distributed::{Guest, Host},
+    distributed::Meeting,
     feed::Consumer,
     machine::{LoadThread, Machine},
     meter::Measurements,
@@ -63,11 +63,12 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn add(&mut self, other: Self) {
+    fn add(mut self, other: Self) -> Self {
         self.measurements.add(&other.measurements);
         self.findings.add(other.findings);
         self.bench.cpu_seconds += other.bench.cpu_seconds;
         self.bench.peak_rss_mib = self.bench.peak_rss_mib.max(other.bench.peak_rss_mib);
+        self
     }
 }
 
@@ -117,25 +118,28 @@ pub fn alongside<T>(
     })
 }
 
-/// Runs the benchmark. `started` is called shortly before the first request is due.
+/// Runs this machine's part of the benchmark. `started` is called shortly before the first request is due.
 /// A wrong answer is no error here: it is in the summary.
 pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summary> {
     let (began, choices) = (Instant::now(), args.choose());
-    let Plan { scope, length, schedules } = args.plan(choices)?;
-    let threads = schedules.len();
+    // Bad flags are refused before any machine is waited for.
+    let plan = args.plan(choices)?;
     let (file, scratch) = create_history(args)?;
     let history = HistoryFile::new(file.try_clone()?)?;
-    let mut host = Host::gather(args, choices)?;
+    let meeting = Meeting::convene(args, choices)?;
+    let Plan { scope, length, schedules } =
+        if meeting.is_host() { plan } else { args.plan(meeting.choices)? };
+    let threads = schedules.len();
 
     let runtime = Builder::new_multi_thread().worker_threads(SETUP_THREADS).enable_all().build()?;
-    let (client, books) = runtime.block_on(prepare(args, &scope))?;
-    host.announce(&books)?;
-    let load_threads = LoadThread::all_of(0, args, &books, schedules)?;
+    let (client, books) = prepare(args, &scope, &meeting, &runtime)?;
+    let load_threads = LoadThread::all_of(meeting.team.me(), args, &books, schedules)?;
+    let reader = Reader { runtime: &runtime, client: &client, meeting: &meeting, scope: &scope };
     let mut recorder = history.recorder();
-    let baseline = runtime.block_on(baseline::record_opening(&client, &scope, &mut recorder))?;
-    host.await_guests()?;
-    let now = runtime.block_on(with_retries(|| client.clock()))?;
-    let (origin, setup) = (host.start(now.earliest.max(baseline))?, began.elapsed());
+    let baseline = reader.record_opening(&mut recorder)?;
+    let now =
+        meeting.by_host(|| Ok(runtime.block_on(with_retries(|| client.clock()))?.earliest))?;
+    let (origin, setup) = (meeting.start(now.max(baseline))?, began.elapsed());
     let (ended, (books, told)) = (Arc::new(OnceLock::new()), channel());
     let clients = load_threads.iter().flat_map(|it| it.clients.clone()).collect();
     started(Load { origin: origin.instant, clients, ended: ended.clone(), books });
@@ -150,15 +154,14 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
     };
     let end = OnceLock::new();
     let (share, feed) = thread::scope(|threads| {
-        let consumer = args.feed.map(|via| {
+        let consumer = args.feed.filter(|_| meeting.is_host()).map(|via| {
             let (scope, origin, recorder) = (&scope, origin.instant, history.recorder());
             let consumer = Consumer { args, via, scope, baseline, origin, end: &end, recorder };
             threads.spawn(|| consumer.run())
         });
-        let share = machine.work(load_threads, &runtime, &client).and_then(|mut share| {
-            host.collect(&mut share)?;
+        let share = meeting.all(machine.work(load_threads, &runtime, &client)).map(|shares| {
             told.iter().for_each(|event| recorder.record(event));
-            Ok(share)
+            shares.into_iter().reduce(Share::add).expect("this machine has one")
         });
         let feed = consumer.map(|consumer| {
             let present = runtime.block_on(baseline::present(&client));
@@ -168,17 +171,19 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
         anyhow::Ok((share?, feed))
     })?;
 
-    let unclosed = runtime
-        .block_on(baseline::record_closing(&client, &scope, &mut recorder, origin.instant))
-        .err();
+    let unclosed = reader.record_closing(&mut recorder, &origin).err();
     let ranges = runtime.block_on(client.with_timeout(args.timeout).ranges()).unwrap_or_default();
     drop(recorder);
     history.finish().context("cannot write the history")?;
     let checking = Instant::now();
-    host.merge_histories(&file).context("cannot merge the histories")?;
-    let report = check_file(&file, &scratch).context("cannot check the history")?;
+    let report =
+        check_shared(&meeting.team, &file, &scratch).context("cannot check the history")?;
+    let checking = checking.elapsed();
+    if meeting.by_host(|| Ok(args.history.is_some()))? {
+        meeting.merge_histories(&file).context("cannot merge the histories")?;
+    }
     let measured = Measured {
-        seed: choices.seed,
+        seed: meeting.choices.seed,
         accounts: scope.funded,
         ranges: ranges.len(),
         replicas: ranges
@@ -194,31 +199,7 @@ pub fn measure(args: &Args, started: impl FnOnce(Load)) -> anyhow::Result<Summar
         unclosed,
         feed,
     };
-    Ok(Summary::new(args, measured, report, checking.elapsed()))
-}
-
-/// Offers a share of the load of the run that is hosted at `host`.
-pub fn assist(args: &Args, host: &str) -> anyhow::Result<()> {
-    let (mut guest, assignment) = Guest::join(args, host)?;
-    let Plan { scope, length, schedules } = args.plan(assignment.choices)?;
-    let (file, _) = create_history(args)?;
-    let history = HistoryFile::new(file.try_clone()?)?;
-    let books = guest.await_books()?;
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    let client = runtime.block_on(args.cluster.connect())?;
-    let load_threads = LoadThread::all_of(assignment.machine, args, &books, schedules)?;
-    let origin = guest.start()?;
-    let machine = Machine {
-        args,
-        origin: &origin,
-        funded: scope.funded,
-        length,
-        history: &history,
-        ended: &Arc::default(),
-    };
-    let share = machine.work(load_threads, &runtime, &client)?;
-    history.finish().context("cannot write the history")?;
-    guest.send_results(&share, &file).context("cannot hand the results to the host")
+    Ok(Summary::new(args, measured, report, checking))
 }
 
 /// An empty file for the history, and a directory with room to check it.
@@ -235,17 +216,24 @@ fn create_history(args: &Args) -> anyhow::Result<(File, PathBuf)> {
 }
 
 /// Readies the cluster, and returns a client with a long timeout.
-async fn prepare(args: &Args, scope: &Scope) -> anyhow::Result<(Client, Books)> {
-    let connect = |_| args.cluster.connect();
-    let clients = try_join_all((0..SETUP_THREADS).map(connect)).await?;
+fn prepare(
+    args: &Args,
+    scope: &Scope,
+    meeting: &Meeting,
+    runtime: &Runtime,
+) -> anyhow::Result<(Client, Books)> {
+    let clients = try_join_all((0..SETUP_THREADS).map(|_| args.cluster.connect()));
+    let clients = runtime.block_on(clients)?;
     let mut clients: Vec<_> = clients.iter().map(|it| it.with_timeout(WAIT_TIMEOUT / 4)).collect();
-    let books = Books::claim(&args.cluster, &clients[0], scope).await?;
-    try_join_all(clients.iter().map(|client| books.admit(client))).await?;
+    let claim = || runtime.block_on(Books::claim(&args.cluster, &clients[0], scope));
+    let books = meeting.by_host(claim)?;
+    meeting.all(runtime.block_on(try_join_all(clients.iter().map(|it| books.admit(it)))))?;
     let began = Instant::now();
-    setup::split(&clients[0], scope.funded, args.ranges).await?;
+    meeting.by_host(|| runtime.block_on(setup::split(&clients[0], scope.funded, args.ranges)))?;
     let split = began.elapsed();
-    let funded = setup::fund(&clients, scope).await?;
-    if funded > 0 {
+    let funded = meeting.all(runtime.block_on(setup::fund(&clients, &meeting.team, scope)))?;
+    let funded: usize = funded.iter().sum();
+    if funded > 0 && meeting.is_host() {
         let (split, rest) = (split.as_secs_f64(), (began.elapsed() - split).as_secs_f64());
         eprintln!("set-up     ranges took {split:.1} s, and funding {funded} accounts {rest:.1} s");
     }

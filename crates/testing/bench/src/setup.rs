@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use foldhash::quality::FixedState;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
+use tally_checker::Team;
 use tally_client::{
     AccountId, Client, Error, Leg, NewAccount, Status, Transfer, TransferId, with_retries,
 };
@@ -19,7 +20,7 @@ use crate::{baseline, progress, workload::Scope};
 /// Money comes from accounts that start here, far from any that a person would pick.
 pub const FIRST_MINT: u64 = 7_700_000_000_000_000_000;
 /// One mint for everything would overflow.
-const ACCOUNTS_PER_MINT: u64 = 1 << 16;
+pub const ACCOUNTS_PER_MINT: u64 = 1 << 16;
 const ACCOUNTS_PER_BATCH: usize = 1000;
 const PARALLEL_BATCHES: usize = 32;
 const PARALLEL_SPLITS: usize = 16;
@@ -74,11 +75,12 @@ async fn await_spread(client: &Client, nodes: usize) {
     }
 }
 
-/// Opens and funds the accounts that need it, through all of `clients` at once. Returns how many.
-pub async fn fund(clients: &[Client], scope: &Scope) -> anyhow::Result<usize> {
+/// Opens and funds those of this machine's accounts that need it, through all of `clients` at once.
+/// Returns how many.
+pub async fn fund(clients: &[Client], team: &Team, scope: &Scope) -> anyhow::Result<usize> {
     let mut unfunded = Vec::new();
     let at = baseline::present(&clients[0]).await?;
-    baseline::list(&clients[0], scope, at, |page| {
+    baseline::list(&clients[0], team, scope, at, |page| {
         let funded = page.within(scope).filter(|(id, _)| (1..=scope.funded).contains(id));
         let empty = |it: &tally_client::Account| scope.refill && it.balance == 0;
         unfunded.extend(funded.filter(|(_, found)| found.is_none_or(empty)).map(|(id, _)| id));

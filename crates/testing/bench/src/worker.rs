@@ -41,10 +41,20 @@ pub struct Origin {
     pub host: Option<HostClock>,
 }
 
+impl Origin {
+    /// Bounds, on the history's clock, on a request that was `sent` and has ended `now`, and how far
+    /// that clock may be wrong.
+    pub fn span(&self, sent: Duration, now: Duration) -> ([u64; 2], Duration) {
+        match &self.host {
+            None => ([sent, now].map(|time| time.as_nanos() as u64), Duration::ZERO),
+            Some(host) => host.since(self.instant + sent).unwrap_or(([0, u64::MAX], Duration::MAX)),
+        }
+    }
+}
+
 /// Where one worker records its answers. Only its own thread takes the lock.
 pub struct WorkerLog {
-    origin: Instant,
-    host: Option<HostClock>,
+    origin: Origin,
     meter: Meter,
     recorder: Recorder,
     in_flight: usize,
@@ -58,17 +68,14 @@ pub struct WorkerLog {
 impl WorkerLog {
     pub fn new(origin: &Origin, meter: Meter, recorder: Recorder) -> Self {
         let (in_flight, unknown, refused, account_ops, findings) = Default::default();
-        let (origin, host) = (origin.instant, origin.host.clone());
-        Self { origin, host, meter, recorder, in_flight, unknown, refused, account_ops, findings }
+        let origin = origin.clone();
+        Self { origin, meter, recorder, in_flight, unknown, refused, account_ops, findings }
     }
 
     /// Returns when the request ended.
     fn record(&mut self, sent: Duration, op: Op) -> Duration {
-        let now = self.origin.elapsed();
-        let ([start, end], error) = match &self.host {
-            None => ([sent, now].map(|time| time.as_nanos() as u64), Duration::ZERO),
-            Some(host) => host.since(self.origin + sent).unwrap_or(([0, u64::MAX], Duration::MAX)),
-        };
+        let now = self.origin.instant.elapsed();
+        let ([start, end], error) = self.origin.span(sent, now);
         self.findings.clock_error = self.findings.clock_error.max(error);
         self.recorder.record(Event { start, end, op });
         now
@@ -90,7 +97,7 @@ impl PendingRequest {
         log.findings.unintelligible += u64::from(matches!(op, Err(Error::Unintelligible)));
         let (ending, now) = match op {
             Ok(op) => (done, log.record(self.start, op)),
-            Err(_) => (failed, log.origin.elapsed()),
+            Err(_) => (failed, log.origin.instant.elapsed()),
         };
         log.meter.count(ending.of_kind(self.kind), self.due, now);
     }
@@ -128,7 +135,7 @@ async fn run_account_op(
     client: &Client,
     account_op: &AccountOp,
 ) -> Result<(), Error> {
-    let start = log.lock().origin.elapsed();
+    let start = log.lock().origin.instant.elapsed();
     let AccountOpResult { ops, result } = account_op.run(client).await;
     let mut log = log.lock();
     log.findings.unintelligible += u64::from(result == Err(Error::Unintelligible));

@@ -24,8 +24,9 @@
 //! may still be in the future when it returns, so a read vouches only for the commits that it saw.
 //!
 //! [`check`] does all this in memory. [`check_file`] does the same to a [`HistoryFile`] on every
-//! core, in memory that grows with the number of accounts, holds, references and reversals, and not
-//! with that of transfers.
+//! core, and [`check_shared`] on several machines (`stages`). If the history is plain, its replay is
+//! cut into `shards` of accounts, and each core holds one. Otherwise one core replays it, in memory
+//! that grows with the number of accounts, holds, references and reversals.
 //!
 //! # What a recorder must do
 //!
@@ -48,15 +49,20 @@ mod identity;
 mod indexes;
 mod replay;
 mod report;
+mod shards;
 mod spill;
+mod stages;
 mod step;
 mod survey;
+mod team;
 
 pub use command::{Args, run};
-pub use file::{HistoryFile, Recorder, append, check_file, read_file};
+pub use file::{HistoryFile, Recorder, append, read_file};
 pub use history::*;
 pub use indexes::{IndexOp, Scope};
 pub use report::{Counts, LatestStart, Promise, Report, Violation};
+pub use stages::{check_file, check_shared};
+pub use team::{Team, receive, send};
 
 use crate::{replay::Replay, step::Step, survey::Survey};
 
@@ -71,5 +77,5 @@ pub fn check(history: impl IntoIterator<Item = Event>) -> Report {
     steps.sort_unstable_by_key(Step::order);
     let mut replay = Replay::new(survey);
     steps.iter().for_each(|step| replay.take(step));
-    replay.finish()
+    replay.finish().verdict()
 }

@@ -6,16 +6,19 @@ mod feed;
 mod lifecycle;
 mod links;
 mod ranks;
+mod totals;
 
 use std::collections::{HashMap, HashSet};
 
 use foldhash::fast::FixedState;
 
+pub use self::totals::Replayed;
 use self::{
     dates::Dates,
     feed::Feeds,
     lifecycle::{Lifecycle, Lifecycles},
     links::Linked,
+    totals::Headcount,
 };
 use crate::{
     Act, Entry, LatestStart, Leg, Legs, Links, Reason, Report, Request, State, Terms, TransferId,
@@ -102,6 +105,7 @@ pub struct Replay {
     /// Accounts that may have been opened on any of several terms.
     ambiguous: HashSet<u64, FixedState>,
     untouched: Vec<(u64, u64)>,
+    audits: Vec<Headcount>,
     /// Sorted.
     tainted: Vec<u64>,
     latest_start: LatestStart,
@@ -143,6 +147,7 @@ impl Replay {
             doubtful: 0,
             ambiguous: HashSet::default(),
             untouched,
+            audits: Vec::new(),
             tainted,
             latest_start: LatestStart::default(),
             lifecycles: Lifecycles::default(),
@@ -171,33 +176,35 @@ impl Replay {
         replay
     }
 
-    pub fn finish(mut self) -> Report {
+    pub fn finish(mut self) -> Replayed {
         self.feeds.pass(u64::MAX, &mut self.report);
         for request in &self.invalid {
             if self.is_owed_an_outcome(request) {
                 self.report.add(Violation::WronglyInvalid { id: request.id });
             }
         }
-        self.report
+        self.audits.sort_by_key(|audit| (audit.at, audit.found));
+        Replayed { report: self.report, audits: self.audits, untouched: self.untouched }
+    }
+
+    /// Takes note of an operation at or below the next step, which may be in another shard.
+    pub fn learn(&mut self, latest: LatestStart) {
+        if latest.start > self.latest_start.start {
+            self.latest_start = latest;
+        }
     }
 
     pub fn take(&mut self, step: &Step) {
         let at = step.timestamp;
-        let wrote =
-            matches!(step.assertion, Assertion::Created { .. } | Assertion::Transfer { .. });
-        // An old transfer's id may be sent again at any time, so its start proves nothing.
-        if wrote && Some(at) <= self.baseline {
+        if step.is_inherited(self.baseline) {
             return;
         }
         self.lifecycles.expire(at, self.latest_start);
-        if step.start > self.latest_start.start {
-            self.latest_start =
-                LatestStart { start: step.start, timestamp: at, account: step.account() };
-        }
+        self.learn(LatestStart { start: step.start, timestamp: at, account: step.account() });
         if Some(at) < self.baseline {
             return;
         }
-        if wrote {
+        if matches!(step.assertion, Assertion::Created { .. } | Assertion::Transfer { .. }) {
             self.known_by(step.end, step.account(), (at, self.latest_start));
         }
         self.links = step.links();
@@ -225,6 +232,7 @@ impl Replay {
                 let decline = Decline { id: *id, act: *act, reason: *reason, blamed: *blamed };
                 self.decline(decline, rest.as_ref().unwrap_or(legs), context.as_deref(), at);
             }
+            Assertion::Legs { id, legs } => self.post_all(*id, legs, at),
             Assertion::Fact(fact) => self.fact(step, **fact),
             Assertion::Balances { balances, closing } => {
                 for &(account, found) in balances {
@@ -279,6 +287,10 @@ impl Replay {
 
     fn pay(&mut self, id: TransferId, legs: &[Leg], at: u64) {
         self.report.counts.committed += 1;
+        self.post_all(id, legs, at);
+    }
+
+    fn post_all(&mut self, id: TransferId, legs: &[Leg], at: u64) {
         for leg in in_turn(legs) {
             self.post(id, leg, leg.amount, at);
         }
@@ -417,15 +429,8 @@ impl Replay {
     }
 
     fn audit(&mut self, found: u64, at: u64) {
-        self.report.counts.audits += 1;
-        let before = self.untouched.iter().rfind(|count| count.0 <= at).map_or(0, |count| count.1);
-        let after =
-            self.untouched.iter().find(|count| count.0 >= at).map_or(before, |count| count.1);
-        let ours = self.accounts.len() as u64;
-        let (least, most) = (ours - self.doubtful + before, ours + after);
-        if !(least..=most).contains(&found) {
-            self.report.add(Violation::WrongCount { at, found, least, most });
-        }
+        let possible = self.accounts.len() as u64;
+        self.audits.push(Headcount { at, found, certain: possible - self.doubtful, possible });
     }
 }
 

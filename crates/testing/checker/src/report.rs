@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Act, Change, Currency, Entry, Fact, IndexOp, Outcome, Reason, TransferId};
 
@@ -41,7 +41,7 @@ impl fmt::Display for Promise {
 
 /// The operation that started last among those at or below some timestamp. Real-time order is
 /// broken if a write at that timestamp was already known when this operation started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatestStart {
     /// When it started, on the recorder's clock.
     pub start: u64,
@@ -52,7 +52,7 @@ pub struct LatestStart {
 }
 
 /// An answer that cannot be right. `at` is a timestamp; other times are the recorder's.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message covers its fields")]
 pub enum Violation {
     #[error("transfer {id} has two outcomes: {first:?} and {second:?}")]
@@ -146,10 +146,22 @@ impl Violation {
             RefusedButDone { .. } => Promise::NoGuessing,
         }
     }
+
+    /// When a shard's replay comes to it. What the earlier stages find goes first.
+    fn moment(&self) -> u64 {
+        use Violation::*;
+        match *self {
+            OutOfOrder { at, .. } | WrongCommit { at, .. } | WrongDecline { at, .. } => at,
+            WrongBalance { at, .. } | WrongEntry { at, .. } | OpenedTwice { at, .. } => at,
+            MissingAccount { at, .. } | PhantomAccount { at, .. } => at,
+            Lost { .. } => u64::MAX,
+            _ => 0,
+        }
+    }
 }
 
 /// How much was checked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
     /// Events in the history.
     pub events: u64,
@@ -174,7 +186,7 @@ pub struct Counts {
 }
 
 /// The verdict on a history.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// How much was checked.
     pub counts: Counts,
@@ -202,12 +214,24 @@ impl Report {
         }
     }
 
-    /// Adds the findings of a stage before the replay, which does the rest of the counting.
+    /// Adds the findings of another stage or shard.
     pub(crate) fn absorb(&mut self, other: Report) {
-        self.counts.events += other.counts.events;
-        self.counts.unsettled += other.counts.unsettled;
+        let (sum, more) = (self.counts, other.counts);
+        self.counts = Counts {
+            events: sum.events + more.events,
+            committed: sum.committed + more.committed,
+            declined: sum.declined + more.declined,
+            balances: sum.balances + more.balances,
+            entries: sum.entries + more.entries,
+            audits: sum.audits + more.audits,
+            acts: sum.acts + more.acts,
+            facts: sum.facts + more.facts,
+            changes: sum.changes + more.changes,
+            unsettled: sum.unsettled + more.unsettled,
+        };
         self.broken.iter_mut().zip(other.broken).for_each(|(sum, more)| *sum += more);
         self.violations.extend(other.violations);
+        self.violations.sort_by_key(Violation::moment);
         self.violations.truncate(KEPT_VIOLATIONS);
     }
 }

@@ -39,6 +39,11 @@ pub enum Assertion {
         blamed: Option<u64>,
         context: Option<Box<Context>>,
     },
+    /// The legs of a plain commit that lie in another shard than its payer.
+    Legs {
+        id: TransferId,
+        legs: Box<Legs>,
+    },
     Balances {
         balances: Balances,
         closing: bool,
@@ -74,22 +79,40 @@ pub struct Context {
     pub place: u32,
 }
 
+/// A step's place in the replay.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Order {
+    pub timestamp: u64,
+    phase: u8,
+    place: u32,
+    pub start: Reverse<u64>,
+}
+
 impl Step {
     /// A read sees the writes at its own timestamp. Of writes that tie, those of a batch keep their
     /// order. Otherwise the last to start goes first, so that its start is tested against the others'
     /// ends. What the feed said comes before the writes that it is compared with.
-    pub fn order(&self) -> (u64, u8, u32, Reverse<u64>) {
+    pub fn order(&self) -> Order {
         let phase = match self.assertion {
             Assertion::Feed(_) => 0,
             Assertion::FedOpening { .. } => 1,
             Assertion::Created { .. } | Assertion::Transfer { declined: None, .. } => 2,
+            Assertion::Legs { .. } => 2,
             _ => 3,
         };
         let place = match &self.assertion {
             Assertion::Transfer { context: Some(context), .. } => context.place,
             _ => 0,
         };
-        (self.timestamp, phase, place, Reverse(self.start))
+        Order { timestamp: self.timestamp, phase, place, start: Reverse(self.start) }
+    }
+
+    /// Whether it is a write that the baseline has already. An old transfer's id may be sent again at any
+    /// time, so its start proves nothing.
+    pub fn is_inherited(&self, baseline: Option<u64>) -> bool {
+        use Assertion::*;
+        matches!(self.assertion, Created { .. } | Transfer { .. } | Legs { .. })
+            && Some(self.timestamp) <= baseline
     }
 
     /// Those of its write, if it is one.
@@ -107,7 +130,7 @@ impl Step {
             | Assertion::Existed { account, .. }
             | Assertion::FedOpening { account, .. }
             | Assertion::Newest { account, .. } => *account,
-            Assertion::Transfer { id, .. } => id.payer,
+            Assertion::Transfer { id, .. } | Assertion::Legs { id, .. } => id.payer,
             Assertion::Balances { balances, .. } => balances.first().map_or(0, |first| first.0),
             Assertion::Audit { .. } | Assertion::Feed(_) | Assertion::FedThrough => 0,
             Assertion::Fact(fact) => fact.account(),

@@ -1,15 +1,20 @@
 //! The first stage: sorts events into steps, mentions of transfers, and what the replay starts
 //! from.
 
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+
 use crate::{
     Act, Change, Entry, Event, Failure, FeedPage, IndexOp, Op, Opened, Outcome, Reason, Report,
     Request, Terms, TransferId, Violation, When,
+    block::Timed,
     identity::{Mention, Said},
     step::{Assertion, Context, Step},
 };
 
 /// What must be known before the replay begins.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Survey {
     pub report: Report,
     /// The timestamp of the baseline, if there is one.
@@ -161,6 +166,28 @@ impl Survey {
         }
     }
 
+    /// What the shard with these accounts starts from. The first also takes all that is of no shard.
+    pub fn part(&mut self, has: impl Fn(u64) -> bool, is_first: bool) -> Self {
+        let common = Self {
+            baseline: self.baseline,
+            doubtful: self.doubtful.iter().filter(|it| has(it.0)).copied().collect(),
+            untouched: self.untouched.clone(),
+            tainted: self.tainted.iter().copied().filter(|account| has(*account)).collect(),
+            ..Self::default()
+        };
+        if !is_first {
+            return common;
+        }
+        Self {
+            report: take(&mut self.report),
+            originals: take(&mut self.originals),
+            dated: take(&mut self.dated),
+            index_ops: take(&mut self.index_ops),
+            invalid: take(&mut self.invalid),
+            ..common
+        }
+    }
+
     pub fn absorb(&mut self, other: Survey) {
         self.report.absorb(other.report);
         self.baseline = self.baseline.max(other.baseline);
@@ -172,6 +199,13 @@ impl Survey {
         self.originals.extend(other.originals);
         self.dated.extend(other.dated);
         self.invalid.extend(other.invalid);
+    }
+}
+
+/// An inherited account. Neighbours' numbers are close, as times are.
+impl Timed for (u64, Terms, i64) {
+    fn times(&mut self) -> [Option<&mut u64>; 3] {
+        [Some(&mut self.0), None, None]
     }
 }
 

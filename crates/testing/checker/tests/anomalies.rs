@@ -1,4 +1,5 @@
-//! Each test tells a short story that passes, then plants one anomaly in it.
+//! Each test tells a short story that passes, then plants one anomaly in it. Every story is checked twice:
+//! in memory, and shared among machines.
 
 use tally_checker::{Failure::*, Violation::*, *};
 
@@ -59,6 +60,10 @@ fn report(events: &[Event]) -> Report {
     check(opens.into_iter().chain([funding]).chain(events.iter().cloned()))
 }
 
+fn check(history: impl IntoIterator<Item = Event>) -> Report {
+    machines::assert_same_verdict(&Vec::from_iter(history), 3)
+}
+
 #[track_caller]
 fn passes(events: &[Event]) {
     let report = report(events);
@@ -71,6 +76,9 @@ macro_rules! finds {
         assert!(!report.passed() && matches!(report.violations[..], [$violation]), "{report}");
     };
 }
+
+#[path = "common/machines.rs"]
+mod machines;
 
 #[path = "anomalies/cards.rs"]
 mod cards;

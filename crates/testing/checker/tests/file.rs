@@ -1,12 +1,14 @@
-//! A history on disk gets the same verdict as in memory.
+//! A history on disk gets the same verdict as in memory, on one machine or shared among several.
 
-use std::{
-    fs::{self, File},
-    path::Path,
-};
+use std::fs::{self, File};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_checker::*;
+
+#[path = "common/machines.rs"]
+mod machines;
+
+use machines::{assert_same_verdict, check_together, write};
 
 const ACCOUNTS: u64 = 1000;
 
@@ -33,7 +35,7 @@ fn history(events: u64) -> Vec<Event> {
             if declined.is_none() {
                 legs.iter().for_each(|leg| books[leg.account as usize] += leg.amount);
             }
-            let answer = Ok(Outcome { timestamp, declined, blamed: None });
+            let answer = Ok(Outcome { timestamp, declined, blamed: declined.map(|_| payer) });
             Op::Transfer { id: TransferId { payer, id }, legs, answer }
         };
         history.push(Event {
@@ -43,16 +45,6 @@ fn history(events: u64) -> Vec<Event> {
         });
     }
     history
-}
-
-fn write(history: &[Event], path: &Path) {
-    let file = HistoryFile::new(File::create(path).unwrap()).unwrap();
-    let mut recorders = [file.recorder(), file.recorder(), file.recorder()];
-    for (index, event) in history.iter().enumerate() {
-        recorders[index % 3].record(event.clone());
-    }
-    drop(recorders);
-    file.finish().unwrap();
 }
 
 #[test]
@@ -90,4 +82,67 @@ fn a_damaged_file_is_an_error_and_not_a_verdict() {
         fs::write(&path, damaged).unwrap();
         assert!(check_file(&File::open(&path).unwrap(), directory.path()).is_err());
     }
+}
+
+/// A decline that names no account leaves the replay one shard.
+#[test]
+fn a_long_history_that_is_not_plain_is_shared_too() {
+    let mut history = history(100_000);
+    for event in &mut history {
+        if let Op::Transfer { answer: Ok(outcome), .. } = &mut event.op {
+            outcome.blamed = None;
+        }
+    }
+    assert!(assert_same_verdict(&history, 3).passed());
+}
+
+/// Spoils the event at `index`, in one of the ways in which a database could.
+fn plant(history: &mut Vec<Event>, index: usize, rng: &mut SmallRng) {
+    let mut copy = history[index].clone();
+    let Event { start, end, op } = &mut history[index];
+    match (op, rng.random_range(0..4)) {
+        // It is ordered before writes that were acknowledged before it began.
+        (_, 0) => (*start, *end) = (*start + (1 << 21), *end + (1 << 21)),
+        (Op::Read { balances, .. }, 1) => balances[0].1 = None,
+        (Op::Read { balances, .. }, _) => balances[0].1 = balances[0].1.map(|it| it + 1),
+        // It was known before operations with earlier timestamps began.
+        (Op::Transfer { .. }, 1) => (*start, *end) = (0, start.saturating_sub(60_000)),
+        (Op::Transfer { answer: Ok(outcome), legs, .. }, 2) => {
+            outcome.declined = outcome.declined.xor(Some(Reason::InsufficientFunds));
+            outcome.blamed = outcome.declined.map(|_| legs[0].account);
+        }
+        (Op::Transfer { answer: Ok(outcome), .. }, _) => {
+            outcome.timestamp += 1;
+            copy.end += 1;
+            history.push(copy);
+        }
+        _ => unreachable!(),
+    }
+}
+
+#[test]
+fn planted_errors_are_found_alike_by_any_number_of_machines() {
+    let (mut rng, sound) = (SmallRng::seed_from_u64(2), history(5000));
+    for trial in 0..60 {
+        let mut history = sound.clone();
+        plant(&mut history, rng.random_range(100..4000), &mut rng);
+        let report = assert_same_verdict(&history, 1 + trial % 5);
+        assert!(!report.passed(), "trial {trial}");
+    }
+}
+
+#[test]
+fn one_machine_s_damaged_file_leaves_no_machine_with_a_verdict() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [0, 1, 2].map(|machine| directory.path().join(machine.to_string()));
+    paths.iter().for_each(|path| write(&history(1000), path));
+    let mut bytes = fs::read(&paths[1]).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&paths[1], bytes).unwrap();
+    assert!(check_together(&paths, 2, |_| directory.path()).iter().all(Result::is_err));
+
+    write(&history(1000), &paths[1]);
+    let missing = directory.path().join("missing");
+    let scratch = |machine| if machine == 2 { &missing } else { directory.path() };
+    assert!(check_together(&paths, 2, scratch).iter().all(Result::is_err));
 }
