@@ -68,10 +68,12 @@ func Exchange(address, token, call string, body any) Reply {
 	if err != nil {
 		return Reply{Err: err}
 	}
+	// Encoded here, because the caller may change the body once this has returned, and the request may still be queued then.
+	encoded := json.RawMessage(encode(body))
 	answer := make(chan Reply, 1)
 	e.mu.Lock()
 	e.lastTag++
-	request := map[string]any{"tag": e.lastTag, call: body}
+	request := map[string]any{"tag": e.lastTag, call: encoded}
 	e.waiting[e.lastTag] = answer
 	e.mu.Unlock()
 	overdue := time.NewTimer(Deadline)

@@ -52,7 +52,7 @@ func (s Issuing) Run(cluster *lab.Lab, seed int64, duration time.Duration) check
 		s.found(r)
 		for i, start := range issuer.Bounds() {
 			r.splitAt(start)
-			r.lease(start, r.rangeOf(start).Replicas[i])
+			r.leaseToVoter(start, i)
 		}
 		clients.issuer.Open()
 		r.load.CountStrangers()

@@ -65,11 +65,16 @@ func (r *run) spreadRanges() {
 		r.splitAt(r.load.Base + uint64(band*load.BandWidth))
 	}
 	for band := 0; band < load.Bands; band++ {
-		r.admin("lease", func() body {
-			held := r.rangeOf(r.load.Base + uint64(band*load.BandWidth))
-			return body{"range": held.ID, "to": held.Replicas[band%len(held.Replicas)]}
-		})
+		r.leaseToVoter(r.load.Base+uint64(band*load.BandWidth), band)
 	}
+}
+
+// leaseToVoter has the nth voter of an account's range lead it. Each try looks for that voter anew, since placement moves replicas.
+func (r *run) leaseToVoter(account uint64, nth int) {
+	r.admin("lease", func() body {
+		held := r.rangeOf(account)
+		return body{"range": held.ID, "to": held.Replicas[nth%len(held.Replicas)]}
+	})
 }
 
 func (r *run) splitAt(account uint64) {
