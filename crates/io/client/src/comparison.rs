@@ -7,10 +7,12 @@ use futures::{
     future::join_all,
     stream::{self, FuturesUnordered},
 };
+use parking_lot::Mutex;
 use tally_ledger::Error;
 use tally_types::{Denial, NodeId, RangeId, Scan, ScanKind, Scanned, Span, Timestamp};
+use tokio::sync::Semaphore;
 
-use crate::{Client, Cluster, RangeInfo, Via};
+use crate::{Client, Cluster, RangeInfo, Via, scan_limit::ScanLimit};
 
 /// How many ranges are compared at once. While fewer steps than this are under way, a range may take
 /// several of its archived periods side by side.
@@ -46,13 +48,39 @@ impl Comparison {
 struct Pass {
     at: Timestamp,
     steps_under_way: AtomicUsize,
+    /// How many of those steps the nodes are given at once.
+    limit: Mutex<ScanLimit>,
+    /// A step takes its share of these, so the lower the limit, the fewer fit.
+    room: Semaphore,
+}
+
+impl Pass {
+    fn new(at: Timestamp) -> Self {
+        let (limit, room) = (ScanLimit(PARALLEL_STEPS).into(), Semaphore::new(PARALLEL_STEPS));
+        Self { at, steps_under_way: AtomicUsize::new(0), limit, room }
+    }
+
+    /// Has the voters take a step, and again among fewer if one of them had no room for it.
+    async fn ask<T, F>(&self, voters: impl Fn() -> F) -> Vec<Result<T, Error>>
+    where
+        F: Future<Output = Vec<Result<T, Error>>>,
+    {
+        loop {
+            let at_once = self.limit.lock().0;
+            let _share = self.room.acquire_many((PARALLEL_STEPS / at_once) as u32).await;
+            let answers = voters().await;
+            if !answers.iter().any(|answer| self.limit.lock().backs_off(at_once, answer)) {
+                return answers;
+            }
+        }
+    }
 }
 
 impl<C: Cluster> Client<C> {
     /// Has every voter of every range hash all that it holds, up to the present. Ranges that merge
     /// meanwhile keep a comparison each, under the id of the merged range.
     pub async fn compare_replicas(&self) -> Result<Vec<Comparison>, Error> {
-        let pass = Pass { at: self.clock().await?.latest, steps_under_way: AtomicUsize::new(0) };
+        let pass = Pass::new(self.clock().await?.latest);
         let comparisons = stream::iter(self.ranges().await?).map(|range| self.follow(range, &pass));
         comparisons.buffered(PARALLEL_STEPS).try_concat().await
     }
@@ -97,7 +125,7 @@ impl<C: Cluster> Client<C> {
             {
                 let answering = checksums.iter().filter(|it| it.1.is_ok()).map(|it| it.0);
                 pass.steps_under_way.fetch_add(1, Relaxed);
-                steps.push(self.hash_step(part, pass.at, answering.collect()));
+                steps.push(self.hash_step(part, pass, answering.collect()));
             }
             let Some((rest, hashes)) = steps.next().await else {
                 return Comparison { range: range.id, checksums };
@@ -117,13 +145,13 @@ impl<C: Cluster> Client<C> {
     async fn hash_step(
         &self,
         mut rest: Scan,
-        at: Timestamp,
+        pass: &Pass,
         nodes: Vec<NodeId>,
     ) -> (Scan, Checksums) {
-        let (mut span, at, kind) = rest.step(at, ScanKind::Checksum).expect("it is not done");
+        let (mut span, at, kind) = rest.step(pass.at, ScanKind::Checksum).expect("it is not done");
         let scans = loop {
             let scan = |node: &NodeId| self.scan(span.clone(), at, kind, Via::Node(*node));
-            let scans = join_all(nodes.iter().map(scan)).await;
+            let scans = pass.ask(|| join_all(nodes.iter().map(scan))).await;
             let reached = scans.iter().flatten().map(|(_, rest)| match rest {
                 Some(rest) => rest.start.clone(),
                 None => span.end.clone(),

@@ -1,4 +1,4 @@
-//! How many scans an audit or a feed keeps under way.
+//! How many scans an audit, a feed or a comparison of replicas keeps under way.
 
 use tally_ledger::Error;
 

@@ -3,6 +3,7 @@
 mod audits;
 mod backfill;
 mod batches;
+mod comparisons;
 mod many_holds;
 mod nodes;
 mod operations;
