@@ -75,6 +75,20 @@ fn identifiers(line: &str) -> impl Iterator<Item = &str> {
     outside_strings.flat_map(|part| part.split(|c: char| !c.is_alphanumeric() && c != '_'))
 }
 
+/// A line without whatever it has in angle brackets.
+fn without_generics(line: &str) -> String {
+    let (mut depth, mut kept) = (0, String::new());
+    for c in line.replace("->", "").chars() {
+        match c {
+            '<' => depth += 1,
+            '>' => depth -= 1,
+            _ if depth == 0 => kept.push(c),
+            _ => {}
+        }
+    }
+    kept.trim().to_owned()
+}
+
 /// The index in [`LAYERS`] of the layer that holds `path`.
 fn layer(path: &str) -> usize {
     let holds_path = |layer: &&str| Path::new(path).starts_with(crates().join(layer));
@@ -207,13 +221,15 @@ fn no_type_has_too_many_methods() {
     let mut methods = BTreeMap::<_, usize>::new();
     for (path, text) in sources(crates()) {
         let Some(src) = path.ancestors().find(|folder| folder.ends_with("src")) else { continue };
-        for block in text.split("\nimpl ").skip(1) {
+        for block in text.split("\nimpl").skip(1) {
             let mut lines = block.lines().take_while(|line| *line != "}");
-            let name = lines.next().unwrap_or_default().to_owned();
+            let name = without_generics(lines.next().unwrap_or_default());
             let is_method = |line: &&str| identifiers(line).any(|word| word == "fn");
             *methods.entry((src.to_owned(), name)).or_default() += lines.filter(is_method).count();
         }
     }
+    // The client's methods are the database's whole interface, so it is exempt.
+    assert!(methods.remove(&(crates().join("io/client/src"), "Client {".into())).is_some());
     methods.retain(|_, count| *count > MAX_METHODS);
     assert!(methods.is_empty(), "{methods:#?}");
 }
