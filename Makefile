@@ -4,46 +4,107 @@ CARGO := scripts/cargo
 # The property tests get the same inputs in every run, unless the environment says otherwise.
 export PROPTEST_RNG_SEED ?= 1
 
-.PHONY: build build-pgo test specimens lint advisories test-go test-faults test-conformance demo setup faults conformance compare-postgres compare-queries
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+CORES := $(shell nproc)
+EVERYTHING := --locked --workspace --features tallydb/sql
 
-# The tests that use other people's tools, each on a lab of its own.
-OUTSIDE := test-monitoring test-console test-openapi test-clients test-s3
-.PHONY: $(OUTSIDE) outside-tools debug-binary
+# The stages of `make lint` and `make test`, longest first. scripts/stages.sh runs them side by side.
+LINTS := lint-rust lint-scripts lint-dependencies
+OUTSIDE := test-clients test-openapi test-console test-s3 test-monitoring
+TESTS := test-processes test-conformance test-simulated test-faults $(OUTSIDE) test-docs test-go
+
+.PHONY: build build-pgo demo test lint lint-text $(LINTS) $(TESTS) test-programs libraries test-tools lint-tools
+.PHONY: specimens advisories faults conformance scenarios upgrade runbook large-models compare-postgres compare-queries setup
 
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
-build: setup
+build:
+	@scripts/setup.sh lld
 	$(CARGO) build --locked --release --package tallydb --features sql
 
 # PGO gained about 7% on the nodes' own threads (2.37 to 2.43 cores fell to 2.21 to 2.27), and about
 # 4% of all CPU, at 70,000 transfers a second. It is off because it builds twice and needs a lab.
 # Use it for a binary whose node thread limits the rate. See journal/cadence.md.
 ## The same, with profile-guided optimisation. It builds twice, and runs a lab in between.
-build-pgo: setup
-	@scripts/setup.sh pgo
+build-pgo:
+	@scripts/setup.sh lld pgo
 	scripts/pgo.sh --features sql
 
-## Runs the lints and every test.
-test: lint
-	@scripts/setup.sh sql
-	$(CARGO) test --locked --workspace --features tallydb/sql --no-fail-fast
-	$(MAKE) test-go
-	$(MAKE) --keep-going --output-sync --jobs $$((($$(nproc) + 3) / 4)) --assume-old debug-binary $(OUTSIDE)
-	$(MAKE) test-faults
-	$(MAKE) --assume-old debug-binary test-conformance
+## Starts a cluster, moves money, fails a node, audits, and cleans up. Its build has no SQL.
+demo: setup
+	$(CARGO) build --locked --profile demo --package tallydb
+	$(TARGET)/demo/tallydb demo
+
+## Runs the lints and the tests. The first failure ends the lints and the build, but every test runs.
+test: lint-text
+	@$(MAKE) --no-print-directory test-tools
+	@PREPARED=yes scripts/stages.sh $(LINTS) libraries test-programs
+	@PREPARED=yes scripts/stages.sh --keep-going $(TESTS)
+
+## Checks the format, the documents, clippy's lints, rustdoc's links, the dependencies and the scripts.
+lint: lint-text
+	@$(MAKE) --no-print-directory lint-tools
+	@PREPARED=yes scripts/stages.sh $(LINTS)
+
+# A stage that is made by itself prepares what it needs. Among others it must not, as they would all do so at once.
+ifndef PREPARED
+$(LINTS): lint-tools
+libraries test-programs test-go: test-tools
+$(filter-out test-go,$(TESTS)): test-programs
+test-clients: libraries
+endif
+
+lint-tools:
+	@scripts/setup.sh deny go
+
+test-tools:
+	@scripts/setup.sh deny go outside sql
+
+# These take seconds, and link no RocksDB.
+lint-text: setup
+	$(CARGO) fmt --all --check
+	ROCKSDB_LIB_DIR=none $(CARGO) test --locked --profile lint --package tally-tidy --no-fail-fast
+
+# With the examples, rustdoc gets the features that clippy had, and so shares its work on the dependencies.
+lint-rust:
+	$(CARGO) clippy $(EVERYTHING) --profile lint --all-targets -- -D warnings
+	RUSTDOCFLAGS='-D warnings' $(CARGO) doc $(EVERYTHING) --profile lint --no-deps --document-private-items --lib --bin tallydb --examples
+
+lint-scripts:
+	scripts/lint.sh
+	cd tests/conformance && go vet ./...
+
+lint-dependencies:
+	$(CARGO) deny --locked check licenses bans sources
+
+# Lints and tests each client library, and installs it from its package.
+libraries:
+	clients/tests/install.sh
+
+# It yields to the lints, so that their verdict comes early. The binary that it leaves has the simulator's
+# test hooks, all of them off. The nightly jobs test the one that ships.
+test-programs:
+	nice $(CARGO) test $(EVERYTHING) --no-run
+
+$(TESTS): export TALLYDB := $(abspath $(TARGET)/debug/tallydb)
+
+# The crates whose tests wait for no real clock. They get only the CPU that the other tests leave.
+SIMULATED := $(foreach crate,$(notdir $(wildcard crates/core/*)) checker model-check sim workload,package(tally-$(crate)) |) none()
+
+## Runs the Rust tests of the core and the simulator.
+test-simulated:
+	nice $(CARGO) nextest run $(EVERYTHING) --filterset '$(SIMULATED)'
+
+## Runs the other Rust tests. Most start a cluster, so each gets two cores.
+test-processes:
+	$(CARGO) nextest run $(EVERYTHING) --filterset 'not ($(SIMULATED))' --test-threads $$((($(CORES) + 2) / 2))
+
+## Runs the examples in the crates' documentation.
+test-docs:
+	$(CARGO) test $(EVERYTHING) --doc --no-fail-fast
 
 ## Writes the specimens of the unreleased formats anew. See tests/formats/README.md.
 specimens: setup
-	REFRESH_SPECIMENS=1 $(CARGO) test --locked --workspace --features tallydb/sql --lib tests::specimens
-
-## Checks the format, clippy's lints, rustdoc's links, the dependencies against deny.toml, and the scripts.
-lint: setup
-	$(CARGO) fmt --all --check
-	$(CARGO) clippy --locked --workspace --features tallydb/sql --all-targets -- -D warnings
-	RUSTDOCFLAGS='-D warnings' $(CARGO) doc --locked --workspace --features tallydb/sql --no-deps --document-private-items
-	@scripts/setup.sh deny
-	$(CARGO) deny --locked check licenses bans sources
-	@scripts/setup.sh go
-	scripts/lint.sh
+	REFRESH_SPECIMENS=1 $(CARGO) test $(EVERYTHING) --lib tests::specimens
 
 ## Looks for known vulnerabilities in the dependencies. It fetches RustSec's database, and its
 ## result changes from day to day, so it is no part of `make test`.
@@ -51,12 +112,9 @@ advisories:
 	@scripts/setup.sh deny
 	$(CARGO) deny --locked check advisories
 
-## Vets the black-box suite, and runs the tests that show that each of its checks can fail.
+## Runs the tests that show that each check of the black-box suite can fail.
 test-go:
-	@scripts/setup.sh go
-	cd tests/conformance && go vet ./... && go test ./...
-
-$(OUTSIDE): outside-tools debug-binary
+	cd tests/conformance && go test ./...
 
 ## Checks the alert rules and a live scrape with promtool.
 test-monitoring:
@@ -71,9 +129,8 @@ test-console:
 test-openapi:
 	LAB_FLAGS=--secure scripts/with-lab.sh tests/openapi/test.sh
 
-## Installs each client library from its package, and runs the shared scenarios through all of them.
+## Runs the shared scenarios through every client library.
 test-clients:
-	clients/tests/install.sh
 	clients/tests/test.sh
 
 ## Backs up to a local S3 server, restores from it, and archives to it.
@@ -81,32 +138,16 @@ test-s3:
 	scripts/with-lab.sh tests/s3/test.sh
 
 ## Stages the quick faults on real processes, and the open bugs that are expected to fail there.
-test-faults: debug-binary
-	TALLYDB=target/debug/tallydb tests/faults/run --quick
+test-faults:
+	JOBS=$$((($(CORES) + 7) / 8)) tests/faults/run --quick
 
 ## Runs the black-box scenarios that guard reboots, rollbacks and recovery.
-test-conformance: debug-binary
-	@scripts/setup.sh go
-	tests/conformance/quick.sh target/debug/tallydb
-
-outside-tools:
-	@scripts/setup.sh outside
-
-# Not the binary that `cargo test` leaves, which has the SQL port and the simulator's test hooks.
-# This is the only build in `make test` that has neither.
-debug-binary: setup
-	$(CARGO) build --locked --package tallydb
-
-## Starts a cluster, moves money, fails a node, audits, and cleans up.
-demo: build
-	target/release/tallydb demo
+test-conformance:
+	tests/conformance/quick.sh $(TALLYDB)
 
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
-faults: build outside-tools $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51)
-	@scripts/setup.sh sql
+faults: build libraries $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51)
 	@scripts/setup.sh faults
-	clients/tests/install.sh
-	bash -ec '. scripts/toolchain.sh && needs crates/tallydb/tests/ports/sql/requirements.txt'
 	cd crates/io/server/console/test && npm ci --silent
 	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools:/usr/sbin tests/faults/run'
 
@@ -120,13 +161,33 @@ target/release/tallydb-%: | build
 
 ## Runs the black-box suite, which checks the promises under faults.
 ## ARGS='-scenario pause -seed 7' narrows it.
-conformance: build test-go
+conformance: build
+	@scripts/setup.sh go
 	cd tests/conformance && go run . $(ARGS)
+
+## The same, with several labs at once. SEED=7 chooses the seed.
+scenarios: build
+	@scripts/setup.sh go faults
+	LABS=$$((($(CORES) + 5) / 6)) tests/conformance/parallel.sh target/release/tallydb $(SEED)
+
+## Upgrades clusters of the last release to this build.
+upgrade: build target/release/tallydb-2fc6029d
+	@scripts/setup.sh faults
+	tests/upgrade/test.sh target/release/tallydb-2fc6029d target/release/tallydb
+
+## Follows the operators' runbook under load. It needs root.
+runbook: build
+	@scripts/setup.sh faults
+	tests/runbook/test.sh
+
+## Runs the largest models and placements, which need an optimised build.
+large-models: setup
+	$(CARGO) test --locked --release --package tally-directory --package tally-model-check --tests --no-fail-fast -- --ignored
 
 ## Compares random SQL queries with PostgreSQL's answers. SEEDS='1 500' chooses the first seed and how many.
 compare-queries:
 	@scripts/setup.sh sql
-	SQL_SEEDS='$(or $(SEEDS),1000000 100000) clock' $(CARGO) test --locked --workspace --features tallydb/sql --test ports whole_queries -- --nocapture
+	SQL_SEEDS='$(or $(SEEDS),1000000 100000) clock' $(CARGO) test $(EVERYTHING) --test ports whole_queries -- --nocapture
 
 ## Offers the standard mix to PostgreSQL and to TallyDB. RATES='1000 50000' chooses the rates.
 compare-postgres: build

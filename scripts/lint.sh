@@ -12,7 +12,7 @@ needs scripts/lint-requirements.txt
 
 tracked() { git ls-files -- "$@" | grep --invert-match --line-regexp --fixed-strings --file scripts/unlinted.txt || true; }
 mapfile -t python < <(tracked '*.py' ':!clients')
-mapfile -t shell < <(tracked '*.sh')
+mapfile -t shell < <(tracked '*.sh' .ci/run scripts/cargo scripts/rustc)
 
 "$venv/bin/shellcheck" "${shell[@]}"
 "$venv/bin/ruff" check --quiet --no-cache --line-length 120 --select B,E,F,UP "${python[@]}"

@@ -1,18 +1,21 @@
 #!/usr/bin/env bash
 # Installs, from Debian's packages, what the build, the tests and the README need and this machine lacks.
-# With the argument `go`, that includes Go, which only tests/conformance/ needs, and with
-# `postgres`, what only the comparison with PostgreSQL needs.
-# With `outside`, it includes what the tests of the console, the alerts and the client libraries need.
-# With `sql`, it includes the clients that the SQL port and the tutorial are tested with, and the
-# PostgreSQL that the SQL port is compared with.
-# With `deny`, it includes cargo-deny, which Debian lacks: scripts/cargo-deny.txt pins it.
-# With `faults`, it includes the system's tools that tests/faults stages faults with.
-# With `pgo`, it includes what scripts/pgo.sh needs.
+# Each argument adds to that:
+#   go        Go, which tests/conformance and the lints need
+#   deny      what installs cargo-deny and the other linters, which Debian lacks
+#   lld       the linker that keeps SQL out of link-time optimisation (see scripts/rustc)
+#   outside   what the tests of the console, the alerts and the client libraries need
+#   sql       the clients that the SQL port and the tutorial are tested with, and the PostgreSQL that it is compared with
+#   faults    the system's tools that tests/faults stages faults with
+#   postgres  what the benchmark against PostgreSQL needs
+#   pgo       what scripts/pgo.sh needs
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/toolchain.sh
 PATH=$PATH:/usr/sbin:/sbin
 
+wanted=" $* "
+wants() { [[ $wanted = *" $1 "* ]]; }
 has() { command -v "$1" >/dev/null; }
 has_venv() { python3 -c 'import ensurepip' 2>/dev/null; }
 as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
@@ -57,31 +60,31 @@ lacks_postgres=
 has c++ || packages+=(g++)
 has curl || packages+=(curl)
 has xz || packages+=(xz-utils)
-[ "${1:-}" != go ] || has go || packages+=(ca-certificates golang-go)
-if [ "${1:-}" = postgres ]; then
+! wants go || has go || packages+=(ca-certificates golang-go)
+if wants postgres; then
     compgen -G '/usr/lib/postgresql/*/bin/pgbench' >/dev/null || packages+=(postgresql)
     has jq || packages+=(jq)
 fi
-[ "${1:-}" != deny ] || has_venv || packages+=(ca-certificates python3-venv)
-if [ "${1:-}" = pgo ]; then
+! wants deny || has_venv || packages+=(ca-certificates python3-venv)
+if wants pgo; then
     has jq || packages+=(jq)
     ! find_rust || has "llvm-profdata-$(llvm_version)" || packages+=("llvm-$(llvm_version)")
 fi
-if [ "${1:-}" = faults ]; then
-    for need in ip:iproute2 mkfs.ext4:e2fsprogs nft:nftables; do
+if wants faults; then
+    for need in ip:iproute2 jq:jq mkfs.ext4:e2fsprogs nft:nftables; do
         has "${need%:*}" || packages+=("${need#*:}")
     done
 fi
 lacks_promtool=
-if [ "${1:-}" = outside ]; then
-    for need in chromium:chromium go:golang-go javac:default-jdk-headless jq:jq mvn:maven \
+if wants outside; then
+    for need in chromium:chromium go:golang-go ip:iproute2 javac:default-jdk-headless jq:jq mvn:maven \
         npm:npm protoc:protobuf-compiler; do
         has "${need%:*}" || packages+=("${need#*:}")
     done
     has_venv || packages+=(python3-venv)
     PATH=$PATH:$tools has promtool || lacks_promtool=yes
 fi
-if [ "${1:-}" = sql ]; then
+if wants sql; then
     compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || lacks_postgres=yes
     has_venv || packages+=(python3-venv)
     has psql || packages+=(postgresql-client)
@@ -115,5 +118,9 @@ install_from_debian() {
 if [ ${#packages[@]} != 0 ] || ! has_chrony || [ -n "$lacks_promtool$lacks_postgres" ]; then
     install_from_debian
 fi
-[ "${1:-}" != deny ] || needs scripts/cargo-deny.txt
-[ "${1:-}" != sql ] || needs crates/tallydb/tests/ports/sql/requirements.txt
+# Only now is there surely a Rust to ask for its version.
+if wants lld && find_rust && ! find_lld >/dev/null && has apt-get; then
+    packages=("lld-$(llvm_version)") lacks_postgres= lacks_promtool=
+    install_from_debian
+fi
+! wants sql || needs crates/tallydb/tests/ports/sql/requirements.txt

@@ -28,11 +28,26 @@ find_rust() {
 # The major version of the LLVM in rustc.
 llvm_version() { rustc --version --verbose | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p'; }
 
+# Prints the folder of an ld.lld that can read rustc's bitcode: rustup's, else Debian's.
+find_lld() {
+    local folder
+    for folder in "$(dirname "$(rustc --print target-libdir)")/bin/gcc-ld" "/usr/lib/llvm-$(llvm_version)/bin"; do
+        [ ! -x "$folder/ld.lld" ] || { echo "$folder" && return 0; }
+    done
+    return 1
+}
+
 # Sets `venv` to a Python environment that has the packages in a requirements file.
 needs() {
     venv=$cache/python-$(sha256sum <"$1" | cut -c 1-16)
     [ ! -f "$venv/complete" ] || return 0
-    python3 -m venv "$venv"
-    "$venv/bin/pip" install --quiet --disable-pip-version-check --requirement "$1"
-    touch "$venv/complete"
+    mkdir -p "$cache"
+    (
+        flock 9
+        [ -f "$venv/complete" ] || {
+            python3 -m venv --clear "$venv" &&
+                "$venv/bin/pip" install --quiet --disable-pip-version-check --requirement "$1" &&
+                touch "$venv/complete"
+        }
+    ) 9>"$venv.lock"
 }

@@ -5,8 +5,6 @@ on:
   push:
     branches: [main]
   pull_request:
-  schedule:
-    - cron: "17 3 * * *"
   workflow_dispatch:
 
 permissions:
@@ -20,18 +18,14 @@ jobs:
     timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
-      - run: rustup component add clippy rustfmt
-      # The compiled RocksDB and the Python environments.
+      - run: git config --global --add safe.directory "$PWD" && rustup component add clippy rustfmt
+      # The compiled RocksDB, the built dependencies and the Python environments.
       - uses: actions/cache@v4
         with:
           path: ~/.cache/tallydb
-          key: tools-${{ hashFiles('Cargo.lock', 'scripts/*', '**/requirements.txt') }}
-          restore-keys: tools-
-      - run: make test
-        if: github.event_name != 'schedule'
-      # Each night the property tests get inputs that no earlier run has tried.
-      - run: make test PROPTEST_RNG_SEED=${{ github.run_number }}
-        if: github.event_name == 'schedule'
+          key: tallydb-${{ hashFiles('Cargo.lock', 'scripts/*', '**/requirements.txt') }}
+          restore-keys: tallydb-
+      - run: .ci/run
 
   advisories:
     runs-on: ubuntu-latest
@@ -41,18 +35,3 @@ jobs:
       - uses: actions/checkout@v4
       - run: rustup component add clippy rustfmt
       - run: make advisories
-
-  # Simulates seeds that no earlier run has tried. To replay a failure, check out the same commit
-  # and give tally-sim `--seed N`.
-  sweep:
-    if: github.event_name == 'schedule' || github.event_name == 'workflow_dispatch'
-    runs-on: ubuntu-latest
-    container: rust:1.95-bookworm
-    timeout-minutes: 180
-    env:
-      SEEDS_PER_RUN: 5000
-    steps:
-      - uses: actions/checkout@v4
-      - run: |
-          first=$((1000000 + GITHUB_RUN_NUMBER * SEEDS_PER_RUN))
-          cargo run --locked --release --package tally-sim -- --seeds "$first..$((first + SEEDS_PER_RUN))"

@@ -15,7 +15,7 @@ install_python() {
     venv/bin/pip install --disable-pip-version-check --no-compile --constraint "$clients/tests/requirements.txt" dist/*.whl
     "$venv/bin/ruff" check --no-cache --config "$clients/python/pyproject.toml" "$clients"
     "$venv/bin/ruff" format --no-cache --config "$clients/python/pyproject.toml" --check "$clients"
-    (cd "$clients/python" && "$venv/bin/mypy" --cache-dir "$cache/mypy")
+    (cd "$clients/python" && "$venv/bin/mypy" --cache-dir "$cache/mypy-client")
     venv/bin/python -m unittest discover --start-directory "$clients/python/tests"
 }
 

@@ -10,7 +10,8 @@ echo "The reports gather in $logs" >&2
 status=0
 printf '%s\n' ${SCENARIOS:-$("$logs/conformance" -list | tac)} |
     awk -v share="${SHARE:-1/1}" 'BEGIN { split(share, of, "/") } (NR - 1) % of[2] == of[1] - 1' |
-    xargs -P "${LABS:-6}" -I{} sh -c '"$0/conformance" -binary "$1" -seed "$2" -scenario {} > "$0/{}.log" 2>&1' \
+    xargs -P "${LABS:-6}" -I{} ../../scripts/own-network.sh \
+        sh -c 'timeout --verbose --foreground --kill-after 60 20m "$0/conformance" -binary "$1" -seed "$2" -scenario {} > "$0/{}.log" 2>&1' \
         "$logs" "$binary" "$seed" || status=1
 cat "$logs"/*.log
 for log in $(grep -L ' passed, ' "$logs"/*.log); do # The checker itself crashed.

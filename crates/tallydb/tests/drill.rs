@@ -6,7 +6,7 @@ use serde_json::Value;
 
 /// Runs a drill, which must pass, and returns a way to look its figures up.
 fn drill(arguments: &str) -> impl Fn(&str) -> f64 {
-    // A lab of ten nodes is enough for a small machine.
+    // A lab of ten nodes is enough for a small machine. Under nextest, a test group says the same.
     static ALONE: Mutex<()> = Mutex::new(());
     let _alone = ALONE.lock();
     let flags = "--json --seed 1 --rate 30 --accounts 500 --memory-mib 256";
