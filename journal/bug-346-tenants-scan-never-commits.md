@@ -12,7 +12,8 @@ The scan was narrowed to the tenant's prefix, and the commit's range was not.
 
 ## Fix
 
-The gateway and the Rust client narrow a commit's ranges in the same way (`Client::visible_part`). A change to another's keys is then no conflict, and so shows nothing.
+`Scan` narrows the `scanned` that it returns, and the Rust client narrows what a transaction has scanned (`Client::visible_part`). A change to another's keys is then no conflict, and so shows nothing.
+At first the gateway narrowed the commit's ranges instead, which made one request two transactions ([bug 424](bug-424-commit-under-two-tokens.md)).
 
 ## Test
 

@@ -1,4 +1,5 @@
-"""A tenant's `Commit` that scans all keys is sent again, unchanged, with an unconfined token. It has one outcome.
+"""A tenant's `Commit` follows a scan of all keys, and is sent again, unchanged, with an unconfined token. It has one
+outcome. It lists what the scan gave as `scanned`, and must be refused if it lists all keys instead.
 
 `late`: the first copy waits at a paused node while another tenant's key changes. The second must not be told
 `conflict` (nothing took effect, run again) if the first then commits.
@@ -10,7 +11,7 @@ With --control, the second copy has a second token of the tenant's.
 import contextlib
 import signal
 
-from lab import Lab, undecided, until
+from lab import Lab, broken, undecided, until
 from steps import CONTROL, PART, conclude, fields_of, must, unary
 from wire import Connection, field
 
@@ -36,7 +37,11 @@ with Lab("--secure", "--nodes", 3, "--zones", 3, "--memory-mib", 256) as lab:
     lab.open([1000, 1001], allow_negative=True)
     shop, other = new_token(lab, "shop", "1000-1999"), new_token(lab, "other", "2000-2999")
     second = new_token(lab, "second", "1000-1999" if CONTROL else None)
-    scan_of_all = field(2, call(lab, shop, "Keys/Scan", b"")[1]) + field(4, b"")
+    page = call(lab, shop, "Keys/Scan", b"")
+    scan_of_all = field(2, page[1]) + field(4, page[3])
+    wide = call(lab, shop, "Keys/Commit", field(2, page[1]) + field(4, b"") + put(b"wide", KEY + b"s"))
+    if wide and not CONTROL:
+        broken(f"a commit that lists all keys got {wide}")
     if PART in ("transfer", "revoked"):
         legs = (field(2, field(1, account) + field(2, zigzag)) for account, zigzag in [(1000, 9), (1001, 10)])
         request = scan_of_all + field(6, field(1, b"pay-17") + b"".join(legs))

@@ -1,5 +1,5 @@
-"""A new tenant's `Commit` has a transfer, no writes and a scan of all keys. It is sent again, unchanged, to another
-node with an unconfined token, and must get its first answer (P121). The tenant's token is never revoked.
+"""A new tenant's `Commit` has a transfer, no writes and what a scan of all keys gave as `scanned`. It is sent again,
+unchanged, to another node with an unconfined token, and must get its first answer (P121). No token is revoked.
 
 --control  The tenant's token is 3 s old.
 """
@@ -25,7 +25,8 @@ with Lab("--secure", "--nodes", 3, "--zones", 3, "--memory-mib", 256) as lab:
         order = {"name": f"shop{low}", "role": "app", "accounts": f"{low}-{low + 999}"}
         shop = str(lab.ok("/v1/admin/tokens", order)["token"])
         time.sleep(3 if CONTROL else 0)
-        scan = field(2, call(1, shop, "Keys/Scan", b"")[1]) + field(4, b"")
+        page = call(1, shop, "Keys/Scan", b"")
+        scan = field(2, page[1]) + field(4, page[3])
         legs = (field(2, field(1, account) + field(2, zigzag)) for account, zigzag in [(low, 9), (low + 1, 10)])
         request = scan + field(6, field(1, b"pay-17") + b"".join(legs))
         first = call(1, shop, "Keys/Commit", request) or undecided("the commit failed")

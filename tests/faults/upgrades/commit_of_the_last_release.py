@@ -1,6 +1,6 @@
 """A `Commit` takes effect under 05fafd51. After the upgrade, a copy with the other kind of token must get its answer.
 
-One of the commits scans all keys. With --control, the copy has the first token.
+One of the commits scans the tenant's keys. With --control, the copy has the first token.
 TALLYDB_PREVIOUS names the binary of 05fafd51.
 """
 
@@ -12,6 +12,7 @@ from steps import CONTROL, conclude, fields_of, must, old_binary, unary
 from wire import Connection, field
 
 KEY = b"tenant/1000/order"
+OWN_KEYS = field(1, b"tenant/1000/") + field(2, b"tenant/10000")
 
 
 def call(lab: Lab, token: str, method: str, request: bytes) -> dict[int, int | bytes]:
@@ -33,7 +34,7 @@ with Lab("--secure", "--nodes", 1, "--memory-mib", 256) as lab:
     for id, first, second in [(b"a", tenant, house), (b"b", house, tenant), (b"scan", house, tenant)]:
         request = put(id, b"open")
         if id == b"scan":
-            request += field(2, call(lab, first, "Keys/Get", field(1, KEY))[1]) + field(4, b"")
+            request += field(2, call(lab, first, "Keys/Get", field(1, KEY))[1]) + field(4, OWN_KEYS)
         answer = call(lab, first, "Keys/Commit", request) or undecided(f"{id!r} failed")
         sent.append((first if CONTROL else second, request, answer))
     call(lab, tenant, "Keys/Commit", put(b"later", b"paid"))

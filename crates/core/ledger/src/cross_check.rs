@@ -197,6 +197,9 @@ impl CrossCheck {
             });
             return Ok(());
         }
+        if CommitIds::rival_of_fence(key, &record.memo).is_some() {
+            return Ok(());
+        }
         if CommitIds::is_claim(key, &record.memo) {
             // Like a version, it is torn unless its commit's record is left.
             self.change(record.timestamp, |parts| {

@@ -6,7 +6,7 @@
 //! the tenant gets [excerpts](tally_ledger::excerpt).
 
 pub(crate) mod census;
-pub(crate) mod commits;
+mod commits;
 mod excerpts;
 mod namespaces;
 mod unique;

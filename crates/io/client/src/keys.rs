@@ -7,7 +7,7 @@ use tally_types::{
     DataRequest, Order, Position, RangeRequest, Response, ScanKind, Scanned, Timestamp, When,
 };
 
-use crate::{Client, Cluster, Via, cluster::WINDOW, confinement::commits};
+use crate::{Client, Cluster, Via, cluster::WINDOW};
 
 /// A page goes on into the next range only while it is smaller than this.
 const PAGE_BYTES: usize = 1 << 20;
@@ -139,6 +139,7 @@ impl<C: Cluster> Client<C> {
     }
 
     /// The part of a range that this client's scans read: all of it, unless it is a tenant's client.
+    /// A commit that lists more as scanned is forbidden.
     pub fn visible_part(&self, range: KeyRange) -> Result<KeyRange, Invalid> {
         match self.cluster.tenant() {
             Some(tenant) => tenant.clip_keys(&range),
@@ -150,18 +151,6 @@ impl<C: Cluster> Client<C> {
     pub async fn commit(&self, commit: &Commit) -> Result<Ending, Error> {
         let response = self.call(commit.request()).await.map_err(Error::at_picked_timestamp)?;
         commit.ending(response)
-    }
-
-    /// When a copy of `commit` took effect, under either kind of token, if one has. It changes nothing, and is for unconfined callers.
-    pub async fn committed_at(&self, commit: &Commit) -> Result<Option<Timestamp>, Error> {
-        for id in commit.ids() {
-            if let found @ Some(_) = commits::find(&id, (&self.cluster, Via::Route)).await?
-                && let Ok(Ending::Committed(at)) = commit.ending(Response::Record(found))
-            {
-                return Ok(Some(at));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns once a range starts at `key`. It will not merge by itself.

@@ -10,7 +10,7 @@ use tally_client::{
     Runtime, Tag, Tenant, Transfer, TransferId, Via,
     feed::{Event, Kind},
 };
-use tally_ledger::{Invalid, Opening, keys, user_keys};
+use tally_ledger::{CommitIds, Invalid, Opening, keys, user_keys};
 use tally_types::{
     Action, DataRequest, Failure, Key, Request, Response, Timestamp, When, testhooks::reached,
 };
@@ -71,6 +71,11 @@ pub(crate) fn admit(request: &Request) -> Result<(), Invalid> {
         let is_list = |key: &Key| **key == [keys::NAMESPACES_PREFIX] || *key == keys::census();
         let is_id = |key: &Key| key.first() == Some(&user_keys::keys::RECORD_PREFIX);
         let moved = match request {
+            Request::Data(DataRequest::Commit(it))
+                if CommitIds::rival_of_fence(&it.id, &it.memo).is_some() =>
+            {
+                return Ok(());
+            }
             Request::Data(DataRequest::Commit(moved)) => moved,
             Request::Data(DataRequest::Read { key, .. }) if is_list(key) => return Ok(()),
             Request::Data(DataRequest::Write(op)) if is_list(&op.key) => return Ok(()),

@@ -130,9 +130,45 @@ fn an_id_is_shared_only_by_commits_that_write_only_one_tenants_keys() {
     let first = committed(&mut scene, TENANT, &own);
     let common = committed(&mut scene, Sender::Unconfined, &blind("id", &[KEY, theirs], "both"));
     assert_eq!(send(&mut scene, Sender::Unconfined, &own), Ending::Committed(first));
-    let other = blind("id", &[theirs], "v");
-    assert_eq!(send(&mut scene, Sender::Unconfined, &other), Ending::Duplicate(common));
-    assert!(committed(&mut scene, stranger, &other) > common);
+    assert!(committed(&mut scene, stranger, &blind("id", &[theirs], "v")) > common);
+    scene.verify();
+}
+
+#[test]
+fn a_duplicate_stays_one_under_both_kinds_of_token() {
+    let mut scene = scene();
+    committed(&mut scene, TENANT, &blind("first", &[KEY], "first"));
+    let rival = committed(&mut scene, Sender::Unconfined, &blind("a", &["house"], "v"));
+    let late = blind("a", &[KEY], "late");
+    for sender in [Sender::Unconfined, TENANT, Sender::Unconfined] {
+        assert_eq!(send(&mut scene, sender, &late), Ending::Duplicate(rival), "{sender:?}");
+    }
+    // Its answer is the same once the common id is used too.
+    let (own, late) = (blind("b", &["tenant/10/other"], "v"), blind("b", &[KEY], "late"));
+    let rival = committed(&mut scene, TENANT, &own);
+    assert_eq!(send(&mut scene, Sender::Unconfined, &late), Ending::Duplicate(rival));
+    committed(&mut scene, Sender::Unconfined, &blind("b", &["house"], "v"));
+    assert_eq!(send(&mut scene, Sender::Unconfined, &late), Ending::Duplicate(rival));
+    assert_eq!(value(&mut scene), b"first");
+    scene.verify();
+}
+
+#[test]
+fn a_duplicate_and_the_tenants_copy_get_one_answer_whichever_is_first() {
+    let (mut scene, mut endings) = (scene(), Vec::new());
+    for (kind, step) in (0..3).flat_map(|kind| (0..40).map(move |step| (kind, step))) {
+        let id = format!("{kind}-{step}");
+        committed(&mut scene, Sender::Unconfined, &blind(&id, &["house"], "v"));
+        let (commit, cluster) = (write(&mut scene, &id, kind), scene.client.runtime().clone());
+        let (one, other) = scene.finish(join(
+            sending(cluster.clone(), TENANT, commit.clone(), Duration::from_millis(step)),
+            sending(cluster, Sender::Unconfined, commit, Duration::from_millis(20)),
+        ));
+        assert_eq!(one, other, "{id}");
+        assert_eq!(value(&mut scene) == id.as_bytes(), matches!(one, Ending::Committed(_)), "{id}");
+        endings.push(one);
+    }
+    assert!(matches!(endings[..], [Ending::Committed(_), .., Ending::Duplicate(_)]), "{endings:?}");
     scene.verify();
 }
 

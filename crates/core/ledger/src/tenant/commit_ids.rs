@@ -3,8 +3,13 @@
 //! A tenant's record lies in its namespace, so that it neither learns of others' ids nor uses them up. An unconfined
 //! caller's lies among the common ids. If that caller writes only one tenant's keys, it also *claims* the id in the
 //! tenant's namespace, so at most one of the two commits. The keys' prefix names the namespace, and no list of spans is needed.
+//!
+//! So the id in the namespace decides the outcome under both kinds of token. If the common id is another commit's, the
+//! unconfined caller cannot claim. It leaves a *fence* in the namespace instead, and only then is it told `duplicate`.
 
-use tally_types::{Action, DataRequest, Expect, Key, Op, Record, Request, Transaction, Value};
+use tally_types::{
+    Action, DataRequest, Expect, Key, Op, Record, Request, Timestamp, Transaction, Value,
+};
 
 use super::Tenant;
 use crate::{
@@ -14,6 +19,8 @@ use crate::{
 
 /// What a claim's memo has before the digest. It has no count of keys, which only the commit's own record may have.
 const CLAIM: u8 = 0;
+/// What a fence's memo has before the timestamp of the commit that has the common id.
+const FENCE: u8 = 1;
 
 /// The two places where the record of such a commit may lie.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +29,7 @@ pub struct CommitIds {
     pub common: Key,
     /// In the tenant's namespace.
     pub namespaced: Key,
+    tenant: Tenant,
     /// The end of the commit's memo, by which a copy is known.
     digest: Value,
 }
@@ -44,7 +52,7 @@ impl CommitIds {
         let writes = ops.iter().filter(|op| op.action != Action::Check);
         let tenant = Tenant::of_keys(writes.map(|op| keys::parse_row(&op.key).unwrap_or(&[])))?;
         let digest = Value::new(memo.last_chunk::<DIGEST_SUFFIX_BYTES>()?);
-        Some(Self { common: id.clone(), namespaced: tenant.namespaced(id), digest })
+        Some(Self { common: id.clone(), namespaced: tenant.namespaced(id), tenant, digest })
     }
 
     /// The transaction that a tenant's copy runs as.
@@ -57,6 +65,22 @@ impl CommitIds {
         let action = Action::ClaimId(Value::concat(&[&[CLAIM], &self.digest]));
         sent.ops.push(Op { key: self.namespaced.clone(), expect: Expect::Anything, action });
         sent
+    }
+
+    /// The transaction that uses up the tenant's id and writes nothing, since `rival` has the common id.
+    pub fn fence(&self, rival: &Record) -> Transaction {
+        // A transaction needs an operation, and this one always passes.
+        let key = keys::prefixed(self.tenant.key_prefix().as_bytes());
+        let ops = vec![Op { key, expect: Expect::Anything, action: Action::Check }];
+        let memo = Value::concat(&[&[FENCE], &rival.timestamp.0.to_be_bytes()]);
+        Transaction { id: self.namespaced.clone(), memo, ops, scanned: None }
+    }
+
+    /// If the record with this key and memo is a fence, when its rival committed.
+    pub fn rival_of_fence(key: &[u8], memo: &[u8]) -> Option<Timestamp> {
+        let at =
+            memo.strip_prefix(&[FENCE]).filter(|_| key.first() == Some(&keys::RECORD_PREFIX))?;
+        Some(Timestamp(u64::from_be_bytes(at.try_into().ok()?)))
     }
 
     /// Whether this record, which lies under one of the ids, was left by a copy of the commit.
@@ -72,7 +96,7 @@ impl CommitIds {
 
 impl Tenant {
     /// The narrowest tenant whose [prefix](Self::key_prefix) all of these users' keys have, if there is one.
-    pub fn of_keys<'a>(mut keys: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
+    fn of_keys<'a>(mut keys: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
         let key = keys.next()?;
         let number = key.split(|byte| *byte == b'/').nth(1)?;
         let first = AccountId(str::from_utf8(number).ok()?.parse().ok()?);
@@ -84,7 +108,7 @@ impl Tenant {
 
 #[cfg(test)]
 mod tests {
-    use tally_types::{Attempt, Outcome, Timestamp};
+    use tally_types::{Attempt, Outcome};
 
     use super::*;
     use crate::{

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::{CommitIds, Error, Invalid, Receipt, Status, Transfer, retry};
+use crate::{Error, Invalid, Receipt, Status, Transfer, retry};
 use tally_types::{
-    Action, Key, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp, Transaction,
-    Value, wire,
+    Action, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp, Transaction, Value,
+    wire,
 };
 
 use crate::{memo, pointer, user_keys::keys};
@@ -75,12 +75,6 @@ impl Commit {
     /// The transfer that it includes, if any.
     pub fn transfer(&self) -> Option<&Transfer> {
         self.transfer.as_deref()
-    }
-
-    /// The keys under which a copy of it may have left a record.
-    pub fn ids(&self) -> Vec<Key> {
-        let shared = CommitIds::of_transaction(&self.transaction).map(|it| it.namespaced);
-        shared.into_iter().chain([self.transaction.id.clone()]).collect()
     }
 
     /// The request that commits it.

@@ -15,7 +15,15 @@ pub(super) async fn commit(
     sent: Transaction,
 ) -> Result<Response, Failure> {
     let call = OneCall::new(cluster);
-    commit_in((&call, via), is_tenants, ids, sent).await.map_err(|failure| call.failure(failure))
+    let response = commit_in((&call, via), is_tenants, ids, sent).await;
+    let mut response = response.map_err(|failure| call.failure(failure))?;
+    // Every copy is a duplicate of the commit that has the common id, and not of the fence.
+    if let Response::Record(Some(record)) = &mut response
+        && let Some(rival) = CommitIds::rival_of_fence(&ids.namespaced, &record.memo)
+    {
+        record.timestamp = rival;
+    }
+    Ok(response)
 }
 
 async fn commit_in(
@@ -33,21 +41,28 @@ async fn commit_in(
     }
     let transaction = if is_tenants { ids.for_tenant(sent) } else { ids.for_unconfined(sent) };
     let response = cluster.call(DataRequest::Commit(transaction.into()).into(), via).await?;
-    if matches!(&response, Response::Record(Some(it)) if is_tenants || ids.is_copy(it)) {
-        return Ok(response);
-    }
-    // A conflict may be with the other caller's copy. This look-up waits for one that is under way, and keeps
-    // a late one from committing below the conflict.
-    match (find(&ids.namespaced, way).await?, response) {
-        (Some(other), common @ Response::Record(_)) if !ids.is_copy(&other) => Ok(common),
-        (found @ Some(_), _) => Ok(Response::Record(found)),
-        (None, Response::IdTaken(_)) => Err(Failure::Unavailable),
-        (None, response) => Ok(response),
+    match response {
+        Response::Record(Some(rival)) if !is_tenants && !ids.is_copy(&rival) => {
+            reached("a duplicate fenced the tenant's id");
+            // If the tenant has used its id, perhaps for a copy, this finds that record and changes nothing.
+            match cluster.call(DataRequest::Commit(ids.fence(&rival).into()).into(), via).await? {
+                decided @ Response::Record(Some(_)) => Ok(decided),
+                _ => Err(Failure::Unavailable),
+            }
+        }
+        Response::Record(Some(_)) => Ok(response),
+        // A conflict may be with the other caller's copy. This look-up waits for one that is under way, and keeps
+        // a late one from committing below the conflict.
+        _ => match (find(&ids.namespaced, way).await?, response) {
+            (found @ Some(_), _) => Ok(Response::Record(found)),
+            (None, Response::IdTaken(_)) => Err(Failure::Unavailable),
+            (None, response) => Ok(response),
+        },
     }
 }
 
 /// The record of the commit with this id.
-pub(crate) async fn find(
+pub(super) async fn find(
     id: &Key,
     (cluster, via): (&impl Cluster, Via),
 ) -> Result<Option<Record>, Failure> {

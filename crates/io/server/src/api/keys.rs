@@ -1,13 +1,9 @@
 //! The `Keys` service.
 
-use tally_client::{self as client, Commit, Ending, Tenant, Timestamp, TransactionBuilder, When};
-use tally_ledger::Access;
+use tally_client::{self as client, Commit, Denial, Ending, Timestamp, TransactionBuilder, When};
 
 use super::{Api, DEFAULT_PAGE, Result};
-use crate::{
-    access::{Authorizer, Caller},
-    proto::*,
-};
+use crate::{access::Caller, proto::*};
 
 /// The most keys in one `Get`, whose answer then has less than 17 MiB. Each stage of a read has room for that.
 const MAX_GET: usize = 256;
@@ -47,14 +43,15 @@ impl Api {
                 None => client.snapshot(&range).await?,
             };
             let page = client.page(&range, at, request.limit.unwrap_or(DEFAULT_PAGE)).await;
-            Ok((at, page.map_err(|error| error.at_timestamp(request.at.is_some()))?))
+            let page = page.map_err(|error| error.at_timestamp(request.at.is_some()))?;
+            Ok((at, client.visible_part(range.before(page.rest.as_ref()))?, page))
         };
-        let (at, page) = self.metrics.observe("scan_keys", read).await?;
+        let (at, scanned, page) = self.metrics.observe("scan_keys", read).await?;
         let items = page.items.into_iter().map(|(key, value)| KeyValue { key, value: Some(value) });
         Ok(ScanKeysResponse {
             timestamp: at.0,
             items: items.collect(),
-            scanned: Some(range.before(page.rest.as_ref()).into()),
+            scanned: Some(scanned.into()),
             rest: page.rest.map(Into::into),
         })
     }
@@ -62,13 +59,13 @@ impl Api {
     pub async fn commit_keys(&self, request: CommitRequest) -> Result<CommitResponse> {
         let commit = async {
             let snapshot = request.snapshot.map(Timestamp);
-            let (commit, twin) = build_commit(&self.client(), &self.authorizer, request).await?;
+            let commit = build_commit(&self.client(), request).await?;
             let payer = commit.transfer().map(|transfer| transfer.payer().0);
             let done = |status: &str, at: Timestamp| {
                 let (status, timestamp) = (status.into(), at.0);
                 Ok(CommitResponse { status, timestamp, reason: None, payer, account: None })
             };
-            match self.commit_unless(&commit, twin.as_ref()).await? {
+            match self.client().commit(&commit).await? {
                 Ending::Committed(at) => done("committed", at),
                 Ending::Duplicate(at) => done("duplicate", at),
                 Ending::Declined(declined) => {
@@ -90,36 +87,10 @@ impl Api {
         };
         self.metrics.observe("commit_keys", commit).await
     }
-
-    /// Sends a commit, unless its `twin` has taken effect.
-    async fn commit_unless(&self, commit: &Commit, twin: Option<&Commit>) -> Result<Ending> {
-        let client = self.client();
-        let Some(twin) = twin else { return Ok(client.commit(commit).await?) };
-        let unconfined = client.clone().confined_to(None);
-        // An earlier release's record does not stop a tenant's commit.
-        let may_send = |tenant: Tenant| tenant.access(&commit.request()) != Access::Forbidden;
-        if self.authorizer.tenant().is_some_and(may_send)
-            && let Some(at) = unconfined.committed_at(twin).await?
-        {
-            return Ok(Ending::Committed(at));
-        }
-        Ok(match client.commit(commit).await? {
-            duplicate @ Ending::Duplicate(_) => {
-                let at = unconfined.committed_at(twin).await.or(Err(client::Error::OutcomeUnknown));
-                at?.map_or(duplicate, Ending::Committed)
-            }
-            ending => ending,
-        })
-    }
 }
 
-/// The commit that a request means. A tenant's scans are cut to its prefix, so the same request can mean another
-/// commit under the other kind of token: its *twin*.
-async fn build_commit(
-    client: &client::Client,
-    authorizer: &Authorizer,
-    request: CommitRequest,
-) -> Result<(Commit, Option<Commit>)> {
+/// The commit that a request means. It is never cut to fit the token, or one request would be two transactions.
+async fn build_commit(client: &client::Client, request: CommitRequest) -> Result<Commit> {
     let CommitRequest { id, snapshot, reads, scans, writes, transfer } = request;
     if id.is_some() && transfer.is_some() {
         return Err(Problem::invalid("id", "cannot go with a transfer, which has its own"));
@@ -131,26 +102,14 @@ async fn build_commit(
     }
     reads.iter().try_for_each(|key| draft.read(key))?;
     writes.iter().try_for_each(|write| draft.write(&write.key, write.value.as_deref()))?;
-    let (id, scans) = (id.unwrap_or_default(), Vec::from_iter(scans.into_iter().map(Into::into)));
-    let cut_for = |tenant: Option<Tenant>| {
-        let cut =
-            |range: &client::KeyRange| tenant.map_or(Ok(range.clone()), |it| it.clip_keys(range));
-        scans.iter().map(cut).collect::<std::result::Result<Vec<_>, _>>()
-    };
-    let finish = |mut draft: TransactionBuilder, scans: Vec<_>| {
-        scans.into_iter().try_for_each(|range| draft.scanned(range))?;
-        draft.finish(id.as_bytes())
-    };
-    let tenant = authorizer.tenant();
-    let other = match (tenant, &draft.transfer) {
-        (Some(_), _) => None,
-        (None, Some(transfer)) if writes.is_empty() && !scans.is_empty() => {
-            authorizer.tenants().into_iter().find(|it| it.has(transfer.payer()))
+    for range in scans {
+        let range: client::KeyRange = range.into();
+        if client.visible_part(range.clone())?.span()? != range.span()? {
+            let detail = "`scans` goes beyond the tenant's keys. List the `scanned` of each Scan";
+            return Err(Problem::because(client::Error::Denied(Denial::Forbidden), detail));
         }
-        (None, _) => Tenant::of_keys(writes.iter().map(|write| &write.key[..])),
-    };
-    let (own, twins) = (cut_for(tenant)?, cut_for(other)?);
-    let twin = if twins == own { None } else { finish(draft.clone(), twins).ok().flatten() };
-    let empty = || Problem::invalid("writes", "must not be empty: reads need no commit");
-    Ok((finish(draft, own)?.ok_or_else(empty)?, twin))
+        draft.scanned(range)?;
+    }
+    let commit = draft.finish(id.unwrap_or_default().as_bytes())?;
+    commit.ok_or_else(|| Problem::invalid("writes", "must not be empty: reads need no commit"))
 }

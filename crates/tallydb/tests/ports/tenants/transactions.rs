@@ -1,6 +1,6 @@
 //! A tenant's general transactions.
 
-use tally_client::{Ending, grpc};
+use tally_client::{Denial, Ending, Timestamp, TransactionBuilder, grpc};
 use tally_server::proto::{
     self, CommitRequest, KeyValue, ScanKeysRequest, keys_client::KeysClient,
 };
@@ -29,18 +29,39 @@ async fn a_scan_beyond_a_tenants_keys_commits_unless_its_own_have_changed() {
     let (address, credentials) = (it.lab.0.node(1).grpc, it.lab.credentials(&it.apps[0]));
     let mut keys =
         KeysClient::new(grpc::channel(&address.to_string(), Some(&credentials)).await.unwrap());
-    let page = keys.scan(ScanKeysRequest::default()).await.unwrap().into_inner();
-    let commit = CommitRequest {
-        id: Some("by a gateway".into()),
-        snapshot: Some(page.timestamp),
-        scans: Vec::from_iter(page.scanned),
-        writes: vec![KeyValue { key: "tenant/1000/order".into(), value: None }],
-        ..CommitRequest::default()
-    };
-    assert_eq!(keys.commit(commit).await.unwrap().into_inner().status, "committed");
+    let own = KeyRange::prefix("tenant/1000/");
+    let beyond = [
+        (KeyRange::default(), own.clone()),
+        (KeyRange::between("tenant/1000/m", "tenant/2"), own.from("tenant/1000/m".into()).unwrap()),
+        (KeyRange::prefix("secret"), KeyRange::between("", "")),
+    ];
+    for (number, (asked, scanned)) in beyond.into_iter().enumerate() {
+        let scan = ScanKeysRequest { range: Some(asked.clone().into()), ..Default::default() };
+        let page = keys.scan(scan).await.unwrap().into_inner();
+        assert_eq!(page.scanned, Some(scanned.into()));
+        let listing = |scans: Vec<proto::KeyRange>| CommitRequest {
+            id: Some(format!("by a gateway {number}")),
+            snapshot: Some(page.timestamp),
+            scans,
+            writes: vec![KeyValue { key: "tenant/1000/order".into(), value: None }],
+            ..CommitRequest::default()
+        };
+        // Bug 424. To cut the range would make one request two transactions.
+        let refusal = keys.commit(listing(vec![asked.clone().into()])).await.unwrap_err();
+        assert_eq!(refusal.code(), tonic::Code::PermissionDenied, "{refusal}");
+        assert!(refusal.message().contains("`scanned`"), "{refusal}");
+        let mut by_hand = TransactionBuilder::default();
+        by_hand.snapshot = Some(Timestamp(page.timestamp));
+        by_hand.scanned(asked).and_then(|()| by_hand.write(b"tenant/1000/order", None)).unwrap();
+        let ending = client.commit(&by_hand.finish(b"by hand").unwrap().unwrap()).await;
+        assert_eq!(ending, Err(Error::Denied(Denial::Forbidden)));
+
+        let answer = keys.commit(listing(Vec::from_iter(page.scanned.clone()))).await;
+        assert_eq!(answer.unwrap().into_inner().status, "committed");
+    }
 }
 
-/// Bug 424. A scan of all keys is cut to the prefix for only one of the tokens.
+/// Bug 424.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_commit_gets_its_first_answer_under_the_other_kind_of_token() {
     let it = Platform::start();
@@ -66,7 +87,7 @@ async fn a_commit_gets_its_first_answer_under_the_other_kind_of_token() {
             match kind {
                 "blind" => {}
                 "reads" => commit.reads.push(key.into()),
-                _ => commit.scans.push(proto::KeyRange::default()),
+                _ => commit.scans.push(KeyRange::prefix("tenant/1000/").into()),
             }
             if kind == "pays" {
                 let sent = serde_json::from_str(&transfer(&id, 1000, 1001, 1).to_string());
@@ -81,6 +102,11 @@ async fn a_commit_gets_its_first_answer_under_the_other_kind_of_token() {
             assert_eq!(admin.get(key.as_bytes(), When::Now).await.unwrap().value.unwrap(), b"paid");
             assert_eq!(send(&it.apps[1], put(&id, "tenant/2000/k", "v")).await.0, "committed");
         }
+    }
+
+    let rival = send(&it.admin, put("used", "house", "v")).await.1;
+    for token in [&it.admin, &it.apps[0], &it.admin] {
+        assert_eq!(send(token, put("used", key, "late")).await, ("duplicate".into(), rival));
     }
 
     // A Rust client's copy passes a gateway too, with as many keys and as long an id as there can be.
