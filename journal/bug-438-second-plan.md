@@ -27,23 +27,39 @@ But a plan raises generations and terms, so that disk outranked every other. Two
 
 A tester of that fix (a model) lost 20 payments in another way, which 05fafd51 has too. A leader died with a split in its log that never committed, and the first plan rightly passed it over.
 But `apply` stores such a replica as of the end of its log, so the second plan took the split for proven, and preferred its empty right half.
-The basis now keeps the proofs of each replica that was not proven, and the next plan puts them back.
+A first patch kept the proofs of each such replica in the basis, and the next plan put them back.
 
 It also killed a second `apply` as that began. The first plan's basis had been overwritten by then, so a sound third plan was refused. A disk now keeps the basis of the plan that its store has too (`basis_overwritten.py`).
 
-By reading, the same could mislead a later recovery of the *new* cluster, if that lost every adopted replica of a range before snapshots had replaced the others. That plan would say that commits may be lost.
+That patch failed twice more, with 0 of 20 payments each time:
 
-## What is left
+- A tester (a model) deleted a damaged `basis`, as `inspect` advised. The next plan was accepted by another disk's basis, but proofs were put back only from a disk's own.
+- The one disk with the best log was lost just after a recovery. Nodes had run since, so the basis was not read at all. That deletes no file.
 
-The last tester (a model) deleted a damaged `basis`, as `inspect` advises, on the node with such a split. The next plan was accepted by another disk's basis, but proofs are put back only from a disk's own, so 20 payments were lost again.
-That advice, "To delete it loses no data", is therefore wrong. It was found after the code had been closed, and no fix was built. Proofs could be taken from any disk with the same plan.
-`tests/faults/recoveries/basis_deleted.py` is expected to fail.
+## A replica keeps its own proofs
+
+The store said something false, and only a side file corrected it. Now `apply` saves an outdated replica's *provenance* with its state, in the same write: its proofs, and the ends of its terms.
+The second matters too. Without it the replica seems to have committed an entry of its last term, and so to supersede another's farewell, and a plan would name too late a moment of loss. That was found by reading.
+
+The provenance follows the state's encoding, as a redo's body follows its command. A field would have changed `Command::Absorb` too, and needed a second copy of both types for formats 10 and 11, though no log ever carries an outdated replica.
+
+The basis keeps only the ends of logs, so its loss can only cause a refusal. It has a checksum, a damaged one counts as absent, and the advice to delete it is gone.
+
+Earlier releases kept no provenance. Their basis is ignored, so such disks go only with their own plan. If one of their outdated replicas would be chosen over one of another range, the plan is refused, and names both nodes.
+It advises keeping the replica that was written last: whoever has commits that the other lacks has served a later tenure. That rests on timestamps, so the plan does not act on it by itself.
+
+| Weighed | Why not |
+|---|---|
+| Make a missing basis an error | It misses the case that deletes no file |
+| Take proofs from any disk with the same plan | The same |
+| Rank outdated replicas last, with no new field | It drops commits that only they hold |
 
 ## Test
 
-`tests/faults/recoveries/abandoned_plan.py`, `two_plans.py` and `unproven_split.py`, which failed before. The first follows the refusal's advice, and must find all 20 payments. `plan/tests/earlier_plans.rs` has the rule.
+`tests/faults/recoveries/abandoned_plan.py`, `two_plans.py` and `unproven_split.py`, which failed before. The first follows the refusal's advice, and must find all 20 payments. `plan/tests/earlier_plans.rs` has the rules.
+`basis_deleted.py` and `lost_after_recovery.py` are the two later cases. The second also follows the refusal's advice after a plan by 05fafd51, and is `a_split_that_never_committed_does_not_win_a_second_recovery` in the simulator.
 
 ## Cost
 
 If each group has commits that the other lacks, the operator must choose one. The plan then says from when commits may be lost.
-A plan that 05fafd51 applied has no basis. Finish it on every disk before making another, or leave those disks out.
+A plan that an earlier release applied has no basis. Finish it with that release, or leave those disks out. The refusal for lost proofs costs a whole disk, though only one replica on it is in doubt.

@@ -35,7 +35,6 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 | Bug | What was tried |
 |---|---|
 | [252](bug-252-one-region-commits-alone.md) | Fixed for repairs, moves, decommissioning, recoveries, hubs and most layouts of seeds. What is left needs distances that slow or silent zones do not give, or would stop a cluster that has data. The case of three zones was found too late |
-| [438](bug-438-second-plan.md) | Fixed, unless a disk's `basis` is deleted. That was found after the code had been closed |
 | [279](bug-279-full-page-cursor.md) | Narrowed twice: see [bug 357](bug-357-page-over-its-limit.md). No cursor between adjacent nanoseconds can have a mark |
 | [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. Having writes wait for the scan was built and withdrawn: a first payment took 8.3 s |
 | [419](bug-419-tenants-scans-lack-a-capture.md) | Fixed, but for captures that 0.1.0 stored. No fix was built for those |
@@ -56,7 +55,6 @@ These are known too, and have no test that is expected to fail. Most are from re
 - Two later stores of an image's own lineage can still hide a rollback (437).
 - A cluster without tokens cannot record a tenant's span, so its refusal of that tenant's names and references lasts (364).
 - A plan from survivors that missed a decommissioning makes that node a voter again (384).
-- A split that never committed can mislead a recovery of a cluster that has only just been recovered (438).
 - A planned move can stay shut if a node was started during the stop (253). Archiving waits if every node's first start was on a bare mount point (343).
 - A node that dies just after its late write leaves that part (396).
 

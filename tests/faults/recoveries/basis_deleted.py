@@ -1,5 +1,5 @@
-"""As unproven_split.py, but the first plan is applied on nodes 1 and 2, and node 1's file `basis` is then damaged.
-`recover inspect` says "To delete it loses no data", so it is deleted. The second plan must refuse, or lose nothing.
+"""As unproven_split.py, but the first plan is applied on nodes 1 and 2, and node 1's file `basis` is then damaged,
+and deleted. The second plan must refuse, or lose nothing.
 
 --control  The file is left alone.
 """

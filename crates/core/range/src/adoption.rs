@@ -24,7 +24,7 @@ use tally_types::{
     AdoptionStage, CursorMark, Descriptor, Gap, LogPoint, NodeId, RangeId, Span, Timestamp,
 };
 
-use crate::{Disk, RangeState, StoreId, eras::Eras, store_table::StoreTable};
+use crate::{Disk, RangeState, StoreId, eras::Eras, replay::Provenance, store_table::StoreTable};
 
 /// Generations and terms rise by this much, and so above those that were lost. Clients that outlive
 /// the recovery then prefer the new routes to the ones that they know.
@@ -112,11 +112,15 @@ impl RangeState {
         (self.high, self.ceiling) = (adoption.high, Timestamp::ZERO);
     }
 
-    /// Marks a replica that a recovery did not choose. It keeps its data until a snapshot replaces
-    /// that, or a newer route shows that the node needs none. The caller must empty its log.
-    pub fn outdate(&mut self) {
+    /// Marks a replica that a recovery did not choose. See [`Replayed::outdated`](crate::Replayed::outdated).
+    pub(crate) fn outdate(&mut self, provenance: Option<Provenance>) {
         Arc::make_mut(&mut self.descriptor).standing = AdoptionStage::Outdated;
-        self.stores = StoreTable::default();
+        (self.stores, self.provenance) = (StoreTable::default(), provenance.map(Box::new));
+    }
+
+    /// Whether a recovery has outdated it. A revival of format 9 does that too, but leaves the stores.
+    pub(crate) fn was_passed_over(&self) -> bool {
+        self.descriptor.standing == AdoptionStage::Outdated && self.stores == StoreTable::default()
     }
 
     /// Whether the range counts `store` as that of `node`.

@@ -4,6 +4,9 @@
 //! them if it were elected, so a recovery that starts from that replica may do the same. But a split
 //! or a merge among them may since have lost to another that committed, in a log that is gone. So each
 //! replica also says how far its descriptor is *proven*.
+//!
+//! A replica that the recovery passes over is stored as of the end of its log, and that log is emptied. So its
+//! state keeps the [`Provenance`] that the log showed, and every later recovery ranks it as the first did.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
@@ -35,6 +38,15 @@ pub struct Replayed {
     pub farewell: Option<Farewell>,
     /// The last entry of each term in its log, from the latest term that is known to have committed one.
     pub term_ends: Vec<LogPoint>,
+    /// A recovery of stored format 10 or 11 passed it over, and kept no provenance. So its proofs are only assumed.
+    pub has_lost_proofs: bool,
+}
+
+/// How much of an outdated replica's state is known to have committed. The fields are those of [`Replayed`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Provenance {
+    proofs: Vec<Proof>,
+    term_ends: Vec<LogPoint>,
 }
 
 /// A descriptor that has committed, and how much of its range's log a replica has.
@@ -56,7 +68,27 @@ impl Replayed {
     /// A replica that has applied nothing but committed entries.
     pub fn proven(state: RangeState) -> Self {
         let (proofs, term_ends) = (vec![Proof::of(&state)], vec![state.applied]);
-        Self { state, proofs, is_cut_short: false, farewell: None, term_ends }
+        let (is_cut_short, has_lost_proofs) = (false, false);
+        Self { state, proofs, is_cut_short, farewell: None, term_ends, has_lost_proofs }
+    }
+
+    /// A replica as an engine has it, before its log is replayed.
+    pub fn stored(mut state: RangeState) -> Self {
+        match state.provenance.take() {
+            Some(kept) => {
+                let Provenance { proofs, term_ends } = *kept;
+                Self { proofs, term_ends, ..Self::proven(state) }
+            }
+            None => Self { has_lost_proofs: state.was_passed_over(), ..Self::proven(state) },
+        }
+    }
+
+    /// The state to store if a recovery does not choose this replica. It keeps its data until a snapshot replaces
+    /// that, or a newer route shows that the node needs none. The caller must empty its log.
+    pub fn outdated(self) -> RangeState {
+        let Self { mut state, proofs, term_ends, has_lost_proofs, .. } = self;
+        state.outdate((!has_lost_proofs).then_some(Provenance { proofs, term_ends }));
+        state
     }
 
     /// Whether it has all that can ever commit of a log of its range that ends at `end`. A later term alone
@@ -73,7 +105,7 @@ impl Replayed {
 
     fn note_entry(&mut self, is_committed: bool) {
         if is_committed {
-            self.proofs = vec![Proof::of(&self.state)];
+            (self.proofs, self.has_lost_proofs) = (vec![Proof::of(&self.state)], false);
         }
         self.term_ends.retain(|end| !is_committed && end.term < self.state.applied.term);
         self.term_ends.push(self.state.applied);
@@ -192,7 +224,7 @@ impl Replay<'_> {
         let is_proven = is_committed || log.is_some_and(|it| it.last_index > state.applied.index);
         let mut right = Replayed::proven(state);
         if !is_proven {
-            right.proofs.clone_from(&left.proofs);
+            (right.proofs, right.has_lost_proofs) = (left.proofs.clone(), left.has_lost_proofs);
         }
         self.run(right)
     }
@@ -236,4 +268,41 @@ fn members_after(members: ConfState, entry: &Entry) -> ConfState {
     let mut node = RawNode::new(&config, log, &silent).expect("the configuration is valid");
     let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader encoded it");
     node.apply_conf_change(&change).expect("a leader checked it")
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_types::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn specimens() {
+        tally_specimens::newly_stored::<Provenance>("provenance");
+    }
+
+    fn through_the_engine(replica: Replayed) -> Replayed {
+        Replayed::stored(RangeState::decode(&replica.outdated().encode()).unwrap())
+    }
+
+    #[test]
+    fn a_replica_that_is_passed_over_does_not_seem_to_have_committed_its_last_term() {
+        let [_, state] = RangeState::founding(&[NodeId(1)]);
+        let mut replica = Replayed::proven(state);
+        replica.state.applied = LogPoint { term: 3, index: 2 };
+        replica.note_entry(false);
+        let replaced = LogPoint { term: 2, index: 2 };
+        for _ in 0..3 {
+            assert!(!replica.supersedes(replaced) && !replica.has_lost_proofs);
+            replica = through_the_engine(replica);
+        }
+    }
+
+    #[test]
+    fn proofs_that_an_earlier_release_lost_stay_lost() {
+        let [_, mut state] = RangeState::founding(&[NodeId(1)]);
+        state.outdate(None);
+        let replica = Replayed::stored(state);
+        assert!(replica.has_lost_proofs && through_the_engine(replica).has_lost_proofs);
+    }
 }

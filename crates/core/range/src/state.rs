@@ -18,7 +18,7 @@ use tally_types::{
 use self::revival::Revival;
 use crate::{
     Admission, ArchiveState, ArchiveStep, LaneChange, LaneTable, adoption::LEAP, eras::Eras,
-    message::node_id, store_table::StoreTable, timing::CEILING_AHEAD,
+    message::node_id, replay::Provenance, store_table::StoreTable, timing::CEILING_AHEAD,
 };
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
@@ -181,6 +181,10 @@ pub struct RangeState {
     pub(crate) eras: Eras,
     /// Who holds each lane of timestamps. Only the directory's range grants any.
     pub lanes: LaneTable,
+    /// Only an outdated replica has this. No log decides it, so it is no part of a command, and is
+    /// [saved](Self::encode) behind the rest.
+    #[serde(skip)]
+    pub(crate) provenance: Option<Box<Provenance>>,
 }
 
 impl RangeState {
@@ -227,17 +231,26 @@ impl RangeState {
             ceiling: Timestamp::ZERO,
             eras: Eras::founding(),
             lanes: LaneTable::default(),
+            provenance: None,
         }
     }
 
     /// The form in which the state is saved and sent.
     pub fn encode(&self) -> Bytes {
-        versioned::encode(self).into()
+        let mut bytes = versioned::encode(self);
+        if let Some(provenance) = &self.provenance {
+            wire::append(provenance, &mut bytes);
+        }
+        bytes.into()
     }
 
     /// Reads a state that was saved or sent.
-    pub fn decode(bytes: &[u8]) -> Result<Self, wire::Malformed> {
-        let mut state = versioned::decode::<Self, format9::RangeState>(bytes)?;
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, wire::Malformed> {
+        let mut state = versioned::take::<Self, format9::RangeState>(&mut bytes)?;
+        match state.was_passed_over() && !bytes.is_empty() {
+            true => state.provenance = Some(wire::decode(bytes)?),
+            false => wire::decode(bytes)?,
+        }
         Arc::make_mut(&mut state.descriptor).forget_revivals();
         Ok(state)
     }
@@ -376,6 +389,7 @@ impl RangeState {
             refused,
             eras,
             lanes: LaneTable::default(),
+            provenance: None,
             ..*self
         }
     }

@@ -2,7 +2,7 @@
 
 use tally_ledger::actions;
 use tally_node::{ClusterId, Config, relabel};
-use tally_range::RangeState;
+use tally_range::{RangeState, Replayed};
 use tally_storage::{Change, Changes, Engine, Log, Result, Write};
 use tally_types::{Descriptor, Head, NodeId, RangeId, Row, Span, Version};
 
@@ -28,7 +28,7 @@ pub fn apply(plan: &Plan, config: &Config, log: &dyn Log, engine: &dyn Engine) -
         writes.clear();
     } else if plan.is_for(&store) {
         for replica in orphan::extend(store.replicas, &plan.orphans, &mut |it| writes.push(it))? {
-            writes.extend(convert(plan, store.node, replica.state));
+            writes.extend(convert(plan, store.node, replica));
         }
         writes.extend(found_directory(plan, store.node));
     } else {
@@ -38,7 +38,8 @@ pub fn apply(plan: &Plan, config: &Config, log: &dyn Log, engine: &dyn Engine) -
 }
 
 /// What becomes of one replica.
-fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
+fn convert(plan: &Plan, node: NodeId, mut replica: Replayed) -> Vec<Write> {
+    let state = &mut replica.state;
     let (id, span) = (state.descriptor.id, state.descriptor.span.clone());
     if id == RangeId::DIRECTORY {
         let actions = actions::cluster_span();
@@ -58,8 +59,7 @@ fn convert(plan: &Plan, node: NodeId, mut state: RangeState) -> Vec<Write> {
     let mut taken = overlapping.filter(is_taken).peekable();
     if taken.peek().is_none() {
         // It stays until a snapshot replaces it, in case the chosen replicas are lost before then.
-        state.outdate();
-        return vec![state.save()];
+        return vec![replica.outdated().save()];
     }
     let (mut writes, mut start) = (vec![Write::State(id, None)], span.start);
     let unless_empty = |span: Span| (span.start < span.end).then_some(Write::Clear(span));

@@ -56,7 +56,7 @@ impl Inspection {
             Survey::of(log, engine, config)?;
         let mut logs = logs.into_iter().collect();
         let replicas =
-            replay(states.into_iter().map(Replayed::proven).collect(), &mut logs, log, emit)?;
+            replay(states.into_iter().map(Replayed::stored).collect(), &mut logs, log, emit)?;
         let orphans = logs.iter().map(|(range, stored)| OrphanLog::read(log, *range, stored));
         let mut orphans = orphans.collect::<Result<Vec<_>>>()?;
         orphans.retain(|orphan| !orphan.entries.is_empty());

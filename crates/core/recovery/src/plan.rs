@@ -17,7 +17,7 @@ use tally_types::{
     Timestamp,
 };
 
-use self::cover::{Piece, cover, in_raft_order, is_same};
+use self::cover::{Flaw, Piece, cover, in_raft_order, is_same};
 pub use self::{
     basis::{Basis, EarlierPlan},
     refusal::Refusal,
@@ -97,7 +97,7 @@ impl Plan {
         let stores = inspections.iter().map(|it| (it.node, it.digest())).collect();
         let orphans = later_orphans(inspections);
         let extend = |store: &Inspection| {
-            let replicas = orphan::extend(basis::replicas_of(store), &orphans, &mut drop);
+            let replicas = orphan::extend(store.replicas.clone(), &orphans, &mut drop);
             let replicas = replicas.map_err(|error| Refusal::Orphan(error.to_string()))?;
             Ok(Inspection { replicas, ..store.clone() })
         };
@@ -118,7 +118,7 @@ impl Plan {
 
         let ids = replicas.iter().map(|it| it.state.descriptor.id.0);
         let mut unused_ids = (ids.max().unwrap_or(data.id.0) + 1..).map(RangeId);
-        let pieces = pieces.map_err(Refusal::NoReplica)?;
+        let pieces = pieces.map_err(|flaw| survivors.refusal_for(flaw))?;
         let is_from_stop = orphans.is_empty() && pieces.iter().all(|it| survivors.was_stopped(it));
         let stop = one_stop::end_of_one_stop(inspections).filter(|_| is_from_stop);
         let ranges = pieces.iter().map(|piece| survivors.plan_range(piece, stop, &mut unused_ids));
@@ -268,6 +268,20 @@ impl<'a> Survivors<'a> {
         });
         let unknown = BTreeSet::from_iter(unknown);
         if unknown.is_empty() { Ok(()) } else { Err(Refusal::Unaccounted(unknown)) }
+    }
+
+    fn refusal_for(&self, flaw: Flaw) -> Refusal {
+        let mut rivals = match flaw {
+            Flaw::Holes(spans) => return Refusal::NoReplica(spans),
+            Flaw::Doubt(rivals) => rivals,
+        };
+        rivals.sort_by_key(|it| it.state.high);
+        let [earlier, later] = rivals.map(|rival| {
+            let mut replicas = self.by_range[&rival.state.descriptor.id].iter();
+            let (store, _) = replicas.find(|(_, it)| *it == rival).expect("some store has it");
+            (store.node, rival.state.descriptor.id)
+        });
+        Refusal::LostProofs { earlier, later }
     }
 
     /// Whether a store that was stopped cleanly has the log that a piece is taken from.

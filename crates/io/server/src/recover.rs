@@ -64,7 +64,7 @@ pub fn inspect(config: &Config) -> anyhow::Result<Inspected> {
                 inspection.cluster = plan.parent;
                 if let Some(cluster) = inspection.founded.take_if(|_| has_only_a_plan) {
                     inspection.earlier_plan =
-                        Some(EarlierPlan { cluster, basis: dir.basis(cluster)? });
+                        Some(EarlierPlan { cluster, basis: dir.basis(cluster) });
                 }
             }
             None => ensure!(

@@ -39,6 +39,7 @@ impl From<format9::RangeState> for RangeState {
             eras: unchanged(old.eras),
             // Timestamps named their node, so a roll call must bound every lane.
             lanes: LaneTable::default(),
+            provenance: None,
         }
     }
 }

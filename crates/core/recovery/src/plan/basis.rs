@@ -2,6 +2,7 @@
 //!
 //! A plan raises its replicas' generations and terms above all that it has seen, so the next plan prefers them. That is
 //! right only if the other disks have nothing that it did not see. So each disk keeps the *basis* of its plan.
+//! A basis only lets disks go together. It ranks no replica, so its loss can cause a refusal, and nothing else.
 
 use std::{
     cmp::Reverse,
@@ -10,8 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_node::ClusterId;
-use tally_range::{Proof, Replayed};
-use tally_types::{AdoptionStage, LogPoint, NodeId, RangeId};
+use tally_types::{LogPoint, RangeId};
 
 use super::{Refusal, cover::in_raft_order};
 use crate::Inspection;
@@ -24,9 +24,6 @@ type LogId = (Option<u64>, RangeId);
 pub struct Basis {
     /// The end of each best log, in order.
     ends: Vec<(LogId, LogPoint)>,
-    /// The proofs of each replica that was not proven, in order. If the plan does not choose such a replica, it is stored as
-    /// of the end of its log, and no longer shows that its last split or merge may never have committed.
-    unproven: Vec<((NodeId, RangeId), Vec<Proof>)>,
 }
 
 /// The plan that a store has been given, if no node has run on it since.
@@ -34,7 +31,7 @@ pub struct Basis {
 pub struct EarlierPlan {
     /// The cluster that it was to make.
     pub cluster: ClusterId,
-    /// It is empty if it is not known. Release 05fafd51 kept none.
+    /// It is empty if it is not known, or if an earlier release applied the plan.
     pub basis: Basis,
 }
 
@@ -56,12 +53,7 @@ impl Basis {
         let mut ends = Vec::from_iter(stores.iter().flat_map(log_ends));
         ends.sort_by_key(|(log, end)| (*log, Reverse(in_raft_order(*end))));
         ends.dedup_by_key(|(log, _)| *log);
-        let replicas = stores.iter().flat_map(|store| {
-            let unproven = store.replicas.iter().filter(|it| !it.is_proven());
-            unproven.map(|it| ((store.node, it.state.descriptor.id), it.proofs.clone()))
-        });
-        let unproven = BTreeMap::from_iter(replicas).into_iter().collect();
-        Ok(Self { ends, unproven })
+        Ok(Self { ends })
     }
 
     fn reaches(&self, (log, end): (LogId, LogPoint)) -> bool {
@@ -74,21 +66,6 @@ impl EarlierPlan {
     fn covers(&self, store: &Inspection) -> bool {
         plan_of(store) == Some(self.cluster.0) || log_ends(store).all(|it| self.basis.reaches(it))
     }
-}
-
-/// A store's replicas. Those that an earlier plan did not choose are only as far proven as they were before it.
-pub(super) fn replicas_of(store: &Inspection) -> Vec<Replayed> {
-    let mut replicas = store.replicas.clone();
-    let Some(EarlierPlan { basis, .. }) = &store.earlier_plan else { return replicas };
-    for Replayed { state, proofs, .. } in &mut replicas {
-        let key = (store.node, state.descriptor.id);
-        if state.descriptor.standing == AdoptionStage::Outdated
-            && let Ok(place) = basis.unproven.binary_search_by_key(&key, |(key, _)| *key)
-        {
-            proofs.clone_from(&basis.unproven[place].1);
-        }
-    }
-    replicas
 }
 
 fn plan_of(store: &Inspection) -> Option<u64> {

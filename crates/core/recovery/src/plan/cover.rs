@@ -22,11 +22,20 @@ pub(super) struct Piece<'a> {
     pub source: &'a Replayed,
 }
 
-/// Cuts `whole` into pieces, in order. Fails with the spans of which no replica has anything.
+/// Why some positions have no source.
+#[derive(Debug)]
+pub(super) enum Flaw<'a> {
+    /// No replica has anything of these spans.
+    Holes(Vec<Span>),
+    /// The first replica outranks the second, of another range, only by proofs that it [has lost](Replayed::has_lost_proofs).
+    Doubt([&'a Replayed; 2]),
+}
+
+/// Cuts `whole` into pieces, in order.
 pub(super) fn cover<'a>(
     whole: &Span,
     replicas: &[&'a Replayed],
-) -> Result<Vec<Piece<'a>>, Vec<Span>> {
+) -> Result<Vec<Piece<'a>>, Flaw<'a>> {
     let proofs = replicas.iter().flat_map(|it| &it.proofs).map(|proof| &proof.descriptor.span);
     let spans = replicas.iter().map(|it| &it.state.descriptor.span).chain(proofs).chain([whole]);
     let bounds = BTreeSet::from_iter(spans.flat_map(|span| [&span.start, &span.end]));
@@ -41,7 +50,7 @@ pub(super) fn cover<'a>(
             here.push(next);
         }
         here.retain(|it| span.start < it.state.descriptor.span.end);
-        match (newest(&here, &span.start), pieces.last_mut(), holes.last_mut()) {
+        match (newest(&here, &span.start)?, pieces.last_mut(), holes.last_mut()) {
             (Some(source), Some(last), _) if is_same(last.source, source) => {
                 last.span.end = span.end;
             }
@@ -50,7 +59,7 @@ pub(super) fn cover<'a>(
             (None, ..) => holes.push(span),
         }
     }
-    if holes.is_empty() { Ok(pieces) } else { Err(holes) }
+    if holes.is_empty() { Ok(pieces) } else { Err(Flaw::Holes(holes)) }
 }
 
 /// Whether two replicas have applied the same entries of one range.
@@ -58,17 +67,26 @@ pub(super) fn is_same(a: &Replayed, b: &Replayed) -> bool {
     (a.state.descriptor.id, a.state.applied) == (b.state.descriptor.id, b.state.applied)
 }
 
-fn newest<'a>(replicas: &[&'a Replayed], position: &Position) -> Option<&'a Replayed> {
+fn newest<'a>(
+    replicas: &[&'a Replayed],
+    position: &Position,
+) -> Result<Option<&'a Replayed>, Flaw<'a>> {
     let rank = |replica: &Replayed| {
         let proofs = replica.proofs.iter().filter(|it| it.descriptor.span.contains(position));
         let proven = proofs.map(|it| (it.descriptor.generation, in_raft_order(it.through))).max();
         // A merge goes before the range that it took in, if that range has logged nothing since.
         (proven, replica.state.descriptor.generation)
     };
-    let range = replicas.iter().max_by_key(|it| rank(it))?.state.descriptor.id;
+    let Some(first) = replicas.iter().max_by_key(|it| rank(it)) else { return Ok(None) };
+    let is_of_range = |it: &&Replayed| it.state.descriptor.id == first.state.descriptor.id;
+    let (of_range, others): (Vec<_>, Vec<_>) = replicas.iter().copied().partition(is_of_range);
+    if let Some(rival) = others.into_iter().max_by_key(|it| rank(it))
+        && !of_range.iter().any(|it| !it.has_lost_proofs && rank(it) >= rank(rival))
+    {
+        return Err(Flaw::Doubt([first, rival]));
+    }
     // The best log has all that is proven in any other, though it may not know that itself.
-    let of_range = replicas.iter().filter(|it| it.state.descriptor.id == range);
-    of_range.max_by_key(|it| (in_raft_order(it.state.applied), rank(it))).copied()
+    Ok(of_range.into_iter().max_by_key(|it| (in_raft_order(it.state.applied), rank(it))))
 }
 
 pub(super) fn in_raft_order(point: LogPoint) -> (u64, u64) {

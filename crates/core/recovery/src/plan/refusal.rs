@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tally_types::{NodeId, Span};
+use tally_types::{NodeId, RangeId, Span};
 
 /// Why the stores and the operator's orders allow no plan. Each message says what to do.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -25,10 +25,19 @@ pub enum Refusal {
     #[error(
         "these disks cannot go into one plan, since an earlier plan was made without some of what the \
          others hold. {}Keep one of these groups, and name the other nodes in --lost. If the disks with \
-         no plan are most of the old cluster, or it has run since, keep those",
+         no plan are most of the old cluster, or it has run since, keep those. If an earlier release \
+         applied that plan, finish the recovery with that release instead",
         groups(planned, untouched)
     )]
     EarlierPlans { planned: Vec<BTreeSet<NodeId>>, untouched: BTreeSet<NodeId> },
+    #[error(
+        "range {earlier_range} on node {earlier_node} and range {later_range} on node {later_node} have \
+         some of the same keys, and an earlier release's recovery has erased what would show which is \
+         the newer. Node {later_node}'s was written last, so leave node {earlier_node} out, and name it \
+         in --lost",
+        earlier_node = earlier.0, earlier_range = earlier.1, later_node = later.0, later_range = later.1
+    )]
+    LostProofs { earlier: (NodeId, RangeId), later: (NodeId, RangeId) },
     #[error("there are two inspections of node {0}. Give only the latest of its newest disk")]
     InspectedTwice(NodeId),
     #[error(

@@ -14,7 +14,9 @@ use tally_recovery::Basis;
 use tally_storage::Inheritance;
 use tally_types::{Member, STORED_FORMATS, wire};
 
-use super::{DataDir, FormatMark, Seal, await_lock, fingerprint, lock, owner, read, sound};
+use super::{
+    DataDir, FormatMark, Seal, await_lock, fingerprint, lock, owner, read, sound, with_checksum,
+};
 
 const FILE: &str = "recovery";
 const BASIS: &str = "basis";
@@ -154,25 +156,27 @@ impl DataDir {
         cluster: ClusterId,
         basis: &Basis,
         now: Option<ClusterId>,
-    ) -> anyhow::Result<()> {
-        let mut bases = self.bases()?;
+    ) -> io::Result<()> {
+        let mut bases = self.bases();
         bases.retain(|(of, _)| Some(*of) == now && *of != cluster);
         bases.push((cluster, basis.clone()));
-        Ok(self.write(BASIS, &hex::encode(wire::encode(&bases)))?)
+        self.write(BASIS, &with_checksum(&hex::encode(wire::encode(&bases))))
     }
 
     /// What the plan of `cluster` was made from. It is empty if that is not known.
-    pub fn basis(&self, cluster: ClusterId) -> anyhow::Result<Basis> {
-        let found = self.bases()?.into_iter().find(|(of, _)| *of == cluster);
-        Ok(found.map(|(_, basis)| basis).unwrap_or_default())
+    pub fn basis(&self, cluster: ClusterId) -> Basis {
+        let found = self.bases().into_iter().find(|(of, _)| *of == cluster);
+        found.map(|(_, basis)| basis).unwrap_or_default()
     }
 
-    fn bases(&self) -> anyhow::Result<Vec<(ClusterId, Basis)>> {
-        let stored = || -> anyhow::Result<Vec<(ClusterId, Basis)>> {
-            let Some(text) = read(&self.path.join(BASIS))? else { return Ok(Vec::new()) };
-            Ok(wire::decode(&hex::decode(text)?)?)
+    /// A file that is damaged counts as absent, which can only make a plan refuse. So does an earlier release's,
+    /// which has no checksum: its replicas lack their proofs, and must not be mixed with those of other disks.
+    fn bases(&self) -> Vec<(ClusterId, Basis)> {
+        let stored = || {
+            let line = sound(&read(&self.path.join(BASIS)).ok()??)?;
+            wire::decode(&hex::decode(line).ok()?).ok()
         };
-        stored().context("cannot read the file `basis`. To delete it loses no data")
+        stored().unwrap_or_default()
     }
 
     /// Waits until a log that this process has closed can be opened again. A child that another thread is
@@ -186,6 +190,22 @@ impl DataDir {
 
     pub fn finish_plan(&self, parent: &str) -> io::Result<()> {
         self.write(FILE, &format!("{FINISHED}{parent}"))
+    }
+}
+
+#[test]
+fn a_basis_that_is_damaged_or_an_earlier_releases_counts_as_absent() {
+    let home = tempfile::tempdir().unwrap();
+    let (dir, path) = (DataDir::open(home.path(), "east", 1).unwrap(), home.path().join(BASIS));
+    let ends = vec![((None::<u64>, 2u64), (7u64, 1u64))];
+    let basis: Basis = wire::decode(&wire::encode(&ends)).unwrap();
+    dir.add_basis(ClusterId(5), &basis, None).unwrap();
+    assert_eq!(dir.basis(ClusterId(5)), basis);
+    let longer_log = fs::read_to_string(&path).unwrap().replacen("07", "08", 1);
+    let of_format_11 = hex::encode(wire::encode(&vec![(5u64, ends, Vec::<()>::new())]));
+    for text in [longer_log, of_format_11] {
+        fs::write(&path, text).unwrap();
+        assert_eq!(dir.basis(ClusterId(5)), Basis::default());
     }
 }
 

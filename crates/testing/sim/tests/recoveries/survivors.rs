@@ -1,9 +1,10 @@
 //! Recoveries from survivors that have missed some change, and the other uses of the same steps.
 
-use tally_client::{AccountId, Verification, When};
+use tally_client::{AccountId, Cluster, Verification, Via, When};
+use tally_ledger::keys;
 use tally_recovery::{Applied, Orders, Refusal};
 use tally_sim::{BANK, Disk, Layout, Scene, World, ms};
-use tally_types::{NodeId, RangeId};
+use tally_types::{NodeId, Position, RangeId, Request, Reshape};
 
 use super::cells::*;
 
@@ -225,6 +226,43 @@ fn a_replica_that_was_not_chosen_never_stands_in_unless_a_second_plan_says_so() 
     let second = go_on_without(&mut scene, &[5]);
     assert!(second.ranges.last().unwrap().lost_after.is_some_and(|it| it < paid.timestamp));
     assert_eq!(balances(&mut scene), [Scene::FUNDS, 5, 0]);
+}
+
+/// Bug 438. Node 1 dies with a split in its log that never commits. The first plan chooses node 4's log, which is
+/// longer than node 5's by one payment. That disk is lost before any other has a copy of it.
+#[test]
+fn a_split_that_never_committed_does_not_win_a_second_recovery() {
+    let mut scene = cluster();
+    let range = scene.range_of(ALICE);
+    move_over(&mut scene, RangeId::DIRECTORY, 1..=5);
+    scene.run_for(ms(3000));
+    nodes(2..=5).for_each(|node| scene.kill(node));
+    // The directory would repeat an order, so this goes straight to the leaseholder.
+    let position = Position::of(keys::account(AccountId(BOB)));
+    let change = Box::new(Reshape::Split { id: RangeId(1 << 31), pinned: true });
+    let client = scene.client.runtime().with_timeout(ms(300));
+    let order = async move { client.call(Request::Reshape { position, change }, Via::Route).await };
+    scene.finish(order).unwrap_err();
+    scene.kill(NodeId(1));
+    assert_eq!(scene.inspect(NodeId(1)).replicas.iter().filter(|it| !it.is_proven()).count(), 2);
+
+    nodes(2..=5).for_each(|node| scene.start(node));
+    scene.run_for(ms(5000));
+    scene.ask(async move |client| client.raw.move_lease(range, NodeId(4)).await);
+    scene.ask(async |client| client.raw.transfer(&transfer("kept", BOB, CAROL)).await);
+    scene.run_for(ms(3000));
+    scene.kill(NodeId(5));
+    scene.ask(async |client| client.raw.transfer(&transfer("lost", BOB, CAROL)).await);
+    let first = scene.plan_recovery(&losing(&[2, 3])).unwrap();
+    assert_eq!(first.ranges.last().unwrap().holders, [NodeId(4)]);
+    scene.apply_plan(&first);
+    scene.swap_disk(NodeId(4), Disk::default());
+    nodes(1..=10).for_each(|node| scene.start(node));
+    scene.run_for(ms(10_000));
+
+    let second = go_on_without(&mut scene, &[4]);
+    assert_eq!(second.ranges.last().unwrap().holders, [NodeId(5)]);
+    assert_eq!(balances(&mut scene), [Scene::FUNDS, 3, 2]);
 }
 
 #[test]
