@@ -1,6 +1,6 @@
-# Bug 443: a current disk counts as forgotten on its node's earlier machine (open)
+# Bug 443: a current disk counts as forgotten on its node's earlier machine
 
-Found by: a tester of the last fixes (a model). It came with the fix of [bug 437](bug-437-image-from-before-an-emptied-disk.md), so no release has it.
+Found by: a tester of the last fixes (a model). It came with the fix of [bug 437](bug-437-image-from-before-an-emptied-disk.md).
 
 ## How it showed
 
@@ -12,9 +12,21 @@ A boot token that names a store of another lineage is taken to name the disk's s
 
 ## Fix
 
-It was found after the code had been closed, and none was built. Rebooting those machines before the start avoids it.
-The fix of bug 437 stays, since without it a cluster serves old books.
+The token keeps the generation of the last store that a leader vouched for, and the log has always kept that of its own lineage's last such store.
+Those are in order, since a quorum tells each new store of the node's earlier ones before a leader vouches for it. So a token of a lower generation names a predecessor, and proves nothing, as after a reboot.
+Any other token of another lineage still shows that the disk has forgotten.
+
+| Weighed | Why not |
+|---|---|
+| Take the fix of bug 437 out | A cluster would serve old books |
+| Compare with the generation of the disk's last store, vouched for or not | Every start with no token raises that to the present. An old image that had once started on another machine would pass |
 
 ## Test
 
-`tests/faults/recoveries/moved_back.py` is expected to fail. It holds with `--control`.
+`current_disks_serve_on_the_machines_whose_stores_they_replaced`, in `crates/testing/sim/tests/boots.rs`, and `tests/faults/recoveries/moved_back.py`, which is the case that showed it.
+The tests of bug 437 guard the other side.
+
+## Cost
+
+Up to eleven more bytes in the token's slot, which had room. An earlier release's token is still read, so an upgrade is no reboot.
+It has no generation, so on a machine where the node last ran under such a release, it condemns a later disk as before. A reboot of that machine clears it.

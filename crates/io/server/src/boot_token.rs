@@ -297,8 +297,8 @@ mod tests {
     fn token_with(is_vouched: bool) -> BootToken {
         // The largest that there is.
         let (store, syncs) = ((u64::MAX, u64::MAX), u64::MAX);
-        wire::decode(&wire::encode(&(store, u32::MAX, syncs, is_vouched, Some((store, syncs)))))
-            .unwrap()
+        let fields = (store, u32::MAX, syncs, is_vouched, Some((store, syncs)), Some(u64::MAX));
+        wire::decode(&wire::encode(&fields)).unwrap()
     }
 
     fn in_memory() -> TempDir {
@@ -351,7 +351,8 @@ mod tests {
         let dir = DataDir::open(home.path(), "test", 1).unwrap();
         let [old, new] = ["old", "new"].map(|name| config(&runtime.path().join(name), home.path()));
         let later =
-            wire::decode(&wire::encode(&((1u64, 1u64), 1u32, 1u64, true, None::<()>))).unwrap();
+            wire::decode(&wire::encode(&((1u64, 1u64), 1u32, 1u64, true, None::<()>, Some(1u64))))
+                .unwrap();
         TokenFile::open(&old, &dir).unwrap().unwrap().write(token()).unwrap();
         TokenFile::open(&new, &dir).unwrap().unwrap().write(later).unwrap();
         dir.write_token_path(&old.boot_token_path().unwrap()).unwrap();
@@ -436,6 +437,20 @@ mod tests {
         let file = open(&config);
         file.file.write_all_at(&[0], 50).unwrap();
         assert_eq!(file.read().unwrap(), None);
+    }
+
+    #[test]
+    fn a_token_of_format_11_outlives_the_upgrade() {
+        let runtime = in_memory();
+        let file = open(&config(runtime.path(), Path::new("/")));
+        let old = ((1u64, 2u64), 3u32, 4u64, true, Some(((5u64, 6u64), 7u64)));
+        let mut content = wire::encode(&(&file.boot_id, old));
+        content.resize(CONTENT_BYTES, 0);
+        file.file.write_all_at(&chunk::with_checksum(content), 0).unwrap();
+        assert_eq!(
+            file.read().unwrap(),
+            Some(wire::decode(&wire::encode(&(old, None::<u64>))).unwrap())
+        );
     }
 
     #[test]

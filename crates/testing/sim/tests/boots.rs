@@ -126,6 +126,28 @@ fn a_majority_that_is_rolled_back_to_before_its_disks_were_emptied_refuses() {
     }
 }
 
+/// Bug 443. Those machines have not rebooted, so their tokens name the disks' predecessors.
+#[test]
+fn current_disks_serve_on_the_machines_whose_stores_they_replaced() {
+    let mut scene = five_nodes();
+    let first_tokens = ALL.map(|node| {
+        scene.kill(node);
+        let token = scene.machine(node).boot_token;
+        scene.swap_disk(node, Disk::default());
+        scene.start(node);
+        scene.run_for(ms(10_000));
+        token
+    });
+    scene.pay(ALICE, BOB, 5).result.unwrap();
+    Outage::Kill.strike(&mut scene, &ALL);
+    for (node, token) in ALL.into_iter().zip(first_tokens) {
+        scene.machine(node).boot_token = token;
+    }
+    start(&mut scene, &ALL);
+    assert_eq!(disk_of(&scene, N1), Restored);
+    assert_paid(scene);
+}
+
 #[test]
 fn any_three_processes_serve_after_all_five_were_killed() {
     for three in [[N1, N2, N3], [N3, N4, N5], [N1, N4, N5]] {

@@ -31,10 +31,13 @@ pub struct BootToken {
     /// How many batches the log had synced, over all its runs.
     pub(super) syncs: u64,
     /// A leader has vouched for the store in this boot, so it may have acknowledged entries.
-    pub(super) is_vouched: bool,
+    is_vouched: bool,
     /// The last such store before this one, and how many batches its log had synced. Without it, the
     /// start that notices a rollback would erase the proof, and the same image would pass a second time.
     earlier: Option<(StoreId, u64)>,
+    /// The generation of the last store that a leader vouched for: this one, or else `earlier`. A token of stored
+    /// format 11 has none, and is padded with zeros where this would be.
+    generation: Option<u64>,
 }
 
 /// What a boot token says of the store that a node starts on.
@@ -61,7 +64,13 @@ impl BootToken {
             Some(old) if old.is_vouched => (false, Some((old.store, old.syncs))),
             _ => (false, found.and_then(|old| old.earlier)),
         };
-        Self { store, run, syncs, is_vouched, earlier }
+        let generation = found.and_then(|old| old.generation);
+        Self { store, run, syncs, is_vouched, earlier, generation }
+    }
+
+    /// Notes that a leader has vouched for the store, which has this `generation`.
+    pub(super) fn note_vouching(&mut self, generation: u64) {
+        (self.is_vouched, self.generation) = (true, Some(generation));
     }
 
     /// Whether `store` ran earlier in this boot, and its log got beyond `syncs`.
@@ -69,11 +78,13 @@ impl BootToken {
         self.earlier.is_some_and(|(earlier, reached)| earlier == store && reached > syncs)
     }
 
-    /// Whether the last store that a leader vouched for is of another lineage than `store`. That one has taken
-    /// its place, however many came between them, and `store` lacks whatever it acknowledged.
-    pub(super) fn knows_successor_of(self, store: StoreId) -> bool {
+    /// Whether the last store that a leader vouched for here has taken the place of `store`, however many came
+    /// between them, so that `store` lacks whatever it acknowledged. It has if it is of another lineage, unless a
+    /// leader vouched for the lineage of `store` in a later `generation`, as on another machine.
+    pub(super) fn knows_successor_of(self, store: StoreId, generation: Option<u64>) -> bool {
         let vouched = if self.is_vouched { Some(self.store) } else { self.earlier.map(|it| it.0) };
-        self.store != store && vouched.is_some_and(|it| !it.is_of_lineage(store))
+        let is_predecessor = self.generation.zip(generation).is_some_and(|(own, its)| own < its);
+        self.store != store && !is_predecessor && vouched.is_some_and(|it| !it.is_of_lineage(store))
     }
 
     /// The count that the log holds. The store's record is in no Raft group, so the count takes the

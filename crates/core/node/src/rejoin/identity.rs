@@ -182,8 +182,9 @@ impl LogRecord {
             return Proof::Current;
         }
         let store = self.mark.store;
-        if token.is_some_and(|it| it.recalls_more_of(store, syncs) || it.knows_successor_of(store))
-        {
+        if token.is_some_and(|it| {
+            it.recalls_more_of(store, syncs) || it.knows_successor_of(store, self.vouched)
+        }) {
             return Proof::Behind;
         }
         let Some(token) = token.filter(|it| it.store == store) else {
@@ -454,7 +455,7 @@ impl Identity {
         if self.vouched_from.is_none() {
             self.record.runs.last_mut().expect("this run is listed").is_shown = true;
             self.record.vouched = Some(self.record.mark.generation);
-            self.boot_token.is_vouched = true;
+            self.boot_token.note_vouching(self.record.mark.generation);
             self.save_in_log(batch);
             self.vouched_from = Some(self.record.mark.count);
         }
