@@ -38,10 +38,15 @@ In `crates/testing/sim/tests/cold_starts.rs`, `nodes_that_missed_a_recommission_
 - Each answer to a report, and each hello, carries the list: four bytes, and up to two for each decommissioned id. Once a node has ever been told to leave, each node writes its file again when the directory's lease moves.
 - Somebody who has a decommissioned node's key, and forges its list, is believed by a node that has no directory. The remedy for a stolen key is a new authority, as before.
 
-## What is left
+## Lists with no version
 
-The lists that 05fafd51 stored have no version, so none of them is newer than another. A node that missed a recommission under that release, and is needed to elect the directory, must have its files deleted.
-A tester of upgrades (a model) showed that on real nodes, and `tests/faults/upgrades/recommissioned_before_upgrade.py` is expected to fail.
+The lists that 05fafd51 stored have no version, so none of them is newer than another. A node that had missed a recommission under that release still refused the voter after the upgrade, and no range served.
+A tester of upgrades (a model) showed that on real nodes.
 
-No rule on those lists can be right. A peer whose list lacks an id has either heard of its recommission, or missed its decommissioning, or is empty, and all three lists are the same bytes.
-To believe that peer would let a decommissioned node back in. Only the directory's log could tell, and it cannot be read as committed before an election.
+No rule can order those lists. A peer whose list lacks an id has either heard of its recommission, or missed its decommissioning, or is empty, and all three lists are the same bytes.
+We took that to mean that there was no fix, which was wrong: the lists need no order if none is acted on.
+
+So a list with no version refuses nobody. An empty node has always started so, and the directory's first answer replaces the list. It stays on the disk until then, since a recovery's plan reads it.
+The cost is that a node which was decommissioned under 05fafd51, and is still running, can connect between the upgrade and that answer. No range counts it as a voter.
+
+`a_list_with_no_version_refuses_nobody_until_it_is_replaced` has the rule, and `tests/faults/upgrades/recommissioned_before_upgrade.py` is the case that showed it.

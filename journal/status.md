@@ -39,7 +39,6 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 | [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. Having writes wait for the scan was built and withdrawn: a first payment took 8.3 s |
 | [419](bug-419-tenants-scans-lack-a-capture.md) | Fixed, but for captures that 0.1.0 stored. No fix was built for those |
 | [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
-| [296](bug-296-stale-denylist.md) | Fixed, but for lists that 05fafd51 stored. Its entry argues that no rule can order those |
 | [442](bug-442-blank-cluster-holds-its-write.md) | The fix of bug 252 caused it. No fix was built |
 | [429](bug-429-place-lost-with-the-coordinator.md) | One fix made matters worse. The second came too late to be measured |
 | [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays. An attempt with fewer copies kept neither the promise nor the bound |

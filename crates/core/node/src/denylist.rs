@@ -7,6 +7,9 @@
 //! A decommissioned node has no newer list that lacks it, unless somebody has forged one. So a refused
 //! peer's list counts only while the directory is silent, and each answer of the directory replaces
 //! whatever peers have said.
+//!
+//! A list of stored format 10 has no version, so no peer could show it to be stale. It refuses nobody, like an
+//! empty node's, until a peer or the directory gives a list that has one.
 
 use std::time::Duration;
 
@@ -36,7 +39,12 @@ impl DenylistKeeper {
 
     /// Whether nothing may pass to or from `peer`.
     pub fn refuses(&self, peer: NodeId) -> bool {
-        self.list.nodes.contains(&peer)
+        self.refused().contains(&peer)
+    }
+
+    /// All the peers that it [refuses](Self::refuses).
+    pub fn refused(&self) -> &[NodeId] {
+        if self.list.version == (0, 0) { &[] } else { &self.list.nodes }
     }
 
     /// Takes [the directory's list](crate::Output::denylist).
@@ -76,6 +84,18 @@ mod tests {
         }
         own.hear(MEMBER, list(6, &[]), Uptime::ZERO);
         assert!(!own.refuses(LEAVER));
+    }
+
+    /// Bug 296.
+    #[test]
+    fn a_list_with_no_version_refuses_nobody_until_it_is_replaced() {
+        let stored = Denylist { version: (0, 0), nodes: vec![LEAVER] };
+        let [mut told, mut confirmed] =
+            [(); 2].map(|()| DenylistKeeper::new(stored.clone(), Uptime::ZERO));
+        assert!(!told.refuses(LEAVER) && *told.list() == stored);
+        told.hear(MEMBER, list(0, &[LEAVER]), Uptime::ZERO);
+        confirmed.confirm(list(5, &[LEAVER]), Uptime::ZERO);
+        assert!(told.refuses(LEAVER) && confirmed.refuses(LEAVER));
     }
 
     #[test]

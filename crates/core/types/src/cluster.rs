@@ -45,7 +45,7 @@ pub struct Member {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Denylist {
     /// Higher in a newer list: the directory's tenure that made it, and a count of changes within that.
-    /// It is zero if no node has ever been told to leave.
+    /// It is zero if no node has ever been told to leave, or if the list is of stored format 10.
     pub version: (u64, u64),
     /// In order of id.
     pub nodes: Vec<NodeId>,

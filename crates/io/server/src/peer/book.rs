@@ -96,7 +96,7 @@ impl AddressBook {
     }
 
     fn end_refused_claims(&self) {
-        for claim in self.denylist().nodes.iter().filter_map(|node| self.claim(*node)) {
+        for claim in self.denylist.refused().iter().filter_map(|node| self.claim(*node)) {
             claim.end("it is decommissioned");
         }
     }
