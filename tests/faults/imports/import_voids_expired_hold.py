@@ -1,4 +1,4 @@
-"""After the import of a feed with --for-import, a retry must get the outcome that it had in the old cluster.
+"""After the import of an export, a retry must get the outcome that it had in the old cluster.
 
 A hold is lowered while its payer is frozen, and then expires. A late capture and a late void are `hold_expired`.
 With --control the payer is not frozen.
