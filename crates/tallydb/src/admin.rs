@@ -145,12 +145,12 @@ pub fn range_table(ranges: &[RangeInfo]) -> Table {
             _ => "records or history".into(),
         };
         let replicas: Vec<_> = range.replicas.iter().map(NodeId::to_string).collect();
-        let load = range.status.load.as_ref().filter(|_| range.fresh);
+        let load = range.status.load.as_ref();
         rows.add_row([
             range.id.to_string(),
             holds,
             replicas.join(","),
-            range.leader.filter(|_| range.fresh).map_or("none".into(), |id| id.to_string()),
+            range.leader.map_or("none".into(), |id| id.to_string()),
             range.status.size.as_ref().map(|size| bytes(size.bytes)).unwrap_or_default(),
             load.map(|load| format!("{:.0}", load.rate)).unwrap_or_default(),
         ]);
@@ -162,7 +162,7 @@ fn range_json(range: &RangeInfo) -> Value {
     json!({
         "id": range.id, "generation": range.generation,
         "start": range.start.map(|id| id.to_string()), "end": range.end.map(|id| id.to_string()),
-        "replicas": range.replicas, "leader": range.leader.filter(|_| range.fresh),
+        "replicas": range.replicas, "leader": range.leader,
         "lease_expires": range.lease_expires.to_string(),
     })
 }
@@ -447,7 +447,7 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     lines.extend(free_lanes.map(|free| format!("{free} lanes of timestamps are free.")));
     lines.extend(assessment.troubles());
     let counts = json!({
-        "total": assessment.ranges, "leaderless": assessment.leaderless, "degraded": assessment.degraded,
+        "total": assessment.ranges, "leaderless": assessment.leaderless.len(), "degraded": assessment.degraded,
         "stalled": assessment.stalled, "stuck_merges": assessment.stuck_merges, "restoring": assessment.restoring,
     });
     let json = json!({

@@ -31,11 +31,11 @@ pub struct RangeInfo {
     pub end: Option<AccountId>,
     /// Every node whose vote counts, in order. In joint consensus, that includes those who are leaving.
     pub replicas: Vec<NodeId>,
-    /// Its leaseholder.
+    /// Its leaseholder, if that answered.
     pub leader: Option<NodeId>,
     /// The end of the lease, as renewed so far.
     pub lease_expires: Timestamp,
-    /// False if no leaseholder answered, so that this is the last report that the directory had.
+    /// False if no leaseholder answered, so that this is the last report that the directory had, less its load.
     pub fresh: bool,
     /// The same in the core's terms, with its size and load.
     pub status: RangeStatus,
@@ -43,7 +43,9 @@ pub struct RangeInfo {
 
 impl RangeInfo {
     /// From a leaseholder's report, which is `fresh` if the leaseholder has just given it.
-    pub fn new(status: RangeStatus, fresh: bool) -> Self {
+    /// An older report does not show that the range is led now, or busy.
+    pub fn new(mut status: RangeStatus, fresh: bool) -> Self {
+        status.load = status.load.filter(|_| fresh);
         let descriptor = &status.route.descriptor;
         let replicas = BTreeSet::from_iter(descriptor.voters.iter().chain(&descriptor.outgoing));
         Self {
@@ -52,7 +54,7 @@ impl RangeInfo {
             start: keys::first_account_from(&descriptor.span.start),
             end: keys::first_account_from(&descriptor.span.end),
             replicas: replicas.into_iter().copied().collect(),
-            leader: status.route.leader,
+            leader: status.route.leader.filter(|_| fresh),
             lease_expires: status.lease_expires,
             fresh,
             status,
@@ -110,7 +112,7 @@ impl<C: Cluster> Client<C> {
         Ok(ranges)
     }
 
-    /// Every range as the directory last heard of it, which costs one call for each few thousand.
+    /// Every range as the directory last heard of it, and so with no leader. It costs one call for each few thousand.
     pub async fn reported_ranges(&self) -> Result<Vec<RangeInfo>, Error> {
         let reports = self.reports(Position::first(), usize::MAX, Via::Route).await?;
         Ok(reports.into_iter().map(|report| RangeInfo::new(report, false)).collect())

@@ -100,7 +100,8 @@ for (const button of document.querySelectorAll("[data-ago]")) {
 }
 
 /** Offers a visitor an account that is in use. */
-export function suggestAccount({ ranges }) {
+export function suggestAccount({ ranges, reads_all }) {
+  if (!reads_all) return;
   const hint = $("#suggestion");
   const busy = ranges.find(range => range.hottest) ?? ranges.findLast(range => range.load > 0 && range.start > 0);
   if (busy && !hint.hasChildNodes()) hint.append("or try ", accountLink(busy.hottest ?? busy.start));

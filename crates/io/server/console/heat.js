@@ -94,7 +94,7 @@ export function heatMap(history) {
     return `Range ${range.id} at ${timeOfDay(frame.time)}
       Starts at ${startOf(range)}
       ${Number.isNaN(load) ? "No word of its load" : `${count(load)} operations a second`}
-      Led by node ${range.leader ?? "–"}, of ${range.voters.join(", ")}`;
+      ${range.leader === null ? "No leader among" : `Led by node ${range.leader}, of`} ${range.voters.join(", ")}`;
   });
 
   return () => {

@@ -64,10 +64,9 @@ export class History {
     return windows.length ? combine(windows, bounds) : {};
   }
 
-  #followRanges({ ranges, nodes }, time) {
+  #followRanges({ ranges }, time) {
     const [before, loadsBefore] = [this.#ranges, this.#loads];
-    const silent = new Set(nodes.filter(it => it.condition.name === "silent").map(it => it.id));
-    const changes = { split: [], merge: [], move: [], lease: [] };
+    const changes = { split: [], merge: [], move: [], lease: [], bad: [] };
     const loads = new Float32Array(ranges.length);
     [this.#ranges, this.#loads] = [new Map(), new Map()];
     let parent;
@@ -80,8 +79,8 @@ export class History {
       if (old && !same) noteChanges(old, shape, changes);
       if (old) parent = shape;
       // A new tenure takes a second to measure its load. Until then its keys keep their last.
-      this.#loads.set(id, load ?? loadsBefore.get(id) ?? loadsBefore.get(parent?.id) ?? NaN);
-      loads[index] = leader === null || silent.has(leader) ? NaN : this.#loads.get(id);
+      loads[index] = leader === null ? NaN : load ?? loadsBefore.get(id) ?? loadsBefore.get(parent?.id) ?? NaN;
+      this.#loads.set(id, loads[index]);
       this.#ranges.set(id, shape);
       return shape;
     });
@@ -94,7 +93,7 @@ export class History {
 
   #tell(time, kind, changes) {
     changes.forEach(([{ place }]) => this.marks.push({ time, kind, place }));
-    const crowd = { split: "ranges split", merge: "ranges merged", move: "ranges moved", lease: "leases changed hands" };
+    const crowd = { split: "ranges split", merge: "ranges merged", move: "ranges moved", lease: "leases changed hands", bad: "ranges lost their leaders" };
     const texts = changes.length < A_CROWD ? changes.map(it => it[1]) : [`${changes.length} ${crowd[kind]}`];
     this.events.unshift(...texts.map(text => ({ time, kind, text })));
   }
@@ -108,6 +107,7 @@ function noteChanges(old, now, changes) {
     const way = `${left && ` from ${nodes(left)}`}${joined && ` to ${nodes(joined)}`}`;
     changes.move.push([now, `Range ${now.id} moved${way}`]);
   }
+  if (now.leader === null && old.leader !== null) changes.bad.push([now, `Range ${now.id} lost its leader`]);
   if (now.leader !== null && now.leader !== old.leader) {
     changes.lease.push([now, `Range ${now.id}'s lease went to node ${now.leader}`]);
   }

@@ -1,9 +1,10 @@
-// The table of ranges: the busiest few of those that match the filter.
+// The table of ranges: of those that match the filter, any that have no leader, and then the busiest.
 
 import { $, accountLink, el, table } from "./dom.js";
 import { bytes, count, plural, startOf } from "./format.js";
 
 const MOST_SHOWN = 10;
+const urgency = ({ leader, load }) => (leader === null ? Number.MAX_VALUE : load ?? 0);
 
 export function rangeTable() {
   const filter = $("#range-filter");
@@ -13,9 +14,9 @@ export function rangeTable() {
     const [account, node] = [filter.account, filter.node].map(input => input.value.trim());
     let chosen = account ? holding(account) : ranges;
     if (node) chosen = chosen.filter(it => [...it.voters, ...(it.learners ?? [])].includes(Number(node)));
-    const shown = chosen.toSorted((a, b) => (b.load ?? 0) - (a.load ?? 0)).slice(0, MOST_SHOWN);
+    const shown = chosen.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, MOST_SHOWN);
     const most = ranges.reduce((most, range) => Math.max(most, range.load ?? 0), 1);
-    const which = chosen.length > shown.length ? `the busiest ${shown.length} of ` : "";
+    const which = chosen.length > shown.length ? `the top ${shown.length} of ` : "";
     $("#range-count").textContent = which + plural(chosen.length, "range");
     const headings = ["Range", "First account", "Replicas, with the leaseholder marked", "Hot account", "#Size", "#Operations a second"];
     $("#ranges").replaceChildren(table(headings, shown.map(range => row(range, most))));
@@ -50,6 +51,6 @@ function row(range, most) {
     [...voters.map(replica), ...learners.map(node => el("span.replica.learns", { title: "Moving here" }, node))],
     hottest ? accountLink(hottest) : "",
     bytes(range.bytes),
-    [count(load), el("i.meter", { style: { "--share": `${(100 * (load ?? 0)) / most}%` } })],
+    leader === null ? el("span.pill.bad", "No leader") : [count(load), el("i.meter", { style: { "--share": `${(100 * (load ?? 0)) / most}%` } })],
   ];
 }

@@ -10,13 +10,16 @@ use tally_types::{NodeId, NodeStatus, RangeId};
 
 use crate::advice;
 
+/// How many of the ranges that have no leaseholder are named.
+const MAX_NAMED: usize = 20;
+
 /// All that is wrong with a cluster.
 #[derive(Debug)]
 pub struct Assessment {
     /// How many ranges there are.
     pub ranges: usize,
-    /// How many have no leaseholder.
-    pub leaderless: usize,
+    /// Those that have no leaseholder.
+    pub leaderless: Vec<RangeId>,
     /// How many have a voter that is silent.
     pub degraded: usize,
     /// How many an unfinished restore keeps shut.
@@ -53,7 +56,7 @@ impl Assessment {
         }
         Self {
             ranges: ranges.len(),
-            leaderless: ranges.iter().filter(|range| !range.fresh).count(),
+            leaderless: ranges.iter().filter(|range| !range.fresh).map(|range| range.id).collect(),
             degraded: ranges.iter().filter(is_degraded).count(),
             restoring: ranges.iter().filter(|range| range.status.is_shut).count(),
             stalled: reports().filter_map(|(_, health)| health.stalled).collect(),
@@ -66,18 +69,18 @@ impl Assessment {
 
     /// Whether nothing is wrong.
     pub fn is_well(&self) -> bool {
-        self.leaderless + self.degraded == 0 && self.troubles().is_empty()
+        self.degraded == 0 && self.troubles().is_empty()
     }
 
     /// A sentence that counts the ranges.
     pub fn census(&self) -> String {
-        let Self { ranges, leaderless, degraded, .. } = self;
+        let (Self { ranges, degraded, .. }, leaderless) = (self, self.leaderless.len());
         format!("{ranges} ranges: {leaderless} without a leader, {degraded} with a silent replica.")
     }
 
     /// Whatever else is wrong, and what to do about it.
     pub fn troubles(&self) -> Vec<String> {
-        let mut troubles = Vec::new();
+        let mut troubles = Vec::from_iter(name_leaderless(&self.leaderless));
         if self.restoring > 0 {
             troubles.push(format!(
                 "A restore is unfinished, and keeps {} of them closed. If it is no longer \
@@ -96,6 +99,16 @@ impl Assessment {
         troubles.extend(self.hazards.iter().chain(&self.advice).cloned());
         troubles
     }
+}
+
+fn name_leaderless(ranges: &[RangeId]) -> Option<String> {
+    let named = Vec::from_iter(ranges.iter().take(MAX_NAMED).map(RangeId::to_string)).join(", ");
+    Some(match ranges.len() {
+        0 => return None,
+        1 => format!("Range {named} has no leader."),
+        2..=MAX_NAMED => format!("Ranges {named} have no leader."),
+        all => format!("Ranges {named} and {} more have no leader.", all - MAX_NAMED),
+    })
 }
 
 /// How many replicas a node has caught up, if ranges count on it for more.

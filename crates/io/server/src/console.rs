@@ -20,14 +20,16 @@ use axum::{
     routing::{get, put},
 };
 use clap::ValueEnum;
+use parking_lot::Mutex;
+use tally_ledger::Tenant;
 use tally_security::Permission;
-use tokio::sync::Mutex;
+use tokio::sync::OnceCell;
 
 use self::overview::Overview;
 
 use crate::{Act, Acts, Config, access::Caller, api::Api, http::extract::Segments, proto::Problem};
 
-/// However many consoles are open on a node, it asks the directory no more often than this.
+/// However many consoles of one audience are open on a node, it surveys the cluster no more often than this.
 const REUSE_FOR: Duration = Duration::from_millis(400);
 /// The page may load nothing from elsewhere, and may not be framed.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
@@ -59,13 +61,33 @@ const FILES: &[(&str, &str)] = files![
 /// An overview, and when it was made.
 type Surveyed = (Instant, Result<Bytes, Problem>);
 
+/// Callers who are shown the same overview.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Audience {
+    /// They may read the whole ledger.
+    Readers,
+    Tenant(Tenant),
+    /// They may read no account.
+    Monitors,
+}
+
+impl Audience {
+    fn of(caller: &Caller) -> Self {
+        match caller.tenant {
+            Some(tenant) => Self::Tenant(tenant),
+            None if caller.role.may(Permission::Read) => Self::Readers,
+            None => Self::Monitors,
+        }
+    }
+}
+
 struct Console {
     api: Arc<Api>,
     cluster: String,
     node: u16,
     acts: Option<Acts>,
-    /// The first is for those who may not see the keys at which ranges begin.
-    latest: [Mutex<Option<Surveyed>>; 2],
+    /// The overviews that are being made, or are recent.
+    latest: Mutex<Vec<(Audience, Arc<OnceCell<Surveyed>>)>>,
 }
 
 pub fn routes(api: Arc<Api>, config: &Config) -> Router {
@@ -106,15 +128,13 @@ async fn overview(
     State(console): State<Arc<Console>>,
     caller: Caller,
 ) -> Result<impl IntoResponse, Problem> {
-    let shows_keys = caller.tenant.is_none() && caller.role.may(Permission::Read);
-    let mut latest = console.latest[usize::from(shows_keys)].lock().await;
-    let (_, answer) = match &mut *latest {
-        Some(recent) if recent.0.elapsed() < REUSE_FOR => recent,
-        stale => {
-            let answer = console.survey(shows_keys).await;
-            stale.insert((Instant::now(), answer))
-        }
+    let audience = Audience::of(&caller);
+    let survey = || async {
+        let answer = console.survey(audience).await;
+        (Instant::now(), answer)
     };
+    let latest = console.latest(audience);
+    let (_, answer) = latest.get_or_init(survey).await;
     Ok(([(header::CONTENT_TYPE, "application/json")], answer.clone()?))
 }
 
@@ -156,13 +176,31 @@ impl Console {
         self.acts.as_ref().ok_or_else(|| Problem::not_found("this node is not in a lab"))
     }
 
-    async fn survey(&self, shows_keys: bool) -> Result<Bytes, Problem> {
+    /// Where the overview for this audience is, or is to be put.
+    fn latest(&self, audience: Audience) -> Arc<OnceCell<Surveyed>> {
+        let mut latest = self.latest.lock();
+        latest.retain(|(_, cell)| match cell.get() {
+            Some((made, _)) => made.elapsed() < REUSE_FOR,
+            None => Arc::strong_count(cell) > 1,
+        });
+        let known = latest.iter().position(|(other, _)| *other == audience);
+        let place = known.unwrap_or_else(|| {
+            latest.push((audience, Arc::default()));
+            latest.len() - 1
+        });
+        latest[place].1.clone()
+    }
+
+    /// The API confines the survey to the caller's tenant, as it does a list of ranges.
+    async fn survey(&self, audience: Audience) -> Result<Bytes, Problem> {
         let (at, nodes, ranges) = self.api.survey().await?;
         let (cluster, node, lab) = (self.cluster.clone(), self.node, self.acts.is_some());
         // Thousands of ranges take milliseconds, which calls on this thread should not wait for.
         let encode = move || {
-            let mut overview = Overview { cluster, node, lab, ..Overview::of(at, &nodes, &ranges) };
-            if !shows_keys {
+            let reads_all = audience == Audience::Readers;
+            let mut overview =
+                Overview { cluster, node, lab, reads_all, ..Overview::of(at, &nodes, &ranges) };
+            if audience == Audience::Monitors {
                 overview.hide_keys(&ranges);
             }
             serde_json::to_vec(&overview).expect("it is plain data")

@@ -84,12 +84,28 @@ fn a_range_that_lost_its_majority_is_explained_while_the_directory_is_well() {
     cluster.post("/v1/admin/lease", json!({"range": 1, "to": 1})).ok();
     let ranges = cluster.get("/v1/ranges?account=1").ok();
     assert_eq!(ranges["ranges"][0]["replicas"], json!([1, 2, 3]));
+    let overview = || cluster.get("/console/overview").ok();
+    eventually(|| {
+        cluster.get("/v1/accounts/1");
+        (overview()["ranges"][1]["load"].as_f64()? > 0.0).then_some(())
+    });
     [2, 3].into_iter().for_each(|node| cluster.lab.kill(NodeId(node)).unwrap());
 
     let advice = "1 of 2 ranges cannot serve without nodes 2, 3. Start them again";
     let code = eventually(|| Some(cluster.tallydb("status")).filter(|it| it.1.contains(advice))).0;
     assert_eq!(code, 3);
-    eventually(|| cluster.get("/console/overview").text.contains(advice).then_some(()));
+    let says = |overview: &Value, text| overview["advice"].to_string().contains(text);
+    let shown = eventually(|| Some(overview()).filter(|it| says(it, advice)));
+
+    // Its last leaseholder is up, and the directory still has its report.
+    for range in [&shown["ranges"][1], &cluster.get("/v1/ranges").ok()["ranges"][1]] {
+        assert!(range["leader"].is_null() && range["load"].is_null(), "{range}");
+    }
+    assert!(says(&shown, "Range 2 has no leader."), "{shown}");
+    let nodes = shown["nodes"].as_array().unwrap().iter();
+    assert!(nodes.map(|node| node["leases"].as_u64().unwrap()).sum::<u64>() <= 1, "{shown}");
+    #[cfg(feature = "sql")]
+    assert_eq!(cluster.sql("SELECT leader IS NULL FROM ranges WHERE id = 2"), "t");
 }
 
 #[test]

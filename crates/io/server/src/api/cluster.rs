@@ -66,15 +66,14 @@ impl Api {
         Ok(NodeProbes { seen_from: me.0.into(), nodes: nodes.collect(), advice })
     }
 
-    /// The directory's time, which is sound even if this node's is not, and what it last heard of every
-    /// node and range. If the directory does not answer, the problem says which nodes do not either.
+    /// The directory's time, which is sound even if this node's is not, and the nodes and ranges as they are
+    /// listed for the caller. If the directory does not answer, the problem says which nodes do not either.
     pub async fn survey(&self) -> Result<(Timestamp, Vec<NodeStatus>, Vec<RangeInfo>)> {
-        let client = self.gateway.with_timeout(SURVEY_TIMEOUT.min(self.timeout));
-        match tokio::try_join!(
-            client.clock_at(Position::first()),
-            client.nodes(),
-            client.reported_ranges()
-        ) {
+        // Other callers share the answer, so it takes nothing from this request but its tenant.
+        let client = self.gateway.with_deadline(Instant::now() + SURVEY_TIMEOUT.min(self.timeout));
+        let client = client.confined_to(self.authorizer.tenant());
+        match tokio::try_join!(client.clock_at(Position::first()), client.nodes(), client.ranges())
+        {
             Ok((now, nodes, ranges)) => Ok((now.middle(), nodes, ranges)),
             Err(Error::Unavailable | Error::ClockUncertain) => {
                 let probes = self.probe_nodes(ProbeNodesRequest {}).await?;
@@ -167,7 +166,6 @@ fn node_id(field: &str, id: u32) -> Result<NodeId> {
     id.map(NodeId).ok_or_else(|| Problem::invalid(field, "is not a node's id"))
 }
 
-/// A cursor in the list of ranges is the position at which the page before ended.
 fn range(range: RangeInfo) -> Range {
     Range {
         id: range.id.0,

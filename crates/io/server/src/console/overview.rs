@@ -1,20 +1,17 @@
-//! The whole cluster as the directory last heard of it. Times are in milliseconds.
+//! The whole cluster: its nodes as they last reported, and its ranges as `/v1/ranges` lists them.
+//! Times are in milliseconds.
 
 use std::{collections::BTreeMap, fmt::Write, time::Duration};
 
 use serde::Serialize;
 use tally_client::RangeInfo;
-use tally_ledger::Tenant;
-use tally_ledger::{AccountId, keys};
+use tally_ledger::{AccountId, Tenant, keys};
 use tally_types::{
-    Duty, Health, Histogram, Key, NodeId, NodeStatus, Position, RangeId, Set, Suitability,
+    Duty, Health, Histogram, Key, Map, NodeId, NodeStatus, Position, RangeId, Suitability,
     Timestamp,
 };
 
 use crate::assessment::{self, Assessment};
-
-/// Leaseholders report every second, so a lease that seems to have ended this long ago has not been renewed.
-const LEASE_REPORTED_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Default, Serialize)]
 pub struct Overview {
@@ -22,6 +19,8 @@ pub struct Overview {
     /// The node that answers.
     pub node: u16,
     pub lab: bool,
+    /// Whether the caller may read every account.
+    pub reads_all: bool,
     pub at: f64,
     /// The tops of the buckets in [`Report::latency`].
     pub bounds: Vec<f64>,
@@ -90,10 +89,12 @@ pub struct Range {
 }
 
 impl Overview {
-    /// Numbers the places that would show somebody's text, such as a name. It was made of these `ranges`.
+    /// Leaves out the hot accounts, and numbers the places that would show somebody's text, such as a name.
+    /// It was made of these `ranges`.
     pub fn hide_keys(&mut self, ranges: &[RangeInfo]) {
         let mut counts = BTreeMap::<String, u32>::new();
         for (shown, range) in self.ranges.iter_mut().zip(ranges) {
+            shown.hottest = None;
             if let Some(opaque) = Tenant::NOBODY.opaque_around(&range.span().start) {
                 let start = place(&opaque.start);
                 let count = counts.entry(start.clone()).or_default();
@@ -104,36 +105,46 @@ impl Overview {
     }
 
     pub fn of(at: Timestamp, nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Self {
-        let silent = nodes.iter().filter(|node| node.health.is_none());
-        let silent: Set<_> = silent.map(|node| node.member.id).collect();
-        // No leaseholder was asked, so only its reports show that a range has one.
-        let judge = |range: &RangeInfo| RangeInfo {
-            fresh: range.lease_expires + LEASE_REPORTED_WITHIN > at,
-            ..range.clone()
-        };
-        let assessment = Assessment::of(nodes, &Vec::from_iter(ranges.iter().map(judge)));
+        let mut led = Map::<NodeId, Led>::default();
+        for RangeInfo { leader, status, .. } in ranges {
+            let Some(leader) = leader else { continue };
+            let totals = led.entry(*leader).or_default();
+            totals.leases += 1;
+            totals.load += status.load.as_ref().map_or(0.0, |load| load.rate);
+        }
+        let assessment = Assessment::of(nodes, ranges);
         let advice = || [vec![assessment.census()], assessment.troubles()].concat().join("\n");
         Self {
             at: millis(at - Timestamp::ZERO),
             bounds: Histogram::bounds().map(millis).collect(),
-            nodes: nodes.iter().map(node).collect(),
-            ranges: ranges.iter().map(|it| range(it, &silent)).collect(),
+            nodes: nodes
+                .iter()
+                .map(|it| node(it, led.remove(&it.member.id).unwrap_or_default()))
+                .collect(),
+            ranges: ranges.iter().map(range).collect(),
             advice: (!assessment.is_well()).then(advice),
             ..Self::default()
         }
     }
 }
 
-fn node(node: &NodeStatus) -> Node {
+/// The ranges that one node leads. The directory's own counts include the leases that have run out.
+#[derive(Default)]
+struct Led {
+    leases: u32,
+    load: f64,
+}
+
+fn node(node: &NodeStatus, Led { leases, load }: Led) -> Node {
     Node {
         id: node.member.id,
         zone: node.member.zone,
         http: node.member.http.clone(),
         leaving: node.duty == Duty::Decommission,
         replicas: node.replicas,
-        leases: node.leases,
+        leases,
         bytes: node.bytes,
-        load: node.load.round(),
+        load: load.round(),
         down: down(node),
         report: node.health.clone().map(report),
     }
@@ -177,10 +188,8 @@ fn hot_account(key: &Key) -> Option<AccountId> {
     (names_it && keys::account(account).starts_with(key)).then_some(account)
 }
 
-/// The last report of a range whose leader has fallen `silent` says nothing of its load now.
-fn range(range: &RangeInfo, silent: &Set<NodeId>) -> Range {
-    let is_current = range.leader.is_some_and(|leader| !silent.contains(&leader));
-    let load = range.status.load.as_ref().filter(|_| is_current);
+fn range(range: &RangeInfo) -> Range {
+    let load = range.status.load.as_ref();
     let hottest = load.and_then(|load| load.hottest.as_ref()).filter(|(_, share)| *share >= 0.1);
     // Nodes keep looking for the first account of empty books, from account 0 on.
     let hottest = hottest.filter(|_| range.status.size.as_ref().is_some_and(|size| size.bytes > 0));

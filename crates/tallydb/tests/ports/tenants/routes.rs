@@ -80,3 +80,33 @@ async fn a_monitor_pages_through_every_range_and_sees_no_key() {
     admin.merge(admin.ranges().await.unwrap().last().unwrap().id).await.unwrap();
     assert_eq!(page(cursors.last().unwrap()), (all[all.len() - 2].clone(), None));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_console_shows_a_tenant_the_ranges_that_the_api_does_and_no_hot_account() {
+    let it = Platform::start();
+    let admin = it.lab.connect(&it.admin).await.unwrap();
+    for key in ["secret/1", "secret/2"] {
+        admin.split_at_key(key.as_bytes()).await.unwrap();
+    }
+    let overview = |token| it.lab.ask(1, token, "GET /console/overview", Value::Null).ok();
+    let column = |list: Value, name: &str| {
+        let ranges = list["ranges"].as_array().unwrap().iter();
+        Vec::from_iter(ranges.map(|range| range[name].clone()).filter(|it| !it.is_null()))
+    };
+    let monitor = it.lab.create("watch", Role::Monitor);
+    let is_hot = || {
+        it.get(&it.apps[1], "accounts/2001").ok();
+        column(overview(&it.admin), "hottest").contains(&json!("2001"))
+    };
+    // Between two overviews that name it, those of the others would have too.
+    for token in [&it.apps[0], &monitor] {
+        eventually(|| {
+            let (before, shown, after) = (is_hot(), overview(token), is_hot());
+            assert_eq!(column(shown, "hottest"), [""; 0]);
+            (before && after).then_some(())
+        });
+        for name in ["id", "start"] {
+            assert_eq!(column(overview(token), name), column(it.get(token, "ranges").ok(), name));
+        }
+    }
+}
