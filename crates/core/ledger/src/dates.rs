@@ -13,7 +13,7 @@
 //! A tally's versions are the list of its entries. Format 9 kept no tallies. Its dated entries get a
 //! [`Correction`] each, from the [backfill](crate::pointer::backfill).
 
-use std::{fmt, str::FromStr};
+use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     AccountId, Currency, Error, Leg, Transfer,
-    keys::{CORRECTION_PREFIX, TALLY_PREFIX},
+    keys::{self, CORRECTION_PREFIX, TALLY_PREFIX},
     period,
     receipt::Blame,
 };
@@ -101,15 +101,22 @@ pub fn tallies_of(account: AccountId) -> Span {
     span(TALLY_PREFIX, account, Day(0))
 }
 
+/// Where the tallies of these accounts lie.
+pub fn tallies_among(accounts: RangeInclusive<AccountId>) -> Span {
+    keys::under(TALLY_PREFIX, accounts)
+}
+
 /// Whether `span` has only tallies, or only corrections, of one account.
 pub fn is_of_one_account(span: &Span) -> bool {
     let [start, end] = [&span.start, &span.end].map(|position| position.key.first_chunk::<9>());
     start == end && matches!(start, Some([TALLY_PREFIX | CORRECTION_PREFIX, ..]))
 }
 
-/// The day of the tally with this key.
-pub fn day_of_tally(key: &[u8]) -> Result<Day, Error> {
-    Ok(Day::ending(key)?.1)
+/// The account and the day of the tally with this key.
+pub fn parse_tally(key: &[u8]) -> Result<(AccountId, Day), Error> {
+    let (stem, day) = Day::ending(key)?;
+    let account = stem.last_chunk().ok_or(Error::Unintelligible)?;
+    Ok((AccountId(u64::from_be_bytes(*account)), day))
 }
 
 /// The currency and the day of the tallies in a sum. Those are a tally's value, by which sums are grouped.
@@ -198,6 +205,22 @@ impl Correction {
         span(CORRECTION_PREFIX, account, Day(day.0 + 1))
     }
 
+    /// Where all those of these accounts lie.
+    pub fn among(accounts: RangeInclusive<AccountId>) -> Span {
+        keys::under(CORRECTION_PREFIX, accounts)
+    }
+
+    /// A scan that has reached `key` finds no correction of a commit in `times` before this position.
+    pub fn next_within(key: &[u8], times: &RangeInclusive<Timestamp>) -> Option<Position> {
+        let account = Self::account_of(key)?;
+        let (rest, _hash) = key.split_last_chunk::<8>()?;
+        let (stem, timestamp) = rest.split_last_chunk()?;
+        let is_past = u64::from_be_bytes(*timestamp) > times.end().0;
+        let day = Day(Day::ending(stem).ok()?.1.0 + u32::from(is_past));
+        let stem = self::key(CORRECTION_PREFIX, account, day.max(Day::of(*times.start())));
+        Some(Position::of(Key::concat(&[&stem, &times.start().0.to_be_bytes()])))
+    }
+
     /// The account of the correction with this key. `None` for the row that only marks an account as having some.
     pub fn account_of(key: &[u8]) -> Option<AccountId> {
         let (account, rest) = key.strip_prefix(&[CORRECTION_PREFIX])?.split_first_chunk()?;
@@ -233,6 +256,24 @@ mod tests {
         {
             assert!(text.parse::<Day>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_scan_of_corrections_skips_to_the_next_one_of_its_times() {
+        let at = |day: u64, nanos: u64| Timestamp(day * NANOS_PER_DAY + nanos);
+        let position = |day, at: Timestamp, hash: &[u8]| {
+            let stem = key(CORRECTION_PREFIX, AccountId(7), Day(day));
+            Position::of(Key::concat(&[&stem, &at.0.to_be_bytes(), hash]))
+        };
+        let times = at(5, 100)..=at(6, 100);
+        for (day, committed, next) in
+            [(2, at(2, 0), 5), (5, at(5, 99), 5), (6, at(6, 100), 6), (6, at(6, 101), 7)]
+        {
+            let reached = position(day, committed, &[9; 8]).key;
+            let expected = position(next, *times.start(), &[]);
+            assert_eq!(Correction::next_within(&reached, &times), Some(expected));
+        }
+        assert_eq!(Correction::next_within(&Correction::mark(AccountId(7)), &times), None);
     }
 
     #[test]

@@ -192,9 +192,10 @@ impl Transfer {
         outsider.unwrap_or(self.payers_leg().account)
     }
 
-    /// The currency of the payer's account.
-    pub fn payers_currency(&self) -> &Currency {
-        &self.leading_debit().currency
+    /// The currency of all its legs, unless they are in several.
+    pub fn sole_currency(&self) -> Option<&Currency> {
+        let currency = &self.leading_debit().currency;
+        self.legs.iter().all(|leg| leg.currency == *currency).then_some(currency)
     }
 
     /// All that it takes from its payer, in however many legs.
@@ -203,10 +204,12 @@ impl Transfer {
         own.map(|leg| leg.amount.unsigned_abs()).sum()
     }
 
-    /// The payer's leg. In the excerpt of a capture, that of the first account that the capture itself debits.
+    /// The payer's leg. In a capture that is an excerpt, or that begins with another currency than its payer's, that of
+    /// the first account that the capture itself debits.
     fn leading_debit(&self) -> &Leg {
-        let first = self.legs.first().filter(|leg| self.is_excerpt() && leg.amount < 0);
-        first.unwrap_or(self.payers_leg())
+        let payers = self.payers_leg();
+        let stands_in = |leg: &Leg| self.is_excerpt() || leg.currency != payers.currency;
+        self.legs.first().filter(|leg| leg.amount < 0 && stands_in(leg)).unwrap_or(payers)
     }
 
     /// One of the payer's debits. If a capture's is zero, it is not among the legs. In an excerpt, the first

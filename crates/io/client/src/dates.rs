@@ -184,8 +184,9 @@ impl<C: Cluster> Client<C> {
 
     async fn tallies(&self, id: AccountId, at: Timestamp) -> Result<Vec<(Day, Key, Head)>, Error> {
         let mut tallies = Vec::new();
-        let keep =
-            |key: Key, head| dates::day_of_tally(&key).map(|day| tallies.push((day, key, head)));
+        let keep = |key: Key, head| {
+            dates::parse_tally(&key).map(|(_, day)| tallies.push((day, key, head)))
+        };
         self.visit_rows(dates::tallies_of(id), at, keep).await?;
         Ok(tallies)
     }

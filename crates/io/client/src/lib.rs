@@ -55,6 +55,7 @@ mod dates;
 mod digest;
 mod doubt;
 mod driver;
+mod entry_days;
 pub mod feed;
 pub mod grpc;
 mod history;

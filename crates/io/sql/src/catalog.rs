@@ -9,7 +9,7 @@ use datafusion::{
         Result, ScalarValue, not_impl_err,
         tree_node::{Transformed, TreeNode},
     },
-    logical_expr::{ColumnarValue, Expr, LogicalPlan, Volatility, create_udf, when},
+    logical_expr::{ColumnarValue, Expr, LogicalPlan, ScalarUDF, Volatility, create_udf, when},
     prelude::{SessionContext, col, lit},
 };
 use datafusion_pg_catalog::{pg_catalog::context::EmptyContextProvider, setup_pg_catalog};
@@ -18,6 +18,7 @@ use pgwire::api::Type;
 use crate::{
     dialect::{self, catalog::EMPTY_TABLES},
     engine::{DATABASE, VERSION},
+    session::Facts,
     settings,
 };
 
@@ -38,33 +39,41 @@ pub async fn register(context: &SessionContext) -> Result<()> {
     corrected.register_table("pg_indexes".into(), Arc::new(EmptyTable::new(indexes.into())))?;
     database.register_schema(SCHEMA, Arc::new(corrected))?;
 
-    register_function(context, "version", 0, |_| Ok(format!("PostgreSQL {VERSION}")));
-    register_function(context, "current_setting", 1, |it| fixed_setting(it[0]));
-    register_function(context, "set_config", 3, |it| match fixed_setting(it[0])? {
-        value if value == it[1] => Ok(value),
-        _ => not_impl_err!("set_config is not supported (use SET)"),
-    });
+    context.register_udf(text_function("version", 0, |_| Ok(format!("PostgreSQL {VERSION}"))));
+    session_functions(&Facts::default()).into_iter().for_each(|it| context.register_udf(it));
     Ok(())
 }
 
-/// Has `session_user` give this name. The library's own says `postgres` to everyone.
-pub fn name_user(plan: LogicalPlan, user: &str) -> Result<LogicalPlan> {
-    const NAME: &str = "session_user";
-    let user = ColumnarValue::Scalar(user.into());
-    let body = Arc::new(move |_: &[ColumnarValue]| Ok(user.clone()));
-    let function = Arc::new(create_udf(NAME, Vec::new(), DataType::Utf8, Volatility::Stable, body));
+/// The functions whose answers depend on the session. The library's `session_user` says `postgres` to everyone.
+fn session_functions(facts: &Facts) -> [ScalarUDF; 3] {
+    let [for_user, for_get, for_set] = [(); 3].map(|()| facts.clone());
+    [
+        text_function("session_user", 0, move |_| Ok(for_user.user.clone())),
+        text_function("current_setting", 1, move |it| setting(&for_get, it[0])),
+        text_function("set_config", 3, move |it| match setting(&for_set, it[0])? {
+            value if value == it[1] => Ok(value),
+            _ => not_impl_err!("set_config is not supported (use SET)"),
+        }),
+    ]
+}
+
+/// Has a plan's functions tell these `facts`.
+pub fn tell(plan: LogicalPlan, facts: &Facts) -> Result<LogicalPlan> {
+    let functions = session_functions(facts).map(Arc::new);
     let replace = |expression: Expr| {
         Ok(match expression {
-            Expr::ScalarFunction(mut call) if call.name() == NAME => {
+            Expr::ScalarFunction(mut call)
+                if let Some(function) = functions.iter().find(|it| it.name() == call.name()) =>
+            {
                 call.func = function.clone();
                 Transformed::yes(Expr::ScalarFunction(call))
             }
             other => Transformed::no(other),
         })
     };
-    let named = plan
+    let told = plan
         .transform_up_with_subqueries(|step| step.map_expressions(|it| it.transform_up(replace)));
-    Ok(named?.data)
+    Ok(told?.data)
 }
 
 fn correct(
@@ -104,9 +113,9 @@ fn attribute_corrections() -> Result<Vec<(&'static str, Expr)>> {
     .collect()
 }
 
-/// A function cannot see the session, so it can tell only the settings that no session can change.
-fn fixed_setting(name: &str) -> Result<String> {
-    match settings::fixed(name) {
+/// A function can tell only the settings among the `facts`, and those that no session can change.
+fn setting(facts: &Facts, name: &str) -> Result<String> {
+    match facts.setting(name).or(settings::fixed(name)) {
         Some(value) => Ok(value.into()),
         None => {
             not_impl_err!("{name} in current_setting or set_config is not supported (use SHOW)")
@@ -114,13 +123,12 @@ fn fixed_setting(name: &str) -> Result<String> {
     }
 }
 
-/// Adds a function from constant texts to a text.
-fn register_function(
-    context: &SessionContext,
+/// A function from constant texts to a text.
+fn text_function(
     name: &'static str,
     parameters: usize,
-    body: fn(&[&str]) -> Result<String>,
-) {
+    body: impl Fn(&[&str]) -> Result<String> + Send + Sync + 'static,
+) -> ScalarUDF {
     let call = move |arguments: &[ColumnarValue]| {
         let texts = arguments.iter().map(|it| match it {
             ColumnarValue::Scalar(value) => value.try_as_str().flatten(),
@@ -132,11 +140,5 @@ fn register_function(
         Ok(ColumnarValue::Scalar(body(&texts)?.into()))
     };
     let types = vec![DataType::Utf8; parameters];
-    context.register_udf(create_udf(
-        name,
-        types,
-        DataType::Utf8,
-        Volatility::Stable,
-        Arc::new(call),
-    ));
+    create_udf(name, types, DataType::Utf8, Volatility::Stable, Arc::new(call))
 }

@@ -106,6 +106,9 @@ impl Connection {
     async fn ready(&mut self) -> io::Result<()> {
         let status = self.session.status();
         if status == TransactionStatus::Idle {
+            if self.session.has_unused_isolation() {
+                self.socket.feed(Error::NoBlock("SET TRANSACTION").warning()).await?;
+            }
             self.session.end(true);
             self.portals.clear();
         }
@@ -172,8 +175,8 @@ impl Connection {
     }
 
     pub async fn give_parameters(&self, to: Arc<Prepared>, bind: Option<Bind>) -> Result<Work> {
-        let (zone, user) = (self.session.zone().cloned(), self.session.user().to_owned());
-        self.plan(move |engine| block_on(to.bind(engine, bind.as_ref(), zone.as_ref(), &user)))
+        let (zone, facts) = (self.session.zone().cloned(), self.session.facts());
+        self.plan(move |engine| block_on(to.bind(engine, bind.as_ref(), zone.as_ref(), &facts)))
             .await
     }
 
@@ -183,17 +186,7 @@ impl Connection {
 
     pub async fn run_until_timeout(&mut self, portal: &mut Portal, max_rows: usize) -> Result<()> {
         let limit = self.session.timeout().filter(|_| !matches!(portal.work, Work::Command(_)));
-        let overdue = async {
-            match limit {
-                Some(limit) => sleep(limit).await,
-                None => pending().await,
-            }
-        };
-        tokio::select! {
-            biased;
-            () = overdue => Err(Error::Canceled("statement timeout")),
-            result = self.run(portal, max_rows) => result,
-        }
+        within(limit, self.run(portal, max_rows)).await
     }
 
     /// Returns the command's tag.
@@ -219,10 +212,7 @@ impl Connection {
                 "CLOSE CURSOR ALL"
             }
             Command::Unlisten => "UNLISTEN",
-            Command::Begin => {
-                self.session.begin();
-                "BEGIN"
-            }
+            Command::Begin(level) => self.session.begin(*level).map(|()| "BEGIN")?,
             Command::Set { name, value, local } => {
                 self.session.set(name, value.as_deref(), *local)?;
                 if value.is_some() { "SET" } else { "RESET" }
@@ -237,12 +227,32 @@ impl Connection {
                 self.statements.clear();
                 "DISCARD ALL"
             }
-            Command::SetTransaction => "SET",
+            Command::SetTransaction(Some(level)) => self.session.isolate(*level).map(|()| "SET")?,
+            Command::SetTransaction(None) => "SET",
         })
     }
 
     pub async fn send(&mut self, answer: Answer) -> Result<()> {
         Ok(self.socket.feed(answer).await?)
+    }
+}
+
+/// Stops a statement's `work` at its time `limit`, if it has one.
+pub async fn within<T>(
+    limit: Option<Duration>,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        () = after(limit) => Err(Error::Canceled("statement timeout")),
+        result = work => result,
+    }
+}
+
+async fn after(limit: Option<Duration>) {
+    match limit {
+        Some(limit) => sleep(limit).await,
+        None => pending().await,
     }
 }
 

@@ -27,6 +27,8 @@ pub enum Error {
         "tallydb.as_of and tallydb.history must be set before the transaction's first query; end it first"
     )]
     SnapshotTaken,
+    #[error("SET TRANSACTION ISOLATION LEVEL must be called before any query")]
+    IsolationChosen,
     #[error("current transaction is aborted, commands ignored until end of transaction block")]
     Aborted,
     #[error("canceling statement due to {0}")]
@@ -78,7 +80,7 @@ impl Error {
             Self::Setting { .. } => "22023",
             Self::Encoding(_) => "22021",
             Self::NoSetting(_) => "42704",
-            Self::SnapshotTaken => "25001",
+            Self::SnapshotTaken | Self::IsolationChosen => "25001",
             Self::Aborted => "25P02",
             Self::Canceled(_) => "57014",
             Self::NoStatement(_) => "26000",
@@ -103,10 +105,17 @@ impl Error {
     }
 
     pub fn message(&self, severity: &str) -> PgWireBackendMessage {
+        PgWireBackendMessage::ErrorResponse(self.info(severity).into())
+    }
+
+    pub fn warning(&self) -> PgWireBackendMessage {
+        PgWireBackendMessage::NoticeResponse(self.info("WARNING").into())
+    }
+
+    fn info(&self, severity: &str) -> ErrorInfo {
         // It may quote a stored value, in which a NUL would end the field and begin another.
         let text = self.to_string().replace('\0', "\u{FFFD}");
-        let info = ErrorInfo::new(severity.into(), self.code().into(), text);
-        PgWireBackendMessage::ErrorResponse(info.into())
+        ErrorInfo::new(severity.into(), self.code().into(), text)
     }
 }
 

@@ -15,7 +15,7 @@ use pgwire::{
 };
 
 use crate::{
-    connection::Connection,
+    connection::{Connection, within},
     error::{Error, Result},
     portal::Portal,
     query::Prepared,
@@ -61,7 +61,9 @@ impl Connection {
             codes => Format::Individual(codes.to_vec()),
         };
         let work = self.give_parameters(prepared, Some(bind)).await?;
-        self.keep(name, Portal::new(work, &format, &self.portals)?)?;
+        let mut portal = Portal::new(work, &format, &self.portals)?;
+        within(self.session.timeout(), self.fix_moment(&mut portal)).await?;
+        self.keep(name, portal)?;
         self.send(Answer::BindComplete(BindComplete::new())).await
     }
 

@@ -28,6 +28,7 @@ mod dialect;
 mod engine;
 mod error;
 mod extended;
+mod isolation;
 mod login;
 mod optimizer;
 mod planning;

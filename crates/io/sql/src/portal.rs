@@ -45,6 +45,7 @@ use crate::{
     engine::Plan,
     error::{Error, Result},
     login::check_token,
+    session::Snapshot,
     spill::BATCH_ROWS,
     statement::{Command, Delivery},
 };
@@ -87,6 +88,8 @@ pub struct Portal {
     columns: Vec<Field>,
     /// The columns as the client is told them, each with the format that it asked for.
     pub fields: Arc<Vec<FieldInfo>>,
+    /// What its query sees, if that was fixed before it started.
+    snapshot: Option<Arc<Snapshot>>,
     /// Those not yet sent, once it has started.
     rows: Option<Rows>,
 }
@@ -100,7 +103,8 @@ impl Portal {
         if matches!(format, Format::Individual(codes) if codes.len() != columns.len()) {
             return Err(Error::Protocol("the number of result formats is wrong"));
         }
-        Ok(Self { fields: dialect::describe(&columns, format)?.into(), work, columns, rows: None })
+        let fields = dialect::describe(&columns, format)?.into();
+        Ok(Self { fields, work, columns, snapshot: None, rows: None })
     }
 }
 
@@ -187,18 +191,27 @@ impl Connection {
         .await
     }
 
+    /// In a block, fixes the moment that a query sees, even if it reads no table. A driver's cursor is a portal
+    /// that is bound now and executed later, and as in PostgreSQL it sees the books as they are now.
+    pub async fn fix_moment(&mut self, portal: &mut Portal) -> Result<()> {
+        if self.session.status() == TransactionStatus::Transaction
+            && matches!(portal.work, Work::Query(_, Delivery::Rows))
+            && portal.snapshot.is_none()
+        {
+            portal.snapshot.insert(self.session.snapshot()).timestamp().await?;
+        }
+        Ok(())
+    }
+
     /// Starts the portal, unless it has started.
     async fn rows<'a>(&mut self, portal: &'a mut Portal) -> Result<&'a mut Rows> {
         if let Some(rows) = portal.rows.take() {
             return Ok(portal.rows.insert(rows));
         }
+        self.fix_moment(portal).await?;
         let batches = match &portal.work {
             Work::Query(plan, Delivery::Rows) => {
-                let snapshot = self.session.snapshot();
-                if self.session.is_in_block() {
-                    // The first query fixes the block's moment, even if it reads no table.
-                    snapshot.timestamp().await?;
-                }
+                let snapshot = portal.snapshot.take().unwrap_or_else(|| self.session.snapshot());
                 self.slot.server.engine.run(plan, snapshot).await?.fuse().boxed()
             }
             Work::Show(name) => {

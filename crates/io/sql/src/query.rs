@@ -33,6 +33,7 @@ use crate::{
     engine::{Engine, Plan},
     error::{Error, Result},
     portal::Work,
+    session::Facts,
     statement::{self, Delivery, Statement},
 };
 
@@ -154,7 +155,7 @@ impl Prepared {
         engine: &Engine,
         bind: Option<&Bind>,
         zone: Option<&Zone>,
-        user: &str,
+        facts: &Facts,
     ) -> Result<Work> {
         let mut parameters = self.given(bind)?;
         parameters.iter().try_for_each(Parameter::check_text)?;
@@ -172,7 +173,7 @@ impl Prepared {
                 parameters.into_iter().map(|it| decode(it, zone)).collect::<Result<Vec<_>>>()?;
             plan.logical = plan.logical.clone().with_param_values(values)?;
         }
-        plan.logical = catalog::name_user(plan.logical.clone(), user)?;
+        plan.logical = catalog::tell(plan.logical.clone(), facts)?;
         **plan = engine.optimize(plan, zone)?;
         if let Some(types) = column_types(&work) {
             agree(self.described.get(), &types)?;

@@ -9,6 +9,7 @@ use tokio::sync::OnceCell;
 use crate::{
     dialect::Zone,
     error::{Error, Result},
+    isolation::{DEFAULT_ISOLATION, ISOLATION, Isolation},
     settings::{AS_OF, HISTORY, Settings},
 };
 
@@ -52,10 +53,37 @@ impl Snapshot {
     }
 }
 
+/// A block, or else the statements that are sent together.
+#[derive(Default)]
+struct Transaction {
+    /// The level that it asked for, or for a block the session's default as it began.
+    isolation: Option<Isolation>,
+    /// That of its latest query.
+    snapshot: Option<Arc<Snapshot>>,
+}
+
+/// What a query's functions can tell of its session.
+#[derive(Clone, Default)]
+pub struct Facts {
+    /// The name given at login. It grants nothing.
+    pub user: String,
+    pub isolation: Isolation,
+    pub default_isolation: Isolation,
+}
+
+impl Facts {
+    /// The value of a setting that is among them.
+    pub fn setting(&self, name: &str) -> Option<&'static str> {
+        match name.to_lowercase().as_str() {
+            ISOLATION => Some(self.isolation.as_str()),
+            DEFAULT_ISOLATION => Some(self.default_isolation.as_str()),
+            _ => None,
+        }
+    }
+}
+
 /// From `BEGIN` to its end.
 struct Block {
-    /// Taken by the first query.
-    snapshot: Option<Arc<Snapshot>>,
     failed: bool,
     on_commit: Settings,
     savepoints: Vec<Savepoint>,
@@ -86,6 +114,7 @@ pub struct Session {
     /// What an error or a `ROLLBACK` goes back to. As in PostgreSQL, statements that are sent
     /// together are one transaction, even without `BEGIN`.
     committed: Settings,
+    transaction: Transaction,
     block: Option<Block>,
 }
 
@@ -93,7 +122,8 @@ impl Session {
     pub fn new(client: Client, given: &[(String, String)]) -> Result<Self> {
         let defaults = Settings::at_login(given)?;
         let (settings, committed) = (defaults.clone(), defaults.clone());
-        Ok(Self { client, seen: Arc::default(), defaults, settings, committed, block: None })
+        let (seen, transaction) = Default::default();
+        Ok(Self { client, seen, defaults, settings, committed, transaction, block: None })
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -108,9 +138,12 @@ impl Session {
         &self.client
     }
 
-    /// The name given at login. It grants nothing.
-    pub fn user(&self) -> &str {
-        self.defaults.texts.get("user").map_or("", String::as_str)
+    pub fn facts(&self) -> Facts {
+        Facts {
+            user: self.defaults.texts.get("user").cloned().unwrap_or_default(),
+            isolation: self.isolation().unwrap_or_default(),
+            default_isolation: self.settings.isolation.unwrap_or_default(),
+        }
     }
 
     pub fn timeout(&self) -> Option<Duration> {
@@ -127,33 +160,63 @@ impl Session {
         self.settings.reported()
     }
 
-    /// What the next query sees.
-    pub fn snapshot(&mut self) -> Arc<Snapshot> {
-        let fresh = Arc::new(Snapshot {
-            client: self.client.clone(),
-            as_of: self.settings.as_of,
-            named: self.settings.history.clone(),
-            seen: self.seen.clone(),
-            at: OnceCell::new(),
-        });
-        match &mut self.block {
-            Some(block) => block.snapshot.get_or_insert(fresh).clone(),
-            None => fresh,
-        }
+    /// The level that the user chose for the present transaction, in whichever way.
+    fn isolation(&self) -> Option<Isolation> {
+        let default = self.settings.isolation.filter(|_| !self.is_in_block());
+        self.transaction.isolation.or(default)
     }
 
-    pub fn is_in_block(&self) -> bool {
+    /// Whether the transaction's queries share a snapshot. With no level chosen, only those of a block do.
+    fn keeps_snapshot(&self) -> bool {
+        self.isolation().map_or(self.is_in_block(), Isolation::keeps_snapshot)
+    }
+
+    /// Whether this is a block that has taken the one snapshot that it keeps.
+    fn is_pinned(&self) -> bool {
+        self.is_in_block() && self.keeps_snapshot() && self.transaction.snapshot.is_some()
+    }
+
+    /// What the next query sees.
+    pub fn snapshot(&mut self) -> Arc<Snapshot> {
+        let (as_of, named) = (self.settings.as_of, self.settings.history.clone());
+        if let Some(kept) = &self.transaction.snapshot
+            && self.keeps_snapshot()
+            && (kept.as_of, &kept.named) == (as_of, &named)
+        {
+            return kept.clone();
+        }
+        let (client, seen) = (self.client.clone(), self.seen.clone());
+        let fresh = Snapshot { client, as_of, named, seen, at: OnceCell::new() };
+        self.transaction.snapshot.insert(fresh.into()).clone()
+    }
+
+    fn is_in_block(&self) -> bool {
         self.block.is_some()
     }
 
-    pub fn begin(&mut self) {
-        let on_commit = self.settings.clone();
-        self.block.get_or_insert(Block {
-            snapshot: None,
-            failed: false,
-            on_commit,
-            savepoints: Vec::new(),
-        });
+    /// As in PostgreSQL, inside a block it only sets the level.
+    pub fn begin(&mut self, level: Option<Isolation>) -> Result<()> {
+        if !self.is_in_block() {
+            self.transaction = Transaction { isolation: self.isolation(), snapshot: None };
+            let on_commit = self.settings.clone();
+            self.block = Some(Block { failed: false, on_commit, savepoints: Vec::new() });
+        }
+        level.map_or(Ok(()), |level| self.isolate(level))
+    }
+
+    /// Sets the transaction's level. After a query it cannot go back on a level that was chosen.
+    pub fn isolate(&mut self, level: Isolation) -> Result<()> {
+        let differs = |chosen: Isolation| chosen.keeps_snapshot() != level.keeps_snapshot();
+        if self.transaction.snapshot.is_some() && self.isolation().is_some_and(differs) {
+            return Err(Error::IsolationChosen);
+        }
+        self.transaction.isolation = Some(level);
+        Ok(())
+    }
+
+    /// Whether the transaction has a level that no query has used.
+    pub fn has_unused_isolation(&self) -> bool {
+        self.transaction.isolation.is_some() && self.transaction.snapshot.is_none()
     }
 
     pub fn save(&mut self, name: &str) -> Result<()> {
@@ -173,10 +236,11 @@ impl Session {
     }
 
     pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let is_pinned = self.is_pinned();
         let block = self.block.as_mut().ok_or(Error::NoBlock("ROLLBACK TO SAVEPOINT"))?;
         let position = block.find(name)?;
         let Savepoint { settings, on_commit, .. } = &block.savepoints[position];
-        if block.snapshot.is_some() && !settings.sees_as(&self.settings) {
+        if is_pinned && !settings.sees_as(&self.settings) {
             return Err(Error::SnapshotTaken);
         }
         (self.settings, block.on_commit) = (settings.clone(), on_commit.clone());
@@ -194,6 +258,7 @@ impl Session {
 
     /// Ends the transaction, which need not be a block, and returns whether it committed.
     pub fn end(&mut self, commit: bool) -> bool {
+        self.transaction = Transaction::default();
         let block = self.block.take();
         let commit = commit && !block.as_ref().is_some_and(|it| it.failed);
         if commit {
@@ -204,16 +269,20 @@ impl Session {
     }
 
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        if name == ISOLATION {
+            let asked = value.map(|value| Isolation::parse(name, value)).transpose()?;
+            return self.isolate(asked.or(self.settings.isolation).unwrap_or_default());
+        }
         let change = |settings: &mut Settings| match value {
             Some(value) => settings.set(name, value),
             None => settings.reset(name, &self.defaults),
         };
         let mut settings = self.settings.clone();
         change(&mut settings)?;
+        if self.is_pinned() && !settings.sees_as(&self.settings) {
+            return Err(Error::SnapshotTaken);
+        }
         match &mut self.block {
-            Some(block) if block.snapshot.is_some() && !settings.sees_as(&self.settings) => {
-                return Err(Error::SnapshotTaken);
-            }
             Some(block) if !local => change(&mut block.on_commit)?,
             None if local => return Err(Error::Unsupported("SET LOCAL outside a block".into())),
             _ => {}
@@ -242,6 +311,7 @@ impl Session {
         match name {
             SNAPSHOT => Ok(self.snapshot().timestamp().await?.to_string()),
             HISTORY => Ok(self.snapshot().reader().await?.history().await?.id()),
+            ISOLATION => Ok(self.facts().isolation.as_str().into()),
             _ => self.settings.show(name),
         }
     }

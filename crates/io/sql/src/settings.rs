@@ -12,6 +12,7 @@ use crate::{
     dialect::Zone,
     engine::VERSION,
     error::{Error, Result},
+    isolation::{DEFAULT_ISOLATION, ISOLATION, Isolation},
 };
 
 pub const AS_OF: &str = "tallydb.as_of";
@@ -23,7 +24,7 @@ const ZONE: &str = "timezone";
 const MAX_SETTINGS: usize = 100;
 
 /// Settings that have one value only. A client is told them as it logs in.
-pub const FIXED: [(&str, &str); 8] = [
+pub const FIXED: [(&str, &str); 7] = [
     ("server_version", VERSION),
     ("server_encoding", "UTF8"),
     ("IntervalStyle", "postgres"),
@@ -31,7 +32,6 @@ pub const FIXED: [(&str, &str); 8] = [
     ("standard_conforming_strings", "on"),
     ("default_transaction_read_only", "on"),
     ("transaction_read_only", "on"),
-    ("transaction_isolation", "serializable"),
 ];
 
 /// More settings that have one value only, which tools ask for.
@@ -52,6 +52,8 @@ pub struct Settings {
     pub as_of: Option<Timestamp>,
     pub history: Option<Arc<str>>,
     pub timeout: Option<Duration>,
+    /// The level of the transactions that ask for none, if the user chose one.
+    pub isolation: Option<Isolation>,
     /// `None` for UTC.
     pub zone: Option<Zone>,
     /// All that were set, as `SHOW` gives them.
@@ -62,7 +64,10 @@ impl Settings {
     /// Of two values for one name, the later counts.
     pub fn at_login(given: &[(String, String)]) -> Result<Self> {
         let mut settings = Self::default();
-        given.iter().try_for_each(|(name, value)| settings.take(name, value))?;
+        for (name, value) in given {
+            // There is no transaction yet, so a level can only be meant for those to come.
+            settings.take(if name == ISOLATION { DEFAULT_ISOLATION } else { name }, value)?;
+        }
         Ok(settings)
     }
 
@@ -83,6 +88,7 @@ impl Settings {
             AS_OF => self.as_of = None,
             HISTORY => self.history = None,
             TIMEOUT => self.timeout = None,
+            DEFAULT_ISOLATION => self.isolation = None,
             ZONE => self.zone = None,
             _ => refuse_misspelt(name)?,
         }
@@ -108,6 +114,9 @@ impl Settings {
                 let problem = "expected milliseconds, or a duration such as 30s";
                 let limit = parse_duration(value).ok_or(invalid(problem))?;
                 self.timeout = Some(limit).filter(|limit| !limit.is_zero());
+            }
+            DEFAULT_ISOLATION => {
+                text = self.isolation.insert(Isolation::parse(name, value)?).as_str().into();
             }
             ZONE => {
                 self.zone = Zone::named(value);
@@ -136,6 +145,7 @@ impl Settings {
         let default = match name {
             AS_OF | "application_name" => Some(""),
             DATE_STYLE => Some("ISO, MDY"),
+            DEFAULT_ISOLATION => Some(Isolation::default().as_str()),
             ENCODING => Some("UTF8"),
             TIMEOUT => Some("0"),
             ZONE => Some("UTC"),

@@ -18,6 +18,7 @@ use crate::{
     dialect::{self, folded},
     engine::Engine,
     error::{Error, Result},
+    isolation::{DEFAULT_ISOLATION, ISOLATION, Isolation},
     size, tables,
 };
 
@@ -55,7 +56,7 @@ pub enum Delivery {
 /// A statement that returns no rows.
 #[derive(Clone, Debug)]
 pub enum Command {
-    Begin,
+    Begin(Option<Isolation>),
     Commit,
     Rollback,
     /// With no value, back to the default. A local one lasts until the block ends.
@@ -64,8 +65,8 @@ pub enum Command {
         value: Option<String>,
         local: bool,
     },
-    /// Every isolation level is met by a snapshot.
-    SetTransaction,
+    /// Of a transaction's modes, only the level makes a difference.
+    SetTransaction(Option<Isolation>),
     ResetAll,
     /// One prepared statement, or all.
     Deallocate(Option<String>),
@@ -201,12 +202,14 @@ fn sort(statement: ast::Statement) -> Result<Statement> {
         Sql::ShowVariable { variable } => {
             let words: Vec<_> = variable.iter().map(|word| word.value.to_lowercase()).collect();
             return Ok(Statement::Show(match words.join(".").as_str() {
-                "transaction.isolation.level" => "transaction_isolation".into(),
+                "transaction.isolation.level" => ISOLATION.into(),
                 "time.zone" => "timezone".into(),
                 name => name.into(),
             }));
         }
-        Sql::StartTransaction { statements, .. } if statements.is_empty() => Command::Begin,
+        Sql::StartTransaction { statements, modes, .. } if statements.is_empty() => {
+            Command::Begin(Isolation::among(modes))
+        }
         Sql::Commit { chain: false, .. } => Command::Commit,
         Sql::Rollback { chain: false, savepoint: None } => Command::Rollback,
         Sql::Set(Set::SingleAssignment { scope, variable, values, .. }) => {
@@ -215,7 +218,14 @@ fn sort(statement: ast::Statement) -> Result<Statement> {
         Sql::Set(Set::SetTimeZone { local, value }) => {
             set(&"timezone", setting(std::slice::from_ref(value)), *local)
         }
-        Sql::Set(Set::SetTransaction { snapshot: None, .. }) => Command::SetTransaction,
+        Sql::Set(Set::SetTransaction { modes, snapshot: None, session }) => {
+            match Isolation::among(modes) {
+                Some(level) if *session => {
+                    set(&DEFAULT_ISOLATION, Some(level.as_str().into()), false)
+                }
+                level => Command::SetTransaction(level),
+            }
+        }
         Sql::Reset(reset) => match &reset.reset {
             Reset::ALL => Command::ResetAll,
             Reset::ConfigurationParameter(name) => set(name, None, false),

@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use datafusion::{
     arrow::{
         array::{
-            ArrayRef, BooleanArray, Decimal128Array, Int64Array, ListArray, RecordBatch,
-            RecordBatchOptions, StringArray, TimestampMicrosecondArray,
+            ArrayRef, BooleanArray, Date32Array, Decimal128Array, Int64Array, ListArray,
+            RecordBatch, RecordBatchOptions, StringArray, TimestampMicrosecondArray,
         },
         datatypes::{Field, Int64Type, Schema, SchemaRef},
     },
@@ -28,7 +28,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tally_client::{AccountId, Client, Cluster, Error, Tag, Timestamp};
-use tally_ledger::{actions, keys, metadata};
+use tally_ledger::{Day, actions, keys, metadata};
 use tally_types::{ScanKind, Scanned, Span};
 
 use crate::{bounds, error::from_scan, session::Snapshot};
@@ -53,6 +53,7 @@ pub enum Column<T> {
     /// A JSON array of strings, or null if there are none.
     Tags(fn(&T) -> &[Tag]),
     Flag(fn(&T) -> bool),
+    Date(fn(&T) -> Day),
     Time(fn(&T) -> Timestamp),
     MaybeTime(fn(&T) -> Option<Timestamp>),
 }
@@ -84,6 +85,9 @@ impl<T> Column<T> {
                     .map(|tags| (!tags.is_empty()).then(|| serde_json::json!(tags).to_string())),
             )),
             Self::Flag(get) => Arc::new(BooleanArray::from_iter(rows.map(|it| Some(get(it))))),
+            Self::Date(get) => {
+                Arc::new(Date32Array::from_iter_values(rows.map(|it| get(it).number() as i32)))
+            }
             Self::MaybeTime(get) => {
                 let times = rows.map(|it| get(it).map(|time| number(time.0 / 1000)));
                 Arc::new(TimestampMicrosecondArray::from_iter(times).with_timezone("+00:00"))

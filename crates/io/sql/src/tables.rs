@@ -1,9 +1,9 @@
 //! The tables and their columns.
 
 mod accounts;
-mod lookups;
-
+mod entries;
 mod holds;
+mod lookups;
 
 use std::sync::Arc;
 
@@ -11,15 +11,14 @@ use datafusion::{catalog::TableProvider, common::Result, prelude::SessionContext
 use futures::FutureExt;
 use tally_client::RangeInfo;
 use tally_ledger::{
-    AccountId, Currency, Entry, Error, Placed, Posting, Receipt, Status, Tag, Transfer,
-    actions::LoggedAction, keys, parse_row_value,
+    Currency, Day, Error, Placed, Posting, Receipt, Status, Tag, Transfer, actions::LoggedAction,
 };
 use tally_types::{Duty, Key, NodeStatus, Record, ScanKind, Scanned, Timestamp};
 
 use self::holds::{hold_legs, holds};
 use crate::table::{
     Column::{
-        Amount, Flag, Id, MaybeId, MaybeNumber, MaybeText, MaybeTime, Metadata, Number, Numbers,
+        Date, Flag, Id, MaybeId, MaybeNumber, MaybeText, MaybeTime, Metadata, Number, Numbers,
         Tags, Text, Time,
     },
     Source, Table,
@@ -41,7 +40,7 @@ pub const NAMES: [&str; 10] = [
 pub async fn register(context: &SessionContext) -> Result<()> {
     let tables: [Arc<dyn TableProvider>; NAMES.len()] = [
         Arc::new(accounts::TABLE),
-        Arc::new(ENTRIES),
+        Arc::new(entries::TABLE),
         Arc::new(TRANSFERS),
         holds(context).await?,
         hold_legs(context).await?,
@@ -53,44 +52,6 @@ pub async fn register(context: &SessionContext) -> Result<()> {
     ];
     let mut named = NAMES.into_iter().zip(tables);
     named.try_for_each(|(name, table)| context.register_table(name, table).map(drop))
-}
-
-struct EntryRow {
-    entry: Entry,
-    account: AccountId,
-    currency: Currency,
-    /// How many of the account's entries with the same timestamp came before it.
-    position: u64,
-}
-
-const ENTRIES: Table<EntryRow> = Table {
-    columns: &[
-        ("account", Id(|it| it.account.0)),
-        ("payer", Id(|it| it.entry.payer.0)),
-        ("id", Text(|it| it.entry.id.as_str())),
-        ("currency", Text(|it| it.currency.as_str())),
-        ("amount", Amount(|it| it.entry.amount)),
-        ("balance", Amount(|it| it.entry.balance)),
-        ("timestamp", Number(|it| it.entry.timestamp.0)),
-        ("time", Time(|it| it.entry.timestamp)),
-        ("position", Number(|it| it.position)),
-    ],
-    source: Source::Scan { key: "account", kind: ScanKind::Versions, read: entries },
-};
-
-fn entries(page: Scanned, _: Timestamp) -> Result<Vec<EntryRow>, Error> {
-    let Scanned::Versions(versions) = page else { return Err(Error::Unintelligible) };
-    let mut entries = Vec::with_capacity(versions.len());
-    for (key, version) in versions {
-        let Some((id, row)) = keys::parse_account(&key).zip(version.head.row.as_ref()) else {
-            continue;
-        };
-        for (position, entry) in (0..).zip(Entry::from_version(&version)?.into_iter().rev()) {
-            let (currency, _) = parse_row_value(&row.value)?;
-            entries.push(EntryRow { entry, account: id, currency, position });
-        }
-    }
-    Ok(entries)
 }
 
 #[derive(Clone)]
@@ -132,8 +93,8 @@ const TAGGED_TRANSFERS: Table<TransferRow> = Table {
         ("id", Text(|it| it.transfer.id().as_str())),
         ("status", Text(|it| reason(&it.receipt).map_or("committed", |_| "declined"))),
         ("reason", MaybeText(|it| reason(&it.receipt))),
-        ("currency", Text(|it| it.transfer.payers_currency().as_str())),
-        ("amount", Id(|it| it.transfer.payers_debit())),
+        ("currency", MaybeText(|it| currency(&it.transfer))),
+        ("amount", MaybeId(|it| amount_of(&it.transfer, it.transfer.payers_debit()))),
         ("legs", Number(|it| it.transfer.legs().len() as u64)),
         ("metadata", Metadata(|it| it.transfer.metadata())),
         ("timestamp", Number(|it| it.receipt.timestamp.0)),
@@ -148,6 +109,10 @@ const TAGGED_TRANSFERS: Table<TransferRow> = Table {
         ("force", Flag(|it| it.transfer.is_forced())),
         ("up_to", Flag(|it| it.transfer.is_sweep())),
         ("tags", Tags(|it| it.transfer.tags())),
+        (
+            "business_date",
+            Date(|it| Day::of(it.transfer.effective_at().unwrap_or(it.receipt.timestamp))),
+        ),
         ("tag", Text(|it| it.tag.as_ref().expect("a tagged row has its tag").as_str())),
     ],
     source: Source::Indexed {
@@ -187,6 +152,15 @@ fn tagged_holds(page: Scanned, _: Timestamp) -> Result<Vec<(Tag, Posting)>, Erro
         }
     }
     Ok(rows)
+}
+
+fn currency(transfer: &Transfer) -> Option<&str> {
+    transfer.sole_currency().map(Currency::as_str)
+}
+
+/// A transfer in several currencies has no one amount. Its payer's would depend on how the accounts are numbered.
+fn amount_of(transfer: &Transfer, payers: u64) -> Option<u64> {
+    transfer.sole_currency().map(|_| payers)
 }
 
 fn reason(receipt: &Receipt) -> Option<&'static str> {

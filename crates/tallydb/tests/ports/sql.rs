@@ -1,6 +1,7 @@
 //! The SQL port, through the real psql, psycopg and JDBC, and auditors' other tools.
 
 mod queries;
+mod totals;
 
 use std::{
     env, fs,
@@ -471,7 +472,7 @@ fn the_information_schema_has_postgres_names_for_types() {
     let cluster = Cluster::start(1);
     let types = "SELECT DISTINCT c.data_type FROM information_schema.columns c \
         WHERE table_schema = 'public' ORDER BY 1";
-    let expected = "ARRAY\nbigint\nboolean\nnumeric\ntext\ntimestamp with time zone";
+    let expected = "ARRAY\nbigint\nboolean\ndate\nnumeric\ntext\ntimestamp with time zone";
     assert_eq!(cluster.sql(types), expected);
     let one = "SELECT columns.data_type FROM information_schema.columns \
         WHERE table_name = 'accounts' AND column_name = 'balance'";

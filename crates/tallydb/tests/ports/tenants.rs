@@ -73,6 +73,19 @@ fn payment(id: &str, from: u64, to: u64, reference: &str) -> Value {
     sent
 }
 
+#[cfg(feature = "sql")]
+#[test]
+fn a_tenants_entries_have_the_business_date_of_a_deposit_from_outside() {
+    let it = Platform::start();
+    let mut deposit = transfer("deposit", 1, 1000, 7);
+    deposit["effective_at"] = "2025-12-31".into();
+    it.post(&it.admin, "transfers", deposit).ok();
+    let dsn =
+        format!("{} password={}", sql::dsn(&it.lab.0.node(1)), it.token("auditor", "1000-1999"));
+    let query = "SELECT id, business_date FROM entries WHERE business_date < '2026-01-01'";
+    assert_eq!(sql::psql(&dsn, query).unwrap(), "deposit|2025-12-31");
+}
+
 #[test]
 fn a_tenant_cannot_pass_its_feed_off_as_an_export() {
     let it = Platform::start();

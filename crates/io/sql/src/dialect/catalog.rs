@@ -84,6 +84,7 @@ const SUBSTITUTES: &[(&str, &str)] = &[
 const COLUMNS: &str = "(SELECT * REPLACE (CASE
         WHEN data_type LIKE 'Decimal%' THEN 'numeric'
         WHEN data_type LIKE 'Timestamp%' THEN 'timestamp with time zone'
+        WHEN data_type = 'Date32' THEN 'date'
         WHEN data_type LIKE 'List%' THEN 'ARRAY'
         WHEN data_type LIKE 'Utf8%' THEN 'text'
         WHEN data_type = 'Int64' THEN 'bigint'

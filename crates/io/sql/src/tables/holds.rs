@@ -9,7 +9,7 @@ use tally_ledger::{
 };
 use tally_types::{Key, Outcome, Record, Response, ScanKind, Scanned, Timestamp};
 
-use super::{reason, records};
+use super::{amount_of, currency, reason, records};
 use crate::table::{
     Column::{Amount, Id, MaybeId, MaybeText, MaybeTime, Metadata, Number, Text, Time},
     Source, Table,
@@ -62,8 +62,8 @@ const PLACED: Table<FoundHold> = Table {
         ("id", Text(|it| it.placed.hold.transfer().id().as_str())),
         ("status", Text(|it| it.state.as_str())),
         ("reason", MaybeText(|it| reason(&it.placed.receipt))),
-        ("currency", Text(|it| it.placed.hold.transfer().legs()[0].currency.as_str())),
-        ("amount", Id(|it| it.placed.hold.transfer().legs()[0].amount.unsigned_abs())),
+        ("currency", MaybeText(|it| currency(it.placed.hold.transfer()))),
+        ("amount", MaybeId(|it| amount(&it.placed.terms()))),
         ("legs", Number(|it| it.placed.hold.transfer().legs().len() as u64)),
         ("metadata", Metadata(|it| it.placed.hold.transfer().metadata())),
         ("timestamp", Number(|it| it.placed.receipt.timestamp.0)),
@@ -82,6 +82,10 @@ const PLACED: Table<FoundHold> = Table {
         },
     },
 };
+
+fn amount(terms: &HoldTerms) -> Option<u64> {
+    amount_of(terms.hold().transfer(), terms.legs()[0].amount.unsigned_abs())
+}
 
 /// A declined hold has none.
 fn expiry(placed: &Placed) -> Option<Timestamp> {
@@ -110,8 +114,8 @@ const STEPS: Table<Step> = Table {
         ("id", Text(|it| it.terms.hold().transfer().id().as_str())),
         ("made", Number(|it| it.made.0)),
         ("status", Text(|it| it.end.map_or("held", |(status, _)| status))),
-        ("amount", Id(|it| it.terms.legs()[0].amount.unsigned_abs())),
-        ("captured", MaybeId(|it| it.captured)),
+        ("amount", MaybeId(|it| amount(&it.terms))),
+        ("captured", MaybeId(|it| amount_of(it.terms.hold().transfer(), it.captured?))),
         ("expires", Time(|it| it.terms.expires())),
         ("adjusted", MaybeTime(|it| it.terms.adjusted_at())),
         ("ended", MaybeTime(|it| Some(it.end?.1))),

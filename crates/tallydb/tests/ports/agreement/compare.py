@@ -5,7 +5,7 @@ import json
 import sys
 import time
 from collections import Counter
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -74,10 +74,21 @@ def check_answers() -> None:
         seen[f"{kind}, declined" if "reason" in answer else kind] += 1
 
 
+def business_date(it: Json) -> date:
+    return date(1970, 1, 1) + timedelta(days=int(it.get("effective_at") or it["timestamp"]) // (86_400 * 10**9))
+
+
+def principal(it: Json) -> Json:
+    """What it takes from its payer, unless it is in several currencies."""
+    currencies = {leg["currency"] for leg in it["legs"]} or {accounts[it["payer"]]["currency"]}
+    if len(currencies) > 1:
+        return {}
+    return {"currency": currencies.pop(), "amount": debit(it["legs"], it["payer"])}
+
+
 def shared_columns(it: Json) -> Json:
-    return only(it, "payer id status reason metadata timestamp reference") | {
-        "currency": accounts.get(it["payer"], {"currency": "USD"})["currency"],
-        "amount": debit(it["legs"], it["payer"]),
+    return only(it | principal(it), "payer id status reason metadata timestamp reference currency") | {
+        "amount": principal(it).get("amount"),
         "legs": len(it["legs"]),
         "time": moment(it["timestamp"]),
         "reverses_payer": it.get("reverses", {}).get("payer"),
@@ -90,6 +101,7 @@ def transfer_row(it: Json) -> Json:
     own = {
         "declined_account": it.get("account"),
         "effective_at": moment(it.get("effective_at")),
+        "business_date": business_date(it),
         "position": batch.index(it["id"]) if it["id"] in batch else 0,
         "force": "force" in it,
         "up_to": "up_to" in it,
@@ -99,7 +111,8 @@ def transfer_row(it: Json) -> Json:
 
 def hold_row(it: Json) -> Json:
     times = {name: moment(it.get(f"{name}_at")) for name in ("expires", "ended", "adjusted")}
-    return shared_columns(it) | times | {"captured": debit(it["captured"], it["payer"]) if it["captures"] else None}
+    captured = debit(it["captured"], it["payer"]) if it["captures"] and principal(it) else None
+    return shared_columns(it) | times | {"captured": captured}
 
 
 def check_sql() -> None:
@@ -121,7 +134,8 @@ def check_sql() -> None:
         "accounts": [it | {"timestamp": None} for it in accounts.values()],
     }.items():
         assert_same(source[:40], rows(sql.execute(f"SELECT * FROM {source}")), wanted)
-    assert_same("entries", rows(sql.execute(f"{SELECT_ENTRIES} entries")), [only(it, ENTRY) for it in entries])
+    dated = [only(it, ENTRY) | {"business_date": business_date(it)} for it in entries]
+    assert_same("entries", rows(sql.execute(f"SELECT business_date, {ENTRY_COLUMNS} FROM entries")), dated)
 
 
 def check_statements() -> None:
@@ -181,12 +195,12 @@ def check_archive() -> None:
     found = duckdb.execute(f"SELECT {', '.join(fields.split())}, effective_at FROM {files} AND kind = 'transfer'")
     wanted = [only(transfer_row(it), fields) | only(it, "effective_at") for it in listed]
     assert_same("the archive's transfers", rows(found), wanted)
-    found = duckdb.execute(f"{SELECT_ENTRIES} {files} AND account IS NOT NULL AND amount <> 0")
+    found = duckdb.execute(f"SELECT {ENTRY_COLUMNS} FROM {files} AND account IS NOT NULL AND amount <> 0")
     assert_same("the archive's entries", rows(found), [only(it, ENTRY) for it in entries])
 
 
 ENTRY = "account payer id currency amount balance timestamp"
-SELECT_ENTRIES = f"SELECT {', '.join(ENTRY.split())} FROM"
+ENTRY_COLUMNS = ", ".join(ENTRY.split())
 
 answered = write(http)
 transfers, holds, feed = look_up("transfers"), look_up("holds"), http("changes?limit=10000")["changes"]

@@ -34,6 +34,7 @@ def run(statement: bytes) -> bytes:
 
 
 OLD, NEW = b"SELECT 'old'", b"SELECT 'new'"
+SERIALIZABLE = b"SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"
 FUNCTION_CALL = message(b"F", struct.pack("!IHHH", 999_999, 0, 0, 0))
 CONVERSATIONS = {
     "a statement's name in use": [parse(b"s", OLD), parse(b"s", NEW), SYNC, run(b"s")],
@@ -44,6 +45,7 @@ CONVERSATIONS = {
     "the unnamed portal twice": [parse(b"", OLD), bind(b"", b""), run(b"")],
     "the unnamed statement after a query": [parse(b"", OLD), SYNC, query(NEW), run(b"")],
     "the unnamed portal after a query": [BEGIN, parse(b"s", OLD), bind(b"", b"s"), SYNC, query(NEW), execute(b"")],
+    "a level after a query": [query(b"BEGIN ISOLATION LEVEL READ COMMITTED"), query(OLD), query(SERIALIZABLE)],
     "a copy out of turn": [message(b"d", b"1\n"), message(b"c", b""), message(b"f", b"why\0"), query(NEW)],
     "a function call": [FUNCTION_CALL, query(NEW)],
     "a function call in a block": [BEGIN, FUNCTION_CALL, query(NEW)],

@@ -96,6 +96,14 @@ def try_asyncpg():
                 found = await db.fetch(f"SELECT id FROM accounts WHERE id = ANY({array}) ORDER BY id", ids)
                 same(found, [(it,) for it in ids])
             assert await db.fetchval("SELECT amount FROM transfers WHERE id = ANY($1)", ["funding", "no"]) == 1000
+            # Its cursor is a portal, which has its moment once it is bound.
+            async with db.transaction():
+                await db.cursor("SELECT 1")
+                try:
+                    await db.execute("SET tallydb.as_of = 1")
+                    raise AssertionError("the block had no moment")
+                except asyncpg.ActiveSQLTransactionError:
+                    pass
             async with db.transaction(), db.transaction():
                 same([row async for row in db.cursor(ENTRIES, prefetch=2)], wanted)
             copied = io.BytesIO()
