@@ -16,6 +16,7 @@ use pgwire::{
     },
     tokio::server::negotiate_tls,
 };
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::Interest,
     net::TcpStream,
@@ -36,6 +37,8 @@ use crate::{
 
 /// How often a running query checks that its client is still there.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A client is gone once this many keepalive probes in a row are unanswered.
+const KEEPALIVE_PROBES: u32 = 3;
 
 pub struct Connection {
     pub socket: Socket,
@@ -49,10 +52,11 @@ pub struct Connection {
 
 impl Connection {
     pub async fn serve(server: Arc<Server>, socket: net::TcpStream) -> io::Result<()> {
+        let client_timeout = server.args.client_timeout;
+        keep_alive(&socket, client_timeout)?;
         socket.set_nonblocking(true)?;
         let watched = TcpStream::from_std(socket.try_clone()?)?;
         let opening = negotiate_tls(TcpStream::from_std(socket)?, server.tls.clone());
-        let client_timeout = server.args.client_timeout;
         let Some(mut socket) = timeout(client_timeout, opening).await?? else { return Ok(()) };
         let (session, slot) = match timeout(client_timeout, login(server, &mut socket)).await? {
             Ok(Some(admitted)) => admitted,
@@ -69,13 +73,23 @@ impl Connection {
         self.ready().await?;
         // After an error in the extended protocol, all is ignored up to the next `Sync`.
         let mut skipping = false;
-        while let Some(received) = self.socket.next().await {
+        // From `ReadyForQuery` until the next message.
+        let mut is_idle = true;
+        loop {
+            let (limit, overdue) = self.session.idle_timeout();
+            let received = tokio::select! {
+                biased;
+                received = self.socket.next() => received.transpose().map_err(Error::from),
+                () = after(limit), if is_idle => Err(overdue),
+            };
             let (message, checked) = match received {
-                Ok(received) => received,
-                // There is no telling where the next message begins.
-                Err(error) => return self.socket.send(Error::from(error).message("FATAL")).await,
+                Ok(Some(received)) => received,
+                Ok(None) => break,
+                // After a bad message, there is no telling where the next begins.
+                Err(error) => return self.socket.send(error.message("FATAL")).await,
             };
             let simple = matches!(message, Message::Query(_));
+            is_idle = matches!(message, Message::Sync(_)) || (simple && !skipping);
             match message {
                 Message::Terminate(_) => break,
                 Message::Sync(_) => {
@@ -235,6 +249,17 @@ impl Connection {
     pub async fn send(&mut self, answer: Answer) -> Result<()> {
         Ok(self.socket.feed(answer).await?)
     }
+}
+
+/// Has the kernel find out if the client has vanished, by a probe after each `period` of silence. The system's own
+/// settings count where they are quicker. Unlike a limit on idle time or on unread data, it ends no live client.
+fn keep_alive(socket: &net::TcpStream, period: Duration) -> io::Result<()> {
+    let (socket, period) = (SockRef::from(socket), period.max(Duration::from_secs(1)));
+    let keepalive = TcpKeepalive::new()
+        .with_time(socket.tcp_keepalive_time()?.min(period))
+        .with_interval(socket.tcp_keepalive_interval()?.min(period))
+        .with_retries(socket.tcp_keepalive_retries()?.min(KEEPALIVE_PROBES));
+    socket.set_tcp_keepalive(&keepalive)
 }
 
 /// Stops a statement's `work` at its time `limit`, if it has one.

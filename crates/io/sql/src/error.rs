@@ -51,6 +51,10 @@ pub enum Error {
     Plaintext,
     #[error("password authentication failed: the password must be a valid token")]
     Password,
+    #[error("terminating connection due to idle-session timeout")]
+    IdleSession,
+    #[error("terminating connection due to idle-in-transaction timeout")]
+    IdleBlock,
     #[error("too many connections")]
     Crowded,
     #[error("{0}")]
@@ -92,6 +96,8 @@ impl Error {
             Self::NoDatabase(_) => "3D000",
             Self::Plaintext => "28000",
             Self::Password => "28P01",
+            Self::IdleSession => "57P05",
+            Self::IdleBlock => "25P03",
             Self::Crowded => "53300",
             Self::Limit(_) => "54000",
             Self::Connect(_) => "57P03",

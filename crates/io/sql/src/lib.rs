@@ -69,7 +69,7 @@ pub struct Args {
     /// The most sockets, whether logged in or not.
     #[arg(long)]
     max_connections: usize,
-    /// How long a client may take to log in.
+    /// How long a client may take to log in, and may be silent before TCP probes it.
     #[arg(long, value_parser = humantime::parse_duration)]
     client_timeout: Duration,
     /// The node's gRPC address.

@@ -10,7 +10,9 @@ use crate::{
     dialect::Zone,
     error::{Error, Result},
     isolation::{DEFAULT_ISOLATION, ISOLATION, Isolation},
-    settings::{AS_OF, HISTORY, Settings},
+    settings::{
+        AS_OF, HISTORY, IDLE_BLOCK_TIMEOUT, IDLE_SESSION_TIMEOUT, STATEMENT_TIMEOUT, Settings,
+    },
 };
 
 /// Shows the timestamp that queries see.
@@ -147,7 +149,15 @@ impl Session {
     }
 
     pub fn timeout(&self) -> Option<Duration> {
-        self.settings.timeout
+        self.settings.timeout(STATEMENT_TIMEOUT)
+    }
+
+    /// How long the client may take over its next query, and the error that ends the session after that.
+    pub fn idle_timeout(&self) -> (Option<Duration>, Error) {
+        match self.block {
+            Some(_) => (self.settings.timeout(IDLE_BLOCK_TIMEOUT), Error::IdleBlock),
+            None => (self.settings.timeout(IDLE_SESSION_TIMEOUT), Error::IdleSession),
+        }
     }
 
     /// `None` for UTC.

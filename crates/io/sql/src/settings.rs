@@ -19,7 +19,10 @@ pub const AS_OF: &str = "tallydb.as_of";
 pub const HISTORY: &str = "tallydb.history";
 const DATE_STYLE: &str = "datestyle";
 const ENCODING: &str = "client_encoding";
-const TIMEOUT: &str = "statement_timeout";
+pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
+pub const IDLE_SESSION_TIMEOUT: &str = "idle_session_timeout";
+pub const IDLE_BLOCK_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+const TIMEOUTS: [&str; 3] = [STATEMENT_TIMEOUT, IDLE_SESSION_TIMEOUT, IDLE_BLOCK_TIMEOUT];
 const ZONE: &str = "timezone";
 const MAX_SETTINGS: usize = 100;
 
@@ -51,7 +54,6 @@ pub fn fixed(name: &str) -> Option<&'static str> {
 pub struct Settings {
     pub as_of: Option<Timestamp>,
     pub history: Option<Arc<str>>,
-    pub timeout: Option<Duration>,
     /// The level of the transactions that ask for none, if the user chose one.
     pub isolation: Option<Isolation>,
     /// `None` for UTC.
@@ -87,7 +89,6 @@ impl Settings {
         match name {
             AS_OF => self.as_of = None,
             HISTORY => self.history = None,
-            TIMEOUT => self.timeout = None,
             DEFAULT_ISOLATION => self.isolation = None,
             ZONE => self.zone = None,
             _ => refuse_misspelt(name)?,
@@ -104,16 +105,17 @@ impl Settings {
             AS_OF | HISTORY if value.is_empty() => {
                 return Err(invalid("it is empty; give it a value, or use RESET"));
             }
-            TIMEOUT if value.is_empty() => return self.reset(name, &Self::default()),
             HISTORY => self.history = Some(value.into()),
             AS_OF => {
                 let problem = "expected nanoseconds since 1970, or an RFC 3339 time";
                 self.as_of = Some(parse_time(value).ok_or(invalid(problem))?);
             }
-            TIMEOUT => {
+            _ if TIMEOUTS.contains(&name) && value.is_empty() => {
+                return self.reset(name, &Self::default());
+            }
+            _ if TIMEOUTS.contains(&name) => {
                 let problem = "expected milliseconds, or a duration such as 30s";
-                let limit = parse_duration(value).ok_or(invalid(problem))?;
-                self.timeout = Some(limit).filter(|limit| !limit.is_zero());
+                parse_duration(value).ok_or(invalid(problem))?;
             }
             DEFAULT_ISOLATION => {
                 text = self.isolation.insert(Isolation::parse(name, value)?).as_str().into();
@@ -136,6 +138,11 @@ impl Settings {
         Ok(())
     }
 
+    /// The value of one of the timeouts, unless it is off.
+    pub fn timeout(&self, name: &str) -> Option<Duration> {
+        parse_duration(self.texts.get(name)?).filter(|limit| !limit.is_zero())
+    }
+
     /// Whether queries see the same books under both.
     pub fn sees_as(&self, other: &Self) -> bool {
         (self.as_of, &self.history) == (other.as_of, &other.history)
@@ -147,7 +154,7 @@ impl Settings {
             DATE_STYLE => Some("ISO, MDY"),
             DEFAULT_ISOLATION => Some(Isolation::default().as_str()),
             ENCODING => Some("UTF8"),
-            TIMEOUT => Some("0"),
+            _ if TIMEOUTS.contains(&name) => Some("0"),
             ZONE => Some("UTC"),
             "search_path" => Some("public"),
             _ => None,
