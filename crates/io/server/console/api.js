@@ -18,9 +18,9 @@ export async function call(method, path, { body, patience = 8000 } = {}) {
     }).catch(() => Promise.reject(new Error("This node does not answer.")));
     if (answer.ok) return answer.status === 204 ? null : answer.json();
     if (answer.status !== 401) {
-      const { detail = answer.statusText } = await answer.json().catch(() => ({}));
+      const { detail = answer.statusText, code, field } = await answer.json().catch(() => ({}));
       const message = `${detail.charAt(0).toUpperCase()}${detail.slice(1).replace(/\.$/, "")}.`;
-      throw Object.assign(new Error(message), { status: answer.status });
+      throw Object.assign(new Error(message), { status: answer.status, code, field });
     }
     if (token) {
       sessionStorage.setItem("refused", "yes");

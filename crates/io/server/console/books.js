@@ -2,59 +2,89 @@
 
 import { call } from "./api.js";
 import { $, accountLink, el, figures, spelledOut, table } from "./dom.js";
-import { count, millis, moment, money, parseMoment } from "./format.js";
+import { count, digits, millis, moment, money, parseMoment } from "./format.js";
 
 const PAGE = 25;
-const problem = error => el("p.problem", { role: "alert" }, error.message);
+/** What the page calls the API's fields. */
+const FIELDS = { at: "The moment", through: "The moment" };
+const BY_CODE = {
+  forbidden: "This token may not see that. Either its role does not allow it, or it is confined to other accounts.",
+  overloaded: "The cluster is too busy. Try again in a moment.",
+  unavailable: "The part of the cluster that has the answer cannot be reached. Try again, or see the Cluster page.",
+  clock_uncertain: "The cluster's clocks are too uncertain for an answer. Try again, or see the Cluster page.",
+};
+
+/** An error in the page's own words, where the API's are meant for programmers. */
+function problem({ code, field, message }) {
+  const text = field in FIELDS ? FIELDS[field] + message.slice(field.length + 1) : BY_CODE[code] ?? message;
+  return el("p.problem", { role: "alert" }, text);
+}
+
+const asOf = when => (/^(now)?$/i.test(when) ? {} : { at: parseMoment(when) });
 
 /** Ties a view's form to the address, so that every answer has a link. Returns how to open one. */
-function view(name, field, answer) {
+function view(name, fields, answer) {
   const [form, output] = [$(`#view-${name} form`), $(`#view-${name} .answer`)];
-  let latest;
-  async function open(question) {
-    if (!question) return form[field].focus();
-    form[field].value = question === "now" ? "" : question;
+  let pending;
+  async function open(...question) {
+    if (!question[0]) return form[fields[0]].focus();
+    const texts = fields.map((_, i) => (question[i] === "now" ? "" : question[i] ?? ""));
+    fields.forEach((field, i) => (form[field].value = texts[i]));
+    if (pending?.texts.every((text, i) => text === texts[i])) return;
     output.replaceChildren(el("p.muted", "Asking…"));
-    const asked = (latest = answer(question).catch(error => [problem(error)]));
-    const parts = await asked;
-    if (asked === latest) output.replaceChildren(...parts);
+    const asked = (pending = { texts });
+    const parts = await answer(...texts).catch(error => [problem(error)]);
+    if (asked !== pending) return;
+    pending = null;
+    output.replaceChildren(...parts);
   }
+  // The second click of a double click asks nothing.
+  form.onclick = event => event.detail < 2 || !event.target.matches("button");
   form.onsubmit = event => {
     event.preventDefault();
-    const question = form[field].value.trim() || "now";
-    history.pushState(null, "", `#${name}/${encodeURIComponent(question)}`);
-    open(question);
+    const question = fields.map(field => form[field].value.trim() || "now");
+    history.pushState(null, "", `#${[name, ...question.map(encodeURIComponent)].join("/")}`);
+    open(...question);
   };
   return open;
 }
 
-export const openStatement = view("statement", "account", async id => {
-  const path = `v1/accounts/${encodeURIComponent(id)}`;
-  const { balance, available, currency, state, timestamp } = await call("GET", path);
+export const openStatement = view("statement", ["account", "at"], async (typed, when) => {
+  const id = digits(typed);
+  if (!/^\d+$/.test(id) || BigInt(id) >> 64n) throw new Error("Give an account's number, such as 100.");
+  const path = `v1/accounts/${id}`;
+  const account = await call("GET", `${path}?${new URLSearchParams(asOf(when))}`);
+  const { balance, available, credit_limit = "0", allow_negative, currency, state, timestamp } = account;
   const isOpen = state === "open";
   const summary = figures([
     ["Currency", currency],
     ["Balance, in minor units", money(balance)],
     [isOpen ? "Available" : "Available if it were open", money(available)],
+    ["Credit limit", allow_negative ? "Unlimited" : money(credit_limit)],
     ["As of, in UTC", moment(timestamp).slice(0, 23)],
   ]);
   const card = el("div.card.scrolls");
   const rows = [];
-  async function load(cursor) {
-    const { entries, next } = await call("GET", `${path}/entries?limit=${PAGE}&cursor=${cursor}`);
+  async function load(cursor = "") {
+    // Ending at the balance's timestamp makes the first entry agree with it.
+    const query = new URLSearchParams({ limit: PAGE, through: timestamp, cursor });
+    const { entries, next } = await call("GET", `${path}/entries?${query}`);
     // A page that met only holds is empty, though older entries follow.
-    if (!entries.length && next) return load(next);
+    if (!entries.length && next != null) return load(next);
     rows.push(...entries.map(entryRow));
     const onclick = () => {
       older.disabled = true;
-      load(next).catch(error => older.replaceWith(problem(error)));
+      $(".problem", card)?.remove();
+      load(next).catch(error => {
+        older.disabled = false;
+        older.before(problem(error));
+      });
     };
     const older = el("button", { onclick, hidden: !next }, "Older entries");
     const headings = ["Committed, in UTC", "Transfer", "Payer", "#Amount", "#Balance"];
     card.replaceChildren(rows.length ? table(headings, rows) : el("p.muted", "No entries yet."), older);
   }
-  // Starting at the balance's timestamp makes the first entry agree with it.
-  await load(timestamp);
+  await load();
   return [el("div.card", !isOpen && el("header", el("span.pill.bad", `This account is ${state}`)), summary), card];
 });
 
@@ -75,9 +105,9 @@ function verdict(balanced, tenant) {
   return el(`span.pill.${balanced ? "good" : "bad"}`, balanced ? "The books balance" : "The books do not balance");
 }
 
-export const openAudit = view("audit", "at", async when => {
+export const openAudit = view("audit", ["at"], async when => {
   const tenant = await call("GET", "console/tenant");
-  const [body, began] = [/^now$/i.test(when) ? {} : { at: parseMoment(when) }, performance.now()];
+  const [body, began] = [asOf(when), performance.now()];
   const { timestamp, accounts, totals, balanced } = await call("POST", "v1/audits", { body, patience: 120_000 });
   const sums = Object.entries(totals).map(([currency, total]) => [currency, money(total)]);
   return [el("div.card",
@@ -89,7 +119,8 @@ export const openAudit = view("audit", "at", async when => {
 });
 
 for (const button of document.querySelectorAll("[data-ago]")) {
-  button.onclick = async () => {
+  button.onclick = async ({ detail }) => {
+    if (detail > 1) return;
     // The browser's clock may be wrong, and so may this node's.
     const overview = await call("GET", "console/overview").catch(error => error);
     if (overview instanceof Error) return $("#view-audit .answer").replaceChildren(problem(overview));

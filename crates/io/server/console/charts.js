@@ -1,10 +1,7 @@
 // The charts of throughput and latency, drawn by uPlot. Their figures follow the pointer.
 
-import { $, colour, el, figures } from "./dom.js";
+import { $, colour, el, figures, update } from "./dom.js";
 import { compact, count, millis, tenths, timeOfDay } from "./format.js";
-
-/** Seconds without an overview that are drawn as a gap. */
-export const GAP = 8;
 
 /** Leaves out a label that the right edge would cut. */
 const times = (plot, all) => all.map(time => (plot.valToPos(time, "x") < plot.bbox.width / uPlot.pxRatio - 20 ? timeOfDay(time) : ""));
@@ -51,7 +48,7 @@ function chart(host, history, { lines, show, tick, yScale, stacked = false }) {
   const showFigures = ({ cursor }) => {
     const frame = frames[cursor.idx ?? frames.length - 1] ?? {};
     const swatch = hue => el("i.swatch", { style: { background: `var(--${hue})` } });
-    legend.replaceChildren(figures(lines.map(([name, hue, read]) => [[swatch(hue), name], show(read(frame))])));
+    update(legend, figures(lines.map(([name, hue, read]) => [[swatch(hue), name], show(read(frame))])));
   };
   // A stack is drawn from the top down, each area over the one before.
   const drawn = stacked ? lines.toReversed() : lines;
@@ -72,8 +69,7 @@ function chart(host, history, { lines, show, tick, yScale, stacked = false }) {
     return parts[0] == null ? null : parts.reduce((a, b) => a + b);
   };
   return () => {
-    frames = history.frames.flatMap((frame, i, all) =>
-      frame.time - all[i - 1]?.time > GAP ? [{ time: frame.time - 1 }, frame] : [frame]);
+    frames = history.frames.flatMap(frame => (frame.endsGap ? [{ time: frame.since }, frame] : [frame]));
     plot.setData([frames.map(it => it.time), ...drawn.map((_, i) => frames.map(it => height(it, i)))]);
     showFigures(plot);
   };

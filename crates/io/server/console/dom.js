@@ -16,6 +16,43 @@ export function el(name, ...children) {
   return element;
 }
 
+/** Like `replaceChildren`, but keeps the nodes that are there, and with them a click, a selection or the focus.
+ * Only text and attributes are copied, so listen for events on the `parent`. */
+export function update(parent, ...children) {
+  const old = [...parent.childNodes];
+  children.forEach((child, i) => {
+    const [now, wanted] = [old[i], child instanceof Node ? child : new Text(child)];
+    if (!now) parent.append(wanted);
+    else if (now.nodeName !== wanted.nodeName) now.replaceWith(wanted);
+    else if (now instanceof Text) now.data === wanted.data || (now.data = wanted.data);
+    else if (!now.isEqualNode(wanted)) updateElement(now, wanted);
+  });
+  old.slice(children.length).forEach(extra => extra.remove());
+}
+
+function updateElement(now, wanted) {
+  now.getAttributeNames().filter(name => !wanted.hasAttribute(name)).forEach(name => now.removeAttribute(name));
+  for (const { name, value } of wanted.attributes) {
+    // The page's policy forbids setting `style` as an attribute.
+    if (name === "style") now.style.cssText = value;
+    else now.setAttribute(name, value);
+  }
+  update(now, ...wanted.childNodes);
+}
+
+/** Returns how to choose the `most` items with the highest `score`, for the rows of `host`. While the user points at
+ * those rows, or has the focus or a selection among them, the same items keep their places. */
+export function ranking(host, most, score) {
+  let places = new Map();
+  return items => {
+    const isInUse = host.matches(":hover, :focus-within") || (!getSelection().isCollapsed && host.contains(getSelection().anchorNode));
+    const place = item => (isInUse ? places.get(item.id) ?? most : 0);
+    const chosen = items.toSorted((a, b) => place(a) - place(b) || score(b) - score(a)).slice(0, most);
+    places = new Map(chosen.map((item, i) => [item.id, i]));
+    return chosen;
+  };
+}
+
 /** Headings that start with `#` are those of numbers. */
 export function table(headings, rows) {
   const kinds = headings.map(heading => (heading.startsWith("#") ? "number" : ""));
@@ -42,14 +79,27 @@ export function spelledOut(text) {
 export const colour = name =>
   getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 
+/** Shows the tip again for where the pointer last was, if it is over something that has one. */
+let showTip = null;
+
 /** Shows what `describe` returns for the pointer's position, while it is over `element`. */
 export function explain(element, describe) {
   const tip = $("#tip");
-  element.addEventListener("pointerleave", () => (tip.hidden = true));
+  element.addEventListener("pointerleave", hideTip);
   element.addEventListener("pointermove", event => {
-    tip.textContent = describe(event) ?? "";
-    tip.hidden = !tip.textContent;
-    tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 24)}px`;
-    tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
+    showTip = () => {
+      tip.textContent = describe(event) ?? "";
+      tip.hidden = !tip.textContent;
+      tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 24)}px`;
+      tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
+    };
+    showTip();
   });
+}
+
+export const refreshTip = () => showTip?.();
+
+export function hideTip() {
+  showTip = null;
+  $("#tip").hidden = true;
 }

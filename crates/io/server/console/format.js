@@ -40,5 +40,8 @@ export function parseMoment(text) {
   return String(BigInt(ms) * 1_000_000n + BigInt(fraction.padEnd(9, "0")));
 }
 
+/** A number as it was pasted, less the spaces and commas that group its digits. */
+export const digits = text => text.replace(/[\s,]/g, "");
+
 /** What a range's start is called. Only the directory's range starts at the empty key. */
 export const startOf = ({ place, start }) => (place === "" ? "directory" : start ?? "other keys");

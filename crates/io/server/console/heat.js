@@ -2,7 +2,7 @@
 // space that was a range at any time in view gets a row of the same height. When there are more
 // rows than pixels, a pixel shows the hottest of its rows, so that a hot spot cannot hide.
 
-import { GAP, timePlot } from "./charts.js";
+import { timePlot } from "./charts.js";
 import { $, colour, explain } from "./dom.js";
 import { count, startOf, timeOfDay } from "./format.js";
 
@@ -61,8 +61,8 @@ export function heatMap(history) {
 
     ctx.save();
     ctx.imageSmoothingEnabled = false;
-    history.frames.forEach(({ time }, column, frames) => {
-      const from = xOf(Math.max(frames[column - 1]?.time ?? time - 1, time - GAP));
+    history.frames.forEach(({ time, since }, column) => {
+      const from = xOf(since);
       ctx.drawImage(sheet, column, 0, 1, height, from, y, xOf(time) - from, height);
     });
     ctx.strokeStyle = colour("card");
@@ -84,7 +84,7 @@ export function heatMap(history) {
   explain(plot.over, ({ offsetX, offsetY }) => {
     const time = plot.posToVal(offsetX, "x");
     const frame = history.frames.find(it => it.time >= time);
-    if (!frame || time < history.frames[0].time - 1) return null;
+    if (!frame || time < frame.since) return null;
     let found;
     eachRange(frame, plot.over.clientHeight, (i, from, to) => {
       if (from <= offsetY && offsetY < to && !(frame.loads[found] >= frame.loads[i])) found = i;

@@ -10,9 +10,12 @@ const SILENT_AFTER = 1800;
 /** This many changes of a kind at once are told as one event. */
 const A_CROWD = 3;
 const MOST_EVENTS = 200;
+/** Seconds without an overview that are a gap, even if none has failed. */
+const GAP = 8;
 
 export class History {
-  /** One for each overview: its time in seconds, the cluster's rates, and each range's load. */
+  /** One for each overview: its time in seconds, the cluster's rates, and each range's load.
+   * It stands for the time `since` the one before, unless it `endsGap`. */
   frames = [];
   /** Changes to ranges, for the heat map. */
   marks = [];
@@ -21,18 +24,35 @@ export class History {
   #nodes = new Map();
   #ranges = new Map();
   #loads = new Map();
+  /** How many seconds the cluster's clock is ahead of the page's. */
+  #offset = performance.timeOrigin / 1000;
+  #isMissing = false;
 
   /** Also gives each node of the overview its `condition`. */
   add(overview) {
     const time = overview.at / 1000;
+    if (this.#isMissing) this.events.unshift({ time, kind: "good", text: "The cluster answered again" });
     overview.nodes.forEach(node => (node.condition = condition(node, overview.at)));
     const rates = this.#followNodes(overview, time);
     const ranges = this.#followRanges(overview, time);
-    this.frames = [...this.frames.filter(frame => frame.time < time), { time, ...rates, ...ranges }];
+    const earlier = this.frames.filter(frame => frame.time < time);
+    const last = earlier.at(-1)?.time;
+    // A node gives the same overview again for a moment.
+    const endsGap = this.#isMissing || time - last > GAP || (this.frames[earlier.length]?.endsGap ?? false);
+    const since = endsGap ? Math.max(last ?? 0, time - 1) : last ?? time - 1;
+    this.frames = [...earlier, { time, since, endsGap, ...rates, ...ranges }];
+    [this.#offset, this.#isMissing] = [time - performance.now() / 1000, false];
 
     const isRecent = it => it.time >= time - LONGEST;
     [this.frames, this.marks] = [this.frames.filter(isRecent), this.marks.filter(isRecent)];
     this.events.splice(MOST_EVENTS);
+  }
+
+  /** Notes that an overview has failed. */
+  miss() {
+    const time = this.#offset + performance.now() / 1000;
+    if (!this.#isMissing) this.events.unshift({ time, kind: "bad", text: "The cluster stopped answering this page" });
+    this.#isMissing = true;
   }
 
   /** The seconds that the charts cover. */

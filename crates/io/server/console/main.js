@@ -3,15 +3,16 @@
 import { call } from "./api.js";
 import { openAudit, openStatement, suggestAccount } from "./books.js";
 import { charts } from "./charts.js";
-import { $, el } from "./dom.js";
+import { $, el, hideTip, refreshTip, update } from "./dom.js";
 import { count, plural, timeOfDay } from "./format.js";
 import { heatMap } from "./heat.js";
 import { History } from "./history.js";
 import { showLab } from "./lab.js";
+import { nodeTable } from "./nodes.js";
 import { rangeTable } from "./ranges.js";
 import { zones } from "./zones.js";
 
-/** The directory lists every range for each overview, so a large cluster is asked less often. */
+/** Every range is asked for each overview, so a large cluster is asked less often. */
 const pause = ranges => Math.min(5000, Math.max(1000, ranges / 2));
 
 const LATE_AFTER = 1500;
@@ -20,7 +21,7 @@ const MOST_NAMED = 3;
 
 const history = new History();
 const ranges = rangeTable();
-const panels = [...charts(history), heatMap(history), zones(ranges.chooseNode), ranges.show, showEvents];
+const panels = [...charts(history), heatMap(history), zones(ranges.chooseNode), nodeTable(ranges.chooseNode), ranges.show, refreshTip];
 const views = { cluster: draw, statement: openStatement, audit: openAudit };
 let overview;
 
@@ -28,10 +29,13 @@ function draw() {
   if (overview && !$("#view-cluster").hidden && !document.hidden) panels.forEach(show => show(overview));
 }
 
+/** Adds the events that are new, and leaves the others as they are. */
 function showEvents() {
+  const [list, { events }] = [$("#events"), history];
+  if (!events.length) return;
   const item = ({ time, kind, text }) => el("li", el("time", timeOfDay(time)), el(`i.mark.${kind}`), text);
-  const nothing = el("li.muted", "Splits, moves and changes of lease will be listed here.");
-  $("#events").replaceChildren(...(history.events.length ? history.events.map(item) : [nothing]));
+  list.prepend(...events.filter(event => !event.item).map(event => (event.item = item(event))));
+  [...list.children].slice(events.length).forEach(old => old.remove());
 }
 
 function showHealth(tone, text) {
@@ -39,7 +43,7 @@ function showHealth(tone, text) {
 }
 
 function summarise({ cluster, node, nodes, ranges, advice }) {
-  $("#where").textContent = `${cluster} · ${plural(ranges.length, "range")} · seen from node ${node}`;
+  update($("#where"), `${cluster} · ${plural(ranges.length, "range")} · seen from node ${node}`);
   const members = nodes.filter(it => it.condition.name !== "retired");
   const withTone = tone => members.filter(it => it.condition.tone === tone);
   const unwell = [withTone("bad"), withTone("warn")].find(alike => alike.length);
@@ -67,27 +71,31 @@ async function poll() {
   view.classList.remove("late");
   view.classList.toggle("unknown", answer instanceof Error);
   const trouble = answer instanceof Error ? answer.message : answer.advice;
-  Object.assign($("#outage"), { hidden: !trouble, textContent: trouble ?? "" });
+  $("#outage").hidden = !trouble;
+  update($("#outage"), trouble ?? "");
   if (answer instanceof Error) {
     showHealth("bad", "No overview");
+    history.miss();
+    hideTip();
   } else {
     history.add((overview = answer));
     summarise(overview);
     suggestAccount(overview);
     draw();
   }
+  showEvents();
   if (overview?.lab) showLab();
 }
 
 function route() {
-  const [asked, question = ""] = location.hash.slice(1).split("/");
+  const [asked, ...question] = location.hash.slice(1).split("/");
   const chosen = Object.hasOwn(views, asked) ? asked : "cluster";
   for (const name of Object.keys(views)) {
     $(`#view-${name}`).hidden = name !== chosen;
     $(`nav [href="#${name}"]`).ariaCurrent = name === chosen ? "page" : null;
   }
-  $("#tip").hidden = true;
-  views[chosen](decoded(question));
+  hideTip();
+  views[chosen](...question.map(decoded));
 }
 
 /** Text that is badly escaped stays as it is, for its view to refuse. */

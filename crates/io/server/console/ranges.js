@@ -1,25 +1,26 @@
 // The table of ranges: of those that match the filter, any that have no leader, and then the busiest.
 
-import { $, accountLink, el, table } from "./dom.js";
-import { bytes, count, plural, startOf } from "./format.js";
+import { $, accountLink, el, ranking, table, update } from "./dom.js";
+import { bytes, count, digits, plural, startOf } from "./format.js";
 
 const MOST_SHOWN = 10;
 const urgency = ({ leader, load }) => (leader === null ? Number.MAX_VALUE : load ?? 0);
 
 export function rangeTable() {
   const filter = $("#range-filter");
+  const rank = ranking($("#ranges"), MOST_SHOWN, urgency);
   let ranges = [];
 
   function draw() {
-    const [account, node] = [filter.account, filter.node].map(input => input.value.trim());
+    const [account, node] = [filter.account, filter.node].map(input => digits(input.value));
     let chosen = account ? holding(account) : ranges;
     if (node) chosen = chosen.filter(it => [...it.voters, ...(it.learners ?? [])].includes(Number(node)));
-    const shown = chosen.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, MOST_SHOWN);
+    const shown = rank(chosen);
     const most = ranges.reduce((most, range) => Math.max(most, range.load ?? 0), 1);
     const which = chosen.length > shown.length ? `the top ${shown.length} of ` : "";
-    $("#range-count").textContent = which + plural(chosen.length, "range");
+    update($("#range-count"), which + plural(chosen.length, "range"));
     const headings = ["Range", "First account", "Replicas, with the leaseholder marked", "Hot account", "#Size", "#Operations a second"];
-    $("#ranges").replaceChildren(table(headings, shown.map(range => row(range, most))));
+    update($("#ranges"), table(headings, shown.map(range => row(range, most))));
   }
 
   function holding(account) {

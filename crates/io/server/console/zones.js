@@ -1,7 +1,7 @@
 // Zones and their nodes. In a large cluster a node shrinks to its interval, and only those that
 // are unwell are named.
 
-import { $, el, explain } from "./dom.js";
+import { $, el, explain, update } from "./dom.js";
 import { bytes, compact, count, millis, plural } from "./format.js";
 
 const MOST_IN_DETAIL = 4;
@@ -12,18 +12,19 @@ const along = ms => 50 + 50 * Math.max(-1, Math.min(1, Math.asinh(ms / 4) / Math
 
 export function zones(onChoose) {
   const host = $("#zones");
-  const nodeAt = event => event.target.closest(".node")?.node;
+  let present = [];
+  const nodeAt = ({ target }) => present.find(node => `node-${node.id}` === target.closest(".node")?.id);
   explain(host, event => nodeAt(event) && describe(nodeAt(event)));
   host.onclick = event => host.matches(".dense") && nodeAt(event) && onChoose(nodeAt(event).id);
 
   return ({ nodes }) => {
-    const present = nodes.filter(node => node.condition.name !== "retired");
+    present = nodes.filter(node => node.condition.name !== "retired");
     const zones = [...Map.groupBy(present, node => node.zone)].sort(([a], [b]) => a - b);
     const largest = Math.max(...zones.map(([, members]) => members.length));
     const isDense = largest > MOST_IN_DETAIL;
     host.classList.toggle("dense", isDense);
     host.style.setProperty("--row", `${Math.max(2, Math.min(10, Math.floor(160 / largest)))}px`);
-    host.replaceChildren(...zones.map(([id, members]) => zone(id, members, isDense)));
+    update(host, ...zones.map(([id, members]) => zone(id, members, isDense)));
   };
 }
 
@@ -34,7 +35,7 @@ function zone(id, nodes, isDense) {
   return el("div.zone",
     el("header", el("h3", `Zone ${id}`), el("span.muted", summary)),
     el("div.ruler", [-500, -50, -5, 0, 5, 50, 500].map(tick)),
-    nodes.map(node => el(`div.node.${node.condition.tone}`, { node }, track(node), !isDense && details(node))),
+    nodes.map(node => el(`div.node.${node.condition.tone}`, { id: `node-${node.id}` }, track(node), !isDense && details(node))),
     isDense && ailing(nodes));
 }
 

@@ -51,6 +51,7 @@ const FILES: &[(&str, &str)] = files![
     "heat.js",
     "history.js",
     "lab.js",
+    "nodes.js",
     "ranges.js",
     "zones.js",
     "vendor/uPlot.iife.min.js",

@@ -160,6 +160,48 @@ visit("a statement finds the entries behind many holds, and tells states and ids
   assert.equal(await page.locator("#view-statement .pill").count(), 0);
 });
 
+visit("a statement takes a pasted number and a past moment, and goes on after a failed page", async ({ page, see, signIn }) => {
+  const [card, shop] = ["9007199254741013", "9007199254741014"];
+  const post = (path, data) => postAsTreasurer(page, path, data);
+  await post("v1/accounts/batch", { accounts: [{ id: card, credit_limit: 7500 }, { id: shop }] });
+  const legs = [{ account: card, amount: -1 }, { account: shop, amount: 1 }];
+  await post("v1/transfers/batch", { mode: "ordered", transfers: Array.from({ length: 30 }, (_, i) => ({ id: `buy-${i}`, legs })) });
+
+  await page.goto(`${home}#statement`);
+  await signIn(tokens.auditor);
+  const ask = async (label, text) => {
+    await page.getByLabel(label, { exact: label === "Account" }).fill(text);
+    await page.keyboard.press("Enter");
+  };
+  await ask("Account", " 9 007 199 254 741 013 ");
+  await see("#view-statement dl", /Credit limit\s*7,500/);
+
+  await page.route("**/entries?*", route => route.fulfill({ status: 503, json: { code: "unavailable", detail: "no leaseholder" } }), { times: 1 });
+  await page.getByRole("button", { name: "Older entries" }).click();
+  await see("#view-statement .problem", "cannot be reached");
+  await page.getByRole("button", { name: "Older entries" }).click();
+  await ask("As of", await page.locator("tr", { has: page.getByText("buy-2", { exact: true }) }).getByRole("link").first().innerText());
+  await see("#view-statement dl", /minor units\s*−3A/);
+  assert.deepEqual(await page.locator(".transfer-id").allInnerTexts(), ["buy-2", "buy-1", "buy-0"]);
+
+  await ask("As of", "2001-02-03");
+  await see("#view-statement .problem", /^The moment is before the books began/);
+  await ask("Account", "18446744073709551616");
+  await see("#view-statement .problem", "Give an account's number");
+});
+
+visit("a double click runs one audit", async ({ page, see, signIn }) => {
+  let audits = 0;
+  await page.route("**/v1/audits", route => route.fulfill({ json: { timestamp: "1", accounts: ++audits, totals: {}, balanced: true } }));
+  await page.goto(`${home}#audit`);
+  await signIn(tokens.auditor);
+  for (const [i, name] of ["Audit", "A minute ago"].entries()) {
+    await page.getByRole("button", { name, exact: true }).dblclick({ delay: 300 });
+    await see("#view-audit dl", new RegExp(`Accounts\\s*[${i + 1}-9]`));
+    assert.equal(audits, i + 1);
+  }
+});
+
 visit("a token's answers go when it does", async ({ page, see, signIn }) => {
   const create = (name, role) => JSON.parse(tallydb("token", "create", name, "--role", role, "--json")).token;
   await postAsTreasurer(page, "v1/accounts", { id: "9007199254741010" });
@@ -276,6 +318,8 @@ visit("with no majority it names the nodes that are down, and shows no figures",
   }
   await see("#health", "3 nodes serving");
   assert.ok((await page.locator("#outage").isHidden()) && (await page.locator("#zones").isVisible()));
+  await see("#events li", "stopped answering");
+  await see("#events li", "answered again");
 });
 
 visit("one silent node and one hot range stand out among thousands", async ({ page, see, signIn }) => {
@@ -305,6 +349,68 @@ visit("one silent node and one hot range stand out among thousands", async ({ pa
   await page.getByLabel("Holding account").fill("30001");
   await see("#ranges tbody tr:only-child", "30000");
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+/** Answers with a made-up cluster, a second later each time. Returns how to change it, or to fail, until the page has drawn that. */
+async function stageOverviews(page) {
+  let [second, change] = [0, () => {}];
+  await page.route("**/console/overview", route => {
+    const overview = { ...largeCluster(0, [10]), at: 1000 * ++second, cluster: `second ${second}` };
+    [overview.nodes, overview.ranges] = [overview.nodes.slice(0, 25), overview.ranges.slice(0, 5)];
+    return change(overview) === "fail" ? route.fulfill({ status: 503, json: { detail: "down" } }) : route.fulfill({ json: overview });
+  });
+  await page.goto(home);
+  return async next => {
+    change = next;
+    const first = second + 1;
+    await page.waitForFunction(
+      ([first, fails]) => (fails ? document.querySelector("main.unknown") : document.querySelector("#where").textContent.split(" ")[1] >= first),
+      [first, next.length === 0],
+    );
+  };
+}
+
+visit("what the user points at stays in its place, and up to date", async ({ page, see }) => {
+  const show = await stageOverviews(page);
+  const loads = (...all) => ({ nodes, ranges }) => {
+    all.forEach((load, i) => Object.assign(ranges[i], { load, hottest: `7${i}` }));
+    all.forEach((load, i) => (nodes[i].load = 10 * load));
+  };
+  const column = (host, place) => page.locator(`${host} tbody tr:nth-child(-n+2) td:${place}-child`).allInnerTexts();
+  await show(loads(900, 800));
+  assert.deepEqual(await column("#nodes", "first"), ["Node 1", "Node 2"]);
+
+  await page.locator("#node-2").hover();
+  await see("#tip", "8,000 operations");
+  await show(loads(900, 850));
+  await see("#tip", "8,500 operations");
+
+  await page.getByRole("link", { name: "70", exact: true }).hover();
+  await page.mouse.down();
+  await show(loads(500, 950));
+  assert.deepEqual(await column("#ranges", "last"), ["500", "950"]);
+  assert.deepEqual(await column("#nodes", "first"), ["Node 2", "Node 1"]);
+  await page.mouse.up();
+  await page.waitForURL("**/#statement/70");
+});
+
+visit("a range with no leader comes first, and an outage leaves a gap", async ({ page, see }) => {
+  const show = await stageOverviews(page);
+  const lose = ({ ranges }) => Object.assign(ranges[3], { leader: null, load: null });
+  await show(overview => overview);
+  await show(lose);
+  await see("#ranges tbody tr:first-child", /^5.*No leader$/);
+  await see("#events li", "Range 5 lost its leader");
+
+  await show(() => "fail");
+  await page.waitForResponse("**/console/overview");
+  await page.waitForResponse("**/console/overview");
+  await show(lose);
+  const runs = await page.locator("#heat canvas").evaluate(canvas => {
+    const { data } = canvas.getContext("2d").getImageData(canvas.width / 2, 30, canvas.width / 2, 1);
+    return data.filter((_, i) => i % 4 === 3).map(alpha => alpha === 255).join("").match(/1{5,}/g).length;
+  });
+  assert.equal(runs, 2);
 });
 
 test("status, /readyz, the metrics and the console agree on each hazard", t => stageHazards(browser, t));
