@@ -45,9 +45,11 @@ pub async fn register(context: &SessionContext) -> Result<()> {
 }
 
 /// The functions whose answers depend on the session. The library's `session_user` says `postgres` to everyone.
-fn session_functions(facts: &Facts) -> [ScalarUDF; 3] {
+fn session_functions(facts: &Facts) -> [ScalarUDF; 4] {
     let [for_user, for_get, for_set] = [(); 3].map(|()| facts.clone());
+    let schema = facts.schema.unwrap_or("public");
     [
+        text_function("current_schema", 0, move |_| Ok(schema.into())),
         text_function("session_user", 0, move |_| Ok(for_user.user.clone())),
         text_function("current_setting", 1, move |it| setting(&for_get, it[0])),
         text_function("set_config", 3, move |it| match setting(&for_set, it[0])? {

@@ -69,6 +69,8 @@ struct Transaction {
 pub struct Facts {
     /// The name given at login. It grants nothing.
     pub user: String,
+    /// `None` for the default.
+    pub schema: Option<&'static str>,
     pub isolation: Isolation,
     pub default_isolation: Isolation,
 }
@@ -143,6 +145,7 @@ impl Session {
     pub fn facts(&self) -> Facts {
         Facts {
             user: self.defaults.texts.get("user").cloned().unwrap_or_default(),
+            schema: self.settings.schema(),
             isolation: self.isolation().unwrap_or_default(),
             default_isolation: self.settings.isolation.unwrap_or_default(),
         }

@@ -23,6 +23,7 @@ pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
 pub const IDLE_SESSION_TIMEOUT: &str = "idle_session_timeout";
 pub const IDLE_BLOCK_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 const TIMEOUTS: [&str; 3] = [STATEMENT_TIMEOUT, IDLE_SESSION_TIMEOUT, IDLE_BLOCK_TIMEOUT];
+const SEARCH_PATH: &str = "search_path";
 const ZONE: &str = "timezone";
 const MAX_SETTINGS: usize = 100;
 
@@ -143,6 +144,11 @@ impl Settings {
         parse_duration(self.texts.get(name)?).filter(|limit| !limit.is_zero())
     }
 
+    /// The `current_schema`, if a `search_path` is set.
+    pub fn schema(&self) -> Option<&'static str> {
+        first_schema(self.texts.get(SEARCH_PATH)?)
+    }
+
     /// Whether queries see the same books under both.
     pub fn sees_as(&self, other: &Self) -> bool {
         (self.as_of, &self.history) == (other.as_of, &other.history)
@@ -156,7 +162,7 @@ impl Settings {
             ENCODING => Some("UTF8"),
             _ if TIMEOUTS.contains(&name) => Some("0"),
             ZONE => Some("UTC"),
-            "search_path" => Some("public"),
+            SEARCH_PATH => Some("public"),
             _ => None,
         };
         let value = fixed(name).or(self.texts.get(name).map(String::as_str)).or(default);
@@ -215,13 +221,18 @@ fn changes_answers(name: &str, value: &str) -> bool {
         "extra_float_digits" => !is_any(&["1", "2", "3"]),
         // These would change `current_user`.
         "role" | "session_authorization" => !is_any(&["none"]),
-        // The first schema that exists is the `current_schema`, and must have the tables.
-        "search_path" => {
-            let exists = |it: &&str| ["public", "pg_catalog", "information_schema"].contains(it);
-            value.split(',').map(|it| it.trim().trim_matches('"')).find(exists) != Some("public")
-        }
+        SEARCH_PATH => !matches!(first_schema(&value), Some("public" | "pg_catalog")),
         _ => false,
     }
+}
+
+/// The first schema of a `search_path` that exists.
+fn first_schema(path: &str) -> Option<&'static str> {
+    path.split(',').find_map(|name| {
+        let name = name.trim().trim_matches('"');
+        let schemas = ["public", "pg_catalog", "information_schema"];
+        schemas.into_iter().find(|it| it.eq_ignore_ascii_case(name))
+    })
 }
 
 fn parse_time(text: &str) -> Option<Timestamp> {

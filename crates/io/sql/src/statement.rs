@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::{
     ast::{
-        self, CloseCursor, ContextModifier, CopySource, CopyTarget, Expr, FetchDirection, Reset,
-        Set, SetExpr, Value, Visit, Visitor,
+        self, CloseCursor, ContextModifier, CopySource, CopyTarget, DateTimeField, Expr,
+        FetchDirection, Reset, Set, SetExpr, Value, Visit, Visitor,
     },
     dialect::PostgreSqlDialect,
     keywords::Keyword,
@@ -150,10 +150,23 @@ pub fn is_of_catalog(statement: &ast::Statement) -> bool {
     dialect::catalog::is_mentioned(statement) && !reads_tables(statement)
 }
 
+/// A name in the outermost `WITH` hides a table's, but not from the queries of that `WITH` itself.
 fn reads_tables(statement: &ast::Statement) -> bool {
-    let found = ast::visit_relations(statement, |name| {
-        let name = name.0.last().and_then(|part| part.as_ident());
-        match name.is_some_and(|name| tables::NAMES.contains(&&*name.value.to_lowercase())) {
+    let given = match statement {
+        ast::Statement::Query(query) if let Some(with) = &query.with => &with.cte_tables[..],
+        _ => &[],
+    };
+    let hidden = Vec::from_iter(given.iter().map(|it| folded(&it.alias.name)));
+    given.iter().any(|it| names_table(it, &[])) || names_table(statement, &hidden)
+}
+
+fn names_table(part: &impl Visit, hidden: &[String]) -> bool {
+    let found = ast::visit_relations(part, |name| {
+        let Some(last) = name.0.last().and_then(|part| part.as_ident()) else {
+            return ControlFlow::Continue(());
+        };
+        let is_hidden = name.0.len() == 1 && hidden.contains(&folded(last));
+        match !is_hidden && tables::NAMES.contains(&&*last.value.to_lowercase()) {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         }
@@ -216,7 +229,8 @@ fn sort(statement: ast::Statement) -> Result<Statement> {
             set(variable, setting(values), *scope == Some(ContextModifier::Local))
         }
         Sql::Set(Set::SetTimeZone { local, value }) => {
-            set(&"timezone", setting(std::slice::from_ref(value)), *local)
+            let zone = zone_at_offset(value).or_else(|| setting(std::slice::from_ref(value)));
+            set(&"timezone", zone, *local)
         }
         Sql::Set(Set::SetTransaction { modes, snapshot: None, session }) => {
             match Isolation::among(modes) {
@@ -271,6 +285,22 @@ fn count(direction: &FetchDirection) -> Result<usize> {
         _ => None,
     };
     count.filter(|it| *it > 0).ok_or_else(|| Error::Unsupported(format!("FETCH {direction}")))
+}
+
+/// PostgreSQL's name for the zone `INTERVAL '-05:00' HOUR TO MINUTE`, if it is of whole hours.
+fn zone_at_offset(value: &Expr) -> Option<String> {
+    let Expr::Interval(ast::Interval {
+        value,
+        leading_field: None | Some(DateTimeField::Hour),
+        last_field: None | Some(DateTimeField::Minute),
+        ..
+    }) = value
+    else {
+        return None;
+    };
+    let hours: i8 = setting(std::slice::from_ref(value))?.strip_suffix(":00")?.parse().ok()?;
+    let (east, west) = if hours < 0 { ('-', '+') } else { ('+', '-') };
+    Some(format!("<{east}{0:02}>{west}{0:02}", hours.unsigned_abs()))
 }
 
 fn setting(values: &[Expr]) -> Option<String> {

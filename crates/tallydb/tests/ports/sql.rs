@@ -1,5 +1,6 @@
 //! The SQL port, through the real psql, psycopg and JDBC, and auditors' other tools.
 
+mod clients;
 mod idle;
 mod queries;
 mod totals;

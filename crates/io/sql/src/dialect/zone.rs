@@ -35,8 +35,10 @@ impl Zone {
             return None;
         }
         // Java names a zone with no rules like `GMT-01:00`, and JDBC gives that POSIX's sign.
+        // PostgreSQL names one like `<+01>-01`.
         let whole_hours = || {
-            let offset = name.strip_prefix("GMT").or(name.strip_prefix("UTC"))?;
+            let labelled = name.strip_prefix('<').and_then(|it| Some(it.split_once('>')?.1));
+            let offset = name.strip_prefix("GMT").or(name.strip_prefix("UTC")).or(labelled)?;
             let hours: i8 = offset.strip_suffix(":00").unwrap_or(offset).parse().ok()?;
             find(&format!("Etc/GMT{hours:+}"))
         };

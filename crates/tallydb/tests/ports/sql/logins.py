@@ -34,7 +34,7 @@ SUPPORTED: list[Settings] = [
     *({"TimeZone": zone} for zone in ZONES),
     *({"client_encoding": name} for name in ["UTF8", "'utf-8'", "unicode", "SQL_ASCII"]),
     *({"DateStyle": style} for style in ["ISO", "iso, dmy", "YMD"]),
-    *({"search_path": path} for path in ["public", '"$user", public', "nothing, public, pg_catalog"]),
+    *({"search_path": path} for path in ["public", '"$user", public', "nothing, public, pg_catalog", "pg_catalog"]),
     {"extra_float_digits": "2"},
     {"bytea_output": "hex"},
     {"options": "-c timezone=Europe/Paris"},
@@ -59,7 +59,7 @@ ODD_STATEMENTS = [
     "SET ROLE pg_monitor",
     "SET SESSION AUTHORIZATION pg_monitor",
     "SET TIME ZONE -5",
-    "SET TIME ZONE INTERVAL '-05:00' HOUR TO MINUTE",
+    "SET TIME ZONE INTERVAL '-05:30' HOUR TO MINUTE",
     "SET SESSION client_encoding TO latin1",
     "SET \"client_encoding\" = E'LATIN1'",
     "SELECT set_config('client_encoding', 'LATIN1', false)",
@@ -168,6 +168,7 @@ def problems(our_address: tuple[str, int], their_address: str) -> Iterator[str]:
                 yield f"a login with {settings} was refused"
 
     statements = [(it, True) for it in ODD_STATEMENTS]
+    statements += [(f"SET TIME ZONE INTERVAL '{it}:00' HOUR TO MINUTE", False) for it in ["+00", "-05", "+09"]]
     for may_refuse, samples in [(False, SUPPORTED), (True, ODD)]:
         pairs = [pair for it in samples for pair in it.items() if pair[0] != "options" and "'" not in pair[1]]
         for name, value in pairs:
