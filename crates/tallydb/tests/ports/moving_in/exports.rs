@@ -12,7 +12,7 @@ const ADVICE: &str = "one whole export into an empty cluster";
 impl Cluster {
     /// Checks that a file is refused for this `cause`, and changes nothing.
     #[track_caller]
-    fn refuses(&self, file: &str, cause: &str) {
+    fn refuses_text(&self, file: &str, cause: &str) {
         let before = self.printed(&["feed", "--once"]);
         let (code, printed) = self.run_on(&["import"], file.as_bytes());
         assert!(code == 2 && printed.contains(cause), "{cause}, but {printed}\n{file}");
@@ -71,7 +71,7 @@ fn a_file_of_other_books_is_refused_unless_it_is_one_whole_export() {
     assert!(others.len() == count && lines[count - 2].contains("\"record\""));
     let by_hand = "{\"kind\": \"account_opened\", \"account\": 7}\n";
 
-    new.refuses("", "is empty");
+    new.refuses_text("", "is empty");
     for headless in [
         feed.clone(),
         format!("{feed}{}", joined(&lines[count - 2..])),
@@ -81,12 +81,12 @@ fn a_file_of_other_books_is_refused_unless_it_is_one_whole_export() {
         // As format 11 exported it.
         format!("{}{{\"kind\":\"end\"}}\n", joined(&lines[1..count - 1])),
     ] {
-        new.refuses(&headless, "no whole export");
+        new.refuses_text(&headless, "no whole export");
     }
     for cut in 1..count {
-        new.refuses(&joined(&lines[..cut]), "cut short");
-        new.refuses(&joined(lines[..cut].iter().chain(&lines[cut + 1..])), "is not whole");
-        new.refuses(&joined(lines[..cut].iter().chain(&others[cut..])), "spliced");
+        new.refuses_text(&joined(&lines[..cut]), "cut short");
+        new.refuses_text(&joined(lines[..cut].iter().chain(&lines[cut + 1..])), "is not whole");
+        new.refuses_text(&joined(lines[..cut].iter().chain(&others[cut..])), "spliced");
     }
     let mut swapped = lines.clone();
     swapped.swap(1, 2);
@@ -97,7 +97,7 @@ fn a_file_of_other_books_is_refused_unless_it_is_one_whole_export() {
         format!("{whole}{by_hand}"),
         format!("{whole}{whole}"),
     ] {
-        new.refuses(&changed, "is not whole");
+        new.refuses_text(&changed, "is not whole");
     }
 
     new.takes(&whole);
@@ -115,12 +115,12 @@ fn a_later_export_is_refused_whatever_its_holds_and_a_backups_layer_brings_the_c
     old.run(&format!("backup --to {place}")).unwrap();
     old.post("/v1/accounts/1/holds/order/capture", json!({})).ok();
 
-    new.refuses(&old.export(), ADVICE);
+    new.refuses_text(&old.export(), ADVICE);
     new.post("/v1/accounts/1/holds/order/adjust", json!({"id": "end", "expires_in_ms": 1})).ok();
     eventually(|| {
         (new.get("/v1/accounts/1/holds/order").ok()["status"] == "expired").then_some(())
     });
-    new.refuses(&old.export(), ADVICE);
+    new.refuses_text(&old.export(), ADVICE);
     let before = new.export();
     new.takes(&earlier);
     assert_eq!(new.export(), before);
@@ -129,7 +129,7 @@ fn a_later_export_is_refused_whatever_its_holds_and_a_backups_layer_brings_the_c
     old.run(&format!("backup --to {place} --incremental")).unwrap();
     restored.run(&format!("restore --from {place}")).unwrap();
     assert_eq!([restored.balance(300), old.moved().balance(300)], ["100", "100"]);
-    restored.refuses(&old.export(), ADVICE);
+    restored.refuses_text(&old.export(), ADVICE);
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn a_cluster_is_empty_only_if_no_client_has_left_anything_there() {
     for write in uses {
         let new = Cluster::blank();
         write(&new);
-        new.refuses(&export, ADVICE);
+        new.refuses_text(&export, ADVICE);
     }
     // Neither an operator's work nor an export counts.
     let new = Cluster::blank();
@@ -176,9 +176,9 @@ fn an_import_that_has_stopped_lets_in_only_its_own_export() {
     assert!(code == 2 && printed.contains("stopped at line"), "{printed}");
 
     new.refuses_to_export("unfinished");
-    new.refuses(&whole, "another export");
+    new.refuses_text(&whole, "another export");
     let by_hand = "{\"kind\": \"account_opened\", \"account\": 7}";
-    new.refuses(by_hand, "a part of an export");
+    new.refuses_text(by_hand, "a part of an export");
 
     new.post("/v1/accounts", json!({"id": 2})).ok();
     new.takes(&stopping);
