@@ -76,7 +76,8 @@ def spread(window: Window) -> str:
         p99 = summary.quantile_ms(metrics, "commit_seconds", "", 0.99)
         each.append(f"{metrics['outcomes_total'] / 1000:.0f}/{cores:.1f}/{p99:.0f}")
     writing = mean(it["log_write_seconds_sum"] for it in summary.each_node([window], "metrics"))
-    return f"nodes, k transfers/cores/p99: {' '.join(each)}; log writes under way {writing:.2f} a node"
+    load = sum(seconds for name, seconds in window.of("bench", "threads").items() if name.startswith("run "))
+    return f"nodes, k transfers/cores/p99: {' '.join(each)}; {writing:.2f} log writes under way; load {load:.1f} cores"
 
 
 def slowest_commits(folder: Path, run: Run) -> str:
@@ -143,6 +144,7 @@ def main() -> None:
                 if keep:
                     lines = [summary.stages([window]), summary.threads(run, [window]), summary.machine(window)]
                     lines += [spread(window), slowest_commits(folder, run), *slowest_seconds(run, taken)]
+                    lines += [summary.each_second(run, "commit_p99_ms")]
                     print("\n".join(lines), flush=True)
         print(check(history))
 

@@ -89,6 +89,10 @@ def outcome(run: Run) -> str:
     )
 
 
+def each_second(run: Run, figure: str) -> str:
+    return f"{figure} by second: " + " ".join(f"{it[figure]:.0f}" for it in run["timeline"] if not it["warmup"])
+
+
 def stages(windows: list[Window]) -> str:
     metrics = total(each_node(windows, "metrics"))
     each = (f"{stage} " + latency(metrics, "commit_stage_seconds", f'stage="{stage}"') for stage in STAGES)
@@ -130,10 +134,9 @@ def machine(window: Window) -> str:
 def describe(name: str, run: Run, hosts: dict[str, list[Sample]], faults: list[dict[str, Any]]) -> Iterable[str]:
     start, end = measured(run)
     yield f"== {name}: {outcome(run)}"
-    timeline = [second for second in run["timeline"] if not second["warmup"]]
-    yield "p99 of each second: " + " ".join(f"{second['commit_p99_ms']:.0f}" for second in timeline)
+    yield each_second(run, "commit_p99_ms")
     if run["failed"]:
-        yield "failed in each second: " + " ".join(str(second["failed"]) for second in timeline)
+        yield each_second(run, "failed")
     for fault in sorted(faults, key=lambda fault: float(fault["time"])):
         yield f"at {fault['time'] - start:.1f} s: {fault['what']}"
     windows = {host: window for host, taken in hosts.items() if (window := Window(taken, start, end)).samples}
