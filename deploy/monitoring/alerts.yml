@@ -226,6 +226,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The newest complete backup is over a day old, or there is none."
+      - alert: TallyDBTimeServerDown
+        expr: max by (job, source) (tallydb_time_source_up) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No node hears from the time server {{ $labels.source }}."
       - alert: TallyDBCertificateExpiring
         expr: tallydb_certificate_left_seconds < 30 * 86400
         labels: {severity: ticket}

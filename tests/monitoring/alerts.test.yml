@@ -438,6 +438,20 @@ tests:
           - exp_labels: {severity: page, job: tallydb, instance: a}
             exp_annotations: {summary: "a has 5% of its disk left."}
 
+  - name: no node hears t1, and only a has lost t2
+    interval: 1m
+    input_series:
+      - {series: 'tallydb_time_source_up{job="tallydb", instance="a", source="t1"}', values: 0x9}
+      - {series: 'tallydb_time_source_up{job="tallydb", instance="b", source="t1"}', values: 0x9}
+      - {series: 'tallydb_time_source_up{job="tallydb", instance="a", source="t2"}', values: 0x9}
+      - {series: 'tallydb_time_source_up{job="tallydb", instance="b", source="t2"}', values: 1x9}
+    alert_rule_test:
+      - alertname: TallyDBTimeServerDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tallydb, source: t1}
+            exp_annotations: {summary: "No node hears from the time server t1."}
+
   - name: b has two months
     interval: 1m
     input_series:

@@ -64,6 +64,8 @@ pub(crate) struct HealthMonitor {
     /// When to test a disk that was slow, so that it does not seem healthy merely by being idle.
     retest_at: Option<Uptime>,
     pub draining: bool,
+    /// The last [`Input::Hazard`](crate::Input::Hazard).
+    pub hazard: Option<String>,
 }
 
 impl HealthMonitor {
@@ -86,6 +88,7 @@ impl HealthMonitor {
             slow_until,
             retest_at: None,
             draining,
+            hazard: None,
         }
     }
 

@@ -65,6 +65,8 @@ pub enum Input {
     Receiving(NodeId),
     /// Transfer every lease away and take no more, so that the process can stop gracefully.
     Drain,
+    /// What only an operator can mend, outside the protocol, if anything. The node reports it to the directory.
+    Hazard(Option<String>),
     /// Give up the leases that are left. The process ends once the log has synced.
     Stop,
     /// The time sources stepped. It must come no later than the first reading from after the step.

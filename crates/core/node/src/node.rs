@@ -266,6 +266,7 @@ impl Node {
                 self.timers.note_activity(self.host.uptime);
                 self.monitor.draining = true;
             }
+            Input::Hazard(hazard) => self.monitor.hazard = hazard,
             Input::Stop => {
                 self.with_each(Replica::stop);
                 if let Some(clock) = self.monitor.believed() {

@@ -81,7 +81,7 @@ pub struct Health {
     pub activity: Activity,
     /// The first of its ranges whose data it cannot all read.
     pub damaged: Option<RangeId>,
-    /// What is wrong with one of its replicas, if only an operator can mend that. The directory puts
+    /// What is wrong with it or a replica, if only an operator can mend that. The directory puts
     /// what concerns no node on the first that reports.
     pub hazard: Option<String>,
     /// Whether its disk hangs, so that its replicas are of no use.

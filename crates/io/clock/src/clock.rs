@@ -1,6 +1,7 @@
 //! The handle that a node reads, and the threads that poll its time sources.
 
 use std::{
+    collections::BTreeMap,
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
     sync::Arc,
@@ -52,6 +53,8 @@ impl Default for Config {
 #[derive(Clone, Debug)]
 pub struct Clock {
     tracker: Arc<RwLock<Tracker>>,
+    /// Whether each source answered its last request, by its name.
+    sources: Arc<RwLock<BTreeMap<String, bool>>>,
 }
 
 impl Clock {
@@ -107,6 +110,11 @@ impl Clock {
         (Now { uptime, interval: tracker.interval(uptime).map(unmarked) }, tracker.steps())
     }
 
+    /// The name of each source, and whether it answered its last request.
+    pub fn sources(&self) -> Vec<(String, bool)> {
+        self.sources.read().clone().into_iter().collect()
+    }
+
     /// Blocks until there is an interval, or for `timeout`. Returns the last reading either way.
     pub fn wait(&self, timeout: Duration) -> Now {
         let deadline = uptime() + timeout;
@@ -120,7 +128,10 @@ impl Clock {
     }
 
     pub(crate) fn unfed(sources: usize, drift: Drift) -> Self {
-        Self { tracker: Arc::new(RwLock::new(Tracker::new(sources, drift))) }
+        Self {
+            tracker: Arc::new(RwLock::new(Tracker::new(sources, drift))),
+            sources: Arc::default(),
+        }
     }
 
     /// Gives a source a thread of its own, so that a slow one delays no other.
@@ -132,6 +143,8 @@ impl Clock {
         mut ask: impl FnMut() -> io::Result<Sample> + Send + 'static,
     ) -> io::Result<()> {
         let tracker = Arc::downgrade(&self.tracker);
+        let sources = self.sources.clone();
+        sources.write().insert(name.clone(), false);
         let (mut answering, mut answers) = (true, 0u32);
         let poll = move || {
             loop {
@@ -143,6 +156,7 @@ impl Clock {
                     _ => {}
                 }
                 answering = result.is_ok();
+                sources.write().insert(name.clone(), answering);
                 answers = if answering { answers.saturating_add(1) } else { 0 };
                 let step = result.ok().and_then(|sample| {
                     let mut tracker = tracker.write();

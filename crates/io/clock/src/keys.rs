@@ -97,7 +97,7 @@ impl Keys {
         let runtime = runtime()?;
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        let serve = keys.clone().serve(listener, me.for_members().into());
+        let serve = keys.clone().serve(listener, me.clone());
         thread::Builder::new().name("keys".into()).spawn(move || runtime.block_on(serve))?;
         Ok(keys)
     }
@@ -112,7 +112,7 @@ impl Keys {
         hmac::sign(&self.0, &id)
     }
 
-    async fn serve(self, listener: tokio::net::TcpListener, acceptor: TlsAcceptor) {
+    async fn serve(self, listener: tokio::net::TcpListener, me: Identity) {
         let permits = Arc::new(Semaphore::new(Share::Handshakes.at_most(MAX_HANDSHAKES)));
         loop {
             let permit = permits.clone().acquire_owned().await;
@@ -120,7 +120,8 @@ impl Keys {
                 sleep(KEY_EXCHANGE_TIMEOUT / 10).await;
                 continue;
             };
-            let (id, handshake) = (rand::random(), acceptor.accept(socket));
+            let (id, handshake) =
+                (rand::random(), TlsAcceptor::from(me.for_members()).accept(socket));
             let key = [&id as &[u8; ID], self.secret(id).as_ref()].concat();
             let give = async move {
                 let mut tls = handshake.await?;

@@ -153,3 +153,35 @@ fn an_authority_signs_only_under_the_certificate_of_its_key() {
     Authority::open(&ours).unwrap().issue(NODE, &[], HOUR, &node).unwrap();
     Identity::load(&node, NODE).unwrap();
 }
+
+/// Bugs 458 and 463.
+#[test]
+fn new_files_are_taken_only_if_they_are_sound_and_leave_no_step_out() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = [("old", HOUR), ("new", 9 * HOUR)].map(|(name, lifetime)| {
+        let authority = Authority::create(&dir.path().join(format!("{name}-ca")), lifetime);
+        authority.unwrap().issue(NODE, &[], lifetime, &dir.path().join(name)).unwrap();
+        dir.path().join(name)
+    });
+    let identity = Identity::load(&old, NODE).unwrap();
+    let (shared, first_expiry) = (identity.clone(), identity.expires());
+    let staged = tempfile::tempdir().unwrap();
+    let offer = |authorities: &[&Path], cert: &Path, key: &Path| {
+        let read = |dir: &&Path| fs::read_to_string(dir.join(CA_FILE)).unwrap();
+        fs::write(staged.path().join(CA_FILE), String::from_iter(authorities.iter().map(read)))
+            .unwrap();
+        fs::copy(cert.join("cert.pem"), staged.path().join("cert.pem")).unwrap();
+        fs::copy(key.join("key.pem"), staged.path().join("key.pem")).unwrap();
+        identity.renew_from(staged.path()).map_err(|error| format!("{error:#}"))
+    };
+
+    assert_eq!(offer(&[&old], &old, &old), Ok(false));
+    assert!(offer(&[&old, &new], &new, &new).unwrap_err().contains("beforehand"));
+    assert_eq!(offer(&[&old, &new], &old, &old), Ok(true));
+    assert!(offer(&[&old, &new], &new, &old).unwrap_err().contains("KeyMismatch"));
+    assert!(offer(&[&new], &new, &new).unwrap_err().contains("must keep"));
+    assert_eq!(shared.expires(), first_expiry);
+    assert_eq!(offer(&[&old, &new], &new, &new), Ok(true));
+    assert_eq!(offer(&[&new], &new, &new), Ok(true));
+    assert!(shared.expires() > first_expiry + HOUR);
+}

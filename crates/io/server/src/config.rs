@@ -320,10 +320,10 @@ impl Config {
         Ok(())
     }
 
-    /// This node's certificate, if it is secure.
+    /// This node's certificate, if it is secure. It is renewed from now on.
     pub(crate) fn identity(&self) -> anyhow::Result<Option<Identity>> {
         let me = Subject::Node(NodeId(self.id));
-        self.certs.as_deref().map(|dir| Identity::load(dir, me)).transpose()
+        self.certs.as_deref().map(|dir| Identity::watch(dir, me)).transpose()
     }
 
     /// This node, as it describes itself to the others.

@@ -12,6 +12,7 @@ use std::{
 use tally_client::Error;
 use tally_clock::Clock;
 use tally_node::{Input, Status};
+use tally_security::Identity;
 use tally_types::{Interval, NodeId, Now};
 
 use crate::{
@@ -27,6 +28,7 @@ pub struct Health {
     pub inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,
     authorizer: Authorizer,
+    identity: Option<Identity>,
     epsilon_limit: Duration,
     draining: AtomicBool,
     pub drains: Drains,
@@ -46,6 +48,7 @@ impl Health {
         Self {
             node: NodeId(config.id),
             seeds: config.seed_ids(),
+            identity: peers.identity().cloned(),
             peers,
             clock,
             inbox,
@@ -55,6 +58,21 @@ impl Health {
             draining,
             drains,
         }
+    }
+
+    /// Has the node report it for as long as its certificate has expired, over the connections that it still has.
+    pub fn report_expiry(&self) {
+        let Some(identity) = self.identity.clone() else { return };
+        let (inbox, node) = (self.inbox.clone(), self.node);
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                let hazard = identity.has_expired().then(|| {
+                    format!("Node {node}'s certificate has expired, so nobody can connect to it.")
+                });
+                inbox.post(Input::Hazard(hazard));
+            }
+        });
     }
 
     /// Every node that this one has heard of, by any means.
@@ -94,12 +112,16 @@ impl Health {
             ready: self.check_ready(status.as_ref(), now).is_ok(),
             sessions: self.sessions.count(),
             tokens_age: self.authorizer.age(),
+            time_sources: self.clock.sources(),
             status,
             now,
         }
     }
 
     fn check_ready(&self, status: Option<&Status>, now: Now) -> Result<(), Problem> {
+        if self.identity.as_ref().is_some_and(Identity::has_expired) {
+            return Err(Problem::because(Error::Unavailable, "the node's certificate has expired"));
+        }
         if now.interval.is_none_or(|now| now.epsilon() > self.epsilon_limit) {
             return Err(Error::ClockUncertain.into());
         }

@@ -4,6 +4,7 @@
 //! formatting happens here, on another thread. `docs/operators/monitoring.md` explains each metric.
 
 mod page;
+mod process;
 mod space;
 
 use std::{
@@ -34,7 +35,7 @@ pub struct Metrics {
     space: SpaceWatch,
     identity: [(&'static str, String); 4],
     epsilon_limit: Duration,
-    certificate_expires: Option<SystemTime>,
+    certificate: Option<Identity>,
     /// The timestamp of the newest complete backup, or zero.
     pub newest_backup: Arc<AtomicU64>,
 }
@@ -49,6 +50,8 @@ pub struct Reading {
     /// What `/readyz` would say.
     pub ready: bool,
     pub tokens_age: Option<Duration>,
+    /// Each time server, and whether it answered its last request.
+    pub time_sources: Vec<(String, bool)>,
 }
 
 /// A request that has no answer yet. It is dropped if its client hangs up.
@@ -92,7 +95,7 @@ impl Metrics {
                 ("zone", config.zone.to_string()),
             ],
             epsilon_limit: config.epsilon_limit,
-            certificate_expires: identity.map(Identity::expires),
+            certificate: identity.cloned(),
             newest_backup: Arc::default(),
         }
     }
@@ -153,19 +156,24 @@ impl Metrics {
     }
 
     pub fn render(&self, reading: Reading) -> String {
-        let Reading { status, now, sessions, ready, tokens_age } = reading;
+        let Reading { status, now, sessions, ready, tokens_age, time_sources } = reading;
         let mut page = Page::default();
         page.info("info", "Who this node is.", &self.identity);
         let fit = status.as_ref().is_some_and(|status| status.fit);
         page.gauge("ready", "Whether the node is caught up and serving.", ready.into());
         page.gauge("fit", "Whether it would take a lease.", fit.into());
         page.gauge("sessions", "Routing clients and gateways connected.", sessions as f64);
-        let left = self.certificate_expires.map(|at| at.duration_since(SystemTime::now()));
+        let left =
+            self.certificate.as_ref().map(|it| it.expires().duration_since(SystemTime::now()));
         let left = left.map_or(f64::INFINITY, |left| left.unwrap_or_default().as_secs_f64());
         page.gauge("certificate_left_seconds", "Until its certificate expires.", left);
         let age = tokens_age.map_or(f64::INFINITY, |age| age.as_secs_f64());
         page.gauge("tokens_age_seconds", "Since it last read the list of tokens.", age);
         self.clock(&mut page, now);
+        let sources = time_sources.iter().map(|(name, is_up)| (&**name, (*is_up).into()));
+        page.gauges("time_source_up", "Whether a time server answers.", "source", sources);
+        // Without /proc there are none.
+        _ = process::show(&mut page);
         self.backup(&mut page, now);
         self.space.show(&mut page);
         page.counters("overloads", "Refusals for overload.", "reason", overloads::totals().iter());

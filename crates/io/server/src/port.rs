@@ -93,7 +93,8 @@ pub struct Port {
 }
 
 struct ConnectionSettings {
-    tls: Option<TlsAcceptor>,
+    identity: Option<Identity>,
+    alpn: &'static str,
     hosts: Option<OwnHosts>,
     timeout: Duration,
     resend_after: Duration,
@@ -106,11 +107,10 @@ impl Port {
         listener: TcpListener,
         config: &Config,
         identity: Option<&Identity>,
-        alpn: &str,
+        alpn: &'static str,
     ) -> Self {
         let timeout = config.client_timeout;
         let window_bytes = config.window_bytes();
-        let tls = identity.map(|identity| identity.for_clients(&[alpn]).into());
         let hosts = OwnHosts::of(config);
         let resend_after = if alpn == "h2" { QUICK_RESEND } else { HTTP_RESEND };
         let connections = Share::ClientPort.at_most(config.max_connections as usize);
@@ -122,7 +122,8 @@ impl Port {
             listener,
             permits,
             settings: Arc::new(ConnectionSettings {
-                tls,
+                identity: identity.cloned(),
+                alpn,
                 hosts,
                 timeout,
                 resend_after,
@@ -215,8 +216,8 @@ impl ConnectionSettings {
             }
         });
         let serve = async {
-            let stream = match &self.tls {
-                Some(tls) => Either::Right(Box::new(tls.accept(socket).await?)),
+            let stream = match self.identity.as_ref().map(|it| it.for_clients(&[self.alpn])) {
+                Some(tls) => Either::Right(Box::new(TlsAcceptor::from(tls).accept(socket).await?)),
                 None => Either::Left(socket),
             };
             let service = TowerToHyperService::new(service);

@@ -67,7 +67,9 @@ pub fn outlive_hangups() -> io::Result<()> {
     let mut hangups = Signals::new([SIGHUP])?;
     spawn("signals", move || {
         for _ in hangups.forever() {
-            tracing::info!("ignoring SIGHUP: settings and certificates are read only at a start");
+            tracing::info!(
+                "ignoring SIGHUP: settings are read only at a start, and certificates whenever they change"
+            );
         }
     });
     Ok(())

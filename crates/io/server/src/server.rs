@@ -143,7 +143,7 @@ impl Server {
             tracing::warn!("insecure: whoever reaches a port can read and change everything");
         }
         if let Some(address) = config.pg_listen {
-            listen_for_sql(address, config.clone())?;
+            listen_for_sql(address, config.clone(), identity.clone())?;
         }
         let release = format!("{} {}", env!("CARGO_PKG_VERSION"), tally_types::describe_formats());
         tracing::info!(cluster = config.cluster, member = ?config.member(), release, "listening");
@@ -193,6 +193,7 @@ impl Server {
             authorizer.clone(),
             Drains::read(dir.clone())?,
         );
+        health.report_expiry();
         let metrics = Metrics::new(&config, self.identity.as_ref());
         let stop = CancellationToken::new();
         let api = Arc::new(Api::new(
@@ -295,10 +296,14 @@ impl Signals {
 }
 
 /// Transfers do not need SQL, so the node does not wait for a port that something else holds.
-fn listen_for_sql(address: SocketAddr, config: Config) -> anyhow::Result<()> {
+fn listen_for_sql(
+    address: SocketAddr,
+    config: Config,
+    identity: Option<Identity>,
+) -> anyhow::Result<()> {
     let listen = move || {
         let listener = bind(address)?.into_std()?;
-        crate::packing::unpacked(|| crate::sql::watch(listener, &config))?;
+        crate::packing::unpacked(|| crate::sql::watch(listener, &config, identity.clone()))?;
         anyhow::Ok(())
     };
     match listen() {

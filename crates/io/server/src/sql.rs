@@ -5,13 +5,17 @@
 //! `tallydb sql-server` through that process's standard input. If there is no such process, or it
 //! has stopped listening because it was idle, the node starts one.
 //!
+//! On a secure node each connection comes with the identity that the node has at that moment. The files
+//! on disk may be newer, and the node may have refused them.
+//!
 //! The child never holds the port itself. It can outlive a killed node by a moment, and the node
 //! could then not start again.
 
 use std::{
-    io::{self, IoSlice},
+    fs::File,
+    io::{self, IoSlice, Seek, Write},
     mem::MaybeUninit,
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     os::{
         fd::{AsFd, OwnedFd},
         unix::{net::UnixStream, process::CommandExt},
@@ -22,9 +26,12 @@ use std::{
 };
 
 use rustix::{
+    fs::{MemfdFlags, memfd_create},
     io::{Errno, retry_on_intr},
     net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
 };
+use tally_security::Identity;
+use tally_types::wire;
 
 use crate::{Config, process};
 
@@ -32,7 +39,7 @@ const NO_SUCH_COMMAND: i32 = 2;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
 /// Has every connection to `listener` served from now on.
-pub fn watch(listener: TcpListener, config: &Config) -> io::Result<()> {
+pub fn watch(listener: TcpListener, config: &Config, identity: Option<Identity>) -> io::Result<()> {
     let member = config.member();
     let mut arguments = vec![
         format!("--id={}", config.id),
@@ -44,12 +51,17 @@ pub fn watch(listener: TcpListener, config: &Config) -> io::Result<()> {
         format!("--spill-mib={}", config.sql_spill_mib),
         format!("--threads={}", (member.cores / 2).clamp(2, 8)),
     ];
-    arguments.extend(config.certs.iter().map(|dir| format!("--certs={}", dir.display())));
+    arguments.extend(identity.is_some().then(|| "--secure".into()));
     listener.set_nonblocking(false)?;
     process::spawn("sql", move || {
         let mut child = None;
         for socket in listener.incoming() {
-            if let Err(error) = socket.and_then(|it| pass_to_child(&it, &mut child, &arguments)) {
+            let passed = socket.and_then(|socket| {
+                let mut files = vec![OwnedFd::from(socket)];
+                files.extend(identity.as_ref().map(in_memory).transpose()?);
+                pass_to_child(&files, &mut child, &arguments)
+            });
+            if let Err(error) = passed {
                 tracing::warn!(%error, "cannot serve a SQL connection");
                 thread::sleep(PAUSE_AFTER_FAILURE);
             }
@@ -58,24 +70,32 @@ pub fn watch(listener: TcpListener, config: &Config) -> io::Result<()> {
     Ok(())
 }
 
+/// A file that holds the identity, and lies on no disk.
+fn in_memory(identity: &Identity) -> io::Result<OwnedFd> {
+    let mut file = File::from(memfd_create("identity", MemfdFlags::CLOEXEC)?);
+    file.write_all(&wire::encode(&identity.files()))?;
+    file.rewind()?;
+    Ok(file.into())
+}
+
 fn pass_to_child(
-    socket: &TcpStream,
+    files: &[OwnedFd],
     child: &mut Option<UnixStream>,
     arguments: &[String],
 ) -> io::Result<()> {
-    match child.as_ref().map(|child| pass(socket, child)) {
+    match child.as_ref().map(|child| pass(files, child)) {
         None | Some(Err(Errno::PIPE | Errno::CONNRESET)) => {}
         Some(result) => return Ok(result?),
     }
-    Ok(pass(socket, child.insert(start(arguments)?))?)
+    Ok(pass(files, child.insert(start(arguments)?))?)
 }
 
 /// Waits while the child has too many connections.
-fn pass(socket: &TcpStream, child: &UnixStream) -> Result<(), Errno> {
-    let (sockets, mut room) =
-        ([socket.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+fn pass(files: &[OwnedFd], child: &UnixStream) -> Result<(), Errno> {
+    let files = Vec::from_iter(files.iter().map(AsFd::as_fd));
+    let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
     let mut attached = SendAncillaryBuffer::new(&mut room);
-    assert!(attached.push(SendAncillaryMessage::ScmRights(&sockets)));
+    assert!(attached.push(SendAncillaryMessage::ScmRights(&files)));
     let byte = [IoSlice::new(&[0])];
     retry_on_intr(|| sendmsg(child, &byte, &mut attached, SendFlags::NOSIGNAL)).map(drop)
 }

@@ -17,6 +17,7 @@ use pgwire::{
     tokio::server::negotiate_tls,
 };
 use socket2::{SockRef, TcpKeepalive};
+use tally_security::Identity;
 use tokio::{
     io::Interest,
     net::TcpStream,
@@ -51,18 +52,24 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn serve(server: Arc<Server>, socket: net::TcpStream) -> io::Result<()> {
+    pub async fn serve(
+        server: Arc<Server>,
+        socket: net::TcpStream,
+        identity: Option<Identity>,
+    ) -> io::Result<()> {
         let client_timeout = server.args.client_timeout;
         keep_alive(&socket, client_timeout)?;
         socket.set_nonblocking(true)?;
         let watched = TcpStream::from_std(socket.try_clone()?)?;
-        let opening = negotiate_tls(TcpStream::from_std(socket)?, server.tls.clone());
+        let tls = identity.as_ref().map(|it| it.for_clients(&["postgresql"]).into());
+        let opening = negotiate_tls(TcpStream::from_std(socket)?, tls);
         let Some(mut socket) = timeout(client_timeout, opening).await?? else { return Ok(()) };
-        let (session, slot) = match timeout(client_timeout, login(server, &mut socket)).await? {
-            Ok(Some(admitted)) => admitted,
-            Ok(None) => return socket.close().await,
-            Err(error) => return socket.send(error.message("FATAL")).await,
-        };
+        let (session, slot) =
+            match timeout(client_timeout, login(server, identity, &mut socket)).await? {
+                Ok(Some(admitted)) => admitted,
+                Ok(None) => return socket.close().await,
+                Err(error) => return socket.send(error.message("FATAL")).await,
+            };
         socket.set_state(PgWireConnectionState::ReadyForQuery);
         let (statements, portals) = Default::default();
         let (socket, reported) = (socket.map_codec(Strict), session.reported());

@@ -61,11 +61,11 @@ pub struct Args {
     /// The node's id.
     #[arg(long)]
     id: u16,
-    /// The node's certificates. With them, clients need TLS and a token.
+    /// Each connection comes with the node's identity, and clients need TLS and a token.
     // Off unless the node has `certs`, which says what it gains, why it is off and when to turn it
     // on (crates/io/server/src/config.rs). See journal/security.md.
     #[arg(long)]
-    certs: Option<PathBuf>,
+    secure: bool,
     /// The most sockets, whether logged in or not.
     #[arg(long)]
     max_connections: usize,

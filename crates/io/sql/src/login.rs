@@ -1,6 +1,6 @@
 //! From a new socket to a session.
 
-use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
@@ -16,7 +16,7 @@ use pgwire::{
     },
 };
 use tally_client::{AccountId, Client, Cluster, Timestamp};
-use tally_security::{CA_FILE, Credentials};
+use tally_security::{Credentials, Identity};
 use tokio::{
     io::AsyncReadExt,
     sync::{Notify, OwnedSemaphorePermit},
@@ -51,6 +51,7 @@ impl Drop for SessionSlot {
 /// `None` if the connection came only to cancel a query, or has left.
 pub async fn login(
     server: Arc<Server>,
+    identity: Option<Identity>,
     socket: &mut Opening,
 ) -> Result<Option<(Session, SessionSlot)>> {
     let mut startup = match socket.next().await.transpose()? {
@@ -65,8 +66,8 @@ pub async fn login(
     negotiate_protocol(socket, &mut startup).await?;
     socket.set_state(PgWireConnectionState::AuthenticationInProgress);
 
-    let client = match &server.args.certs {
-        Some(certs) => authenticate(&server.args.node, certs, socket).await?,
+    let client = match identity {
+        Some(identity) => authenticate(&server.args.node, &identity, socket).await?,
         None => Client::connect([&server.args.node]).await?,
     };
     if let Some(other) = startup.parameters.get("database").filter(|name| *name != DATABASE) {
@@ -110,7 +111,7 @@ async fn negotiate_protocol(socket: &mut Opening, startup: &mut Startup) -> Resu
 }
 
 /// Asks for a password, and lets the cluster judge it as a token, now and with every later call.
-async fn authenticate(node: &str, certs: &Path, socket: &mut Opening) -> Result<Client> {
+async fn authenticate(node: &str, identity: &Identity, socket: &mut Opening) -> Result<Client> {
     if !socket.is_secure() {
         return Err(Error::Plaintext);
     }
@@ -132,7 +133,7 @@ async fn authenticate(node: &str, certs: &Path, socket: &mut Opening) -> Result<
         return Err(Error::Password);
     }
     let Ok(token) = password.parse();
-    let credentials = Credentials::new(&certs.join(CA_FILE), token).map_err(io::Error::other)?;
+    let credentials = Credentials { ca: identity.files().ca.into(), token };
     let client = match Client::connect_as([node], Some(credentials)).await {
         Err(error) if error.denial().is_some() => return Err(Error::Password),
         connected => connected?,

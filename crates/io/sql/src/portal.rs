@@ -221,7 +221,7 @@ impl Connection {
             }
             _ => return Err(Error::Unsupported("FETCH from a portal that is not a query".into())),
         };
-        let is_secure = self.slot.server.args.certs.is_some();
+        let is_secure = self.slot.server.args.secure;
         Ok(portal.rows.insert(Rows {
             token: is_secure.then(|| (self.session.client().clone(), Instant::now())),
             batches: batches.into(),

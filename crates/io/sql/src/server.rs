@@ -2,22 +2,23 @@
 
 use std::{
     collections::HashMap,
-    io::{self, IoSliceMut},
+    fs::File,
+    io::{self, IoSliceMut, Read},
     mem::MaybeUninit,
     net,
-    os::unix,
+    os::{fd::OwnedFd, unix},
     sync::Arc,
     time::Duration,
 };
 
+use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pgwire::tokio::TlsAcceptor;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, Shutdown, recvmsg, shutdown,
 };
 use tally_security::{Identity, Subject};
-use tally_types::NodeId;
+use tally_types::{NodeId, wire};
 use tokio::{
     io::Interest,
     net::UnixStream,
@@ -35,8 +36,6 @@ const MAX_SESSIONS: usize = 100;
 pub struct Server {
     pub args: Args,
     pub engine: Engine,
-    /// Present on a secure node.
-    pub tls: Option<TlsAcceptor>,
     pub permits: Arc<Semaphore>,
     /// One for each thread that may parse and plan.
     pub planners: Arc<Semaphore>,
@@ -47,10 +46,7 @@ pub struct Server {
 pub async fn serve(node: unix::net::UnixStream, args: Args) -> anyhow::Result<()> {
     node.set_nonblocking(true)?;
     let node = UnixStream::from_std(node)?;
-    let me = Subject::Node(NodeId(args.id));
-    let identity = args.certs.as_deref().map(|dir| Identity::load(dir, me)).transpose()?;
     let server = Arc::new(Server {
-        tls: identity.map(|identity| identity.for_clients(&["postgresql"]).into()),
         engine: Engine::new(spill::runtime(&args)?).await?,
         permits: Arc::new(Semaphore::new(MAX_SESSIONS)),
         planners: Arc::new(Semaphore::new(planning::THREADS)),
@@ -61,8 +57,8 @@ pub async fn serve(node: unix::net::UnixStream, args: Args) -> anyhow::Result<()
     while receiving || !connections.is_empty() {
         let has_room = connections.len() < server.args.max_connections;
         tokio::select! {
-            socket = receive(&node), if receiving && has_room => match socket? {
-                Some(socket) => drop(connections.spawn(Connection::serve(server.clone(), socket))),
+            files = receive(&node), if receiving && has_room => match files? {
+                Some(files) => drop(connections.spawn(serve_one(server.clone(), files))),
                 None => receiving = false,
             },
             Some(ended) = connections.join_next() => {
@@ -77,22 +73,35 @@ pub async fn serve(node: unix::net::UnixStream, args: Args) -> anyhow::Result<()
     Ok(())
 }
 
-/// The next connection from the node, unless there will be no more.
-async fn receive(node: &UnixStream) -> io::Result<Option<net::TcpStream>> {
-    let attempt = || loop {
+/// Serves a connection that came with `files`: its socket, and then the identity of a secure node.
+async fn serve_one(server: Arc<Server>, files: Vec<OwnedFd>) -> anyhow::Result<()> {
+    let mut files = files.into_iter();
+    let mut next = || files.next().context("this process has run out of descriptors");
+    let socket = net::TcpStream::from(next()?);
+    let mut identity = None;
+    if server.args.secure {
+        let mut bytes = Vec::new();
+        File::from(next()?).read_to_end(&mut bytes)?;
+        let me = Subject::Node(NodeId(server.args.id));
+        identity = Some(Identity::new(wire::decode(&bytes)?, me)?);
+    }
+    Ok(Connection::serve(server, socket, identity).await?)
+}
+
+/// What came with the next connection from the node, unless there will be no more.
+async fn receive(node: &UnixStream) -> io::Result<Option<Vec<OwnedFd>>> {
+    let attempt = || {
         let (mut byte, mut room) =
-            ([0], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+            ([0], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
         let mut attached = RecvAncillaryBuffer::new(&mut room);
         let byte = &mut [IoSliceMut::new(&mut byte)];
         if recvmsg(node, byte, &mut attached, RecvFlags::CMSG_CLOEXEC)?.bytes == 0 {
             return Ok(None);
         }
-        // There is none if this process has run out of descriptors.
-        if let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = attached.drain().next()
-            && let Some(socket) = sockets.next()
-        {
-            return Ok(Some(socket.into()));
-        }
+        Ok(Some(match attached.drain().next() {
+            Some(RecvAncillaryMessage::ScmRights(files)) => files.collect(),
+            _ => Vec::new(),
+        }))
     };
     node.async_io(Interest::READABLE, attempt).await
 }

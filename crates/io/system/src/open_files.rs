@@ -47,6 +47,7 @@ pub fn raise_limit() -> io::Result<()> {
     }
 }
 
-fn limit() -> usize {
+/// The process's limit.
+pub fn limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }

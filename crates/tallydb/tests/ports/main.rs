@@ -33,6 +33,7 @@ mod places;
 mod printing;
 mod process;
 mod ranges;
+mod renewal;
 mod request_context;
 mod security;
 mod shared_ids;

@@ -50,7 +50,10 @@ impl Node {
                 broken_links: self.broken_links(),
                 activity: self.activity(),
                 damaged: self.replicas.damaged_ranges().min(),
-                hazard: self.divergence().map(|range| self.advice_on_divergence(range)),
+                hazard: self
+                    .divergence()
+                    .map(|range| self.advice_on_divergence(range))
+                    .or_else(|| self.monitor.hazard.clone()),
                 disk_hangs: !self.monitor.disk_works(),
                 engine_stuck: self.monitor.engine.is_stuck,
                 clock_failed: self.monitor.usable(self.monitor.reading()).is_none(),

@@ -15,6 +15,18 @@ impl Page {
         self.add(name, help, MetricType::GAUGE, vec![gauge(value)]);
     }
 
+    /// Several of one name, told apart by `label`.
+    pub fn gauges<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        all: impl Iterator<Item = (&'a str, f64)>,
+    ) {
+        let all = all.map(|(member, value)| labelled(gauge(value), label, member));
+        self.add(name, help, MetricType::GAUGE, all.collect());
+    }
+
     /// A gauge that is 1 for each of `members`, told apart by `label`. With none, it is a lone 0.
     pub fn set(&mut self, name: &str, help: &str, label: &str, members: &[impl ToString]) {
         let all = members.iter().map(|it| labelled(gauge(1.0), label, &it.to_string()));

@@ -12,6 +12,7 @@ use std::{
 
 use futures::stream;
 use tally_node::ClusterId;
+use tally_security::Identity;
 use tally_system::{open_files::Share, resolver::resolve};
 use tally_types::NodeId;
 use tokio::{
@@ -37,6 +38,11 @@ static PENDING_HANDSHAKES: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(Share::Handshakes.at_most(1024)));
 
 impl Peers {
+    /// What this node shows its peers, on a secure cluster.
+    pub fn identity(&self) -> Option<&Identity> {
+        self.identity.as_ref()
+    }
+
     /// Tries each address that a node may have.
     pub async fn dial(&self, to: NodeId, purpose: Purpose) -> io::Result<Connection> {
         let is_unknown = || self.book.read().addresses(to).is_empty();
