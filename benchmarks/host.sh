@@ -14,6 +14,7 @@
 # TALLYDB names the binary, LOGS the directory for logs, and UNCERTAINTY the least that a relay
 # claims. Nodes add their distance from the relays to it: 1 ms, if zones are 2 ms apart.
 # With no CLUSTER, `node` founds a cluster and prints its name. Set CLUSTER to that for every later start.
+# REGIONS is the nodes' table of regions [one].
 # A node takes three ports from PORT [7400]. Founders use the default.
 set -euo pipefail
 
@@ -61,7 +62,7 @@ for index in "${!founders[@]}"; do
     relays+=,${founders[index]}:7403
 done
 settings=(
-    --id "$id" --zone "$zone" --data-dir "$dir/node"
+    --id "$id" --zone "$zone" --regions "${REGIONS:-one}" --data-dir "$dir/node"
     --seeds "${seeds#,}" --time-servers "${RELAYS:-${relays#,}}"
     --peer-listen "0.0.0.0:$port" --peer-advertise "$name:$port"
     --grpc-listen "0.0.0.0:$((port + 1))" --grpc-advertise "$name:$((port + 1))"

@@ -4,7 +4,7 @@ A volume is a loop-mounted file. A cut is the shutdown ioctl that does not flush
 remount, so the kernel itself drops what was not synced. That needs root; the mounts are private, and go with the script.
 `Rig(fs=None)` uses plain directories, and needs no privilege.
 """
-import base64, ctypes, fcntl, http.client, json, mmap, os, random, re, shutil, signal, socket, ssl, struct, subprocess, sys, tempfile, threading, time
+import base64, ctypes, fcntl, functools, http.client, json, mmap, os, random, re, shutil, signal, socket, ssl, struct, subprocess, sys, tempfile, threading, time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 from lab import BINARY as BINARY  # A case sets it to run another release.
@@ -31,6 +31,12 @@ def free_port(taken=set()):
                     return taken.add(port) or port
             except OSError:
                 pass
+
+
+@functools.cache
+def takes_regions(binary: str) -> bool:
+    """Releases before that setting refuse a file that has it."""
+    return "--regions" in sh(binary, "start", "--help")
 
 
 class Volume:
@@ -121,6 +127,8 @@ class Node:
     def spawn(self, verb, *flags):
         settings = {**self.rig.settings, **self.settings}
         policy = settings.pop("policy", {})
+        if not takes_regions(BINARY):
+            del settings["regions"]
         with open(self.file, "w") as file:
             file.writelines(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
             file.writelines(["[policy]\n"] + [f"{key} = {json.dumps(value)}\n" for key, value in policy.items()])
@@ -193,7 +201,7 @@ class Rig:
             sh("cc", "-O1", "-shared", "-fPIC", "-o", self.shim, f"{HERE}/points.c", "-ldl")
         clock = f"127.0.0.1:{free_port()}"
         self.clock = self.spawn(["time-server", "--source", "reference", "--listen", clock], f"{self.dir}/time.log")
-        self.settings = {"time_servers": [clock], "memory_mib": 64, "cores": 2, **self.more}
+        self.settings = {"regions": "one", "time_servers": [clock], "memory_mib": 64, "cores": 2, **self.more}
         for id in range(1, self.count + 1):
             self.add(id)
         self.settings["seeds"] = [f"{node.id}={node.peer}" for node in self.all]

@@ -118,7 +118,9 @@ case_stopped() {
     under_load stop_all
     upgrade
     "$new" lab down >/dev/null
-    ! "$old" start --config "$TALLYDB_DIR/config/node1.toml" 2>/dev/null || fail "the old release ran on a new disk"
+    # The old release must get as far as the disk, so it is not shown a setting that it would refuse.
+    sed '/^regions = /d' "$TALLYDB_DIR/config/node1.toml" >"$work/old.toml"
+    ! "$old" start --config "$work/old.toml" 2>/dev/null || fail "the old release ran on a new disk"
     upgrade
 }
 

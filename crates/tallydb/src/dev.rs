@@ -121,6 +121,7 @@ impl Args {
         let (http, grpc, pg, peer) = (http?, grpc?, pg?, peer?);
         Ok(Config {
             id: 1,
+            regions: Some(Default::default()),
             data_dir,
             http_listen: http,
             http_advertise: Some(reachable(http).to_string()),

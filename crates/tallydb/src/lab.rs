@@ -6,7 +6,8 @@ use anyhow::{Context, ensure};
 use humantime::parse_duration;
 use serde_json::json;
 use tally_lab::{
-    ClockChange, DiskFaults, Lab, Manifest, Node, Options, Partition, State, Target, links_between,
+    ClockChange, DiskFaults, Lab, Manifest, Node, Options, Partition, State, Target, Zones,
+    links_between,
 };
 use tally_types::NodeId;
 
@@ -159,18 +160,6 @@ impl FromStr for Side {
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let nodes = text.split(',').map(|id| id.trim().parse().map(NodeId));
         nodes.collect::<Result<_, _>>().map(Self).context("expected node ids, such as 1,2")
-    }
-}
-
-#[derive(Clone, Debug)]
-struct Zones(Vec<u16>);
-
-impl FromStr for Zones {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> anyhow::Result<Self> {
-        let zones = text.split(',').map(|zone| zone.trim().parse());
-        zones.collect::<Result<_, _>>().map(Self).context("expected zones, such as 1,2")
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_directory::Policy;
 use tally_types::{
-    MERGE_LIMIT, Member, NodeId, TimestampLane,
+    MERGE_LIMIT, Member, NodeId, Regions, TimestampLane,
     limits::{MAX_LOCK_BYTES, Sizes},
 };
 
@@ -23,6 +23,8 @@ pub struct Config {
     pub cluster: String,
     /// This node.
     pub member: Member,
+    /// Which zones share a region. It must list this node's zone.
+    pub regions: Regions,
     /// Nodes to ask for the way to the directory.
     pub seeds: Vec<NodeId>,
     /// The node refuses to serve while its clock's uncertainty ε is above this limit, which must be
@@ -64,6 +66,7 @@ impl Config {
         Self {
             cluster: String::new(),
             member,
+            regions: Regions::default(),
             seeds,
             epsilon_limit,
             boot_token: None,

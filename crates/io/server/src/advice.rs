@@ -22,6 +22,11 @@ pub(crate) const UNADMITTED: &str = "the node's store is new, rebooted, a copy o
 pub(crate) const RESTORED: &str = "there is no `restored` setting: a node takes its disk for an old \
     image after every reboot, unasked. Remove it, and see \"Replace a node\" in the runbook";
 
+/// For a node that has peers, and no `regions`.
+pub(crate) const NO_REGIONS: &str = "missing setting: `regions`. Give every node `regions = \"one\"` \
+    if all zones are in one region, or else the zones of each region, such as \
+    `regions = [[1, 2], [3, 4], [5]]`. See docs/operators/regions.md";
+
 /// For a node with ranges that have no leader, while it hears nothing from some of their voters.
 pub(crate) fn on_silent_voters(voters: &[NodeId]) -> String {
     format!("the node's ranges have no leader, and wait for {}. {LOST_MAJORITY}", name(voters))

@@ -1,6 +1,7 @@
 //! A node's settings, from flags, the environment and a TOML file, in that order of precedence.
 
 mod memory;
+mod regions;
 
 use std::{fmt, fs, net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
 
@@ -13,7 +14,7 @@ use tally_security::{Identity, Subject, TokenHash};
 use tally_system::address;
 use tally_types::{Member, NodeId};
 
-pub use self::memory::Budgets;
+pub use self::{memory::Budgets, regions::RegionsSetting};
 use crate::{Faults, LogFormat};
 
 /// A node's settings. In a TOML file they have the flags' names, with `_` for `-`.
@@ -30,6 +31,11 @@ pub struct Config {
     /// This node's zone, counted from 1.
     #[arg(long, env = "TALLYDB_ZONE", default_value_t = 1)]
     pub zone: u16,
+    /// The zones of each region, such as '[[1,2],[3,4],[5]]', or `one` if all are in one region. With three
+    /// regions or more, every commit is on disks in two. The same on every node, and required unless the
+    /// cluster has one node.
+    #[arg(long, env = "TALLYDB_REGIONS", value_name = "TABLE")]
+    pub regions: Option<RegionsSetting>,
     /// Where the node keeps its data.
     #[arg(long, env = "TALLYDB_DATA_DIR", default_value = "tallydb-data")]
     pub data_dir: PathBuf,
@@ -250,6 +256,13 @@ impl Config {
         );
         ensure!(ids.contains(&self.id), "`id` must be from 1 to {}", ids.end - 1);
         ensure!(self.zone > 0, "`zone` counts from 1");
+        if let Some(RegionsSetting(regions)) = &self.regions {
+            let zone = self.zone;
+            ensure!(
+                regions.of(zone).is_some(),
+                "`regions` is {regions}, and lacks this node's zone {zone}"
+            );
+        }
         ensure!(self.cores != Some(0), "`cores` must be at least 1");
         ensure!(self.send_every <= Duration::from_millis(10), "`send_every` must be at most 10ms");
         ensure!(self.retention >= Duration::from_secs(1), "`retention` must be at least 1s");
@@ -312,6 +325,13 @@ impl Config {
         Ok(())
     }
 
+    /// The same for a node that is to found a cluster or to run, and not only to have its disk recovered.
+    pub(crate) fn validate_to_serve(&self) -> anyhow::Result<()> {
+        self.validate()?;
+        ensure!(self.regions.is_some() || !self.has_other_seeds(), crate::advice::NO_REGIONS);
+        Ok(())
+    }
+
     fn may_listen(&self, port: &str, listen: SocketAddr) -> anyhow::Result<()> {
         ensure!(
             listen.ip().is_loopback() || self.certs.is_some() || self.insecure,
@@ -348,6 +368,7 @@ impl Config {
         const BYTES_PER_RESERVATION: usize = 200;
         let mut node = tally_node::Config::new(self.member(), self.seed_ids(), rand::random());
         node.cluster = self.cluster.clone();
+        node.regions = self.regions.clone().unwrap_or_default().0;
         node.epsilon_limit = self.epsilon_limit;
         node.retention = self.retention;
         node.archive_after = self.archive.is_some().then_some(self.archive_after);
@@ -372,6 +393,11 @@ impl Config {
         node.limits.piled_up_bytes = self.piled_up_bytes();
         node.limits.open_commits = self.weight_under_way() / 2;
         node
+    }
+
+    /// Whether `seeds` names any node but this one.
+    pub(crate) fn has_other_seeds(&self) -> bool {
+        self.seeds.iter().any(|seed| seed.id.0 != self.id)
     }
 
     pub(crate) fn seed_ids(&self) -> Vec<NodeId> {
@@ -536,6 +562,33 @@ mod tests {
         let is_sound = |file| merged(file, &[]).unwrap().check_places().is_ok();
         assert!(is_sound("data_dir = './~/data'\nbackup_places = ['/', 's3://']"));
         assert!(!is_sound("data_dir = '~/data'") && !is_sound("archive = 's3:/books'"));
+    }
+
+    #[test]
+    fn regions_are_written_alike_in_the_file_and_as_a_flag() {
+        for (in_file, flag) in [("'one'", "one"), ("[[1, 2], [3, 4], [5]]", "[[5],[4,3],[1,2]]")] {
+            let config = merged(&format!("regions = {in_file}"), &[]).unwrap();
+            assert!(config.regions.is_some());
+            assert_eq!(merged("regions = [[9]]", &["--regions", flag]).unwrap(), config);
+            assert_eq!(merged(&config.to_toml(), &[]).unwrap(), config);
+        }
+        for (table, reason) in [("[1,2]", "such as"), ("'two'", "such as"), ("[[1],[1]]", "twice")]
+        {
+            let in_file = merged(&format!("regions = {table}"), &[]).unwrap_err().to_string();
+            let as_flag = merged("", &["--regions", table]).unwrap_err().to_string();
+            assert!(in_file.contains(reason) && as_flag.contains(reason), "{in_file} {as_flag}");
+        }
+    }
+
+    #[test]
+    fn a_node_with_peers_needs_regions_that_have_its_zone() {
+        let file = "cluster = 'a'\nid = 1\nzone = 3\nseeds = ['2=b:1']\ntime_servers = ['t:1']";
+        let refusal =
+            |flags| merged(file, flags).unwrap().validate_to_serve().err().map(|it| it.to_string());
+        assert!(refusal(&[]).unwrap().contains("regions = \"one\""));
+        assert!(refusal(&["--regions", "[[1],[2]]"]).unwrap().contains("lacks this node's zone 3"));
+        assert_eq!(refusal(&["--regions", "[[1],[2],[3]]"]), None);
+        assert_eq!(refusal(&["--seeds", "1=a:1"]), None);
     }
 
     #[test]

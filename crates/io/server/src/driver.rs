@@ -90,7 +90,7 @@ impl Driver {
             Ok((node, store)) => self.run(node, store),
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!(%error, "cannot start");
-                let has_peers = self.config.seeds.iter().any(|seed| seed.id.0 != self.config.id);
+                let has_peers = self.config.has_other_seeds();
                 // The next try may find the store mended, or the other nodes serving.
                 if self.give_up_if_spared(&error.to_string()) || has_peers {
                     process::restart()
@@ -236,9 +236,14 @@ impl Driver {
             );
             process::exit(1);
         }
+        // A node can be its own only seed, and have peers all the same.
+        if self.config.regions.is_none() && !node.is_alone() {
+            tracing::error!("stopping: {}", advice::NO_REGIONS);
+            process::exit(1);
+        }
         if let Some(cluster) = node.cluster().filter(|_| node.is_alone()) {
             // The store may be an old volume, of a cluster that grew in an earlier release.
-            if self.config.seeds.iter().any(|seed| seed.id.0 != self.config.id) {
+            if self.config.has_other_seeds() {
                 tracing::error!("stopping: `seeds` names other nodes, but {}", advice::NEVER_GROWS);
                 process::exit(1);
             }

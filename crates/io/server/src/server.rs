@@ -74,7 +74,7 @@ pub fn init(label: &str, config: Config) -> anyhow::Result<String> {
          To found a new one, take `cluster` out: `init` prints the new name"
     );
     let config = Config { cluster: mint(label)?, ..config };
-    config.validate()?;
+    config.validate_to_serve()?;
     let (me, voters) = (NodeId(config.id), config.seed_ids());
     ensure!(voters.contains(&me), "node {me} is not a seed, so it should simply be started");
     ensure!(
@@ -95,7 +95,7 @@ pub fn init(label: &str, config: Config) -> anyhow::Result<String> {
 /// This starts its own threads, and returns only if the node cannot start. Otherwise it ends the
 /// process: gracefully on SIGTERM or SIGINT, and at once on a panic or a disk error.
 pub fn run(config: Config) -> anyhow::Result<()> {
-    config.validate()?;
+    config.validate_to_serve()?;
     process::end_on_panic();
     open_files::raise_limit()?;
     let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);

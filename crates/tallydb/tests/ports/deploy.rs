@@ -15,6 +15,7 @@ fn the_example_configuration_is_valid_and_secure() {
     let named = example("tallydb.toml").replace("# cluster = ", "cluster = ");
     let config: Config = toml::from_str(&named).unwrap();
     config.validate().unwrap();
+    assert!(config.regions.is_some());
     assert!(config.certs.is_some() && !config.insecure && !config.lab);
 }
 

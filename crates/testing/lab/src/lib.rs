@@ -45,7 +45,7 @@ pub use cluster::disagreements;
 pub use faults::links_between;
 pub use http::{http_client, https_client};
 pub use manifest::{Distance, Manifest, Node, Partition, TimeServer};
-pub use options::Options;
+pub use options::{Options, Zones};
 pub use process::{Process, State};
 pub use security::Security;
 pub use tally_server::DiskFaults;

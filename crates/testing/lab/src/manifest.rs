@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tally_clock::{Fault, Reference};
 use tally_security::{CA_FILE, Credentials, Subject};
 use tally_server::{
-    ClusterDescription, Config, DiskFaults, Faults, NetworkFaults, Seed, ZoneDelay,
+    ClusterDescription, Config, DiskFaults, Faults, NetworkFaults, RegionsSetting, Seed, ZoneDelay,
 };
 use tally_types::NodeId;
 
@@ -41,6 +41,9 @@ pub struct Manifest {
     pub cluster: String,
     /// How many zones the nodes are dealt into.
     pub zones: u16,
+    /// Which zones share a region. A lab of an earlier release has one region.
+    #[serde(default)]
+    pub regions: RegionsSetting,
     /// The round trip between zones.
     #[serde(with = "humantime_serde")]
     pub zone_rtt: Duration,
@@ -274,6 +277,7 @@ impl Manifest {
             cluster: self.cluster.clone(),
             id: node.id.0,
             zone: node.zone,
+            regions: Some(self.regions.clone()),
             data_dir: node.data_dir.clone(),
             peer_listen: node.peer,
             grpc_listen: node.grpc,

@@ -1,11 +1,12 @@
 //! What `lab up` is asked for, and the manifest that follows from it.
 
-use std::{net::UdpSocket, path::Path, time::Duration};
+use std::{net::UdpSocket, path::Path, str::FromStr, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use humantime::parse_duration;
 use tally_clock::{Fault, Reference};
-use tally_server::{Config, DiskFaults};
+use tally_server::{Config, DiskFaults, RegionsSetting};
+use tally_types::Regions;
 
 use crate::{
     Manifest, Partition, Process, TimeServer, holds_files, manifest,
@@ -25,6 +26,10 @@ pub struct Options {
     /// How many zones to deal them into [default: 5, or as before]
     #[arg(long)]
     pub zones: Option<u16>,
+    /// The zones of one region, such as 1,2. Give it once for each region. A running node takes new
+    /// regions when it next starts [default: all zones in one region, or as before]
+    #[arg(long = "region", value_name = "ZONES")]
+    pub regions: Vec<Zones>,
     /// The round trip between zones [default: 2ms, or as before]
     #[arg(long, value_parser = parse_duration)]
     pub zone_rtt: Option<Duration>,
@@ -55,6 +60,19 @@ pub struct Options {
     /// More flags of `tallydb start`, for nodes that start from now on [default: as before]
     #[arg(last = true)]
     pub flags: Vec<String>,
+}
+
+/// Some zones, written as `1,2`.
+#[derive(Clone, Debug)]
+pub struct Zones(pub Vec<u16>);
+
+impl FromStr for Zones {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let zones = text.split(',').map(|zone| zone.trim().parse());
+        zones.collect::<Result<_, _>>().map(Self).context("expected zones, such as 1,2")
+    }
 }
 
 impl Options {
@@ -91,6 +109,7 @@ impl Manifest {
             time_servers: (1..=zones.min(REPLICAS)).map(time_server).collect(),
             cluster: String::new(),
             zones,
+            regions: RegionsSetting::default(),
             zone_rtt: Duration::from_millis(2),
             distances: Vec::new(),
             uncertainty: Duration::from_millis(4),
@@ -118,6 +137,9 @@ impl Manifest {
         ensure!(nodes >= existing, "this lab has {existing} nodes, and cannot shrink");
         let same_zones = options.zones.is_none_or(|zones| zones.min(existing) == self.zones);
         ensure!(same_zones, "this lab has {} zones, and that cannot change", self.zones);
+        if !options.regions.is_empty() {
+            self.set_regions(options.regions)?;
+        }
         if let Some(zone_rtt) = options.zone_rtt {
             (self.zone_rtt, self.distances) = (zone_rtt, Vec::new());
         }
@@ -139,6 +161,20 @@ impl Manifest {
         }
         tally_server::Config { cluster: "lab".into(), ..self.config(&self.nodes[0], &self.nodes) }
             .validate()
+    }
+
+    fn set_regions(&mut self, regions: Vec<Zones>) -> anyhow::Result<()> {
+        let lists = regions.into_iter().map(|zones| zones.0).collect();
+        let regions = Regions::new(lists).context("--region")?;
+        let mut listed = regions.lists().concat();
+        listed.sort_unstable();
+        let zones = self.zones;
+        ensure!(
+            listed.into_iter().eq(1..=zones),
+            "the regions must have just the zones 1 to {zones}"
+        );
+        self.regions = RegionsSetting(regions);
+        Ok(())
     }
 
     fn set_archive(&mut self, url: Option<String>, after: Option<Duration>) -> anyhow::Result<()> {
