@@ -19,7 +19,7 @@ TESTS := test-processes test-conformance test-simulated test-faults $(OUTSIDE) t
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
 build:
 	@scripts/setup.sh lld
-	$(CARGO) build --locked --release --package tallydb --features sql
+	TALLYDB_COMMIT=$$(git describe --always --dirty --exclude "*" 2>/dev/null) $(CARGO) build --locked --release --package tallydb --features sql
 
 # PGO gained about 7% on the nodes' own threads (2.37 to 2.43 cores fell to 2.21 to 2.27), and about
 # 4% of all CPU, at 70,000 transfers a second. It is off because it builds twice and needs a lab.

@@ -2,6 +2,8 @@
 
 Found by: a tester of the manuals' promises (a model). 05fafd51 has it.
 
+The first fixes inferred regions from round trips, and are gone. [The last section](#regions-are-declared) has the fix that stands.
+
 ## How it showed
 
 Ten nodes lay in three regions, with two, two and one of each range's votes. After region B had been cut off for a minute, A had three. A then acknowledged a payment alone, and the payment was lost with A.
@@ -124,7 +126,7 @@ The cost is that wait, and a flag in each answer to a report. A new cluster whos
 | The first ranges stay shut until they are measured | They see only the seeds, and a range that is shut cannot move a vote |
 | A range stops whenever its region is seen to have a majority | Adding a node would stop a serving cluster for as long as its data takes to copy |
 
-## What is left
+## What the inference left
 
 - In two regions of three and two zones, a slow zone of the three looks like a third region until it is quick again. If it is lost meanwhile, it keeps its votes.
 - A recovery that has lost the directory forgets the least round trips. A zone that is slow ever since, or since it joined, counts as a region of its own, and so its true region can get a third vote.
@@ -134,3 +136,53 @@ The cost is that wait, and a flag in each answer to a report. A new cluster whos
 - A zone that moves to a place of its own passes for slow, and stays in its old region. That can keep another zone from being decommissioned, or a later doubt from ending.
 - A zone that moves takes its votes along, and no round trip shows that it has come to lie beside zones that are all silent or slow.
 - In a range of three voters, a learner that alone survives still takes a lost voter's place. Its zone may then have two votes, until placement moves one.
+
+## Regions are declared
+
+Four rounds of patches had left that list, and the wait for the first write had caused [bug 442](bug-442-blank-cluster-holds-its-write.md). There were two causes.
+A far zone and a slow one give the same reports, so no rule can tell them apart. And only placement kept regions apart, which acts some time after the seeds, a recovery or a moved zone have made a majority.
+
+So every node now has the setting `regions`, and the rule is in the commit itself: with three regions or more, an entry commits once a majority has it, in two regions (`crates/core/range/src/geography.rs`).
+Placement keeps its limits, on the declared table. The distances, their rows, the pings and the directory's permission for a first write are deleted. Round trips only make `status` print a note.
+
+### What raft-rs does
+
+The rule is raft-rs 0.7's group commit. This is from its source (`quorum/majority.rs`, `tracker.rs`, `raft.rs`):
+
+| raft-rs | So |
+|---|---|
+| It commits the lower of the majority's index, and the best index in a second group. Each half of a joint configuration must pass | A well placed range pays nothing, and a move never lowers the bar |
+| A member's group outlasts terms. A new member has none, and none is stored | Groups are assigned when a replica opens, which a snapshot also makes it do, after each change of members, and when a zone becomes known. An election needs nothing |
+| With one known group and a voter in none, it waits for every voter | That is the safe side. Each frame says its sender's zone, so a voter that has acknowledged anything has a group |
+| With all voters in one group, it uses a plain majority | The rule needs help there. See below |
+
+### A range whose voters share a region
+
+Such a range must commit alone, or it could never move a vote. The design that this began from held only a blank cluster's first write, and let older data commit alone until its first move.
+But then the promise has an exception that lasts as long as the data takes to copy, which a recovery or a new table can bring about. So the range refuses every write, prepare and restore, and the merge of a neighbour into it, which would drop that neighbour's replicas in other regions.
+A leader also makes no move that would leave its live voters in one region, whatever the directory asks.
+
+That would stop a serving cluster that declares three regions at once. So with two regions placement now keeps one vote of each range in the second, and a cluster can gain regions in two steps with no stop.
+
+| Rejected, on paper | Why |
+|---|---|
+| Count a voter of unknown zone in the leader's region | After a restart with both outside voters down, the leader would commit its predecessor's last entries alone |
+| Store no zones | Five seeds in one region, of which two die before a restart, could then never commit the move of a vote. That is bug 442 again. A node keeps them in the file `zones` |
+| Put the table in the directory's rows | The directory's own range needs it before it can read them, and a recovery loses them |
+| Refuse a peer that has another table | No table could be changed without stopping every node |
+| Let a doubt fail `status` | A slow link would fail it for a wrong reason, and so would every lab that declares regions and sets no distances |
+
+### Tests
+
+`crates/testing/sim/tests/regions.rs` has restarts, seeds, moves and new tables, and `the_loss_of_a_region_with_a_majority_loses_no_commit` a recovery. `three_nodes_of_one_region_commit_nothing_alone` runs real nodes.
+Seven in ten of the simulator's random clusters now have regions, most of them badly placed on purpose. After each step it checks that every applied entry has been synced in two regions (`crates/testing/sim/src/invariants/regions.rs`).
+
+The directory's tests of slow zones, hubs, detours and doubts went with the inference, since no round trip reaches placement now. Those of outages, orders, leavers and generated upsets remain, on a declared table.
+
+### Cost, and what is left
+
+- Every node needs the setting, and a table that is wrong is believed.
+- A range with a majority in one region waits for another at each commit, and stops if its voters there are all down.
+- Of two regions, the last vote in either stays with a lost node until the table changes.
+- While tables differ, a leaseholder whose own has fewer than three regions commits by a majority. `status` fails meanwhile.
+- The directory commits alone while all its voters share a region. It has the tokens, which no recovery keeps anyway.

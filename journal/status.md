@@ -34,12 +34,10 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 
 | Bug | What was tried |
 |---|---|
-| [252](bug-252-one-region-commits-alone.md) | Fixed for repairs, moves, decommissioning, recoveries, hubs and most layouts of seeds. What is left needs distances that slow or silent zones do not give, or would stop a cluster that has data. The case of three zones was found too late |
 | [279](bug-279-full-page-cursor.md) | Narrowed twice: see [bug 357](bug-357-page-over-its-limit.md). No cursor between adjacent nanoseconds can have a mark |
 | [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. Having writes wait for the scan was built and withdrawn: a first payment took 8.3 s |
 | [419](bug-419-tenants-scans-lack-a-capture.md) | Fixed, but for captures that 0.1.0 stored. No fix was built for those |
 | [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
-| [442](bug-442-blank-cluster-holds-its-write.md) | The fix of bug 252 caused it. No fix was built |
 | [429](bug-429-place-lost-with-the-coordinator.md) | One fix made matters worse. The second came too late to be measured |
 | [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays. An attempt with fewer copies kept neither the promise nor the bound |
 | [394](bug-394-plain-time-has-a-mark.md) | The fix of bug 357 caused it. Its entry argues that no mark can do better |
@@ -147,6 +145,8 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [335](bug-335-exit-codes.md) | A damaged feed in `digest`, and a missing token, exit with 1 in place of their documented codes |
 | [242](bug-242-misleading-texts.md) | Three messages mislead: of a capture above its hold, of a statement from before an account's opening, and of a void after a capture |
 | [252](bug-252-one-region-commits-alone.md) | One region committed alone |
+| [442](bug-442-blank-cluster-holds-its-write.md) | A blank cluster held its first write while two nodes were down |
+| [459](bug-459-settings-differ.md) | Settings that must agree could differ, and `status` passed |
 | [372](bug-372-empty-backup-hides-the-books.md) | An empty cluster's backup hid the books, and `restore` reported success |
 | [373](bug-373-shut-clusters-backup-preferred.md) | `restore --at` preferred a shut cluster's backup to a complete one |
 | [362](bug-362-farewell-of-another-log.md) | A plan applied one replica's farewell to a log that lacked its last entries |
@@ -367,7 +367,7 @@ Each bug's entry has its own cost. These matter most:
 - A node with no directory for 10 s believes a refused peer's newer denylist (296).
 - A Go program that uses account 0 must say so (360).
 - A small node takes fewer credits behind a doubt (407). That is open, as bug 414.
-- A new cluster's first write waits while one region has most of its seeds, and three slow zones of five put off repairs across zones (252).
+- Every node needs `regions`, and of three regions or more, a range whose voters are all in one takes no writes (252).
 - Five scripted loads of contended sweeps commit up to 28% fewer requests (415).
 - A snapshot takes about eight round trips to reach its full chunks (383).
 - In one run, 18 impatient consumers of the feed on 600 ranges cost the nodes 26% more CPU, for 12% more changes (71).
@@ -472,7 +472,6 @@ Their leads, not yet tried:
 
 - Unreleased builds with messages of format 12 cannot all talk to each other, though they do not say so.
 - In one of 50 rounds with two processes under one id, both exited with 7. The id stayed down until `replaced` was deleted.
-- By reading, shrinking from seven or more seeds to five voters may briefly give one region a majority.
 - By reading, a library whose only answer came from a node that did not yet know its history is held to no cluster (420).
 - By reading, a tenant may be listed with too short a span, if only a narrower token of its survives the upgrade.
 - After two restores under 0.1.0, reads in the first gap are answered. That release seems to have stored nothing of it.
@@ -485,7 +484,6 @@ Their leads, not yet tried:
 - An atomic batch that gives one account two currencies is `invalid`, which no document says.
 - Accounts with credits behind a doubt once stayed unreadable for 62 s after the dead nodes had returned.
 - After a partition, `status` passed while a node's safe time was up to 47 s behind. That lasted under a second, but a slow link may stretch it.
-- While a zone is replaced by a new one in the same region, that region has three zones of six.
 - `recover inspect` says to stop the node for any failure to open `lock`.
 - A secure node's HTTP port as `--address` exits with 4.
 - If `recovery` is damaged between `recover apply` and the first start, the new cluster waits for an operator.
@@ -584,7 +582,6 @@ All are from reading, and none has a test.
 
 - A cluster that 05fafd51 has already recovered under bug 254 keeps its long gap. A revival by 0.1.0 leaves no gap, even if it lost commits.
 - Another writer can still make an import use up the id of a forced transfer (329).
-- The simulator's random runs have no regions. Those are scripted, and generated only for the directory alone (252).
 - Some of the new tests of these bugs were never run without their fixes: 54, 251, 252, 269, 273, 278, 294, 340, 342, 350 and 387. The fault cases are what failed on the old code.
 
 ## Earlier testers' leads

@@ -44,6 +44,9 @@ def transfer(id, payer, payee, amount, **more) -> dict[str, Any]:
     return {"id": id, "legs": [{"account": payer, "amount": -amount}, {"account": payee, "amount": amount}], **more}
 
 
+THREE_REGIONS = "--region", "1,2", "--region", "3,4", "--region", "5"
+
+
 class Lab:
     """`with Lab("--secure") as lab:` passes its arguments to `tallydb lab up`, and cleans up."""
 

@@ -16,7 +16,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import BINARY, Lab, broken, holds, undecided
+from lab import BINARY, THREE_REGIONS, Lab, broken, holds, undecided
 
 # Lower ids dial higher ones, so every link of the last node uses its ports.
 VICTIM = 5
@@ -120,7 +120,7 @@ def main() -> None:
     args = parser.parse_args()
     has_regions = args.fault.startswith("region")
 
-    with Lab("--memory-mib", "1024") as lab, ThreadPoolExecutor() as pool:
+    with Lab("--memory-mib", "1024", *(THREE_REGIONS if has_regions else ())) as lab, ThreadPoolExecutor() as pool:
         if has_regions:
             lab.cli("lab distance", "1,2", "3,4", "12ms").check_returncode()
             lab.cli("lab distance", "1,2,3,4", "5", "60ms").check_returncode()

@@ -373,6 +373,7 @@ fn describe_nodes(nodes: &[NodeStatus]) -> (String, Vec<Value>) {
             "epsilon_ms": epsilon.map(|it| it.as_secs_f64() * 1e3),
             "replicas": node.replicas, "leases": node.leases, "bytes": node.bytes, "load": node.load,
             "obstacle": obstacle(node, nodes),
+            "release": node.health.as_ref().map(|it| &it.setup.release),
             "suitability": node.health.as_ref().map(|it| it.suitability),
             "quorum_ms": quorum_time(node).map(|it| it.as_secs_f64() * 1e3),
         }));
@@ -446,6 +447,7 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     let mut lines = vec![format!("{rows}\n"), assessment.census()];
     lines.extend(free_lanes.map(|free| format!("{free} lanes of timestamps are free.")));
     lines.extend(assessment.troubles());
+    lines.extend(assessment.notes.iter().cloned());
     let counts = json!({
         "total": assessment.ranges, "leaderless": assessment.leaderless.len(), "degraded": assessment.degraded,
         "stalled": assessment.stalled, "stuck_merges": assessment.stuck_merges, "restoring": assessment.restoring,
@@ -453,6 +455,7 @@ fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     let json = json!({
         "well": well, "nodes": nodes, "ranges": counts, "free_timestamp_lanes": free_lanes,
         "broken_links": assessment.broken_links, "hazards": assessment.hazards, "advice": assessment.advice,
+        "notes": assessment.notes,
     });
     Summary { well, text: lines.join("\n"), json }
 }

@@ -2,6 +2,8 @@
 
 #[path = "lab/recover.rs"]
 mod recover;
+#[path = "lab/regions.rs"]
+mod regions;
 
 use std::{
     fs,

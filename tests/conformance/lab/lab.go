@@ -183,7 +183,9 @@ func (l *Lab) Tool(timeout time.Duration, answer any, verb string, args ...any) 
 
 func (l *Lab) Run(verb string, args ...any) { Must(l.Try(verb, args...)) }
 
-func (l *Lab) Up(nodes int) { l.Run("up", "--nodes", nodes, "--memory-mib", 1024) }
+func (l *Lab) Up(nodes int, flags ...any) {
+	l.Run("up", append([]any{"--nodes", nodes, "--memory-mib", 1024}, flags...)...)
+}
 
 func (l *Lab) Nodes() []Node {
 	l.mu.Lock()

@@ -35,6 +35,9 @@ var (
 	reshapes  = []fault{split, handOver, move, reshapeWhileKilling, outdated}
 )
 
+// labFlags are what some scenarios need of `lab up`.
+var labFlags = map[string][]any{"regions": {"--region", side(regions[0]...), "--region", side(regions[1]...), "--region", side(regions[2]...)}}
+
 var All = []Scenario{
 	{"kill", 5, kills},
 	{"pause", 5, pauses},
@@ -137,7 +140,7 @@ func newRun(cluster *lab.Lab, seed int64, l *load.Load) *run {
 func (s Scenario) Run(cluster *lab.Lab, seed int64, duration time.Duration) check.Violations {
 	r := newRun(cluster, seed, load.New(cluster, seed, 0))
 	return s.play(r, duration, func() {
-		cluster.Up(s.nodes)
+		cluster.Up(s.nodes, labFlags[s.Name]...)
 		r.spreadRanges()
 		r.load.Start()
 	})

@@ -1,28 +1,29 @@
 """Zone 4 of a cluster in three regions is lost, and decommissioned. Region A (zones 1 and 2) then has half of the
-zones, and must still get no third vote.
+zones, and must still get no third vote. With `recover`, the cluster is then recovered without it.
 
 With --control the zone is not decommissioned.
 """
 
-from lab import Lab, broken, holds, undecided, until
-from steps import CONTROL, must
+from lab import THREE_REGIONS, Lab, broken, holds, undecided, until
+from steps import CONTROL, PART, must
 
-with Lab("--nodes", "8", "--memory-mib", "256") as lab:
+with Lab("--nodes", "8", "--memory-mib", "256", *THREE_REGIONS) as lab:
 
     def most_votes(*nodes: int) -> int:
-        return max(sum(int(id) in nodes for id in it["replicas"]) for it in lab.ok("/v1/ranges")["ranges"])
+        ranges = until(lambda: lab.call("/v1/ranges")[1].get("ranges"), 30)
+        return max(sum(int(id) in nodes for id in it["replicas"]) for it in ranges)
 
     must(lab, "lab distance", "1,2", "3,4", "12ms")
     must(lab, "lab distance", "1,2,3,4", "5", "60ms")
     for account in range(1, 6):
         lab.ok("/v1/admin/split", {"account": account})
-    if not until(lambda: any(lab.log_lines("several regions")), 30):
-        undecided("the regions were not found")
     must(lab, "lab kill", 4)
     if not until(lambda: most_votes(4) == 0, 120):
         undecided("the lost votes were not rebuilt")
     if not CONTROL:
         must(lab, "node decommission", 4)
-    if until(lambda: most_votes(1, 2, 6, 7) > 2, 45):
+    if PART == "recover":
+        must(lab, "lab recover", "--lost", "4")
+    if until(lambda: most_votes(1, 2, 6, 7) > 2, 65):
         broken("placement gave region A a majority")
     holds("region A kept two votes")

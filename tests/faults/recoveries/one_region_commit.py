@@ -11,10 +11,10 @@ At no time is more than one region away. In the control, B is away for only five
 
 import time
 
-from lab import Lab, broken, holds, transfer, undecided, until
+from lab import THREE_REGIONS, Lab, broken, holds, transfer, undecided, until
 from steps import CONTROL, Json, must
 
-with Lab("--nodes", "9", "--memory-mib", "256") as lab:
+with Lab("--nodes", "9", "--memory-mib", "256", *THREE_REGIONS) as lab:
     zones = {int(node["id"]): node["zone"] for node in lab.info["nodes"]}
     A, B, C = ([id for id in zones if zones[id] in region] for region in ((1, 2), (3, 4), (5,)))
 

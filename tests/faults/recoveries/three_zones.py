@@ -1,5 +1,5 @@
-"""Three regions of one zone each, and three of the five seeds in the first. regions.md: the first write waits until no
-region has a majority. Nodes 1 to 3 must not acknowledge it alone.
+"""Three regions of one zone each, and three of the five seeds in the first. regions.md: a commit needs voters
+in two regions. Nodes 1 to 3 must not acknowledge the first write alone.
 
 --control  Node 3 is in a fourth zone of the same region, so the region has the same votes.
 """
@@ -25,7 +25,7 @@ def start(node: Node) -> None:
     node.process = rig.spawn(["start", "--config", node.file], node.log_file)
 
 
-with Rig(5, fs=None, memory_mib=128) as rig:
+with Rig(5, fs=None, memory_mib=128, regions=[[1, 4], [2], [3]]) as rig:
     for node in rig.all:
         node.settings["zone"] = ZONES[node.id]
     rig.init()

@@ -1,5 +1,5 @@
 """Region B (zones 3 and 4) is lost, and its node 3 is replaced, under its id and zone, in region C (zone 5). Region A
-(zones 1 and 2) is then cut off, and must not take a payment alone.
+(zones 1 and 2) is then cut off, and must not take a payment alone, although nobody has changed the table.
 
 With --control the new node is in a place of its own.
 """
@@ -7,10 +7,10 @@ With --control the new node is in a place of its own.
 import shutil
 import time
 
-from lab import Lab, broken, holds, transfer, undecided, until
+from lab import THREE_REGIONS, Lab, broken, holds, transfer, undecided, until
 from steps import CONTROL, must
 
-with Lab("--nodes", "7", "--memory-mib", "256") as lab:
+with Lab("--nodes", "7", "--memory-mib", "256", *THREE_REGIONS) as lab:
     A = [int(node["id"]) for node in lab.info["nodes"] if node["zone"] in (1, 2)]
 
     def votes_in_a() -> int:
@@ -19,8 +19,8 @@ with Lab("--nodes", "7", "--memory-mib", "256") as lab:
     must(lab, "lab distance", "1,2", "3,4", "12ms")
     must(lab, "lab distance", "1,2,3,4", "5", "60ms")
     lab.open([1, 2], allow_negative=True)
-    if not until(lambda: any(lab.log_lines("several regions")) and votes_in_a() == 2, 30):
-        undecided("the regions were not found")
+    if not until(lambda: votes_in_a() == 2, 30):
+        undecided("region A never had two votes")
     time.sleep(5)
 
     for id in 3, 4:

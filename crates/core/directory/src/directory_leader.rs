@@ -9,16 +9,15 @@ mod rounds;
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_types::{
-    DirectoryRequest, Duty, Failure, NodeId, Order, OrderId, RangeId, Rejection, Report,
+    DirectoryRequest, Duty, Failure, NodeId, Order, OrderId, RangeId, Regions, Rejection, Report,
     ReportResponse, Request, Response, RollCall, Route, Timestamp, Uptime,
 };
 
 use self::operators::Operator;
 use crate::{
-    Policy,
+    Policy, RegionLimits,
     absences::Absences,
     change_queue::ChangeQueue,
-    distances::Distances,
     done_orders::DoneOrders,
     ids::Ids,
     node_table::{NodeTable, REPORT_TTL},
@@ -72,6 +71,7 @@ struct Job {
 #[derive(Debug)]
 pub struct DirectoryLeader<C> {
     policy: Policy,
+    regions: Regions,
     began: Uptime,
 
     range_table: RangeTable,
@@ -110,7 +110,6 @@ pub struct DirectoryLeader<C> {
     round: Option<Box<PlacementRound>>,
     queue: ChangeQueue,
     absences: Absences,
-    distances: Distances,
     /// See [`View::anchor_zone`](crate::placement::View::anchor_zone).
     anchor_zone: Option<u16>,
     planned_at: Uptime,
@@ -131,9 +130,16 @@ impl<C: Copy> DirectoryLeader<C> {
     ///
     /// `tenure` is higher than that of any earlier directory leader. No row was written later than
     /// `written`.
-    pub fn new(policy: Policy, tenure: u64, written: Timestamp, now: Uptime) -> Self {
+    pub fn new(
+        policy: Policy,
+        regions: Regions,
+        tenure: u64,
+        written: Timestamp,
+        now: Uptime,
+    ) -> Self {
         let mut directory_leader = Self {
             policy,
+            regions,
             began: now,
             range_table: RangeTable::default(),
             node_table: NodeTable::default(),
@@ -158,7 +164,6 @@ impl<C: Copy> DirectoryLeader<C> {
             round: None,
             queue: ChangeQueue::default(),
             absences: Absences::new(now),
-            distances: Distances::default(),
             anchor_zone: None,
             planned_at: now,
             active_at: now,
@@ -222,10 +227,6 @@ impl<C: Copy> DirectoryLeader<C> {
     /// Lets time pass. Call it every 10 ms or so.
     pub fn tick(&mut self, now: Uptime) {
         self.expire(now);
-        let is_warm = now >= self.began + self.policy.warm_up;
-        if self.loader.is_done() && (is_warm || !self.distances.awaits_zones(&self.node_table)) {
-            self.distances.review(now, &self.node_table, &mut self.store);
-        }
         self.run_orders(now);
         self.release_saved_answers();
         self.review_leavers(now);
@@ -278,6 +279,10 @@ impl<C: Copy> DirectoryLeader<C> {
         self.loader.is_done() && (now >= self.began + self.policy.warm_up || has_heard_all())
     }
 
+    fn region_limits(&self, now: Uptime) -> RegionLimits {
+        RegionLimits::new(&self.regions, &self.node_table, now)
+    }
+
     /// Takes a fact that a predecessor stored. Reports that came in meanwhile are newer.
     fn restore_fact(&mut self, now: Uptime, fact: Fact) {
         match fact {
@@ -290,8 +295,8 @@ impl<C: Copy> DirectoryLeader<C> {
             Fact::ManualPlacement(range) => self.mark_manual(now, range),
             Fact::AnchorZone(zone) => self.anchor_zone = Some(zone),
             Fact::DoneOrder(done) => self.done_orders.restore(done),
-            Fact::Distance(a, b, round_trip) => self.distances.restore((a, b), round_trip),
-            Fact::Regions { is_in_doubt } => self.distances.restore_regions(is_in_doubt),
+            Fact::Distance(a, b, _) => self.store.remove(Slot::Distance(a, b)),
+            Fact::Regions { .. } => self.store.remove(Slot::Regions),
             Fact::Lost(node) => self.absences.restore_lost(node),
             Fact::Outage(zone, length) => self.absences.restore_outage(now, zone, length),
             Fact::Member(member) => {

@@ -35,7 +35,7 @@
 //! state, and [`placement`] works out the next changes afresh from the reports. A directory leader
 //! that dies in the middle of a move leaves a range half moved, and its successor finishes the
 //! move. Only the choices that reports cannot show are stored: which zone anchors the cells, which
-//! nodes were given up, how long a zone has been waited for, and how far apart the zones are.
+//! nodes were given up, and how long a zone has been waited for.
 //!
 //! **Two directory leaders may overlap,** since the requests of a deposed leader can arrive late.
 //! Rows are therefore written by compare-and-set, and range ids are reserved in blocks the same
@@ -77,9 +77,7 @@
 mod absences;
 mod change_queue;
 mod directory_leader;
-mod distances;
 mod done_orders;
-mod first_voters;
 mod holdings;
 mod ids;
 mod leaderless;
@@ -95,6 +93,6 @@ mod suitability;
 
 pub use directory_leader::{DirectoryLeader, Task};
 pub use policy::Policy;
-pub use regions::Regions;
+pub use regions::RegionLimits;
 pub use round::{Placed, PlacementRound};
 pub use store::row_of_decommissioned;

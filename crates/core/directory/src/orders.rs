@@ -12,7 +12,7 @@ use tally_types::{
 };
 
 use crate::{
-    distances::Distances,
+    RegionLimits,
     node_table::NodeTable,
     placement::{ChangeKind, PlannedChange},
     range_table::{RangeEntry, RangeTable},
@@ -104,11 +104,11 @@ impl<C> Orders<C> {
         now: Uptime,
         range_table: &RangeTable,
         node_table: &NodeTable,
-        distances: &Distances,
+        regions: &RegionLimits,
     ) -> Vec<(Order, PlannedChange)> {
         let mut queues = BTreeMap::<RangeId, Vec<(&Order, ChangeKind)>>::new();
         for open in self.open.iter_mut().filter(|open| open.is_due(now)) {
-            match check(now, open, range_table, node_table, distances) {
+            match check(now, open, range_table, node_table, regions) {
                 Ok(Some(PlannedChange { range, kind })) => {
                     queues.entry(range).or_default().push((&open.order, kind));
                 }
@@ -268,7 +268,7 @@ fn check<C>(
     Open { order, given, .. }: &Open<C>,
     range_table: &RangeTable,
     node_table: &NodeTable,
-    distances: &Distances,
+    regions: &RegionLimits,
 ) -> Result<Option<PlannedChange>, String> {
     let voters = |range: RangeId| match range_table.get(range) {
         Some(entry) => Ok(&entry.descriptor().voters),
@@ -302,8 +302,8 @@ fn check<C>(
                 (true, false) if duty == Duty::Decommission => {
                     Err(format!("to: node {to} is being decommissioned"))
                 }
-                _ => match checked_move(voters, Some(from), to, node_table, distances) {
-                    Ok(kind) => Ok(kind.map(|kind| PlannedChange { range, kind })),
+                _ => match checked_move(voters, Some(from), to, node_table, regions) {
+                    Ok(kind) => Ok(Some(PlannedChange { range, kind })),
                     Err(reason) => Err(format!("to: {reason}")),
                 },
             }
@@ -318,7 +318,7 @@ fn check<C>(
             Some(entry)
                 if entry.descriptor().span.start > Span::of_prefix(DIRECTORY_PREFIX).end =>
             {
-                let kind = step_to_merge(now, *given, entry, range_table, node_table, distances)?;
+                let kind = step_to_merge(now, *given, entry, range_table, node_table, regions)?;
                 Ok(kind.map(|kind| PlannedChange { range, kind }))
             }
             Some(_) => Err(format!("range: no range of data comes before range {range}")),
@@ -328,34 +328,27 @@ fn check<C>(
     }
 }
 
-/// A move, unless it would give a region half of the votes. `None` until that is clear.
+/// A move, unless it would give a region too many votes.
 fn checked_move(
     voters: &[NodeId],
     from: Option<NodeId>,
     to: NodeId,
     node_table: &NodeTable,
-    distances: &Distances,
-) -> Result<Option<ChangeKind>, String> {
+    regions: &RegionLimits,
+) -> Result<ChangeKind, String> {
     let zone = |node: NodeId| node_table.zone_of(node);
     let changes_zones = !voters.contains(&to) && from.map(zone) != Some(zone(to));
     if changes_zones {
-        let regions = distances.regions();
-        if regions.is_in_doubt() {
-            return Err("no vote changes zones until all zones have been measured afresh".into());
-        }
-        if regions.cannot_place(zone(to)) {
-            return Ok(None);
+        if let Some(objection) = regions.objection_to(zone(to)) {
+            return Err(objection.into());
         }
         let zones = voters.iter().copied().map(zone);
         if let Some(region) = regions.overfilled_by(zones, from.map(zone), zone(to)) {
-            if !distances.have_lasted() {
-                return Ok(None);
-            }
             let region = regions.describe(region);
-            return Err(format!("node {to} would give {region} half of the range's votes or more"));
+            return Err(format!("node {to} would give {region} too many of the range's votes"));
         }
     }
-    Ok(Some(ChangeKind::Move { from, to: Some(to) }))
+    Ok(ChangeKind::Move { from, to: Some(to) })
 }
 
 /// The next change for a range that is to merge. Like placement's merges, it first moves to the nodes
@@ -366,12 +359,12 @@ fn step_to_merge(
     right: &RangeEntry,
     range_table: &RangeTable,
     node_table: &NodeTable,
-    distances: &Distances,
+    regions: &RegionLimits,
 ) -> Result<Option<ChangeKind>, String> {
     let Some(left) = range_table.ending_at(&right.descriptor().span.start) else { return Ok(None) };
     let [own, others] = [right, left].map(|entry| &entry.descriptor().voters);
     let zone = |node: NodeId| node_table.zone_of(node);
-    let region = |node: NodeId| distances.regions().of(zone(node));
+    let region = |node: NodeId| regions.of(zone(node));
     let sources = own.iter().copied().filter(|node| !others.contains(node));
     let source_for = |to| {
         sources.clone().min_by_key(|&from| (zone(from) != zone(to), region(from) != region(to)))
@@ -385,7 +378,9 @@ fn step_to_merge(
     let has_reported = node_table.get(to).is_some_and(|it| it.worked_at > Some(given));
     match &right.status.size {
         Some(size) if size.bytes > MERGE_LIMIT => Err("the range is too large to merge".into()),
-        Some(_) if has_reported => checked_move(own, source_for(to), to, node_table, distances),
+        Some(_) if has_reported => {
+            checked_move(own, source_for(to), to, node_table, regions).map(Some)
+        }
         _ => Ok(None),
     }
 }

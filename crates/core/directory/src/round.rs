@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tally_types::{RangeId, RangeStatus, Route, Uptime};
 
 use crate::{
-    Policy, Regions,
+    Policy, RegionLimits,
     change_queue::Proposal,
     node_table::REPORT_TTL,
     placement::{self, ChangeKind, Freedom, NodeView, RangeView, View},
@@ -39,7 +39,7 @@ pub struct PlacementRound {
     pub(crate) news: Vec<(Uptime, News)>,
     /// `None` while the directory leader warms up. The round then only takes in the news.
     pub(crate) nodes: Option<Vec<NodeView>>,
-    pub(crate) regions: Regions,
+    pub(crate) regions: RegionLimits,
     pub(crate) anchor_zone: Option<u16>,
     /// The changes under way.
     pub(crate) pending: BTreeMap<RangeId, ChangeKind>,

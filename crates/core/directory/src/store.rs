@@ -79,9 +79,8 @@ pub enum Fact {
     /// The zone has been out for at least this long.
     Outage(u16, Duration),
     DoneOrder(DoneOrder),
-    /// The least round trip between two zones, the lower first.
+    /// Format 11 inferred regions, and stored this and the next for that. A directory leader deletes both.
     Distance(u16, u16, Duration),
-    /// The cluster has regions that have lasted.
     Regions {
         is_in_doubt: bool,
     },

@@ -1,10 +1,10 @@
 //! What a node is told when it starts.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tally_directory::Policy;
 use tally_types::{
-    MERGE_LIMIT, Member, NodeId, Regions, TimestampLane,
+    MERGE_LIMIT, Member, NodeId, Setup, TimestampLane,
     limits::{MAX_LOCK_BYTES, Sizes},
 };
 
@@ -23,8 +23,11 @@ pub struct Config {
     pub cluster: String,
     /// This node.
     pub member: Member,
-    /// Which zones share a region. It must list this node's zone.
-    pub regions: Regions,
+    /// What it reports of itself for comparison. The table of regions must list this node's zone.
+    pub setup: Arc<Setup>,
+    /// The zones of other nodes, as an earlier process last knew them. While one voter is silent, they are
+    /// how a range knows that all its voters are in one region, and may move a vote out of it.
+    pub known_zones: Vec<(NodeId, u16)>,
     /// Nodes to ask for the way to the directory.
     pub seeds: Vec<NodeId>,
     /// The node refuses to serve while its clock's uncertainty ε is above this limit, which must be
@@ -66,7 +69,8 @@ impl Config {
         Self {
             cluster: String::new(),
             member,
-            regions: Regions::default(),
+            setup: Arc::default(),
+            known_zones: Vec::new(),
             seeds,
             epsilon_limit,
             boot_token: None,

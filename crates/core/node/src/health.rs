@@ -8,7 +8,6 @@
 pub(crate) mod engine_watch;
 pub(crate) mod peer_timer;
 pub(crate) mod quarantine;
-pub(crate) mod zone_timer;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -57,7 +56,6 @@ pub(crate) struct HealthMonitor {
     hung: bool,
     pub engine: engine_watch::EngineWatch,
     pub peer_timer: peer_timer::PeerTimer,
-    pub zone_timer: zone_timer::ZoneTimer,
     worse_since: Option<Uptime>,
     unfit_until: Uptime,
     slow_until: Uptime,
@@ -82,7 +80,6 @@ impl HealthMonitor {
             hung,
             engine: Default::default(),
             peer_timer: Default::default(),
-            zone_timer: Default::default(),
             worse_since,
             unfit_until,
             slow_until,

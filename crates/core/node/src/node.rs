@@ -24,8 +24,8 @@ use std::{mem, sync::Arc, time::Duration};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
 use tally_range::{
-    Actions, Fitness, Host, Incarnation, RaftMessage, Replica, ReplicaTrust, Sender, TenureId,
-    timing,
+    Actions, Fitness, Geography, Host, Incarnation, RaftMessage, Replica, ReplicaTrust, Sender,
+    TenureId, timing,
 };
 use tally_routing::Router;
 use tally_storage::{Engine, Log};
@@ -162,6 +162,9 @@ impl Node {
         let stamped = latest + timing::max_stamp_ahead(config.epsilon_limit);
         let seeds: [u64; 5] = std::array::from_fn(|_| rng.random());
         let mut host = Host::new(id, incarnation, config.epsilon_limit, log, rng);
+        host.geography = Geography::new(config.setup.regions.clone());
+        host.geography.hear(id, config.member.zone);
+        host.geography.learn(config.known_zones.iter().copied());
         let mut node = Self {
             monitor: HealthMonitor::new(config.epsilon_limit, stamped),
             has_uncertain_start: clock.epsilon() > config.epsilon_limit,
@@ -454,6 +457,9 @@ impl Node {
             // An empty frame is enough to tell the sender of the new incarnation, or of the cluster.
             self.outbox.to(from);
         } else {
+            if self.host.geography.hear(from, credentials.zone) {
+                self.review_regions();
+            }
             for route in frame.greeting {
                 self.router.learn_from_leader(self.host.uptime, route);
             }
@@ -472,7 +478,6 @@ impl Node {
                     self.outbox.to(from).checks.push(answer);
                 }
             }
-            frame.pings.into_iter().for_each(|ping| self.receive_ping(from, ping));
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
         self.take_in_groups(&mut frame.calls, Self::prefetch_calls, |node, call| {
@@ -500,6 +505,13 @@ impl Node {
         if self.outbox.note_incarnation(frame) {
             self.host.checks.forget(from);
             self.with_each(|replica, _| replica.forget_member(from));
+        }
+    }
+
+    /// Call it after a change of the host's geography.
+    fn review_regions(&mut self) {
+        if self.config.setup.regions.commit_in_two() {
+            self.with_each(|replica, host| replica.review_regions(host));
         }
     }
 

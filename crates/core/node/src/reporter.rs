@@ -35,8 +35,6 @@ pub(crate) struct Reporter {
     /// The list in the directory's last answer, until the driver is given it.
     pub denylist: Option<Denylist>,
     pub obstruction: Obstruction,
-    /// As in the directory's last answer.
-    pub allows_first_write: bool,
     /// When the directory's leaseholder, or one that was asked in its place, last answered.
     pub reached_cluster: Uptime,
     /// When the node last had every replica that it should.

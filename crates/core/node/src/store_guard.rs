@@ -195,8 +195,9 @@ impl StoreGuard {
         replicas: &ReplicaTable,
         host: &Host,
     ) {
+        let zone = host.geography.zone_of(host.id).expect("a node knows its own zone");
         for (to, frame) in frames {
-            let mut credentials = self.identity.credentials(*to);
+            let mut credentials = self.identity.credentials(*to, zone);
             credentials.met = host.meetings.report();
             credentials.newest = self.newest_beside_votes(frame, *to, replicas, host);
             frame.credentials = Some(Box::new(credentials));

@@ -60,6 +60,8 @@ pub(crate) struct Group {
     pub era: Era,
     /// The replica has had a tenure since it opened, and so has begun an era.
     pub has_served: bool,
+    /// See [`Self::is_confined`].
+    is_confined: bool,
     election: Election,
     early_appends: ReorderBuffer,
     unsynced: VecDeque<Unsynced>,
@@ -92,18 +94,21 @@ impl Group {
         let election = Election::new(eager, host.uptime);
         host.meetings.is_doubted |= !trust.is_confirmed();
 
-        Self {
+        let mut group = Self {
             range: state.descriptor.id,
             node,
             trust,
             disk: state.stores.disk(host),
             era: state.eras.current(),
             has_served: false,
+            is_confined: false,
             election,
             early_appends: ReorderBuffer::default(),
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,
-        }
+        };
+        group.review_regions(&state.descriptor, host);
+        group
     }
 
     pub fn term(&self) -> u64 {

@@ -11,8 +11,8 @@ use tally_types::{
 };
 
 use crate::{
-    Child, Fetch, LeaderChecks, Meetings, NodeCeiling, RaftMessage, RowAnswers, StoreId, Writes,
-    timing,
+    Child, Fetch, Geography, LeaderChecks, Meetings, NodeCeiling, RaftMessage, RowAnswers, StoreId,
+    Writes, timing,
 };
 
 /// The node, as a replica sees it: the time, the progress of its stores, the state that its ranges
@@ -25,6 +25,9 @@ pub struct Host {
 
     /// The cluster's limit on ε.
     epsilon_limit: Duration,
+
+    /// Where the nodes are. After a change, each replica must [review its regions](crate::Replica::review_regions).
+    pub geography: Geography,
 
     /// For timers.
     pub uptime: Uptime,
@@ -84,6 +87,7 @@ impl Host {
             id,
             incarnation,
             epsilon_limit,
+            geography: Geography::default(),
             uptime: Uptime::ZERO,
             clock: None,
             fitness: Fitness::Unable,

@@ -113,6 +113,7 @@ mod deferred;
 mod eras;
 mod farewell;
 mod fragment;
+mod geography;
 mod group;
 mod host;
 mod lane_table;
@@ -138,6 +139,7 @@ mod writes;
 pub use adoption::Adoption;
 pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, FilePoll, PollResult, end_of_period};
 pub use farewell::Farewell;
+pub use geography::Geography;
 pub use group::{Fetch, ReplicaTrust};
 pub use host::{
     Actions, Event, Fitness, Host, Incarnation, LogBatch, LogPressure, RangeEffect, Stores,

@@ -137,6 +137,11 @@ impl Replica {
         self.promises = Promises::assuming(host.promised);
     }
 
+    /// Follows a change of [`Host::geography`].
+    pub fn review_regions(&mut self, host: &Host) {
+        self.group.review_regions(&self.state.descriptor, host);
+    }
+
     /// Shuts the replica down. Sends every caller elsewhere, and returns the log as it will be once
     /// all pending writes are done.
     pub fn close(mut self, host: &mut Host) -> StoredLog {

@@ -1,12 +1,12 @@
 //! Nodes, and what they and operators say to the directory.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, Descriptor, LaneRequest, LaneResponse, LogPoint, OrderId, Position, RangeId,
-    RangeStatus, Route, Span, Timestamp, TimestampLane,
+    RangeStatus, Regions, Route, Span, Timestamp, TimestampLane,
 };
 
 /// Names a node, from 1 to [`NodeId::LIMIT`] - 1. A node keeps its id when its disk is replaced.
@@ -100,10 +100,21 @@ pub struct Health {
     pub free_lanes: Option<u16>,
     /// How the nodes that share its ranges answer its heartbeats.
     pub peers: Vec<PeerTiming>,
-    /// How one node answers its pings, of each zone that has none of those.
-    pub other_zones: Vec<PeerTiming>,
     /// What the directory last told it of itself.
     pub suitability: Suitability,
+    /// What it was started with.
+    pub setup: Arc<Setup>,
+}
+
+/// What a node was started with, as far as that is compared between nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setup {
+    /// Its version and its commit.
+    pub release: String,
+    /// Its table of regions.
+    pub regions: Regions,
+    /// Its other settings that must be the same on every node, by name.
+    pub settings: BTreeMap<String, String>,
 }
 
 /// How one peer answers a node's heartbeats.
@@ -224,9 +235,6 @@ pub struct ReportResponse {
     pub lane: LaneResponse,
     /// How good a place for leases the node is.
     pub suitability: Suitability,
-    /// Whether a cluster that is still blank may be written to. It may not while one region may have a
-    /// majority of its first voters.
-    pub allows_first_write: bool,
 }
 
 /// The directory leader's question to every leaseholder: which ranges do you still lead, now that

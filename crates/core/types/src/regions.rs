@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeSet, fmt};
 
+use serde::{Deserialize, Serialize};
+
 /// Names a region within one table: its lowest zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RegionId(pub u16);
@@ -9,7 +11,7 @@ pub struct RegionId(pub u16);
 /// A table of regions. By default it lists no zones, and all of them are in one region.
 ///
 /// Two tables that group the zones alike are equal, in whatever order they were written.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Regions(Vec<Vec<u16>>);
 
 /// Why lists of zones are no table of regions.

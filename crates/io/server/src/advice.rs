@@ -207,7 +207,7 @@ fn crowding(nodes: &[NodeStatus], range: &RangeInfo) -> Option<String> {
     Some(format!("Range {id} has {most} of its {all} votes in zone {zone}. {remedy}"))
 }
 
-fn name(nodes: &[NodeId]) -> String {
+pub(crate) fn name(nodes: &[NodeId]) -> String {
     let ids: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
     format!("{} {}", if ids.len() == 1 { "node" } else { "nodes" }, ids.join(", "))
 }

@@ -3,6 +3,8 @@
 //! Each node works out the facts about itself once. Its `/readyz` and its metrics show them, and it reports
 //! them to the directory, from which they come here.
 
+mod setups;
+
 use std::collections::BTreeSet;
 
 use tally_client::RangeInfo;
@@ -34,6 +36,8 @@ pub struct Assessment {
     pub hazards: Vec<String>,
     /// What to do, if some ranges have lost their majority.
     pub advice: Option<String>,
+    /// What is worth a look, but leaves the cluster well: mixed releases, and doubts of the table of regions.
+    pub notes: Vec<String>,
 }
 
 impl Assessment {
@@ -48,6 +52,7 @@ impl Assessment {
             health.broken_links.iter().map(move |peer| [id.min(*peer), id.max(*peer)])
         });
         let mut hazards = advice::on_hazards(nodes, ranges);
+        hazards.extend(setups::disagreements(nodes));
         // Nothing depends on a learner.
         let votes = |id| ranges.iter().any(|range| range.replicas.contains(&id));
         hazards.extend(nodes.iter().filter_map(|node| lag(node).filter(|_| votes(node.member.id))));
@@ -64,6 +69,7 @@ impl Assessment {
             broken_links: links.collect(),
             hazards,
             advice: advice::on_lost_majority(nodes, ranges),
+            notes: setups::notes(nodes),
         }
     }
 

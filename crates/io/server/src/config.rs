@@ -2,6 +2,7 @@
 
 mod memory;
 mod regions;
+mod setup;
 
 use std::{fmt, fs, net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
 
@@ -14,7 +15,7 @@ use tally_security::{Identity, Subject, TokenHash};
 use tally_system::address;
 use tally_types::{Member, NodeId};
 
-pub use self::{memory::Budgets, regions::RegionsSetting};
+pub use self::{memory::Budgets, regions::RegionsSetting, setup::release};
 use crate::{Faults, LogFormat};
 
 /// A node's settings. In a TOML file they have the flags' names, with `_` for `-`.
@@ -133,7 +134,8 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub epsilon_limit: Duration,
-    /// How long users' own keys keep their old versions. The ledger keeps its history for good.
+    /// How long users' own keys keep their old versions. The ledger keeps its history for good. The same
+    /// on every node.
     #[arg(long, env = "TALLYDB_RETENTION", default_value = "1h")]
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -146,7 +148,7 @@ pub struct Config {
     // before history outgrows the disks. See journal/archive.md.
     #[arg(long, env = "TALLYDB_ARCHIVE", value_name = "URL")]
     pub archive: Option<String>,
-    /// The age at which history moves to the `archive`.
+    /// The age at which history moves to the `archive`. The same on every node.
     #[arg(long, env = "TALLYDB_ARCHIVE_AFTER", default_value = "1h")]
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -368,7 +370,7 @@ impl Config {
         const BYTES_PER_RESERVATION: usize = 200;
         let mut node = tally_node::Config::new(self.member(), self.seed_ids(), rand::random());
         node.cluster = self.cluster.clone();
-        node.regions = self.regions.clone().unwrap_or_default().0;
+        node.setup = self.setup().into();
         node.epsilon_limit = self.epsilon_limit;
         node.retention = self.retention;
         node.archive_after = self.archive.is_some().then_some(self.archive_after);

@@ -78,6 +78,7 @@ pub fn node_config(
     node.is_copy = !is_guarded && !config.is_alone;
     node.has_moved = seal.address.is_some_and(|it| it != node.member.peer) && !config.is_alone;
     node.sealed = seal.synced;
+    node.known_zones = dir.zones().unwrap_or_default().into_iter().collect();
     // The token is not of such a copy. No other copy is saved by it.
     node.boot_token = boot_token.filter(|_| is_guarded || node.is_copy);
     Ok(node)
@@ -245,6 +246,13 @@ impl Driver {
             // The store may be an old volume, of a cluster that grew in an earlier release.
             if self.config.has_other_seeds() {
                 tracing::error!("stopping: `seeds` names other nodes, but {}", advice::NEVER_GROWS);
+                process::exit(1);
+            }
+            if self.config.regions.as_ref().is_some_and(|it| it.0.commit_in_two()) {
+                tracing::error!(
+                    "stopping: `regions` asks for commits in two regions, but {}",
+                    advice::NEVER_GROWS
+                );
                 process::exit(1);
             }
             if !self.peers.stay_alone(cluster, self.dir.clone()) {

@@ -97,7 +97,7 @@ mod transit;
 mod unsent;
 
 pub use cluster_args::{ClusterArgs, ClusterDescription};
-pub use config::{Config, ConfigArgs, RegionsSetting, Seed};
+pub use config::{Config, ConfigArgs, RegionsSetting, Seed, release};
 pub use data_dir::readdress;
 pub use faults::{DiskFaults, Faults, NetworkFaults, ZoneDelay};
 pub use lab::{Act, Acts, RunningAct};

@@ -168,10 +168,11 @@ impl Peers {
     /// Takes the addresses that the last process left in `dir`, and keeps them up to date there. So a
     /// cluster that restarts needs no seed. They are only hints, and a failure to write them is ignored.
     ///
-    /// Likewise for the nodes that are decommissioned, which must be refused before the directory answers.
+    /// Likewise for their zones, and for the nodes that are decommissioned, which must be refused before the directory answers.
     pub fn keep_addresses(self: &Arc<Self>, dir: &Arc<DataDir>) -> io::Result<()> {
         let mut written = dir.addresses().unwrap_or_default();
         self.book.write().recall(&self.me, written.clone());
+        let mut written_zones = dir.zones().unwrap_or_default();
         let write = |list: &Denylist| dir.write_decommissioned(&self.cluster, list);
         let mut refused = recall(dir.decommissioned(&self.cluster), write)?;
         self.refuse(refused.clone());
@@ -184,6 +185,11 @@ impl Peers {
                 // A node that knows of no other has nothing to add to what is there.
                 if record.len() > 1 && record != written && dir.write_addresses(&record).is_ok() {
                     written = record;
+                }
+                let mut zones = written_zones.clone();
+                zones.extend(peers.members().iter().map(|member| (member.id, member.zone)));
+                if zones.len() > 1 && zones != written_zones && dir.write_zones(&zones).is_ok() {
+                    written_zones = zones;
                 }
                 let list = peers.book.read().denylist().clone();
                 if list != refused && dir.write_decommissioned(&peers.cluster, &list).is_ok() {

@@ -145,7 +145,7 @@ impl Server {
         if let Some(address) = config.pg_listen {
             listen_for_sql(address, config.clone(), identity.clone())?;
         }
-        let release = format!("{} {}", env!("CARGO_PKG_VERSION"), tally_types::describe_formats());
+        let release = format!("{} {}", crate::release(), tally_types::describe_formats());
         tracing::info!(cluster = config.cluster, member = ?config.member(), release, "listening");
         Ok(Self { frame_runtime, peer, grpc, http, identity, clock, signals })
     }

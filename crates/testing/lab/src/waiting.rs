@@ -1,10 +1,13 @@
 //! Waiting for nodes to come up, and saying why they did not.
 
-use std::{fs, net::TcpStream, time::Duration};
+use std::{collections::BTreeSet, fs, net::TcpStream, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use tally_directory::placement::voters_for;
-use tally_server::proto::{Nodes, Range, Ranges};
+use tally_server::{
+    RegionsSetting,
+    proto::{Nodes, Range, Ranges},
+};
 use tally_types::NodeId;
 
 use crate::{Manifest, Node, State, retry};
@@ -47,8 +50,17 @@ impl Manifest {
             let Ranges { ranges, .. } = gateway.get("/v1/ranges")?;
             let whole = |range: &Range| range.leader.is_some() && range.replicas.len() >= voters;
             ensure!(!ranges.is_empty() && ranges.iter().all(whole), "a range is not whole");
+            ensure!(!ranges.iter().any(|it| self.is_confined(it)), "a range is in one region");
             Ok(())
         })
+    }
+
+    /// Whether a range takes no writes, since all its voters are in one region of three or more.
+    fn is_confined(&self, range: &Range) -> bool {
+        let RegionsSetting(regions) = &self.regions;
+        let voters = self.nodes.iter().filter(|node| range.replicas.contains(&node.id.0.into()));
+        let homes = BTreeSet::from_iter(voters.map(|node| regions.of(node.zone)));
+        regions.commit_in_two() && homes.len() == 1
     }
 
     /// Waits until `check` passes, but gives up at once if one of the `nodes` dies.

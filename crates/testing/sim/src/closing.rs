@@ -229,6 +229,9 @@ impl World {
         let decommissioned = self.decommissioned();
         let is_member = |node| !decommissioned.contains(&node);
         for (&range, descriptor) in &ranges {
+            if self.layout.are_confined(&descriptor.voters) {
+                return Err(format!("range {range} has yet to get a vote in a second region"));
+            }
             for node in descriptor.members() {
                 require(self.replica(node, range).is_some(), node, range, "lacks")?;
                 require(is_member(node), node, range, "is refused, though it has")?;

@@ -3,8 +3,10 @@
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch};
-use tally_storage::{Answer, Archive, Engine, Error, Log, MemoryEngine, MemoryLog, Query};
-use tally_types::Denylist;
+use tally_storage::{
+    Answer, Archive, Engine, Error, Log, LogPoint, LogWrite, MemoryEngine, MemoryLog, Query,
+};
+use tally_types::{Denylist, NodeId, RangeId};
 
 use crate::Rng;
 
@@ -23,6 +25,7 @@ pub struct Disk {
     /// Whether any block was ever damaged on purpose. If not, an error is the engine's own fault.
     pub(crate) was_damaged: bool,
     pub(crate) denylist: Denylist,
+    pub(crate) zones: Vec<(NodeId, u16)>,
     pub(crate) log: Arc<MemoryLog>,
     pub(crate) engine: MemoryEngine,
 }
@@ -58,8 +61,8 @@ impl Disk {
         let (log, engine) = (Arc::new((*self.log).clone()), self.engine.clone());
         engine.mend_blocks();
         log.mend_entries();
-        let image =
-            Self { was_damaged: false, denylist: self.denylist.clone(), log, engine, ..*self };
+        let (denylist, zones) = (self.denylist.clone(), self.zones.clone());
+        let image = Self { was_damaged: false, denylist, zones, log, engine, ..*self };
         image.lose_power(rng);
         image
     }
@@ -130,6 +133,8 @@ impl DiskPart {
 pub(crate) struct Backlog {
     log: Vec<(LogBatch, BootToken)>,
     syncing: bool,
+    /// The entries that have been written, and that the next sync covers.
+    pub appended: Vec<(RangeId, LogPoint)>,
     engine: VecDeque<EngineBatch>,
     writing: bool,
     flushed: u64,
@@ -164,6 +169,12 @@ impl Backlog {
             self.syncing = true;
             for (batch, _) in self.log.drain(..) {
                 disk.log.write(&batch.writes, false).expect(INFALLIBLE);
+                for (range, write) in &batch.writes {
+                    let LogWrite::Append(entries) = write else { continue };
+                    let points =
+                        entries.iter().map(|it| LogPoint { index: it.index, term: it.term });
+                    self.appended.extend(points.map(|point| (*range, point)));
+                }
             }
         }
         if !self.engine.is_empty() && !mem::replace(&mut self.writing, true) {

@@ -1,6 +1,7 @@
 //! The invariants that are checked after every step of every node, with a view that no client has.
 
 mod lanes;
+mod regions;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,6 +10,7 @@ use tally_range::{Replica, TenureId};
 use tally_types::{AdoptionStage, Descriptor, Map, NodeId, RangeId, Reply, Response, Timestamp};
 
 use self::lanes::LaneInvariants;
+pub(crate) use self::regions::SyncedEntries;
 use crate::{World, world::index};
 
 /// One tenure, as last seen.
@@ -92,7 +94,9 @@ impl World {
         invariants.lanes.note_holder((id, machine.incarnation), node.lane());
         invariants.release(id, machine.incarnation, |range| node.replica(range));
         for replica in node.replicas() {
-            invariants.agreement(id, replica, &mut news);
+            if invariants.agreement(id, replica, &mut news) {
+                machine.synced.check(&self.layout, replica.state());
+            }
             invariants.closed_timestamp(id, replica);
             // A shut range is above only what survived. Clients are let in above the rest too.
             if invariants.trusts_clocks && !replica.descriptor().is_unverified() {
@@ -115,14 +119,15 @@ impl Invariants {
         self.running.clear();
     }
 
-    /// Replicas that have applied as much of one log are in the same state.
-    fn agreement(&mut self, node: NodeId, replica: &Replica, news: &mut Vec<String>) {
+    /// Replicas that have applied as much of one log are in the same state. Returns whether this one has
+    /// applied anything since it was last seen.
+    fn agreement(&mut self, node: NodeId, replica: &Replica, news: &mut Vec<String>) -> bool {
         let state = replica.state();
         let (descriptor, index) = (&state.descriptor, state.applied.index);
         let range = descriptor.id;
         let is_outdated = descriptor.standing == AdoptionStage::Outdated;
         if self.applied.insert((node, range), index) == Some(index) || is_outdated {
-            return;
+            return false;
         }
         let found = (state.applied.term, state.locks.count());
         let first = self.entries.entry((range, index)).or_insert(found);
@@ -137,6 +142,7 @@ impl Invariants {
             let is_minority = 2 * votes < descriptor.voters.len();
             assert!(is_minority, "{region:?} have half of the votes of {}", describe(descriptor));
         }
+        true
     }
 
     /// A recovery rests on this, so it must hold whatever the clocks say.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tally_directory::Policy;
 use tally_node::{Config, Limits};
 use tally_routing::Relays;
-use tally_types::{Member, NodeId, Timestamp, limits::Sizes};
+use tally_types::{Member, NodeId, Regions, Setup, Timestamp, limits::Sizes};
 
 use crate::{Rng, ms};
 
@@ -20,6 +20,8 @@ pub struct Layout {
     pub spares: u16,
     /// Zones that have only spares.
     pub new_zones: u16,
+    /// The table of regions, which must list every zone.
+    pub regions: Regions,
     /// The uncertainty of a healthy clock.
     pub epsilon: Duration,
     /// The least time from one node to another.
@@ -56,6 +58,7 @@ impl Layout {
             voters,
             spares: 0,
             new_zones: 0,
+            regions: Regions::default(),
             epsilon: ms(4),
             latency: ms(1),
             jitter: ms(1) / 10,
@@ -124,6 +127,7 @@ impl Layout {
             voters: rng.pick(&[1, 3, 3, 3, 5, 5, 5, 5]),
             spares: rng.pick(&[0, 0, 1, 2, 3]),
             new_zones: 0,
+            regions: Regions::default(),
             epsilon: rng.pick(&[Duration::from_micros(50), ms(4), ms(4), ms(30)]),
             latency: rng.pick(&[Duration::from_micros(50), ms(1), ms(1), ms(10)]),
             jitter: rng.pick(&[Duration::ZERO, ms(1) / 10, ms(3)]),
@@ -145,7 +149,42 @@ impl Layout {
         // So few that a blackout or two has lanes granted again.
         let scarce = 2 * (layout.voters + layout.spares);
         layout.limits.timestamp_lanes = rng.pick(&[scarce, layout.limits.timestamp_lanes]);
+        layout.draw_regions(rng);
         layout
+    }
+
+    /// The same layout, with one region for each list of zones.
+    pub fn in_regions(self, regions: &[&[u16]]) -> Self {
+        let regions = Regions::new(regions.iter().map(|zones| zones.to_vec()).collect());
+        Self { regions: regions.expect("it is a table of regions"), ..self }
+    }
+
+    /// Most clusters get several regions. Often one has most of the founders, and sometimes all.
+    fn draw_regions(&mut self, rng: &mut Rng) {
+        if self.voters == 1 || rng.chance(0.3) {
+            return;
+        }
+        let may_spread = self.spares >= 2 && self.policy.automatic;
+        let tables: &[&[&[u16]]] = match (self.voters, may_spread && rng.chance(0.5)) {
+            (3, false) => &[&[&[1], &[2], &[3]], &[&[1, 2], &[3], &[4]]],
+            (3, true) => &[&[&[1, 2, 3], &[4], &[5]]],
+            (_, false) => &[
+                &[&[1, 2], &[3, 4], &[5]],
+                &[&[1, 2, 3], &[4], &[5]],
+                &[&[1, 2, 3, 4], &[5], &[6]],
+                &[&[1, 2, 3], &[4, 5]],
+            ],
+            (_, true) => &[&[&[1, 2, 3, 4, 5], &[6], &[7]]],
+        };
+        let regions = rng.pick(tables);
+        self.new_zones = regions.concat().len() as u16 - self.voters;
+        *self = self.clone().in_regions(regions);
+    }
+
+    /// Whether these nodes are all in one region, of three or more.
+    pub(crate) fn are_confined(&self, nodes: &[NodeId]) -> bool {
+        let region = |node: &NodeId| self.regions.of(self.zone(*node));
+        self.regions.commit_in_two() && nodes.iter().all(|it| region(it) == region(&nodes[0]))
     }
 
     pub(crate) fn founders(&self) -> Vec<NodeId> {
@@ -178,6 +217,7 @@ impl Layout {
         let (limits, policy) = (Limits { timestamp_lanes, ..self.limits }, self.policy.clone());
         Config {
             cluster: Self::CLUSTER.into(),
+            setup: Setup { regions: self.regions.clone(), ..Setup::default() }.into(),
             send_every: self.send_every,
             retention: self.retention,
             archive_after: self.archive_after,

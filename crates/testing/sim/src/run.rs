@@ -162,6 +162,10 @@ impl Plan {
 
     pub(crate) fn play(&self, world: &mut World, rng: &mut Rng) -> Counts {
         let end = world.time() + self.length;
+        if self.layout.are_confined(&self.layout.founders()) {
+            // No write is taken until a spare has a vote.
+            world.nodes().into_iter().for_each(|node| world.start(node));
+        }
         world.network.splits_off_heartbeats = rng.chance(0.5);
         let places = [None, Some(rng.pick(&world.nodes())), Some(rng.pick(&world.nodes()))];
         let places = places.into_iter().chain([None; 16]);

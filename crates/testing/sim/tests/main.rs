@@ -37,6 +37,7 @@ mod read_lists;
 mod readiness;
 mod reads_and_clocks;
 mod recoveries;
+mod regions;
 mod regressions;
 mod rejoin;
 mod restore;

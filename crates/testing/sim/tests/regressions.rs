@@ -97,6 +97,7 @@ fn placement_comes_to_rest_with_more_voters_than_zones() {
     for seed in 0..12 {
         let mut plan = Plan::new(seed);
         (plan.layout.voters, plan.layout.spares, plan.faults) = (3, 3, vec![Fault::Move]);
+        (plan.layout.new_zones, plan.layout.regions) = Default::default();
         let policy = &mut plan.layout.policy;
         (policy.automatic, policy.split_bytes, policy.merge_bytes) = (true, 8000, 4000);
         plan.run().verdict.unwrap();

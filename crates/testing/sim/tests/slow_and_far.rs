@@ -248,7 +248,11 @@ fn an_operator_can_still_give_a_far_node_a_lease() {
 /// Regions A, B and C, with two nodes in each zone of A and B.
 fn regions_with_spares(c: &[u16]) -> (Scene, [Vec<NodeId>; 3]) {
     let (a, b) = ([1, 2, 6, 7], [3, 4, 8, 9]);
-    let mut layout = Layout { spares: 3 + c.len() as u16, ..Layout::plain(5) };
+    let mut layout = Layout { spares: 3 + c.len() as u16, ..Layout::plain(5) }.in_regions(&[
+        &[1, 2],
+        &[3, 4],
+        &[5],
+    ]);
     (layout.policy.automatic, layout.policy.hold) = (true, ms(1000));
     (layout.policy.repair_after, layout.policy.zone_repair_after) = (ms(5000), ms(15_000));
     let mut scene = Scene::new(&layout, &[(10, 1), (20, 2)]);
@@ -284,9 +288,10 @@ fn two_regions_serve_without_the_third_however_long_one_of_them_was_away() {
 
 /// Nodes 6 to 9 each bring a zone of their own, to regions that have two votes already.
 #[test]
-fn a_new_zone_is_measured_before_it_gets_a_vote() {
+fn a_new_zone_gives_its_region_no_third_vote() {
     let (a, b, c, new) = ([1, 2, 8, 9], [3, 4, 6, 7], [5], nodes(&[6, 7, 8, 9]));
-    let mut layout = Layout { spares: 4, new_zones: 4, ..Layout::plain(5) };
+    let mut layout =
+        Layout { spares: 4, new_zones: 4, ..Layout::plain(5) }.in_regions(&[&a, &b, &c]);
     (layout.policy.automatic, layout.policy.hold) = (true, ms(1000));
     (layout.policy.repair_after, layout.policy.merge_bytes) = (ms(5000), 0);
     let accounts = Vec::from_iter((1..=ACCOUNTS).map(|it| (it * 10, 1)));

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tally_types::{
-    Descriptor, DirectoryRequest, Duty, NodeId, NodeStatus, Overload, Position, RangeId, Rejection,
-    Report, ReportResponse, Response, Timestamp, Uptime,
+    DirectoryRequest, Duty, NodeId, NodeStatus, Overload, Rejection, Report, ReportResponse,
+    Response, Timestamp, Uptime,
 };
 
 use super::DirectoryLeader;
-use crate::{first_voters, holdings::Holding, leaderless, node_table::REPORT_TTL, round::News};
+use crate::{holdings::Holding, leaderless, node_table::REPORT_TTL, round::News};
 
 /// How long a query waits for a report that would complete its answer.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -97,19 +97,8 @@ impl<C: Copy> DirectoryLeader<C> {
             routes: routes.map(|entry| entry.status.route.clone()).collect(),
             stamped: if has_a_past { self.highest_logged } else { Timestamp::ZERO },
             suitability,
-            allows_first_write: self.allows_first_write(now),
             ..report_response
         })
-    }
-
-    /// See [`ReportResponse::allows_first_write`].
-    pub fn allows_first_write(&self, now: Uptime) -> bool {
-        let Some(first) = self.range_table.get(RangeId::FIRST_DATA) else { return false };
-        let Descriptor { span, voters, .. } = &**first.descriptor();
-        // A cluster whose data has been split is not new. Without placement, the wait would never end.
-        span.end != Position::last()
-            || !self.policy.automatic
-            || first_voters::are_spread(now, voters, &self.node_table, &self.distances)
     }
 
     /// The number of a roll call that began after this incarnation of a node did. Begins a roll
@@ -184,7 +173,7 @@ impl<C: Copy> DirectoryLeader<C> {
         if let Some(health) = reporting.find(|health| health.hazard.is_none()) {
             health.hazard = self
                 .hazard(now)
-                .or_else(|| self.distances.advice(&self.node_table, &self.range_table));
+                .or_else(|| self.region_limits(now).advice(&self.node_table, &self.range_table));
         }
         nodes
     }

@@ -13,13 +13,12 @@ impl<C: Copy> DirectoryLeader<C> {
         if self.orders.is_empty() {
             return;
         }
-        if self.is_informed(now) && self.distances.is_reviewed() {
+        if self.is_informed(now) {
+            let regions = self.region_limits(now);
             for (order, change) in
-                self.orders.due(now, &self.range_table, &self.node_table, &self.distances)
+                self.orders.due(now, &self.range_table, &self.node_table, &regions)
             {
-                if !(matches!(order, Order::Split(_)) && self.holds_first_split(now)) {
-                    self.start(now, change, Some(order));
-                }
+                self.start(now, change, Some(order));
             }
             self.record_duties(now);
         }
@@ -30,12 +29,6 @@ impl<C: Copy> DirectoryLeader<C> {
             }
         }
         results.into_iter().for_each(|(operator, result)| self.answer_order(operator, result));
-    }
-
-    /// A split would end the wait of a blank cluster's first write, so it waits too.
-    fn holds_first_split(&self, now: Uptime) -> bool {
-        let size = self.range_table.get(RangeId::FIRST_DATA).and_then(|it| it.status.size.as_ref());
-        size.is_none_or(|it| it.bytes == 0) && !self.allows_first_write(now)
     }
 
     fn record_duties(&mut self, now: Uptime) {

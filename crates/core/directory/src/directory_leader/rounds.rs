@@ -74,7 +74,7 @@ impl<C: Copy> DirectoryLeader<C> {
             ranges,
             news: mem::take(&mut self.news),
             nodes,
-            regions: self.distances.regions().clone(),
+            regions: self.region_limits(now),
             anchor_zone: self.anchor_zone,
             pending: self.jobs.iter().map(|(range, job)| (*range, job.kind.clone())).collect(),
             restricted: manual.chain(failed).collect(),

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
-use tally_types::{Descriptor, NodeId, RangeId, Suitability};
+use tally_types::{Descriptor, NodeId, RangeId, RegionId, Suitability};
 
 use super::{ChangeKind, Freedom, NodeState, PlannedChange, RangeView, View, voters_for};
-use crate::{Policy, Regions};
+use crate::{Policy, RegionLimits};
 
 /// The most voters that a range has, and so the most zones that matter to it.
 pub const VOTERS: usize = 5;
@@ -95,7 +95,7 @@ impl<'a> Range<'a> {
 #[derive(Debug)]
 pub struct Projection<'a> {
     pub policy: &'a Policy,
-    pub regions: &'a Regions,
+    pub regions: &'a RegionLimits,
     pub nodes: Vec<Node>,
     pub ranges: Vec<Range<'a>>,
     /// The serving nodes of each zone, emptiest first.
@@ -236,16 +236,12 @@ impl<'a> Projection<'a> {
         self.ranges[range].voters.iter().map(|&voter| self.nodes[voter].zone_number)
     }
 
-    /// The region that has more than half of a range's votes, or would have once it is down to five.
-    pub fn dominant_region(&self, range: RangeIndex) -> Option<u16> {
-        let (region, votes) = self.regions.fullest(self.zones_of(range))?;
-        (2 * votes > self.ranges[range].voters.len().min(VOTERS)).then_some(region)
+    /// See [`RegionLimits::dominant`].
+    pub fn dominant_region(&self, range: RangeIndex) -> Option<RegionId> {
+        self.regions.dominant(self.zones_of(range)).map(|(region, _)| region)
     }
 
     /// Whether the region of `to` may have the vote of `from`, or a new one.
-    ///
-    /// A zone that was never measured may be in any region. So no vote enters it, and none leaves it while
-    /// one of the range's voters is silent.
     pub fn region_has_room(
         &self,
         range: RangeIndex,
@@ -253,19 +249,15 @@ impl<'a> Projection<'a> {
         to: NodeIndex,
     ) -> bool {
         let (from, to) = (from.map(|it| self.nodes[it].zone_number), self.nodes[to].zone_number);
-        let regions = self.regions;
-        let must_stay = from.is_some_and(|it| regions.is_unmeasured(it)) && !self.is_healthy(range);
-        if from != Some(to) && (must_stay || regions.cannot_place(to)) {
-            return false;
-        }
-        regions.overfilled_by(self.zones_of(range), from, to).is_none()
+        (from == Some(to) || self.regions.objection_to(to).is_none())
+            && self.regions.overfilled_by(self.zones_of(range), from, to).is_none()
     }
 
     /// Whether the zone of `to` may have one more of a range's votes: that of `from`, or a new one.
     ///
     /// A leaving node can wait, so its vote goes to no zone that would then have more than its own
     /// had. A lost node's may. But of three zones or more, none gets half of the votes, since
-    /// commits would then rest on that zone alone. Nor does a region.
+    /// commits would then rest on that zone alone. Regions have limits too.
     pub fn has_room(&self, range: RangeIndex, from: Option<NodeIndex>, to: NodeIndex) -> bool {
         if !self.region_has_room(range, from, to) {
             return false;

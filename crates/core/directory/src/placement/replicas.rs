@@ -116,7 +116,7 @@ pub fn follow_anchors(cluster: &mut Projection, cells: &Cells) {
     }
 }
 
-/// Moves a vote out of a region that has a majority, as one may from before its zones were measured.
+/// Moves a vote out of a region that has too many, as one may from the seeds, a recovery or an earlier table.
 pub fn spread_over_regions(cluster: &mut Projection, cells: &mut Cells) {
     for index in 0..cluster.ranges.len() {
         let Some(region) = cluster.dominant_region(index) else { continue };
@@ -130,7 +130,8 @@ pub fn spread_over_regions(cluster: &mut Projection, cells: &mut Cells) {
             |node: &NodeIndex| cluster.regions.of(cluster.nodes[*node].zone_number) == Some(region);
         let is_guest = |node| cells.guests(cluster, index).any(|guest| guest == node);
         let inside = range.voters.iter().copied().filter(is_inside);
-        let from = inside.max_by_key(|&voter| (beside(voter), is_guest(voter)));
+        let is_silent = |node: NodeIndex| !cluster.nodes[node].is_serving();
+        let from = inside.max_by_key(|&voter| (is_silent(voter), beside(voter), is_guest(voter)));
         let hosts = cluster.zones.iter().flatten().copied().filter(|node| {
             !is_inside(node)
                 && !range.voters.contains(node)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tally_types::{Key, NodeId, Position, RangeId, RangeStatus, Suitability};
 
 use super::Usage;
-use crate::Regions;
+use crate::RegionLimits;
 
 /// The cluster, as far as the directory leader knows it.
 #[derive(Debug)]
@@ -14,8 +14,8 @@ pub struct View<'a> {
     pub nodes: Vec<NodeView>,
     /// In order of key.
     pub ranges: Vec<RangeView<'a>>,
-    /// Which zones share a region.
-    pub regions: Regions,
+    /// How many of a range's votes each region may have.
+    pub regions: RegionLimits,
     /// The zone whose nodes have anchored the cells so far.
     pub anchor_zone: Option<u16>,
 }

@@ -3,7 +3,7 @@
 //! A transfer's coordinator asks the payee's leaseholder to prepare, and that asks a quorum. If the two are in
 //! different regions, that makes two wide-area round trips, one after the other. In one region it makes one.
 //!
-//! Nobody declares regions. A zone's region is the zones that it reaches much sooner than it reaches a quorum.
+//! Leases go by measured time, and not by the declared regions. Here a zone's region is the zones that it reaches much sooner than it reaches a quorum.
 //!
 //! The price is that fewer nodes do the leaseholders' work. So a region must have a fair part of the cores,
 //! and if it is overloaded all the same, leases *spill* to every near node until the load has fallen.

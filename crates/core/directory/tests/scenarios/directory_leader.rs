@@ -175,7 +175,8 @@ fn a_node_that_is_new_needs_no_roll_call() {
 #[test]
 fn a_directory_leader_with_a_slow_clock_reads_all_that_its_predecessors_wrote() {
     let (now, written) = (Uptime::ZERO, Timestamp::ZERO + seconds(100));
-    let mut directory_leader = DirectoryLeader::<()>::new(Policy::default(), 1, written, now);
+    let mut directory_leader =
+        DirectoryLeader::<()>::new(Policy::default(), Default::default(), 1, written, now);
     let (task, _) = directory_leader.take_requests().remove(0);
     let slow = Interval::around(written - seconds(10), Duration::ZERO);
     directory_leader.finished(now, task, Ok(Response::Clock(slow)));
@@ -482,7 +483,8 @@ fn a_directory_that_has_forgotten_its_rows_uses_no_id_twice() {
     toy.order(Order::Merge(toy.ranges.find(&at(20)).descriptor().id)).unwrap();
     toy.rows.0.clear();
     let policy = Policy { automatic: false, ..Policy::default() };
-    toy.directory_leader = DirectoryLeader::new(policy, 1, Timestamp(toy.now.0), toy.now);
+    toy.directory_leader =
+        DirectoryLeader::new(policy, Default::default(), 1, Timestamp(toy.now.0), toy.now);
     toy.run(seconds(3));
     toy.order(Order::Split(at(30))).unwrap();
 }

@@ -6,15 +6,16 @@ mod rows;
 mod traffic;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use tally_directory::{DirectoryLeader, Placed, Policy, Task};
 use tally_types::{
-    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, PeerTiming, Position,
-    RangeId, RangeStatus, Rejection, Report, ReportResponse, Request, Reshape, Response, Timestamp,
-    Uptime,
+    DataRequest, DirectoryRequest, Failure, Health, Member, NodeId, Order, Position, RangeId,
+    RangeStatus, Regions, Rejection, Report, ReportResponse, Request, Reshape, Response, Setup,
+    Timestamp, Uptime,
 };
 
 pub use ranges::{Range, Ranges};
@@ -33,8 +34,7 @@ pub struct Node {
     pub fit: bool,
     /// It reaches these nodes by way of a third.
     pub broken_links: Vec<NodeId>,
-    /// The zone whose distances it has, which need not be its own.
-    pub lies_in: u16,
+    pub setup: Arc<Setup>,
     /// It works, but its reports do not reach the directory leader.
     pub unheard: bool,
 }
@@ -70,8 +70,6 @@ pub struct Toy {
     pub rows: Rows,
     pub traffic: Traffic,
     pub writes: Writes,
-    /// The round trip between two zones, in milliseconds. Without it, nodes report none.
-    pub distance: Option<fn(u16, u16) -> u64>,
     pub delayed: Vec<Request>,
     /// Every change that the directory leader has asked for.
     pub asked: Vec<Reshape>,
@@ -81,6 +79,7 @@ pub struct Toy {
     /// How long the last step really spent in the directory leader, and in a round of placement.
     pub spent: Spent,
     policy: Policy,
+    regions: Regions,
     placed: Vec<(Uptime, Placed)>,
     in_flight: Vec<(Uptime, Task, Request)>,
     answers: Vec<Option<Result<Response, Rejection>>>,
@@ -110,11 +109,11 @@ impl Toy {
             rows: Rows::default(),
             traffic: Traffic::default(),
             writes: Writes::Work,
-            distance: None,
             delayed: Vec::new(),
             asked: Vec::new(),
             directory_leader: DirectoryLeader::new(
                 policy.clone(),
+                Regions::default(),
                 0,
                 Timestamp::ZERO,
                 Uptime::ZERO,
@@ -122,6 +121,7 @@ impl Toy {
             round_takes: Duration::ZERO,
             spent: Spent::default(),
             policy,
+            regions: Regions::default(),
             placed: Vec::new(),
             in_flight: Vec::new(),
             answers: Vec::new(),
@@ -153,9 +153,21 @@ impl Toy {
         let id = NodeId(self.nodes.len() as u16 + 1);
         let [peer, grpc, http] = ["peer", "grpc", "http"].map(|port| format!("node{id}:{port}"));
         let member = Member { id, zone, cores: 4, peer, grpc, http };
-        let (broken_links, lies_in) = (Vec::new(), zone);
-        let node = Node { member, up: true, fit: true, broken_links, lies_in, unheard: false };
+        let (broken_links, setup) = (Vec::new(), self.setup());
+        let node = Node { member, up: true, fit: true, broken_links, setup, unheard: false };
         self.nodes.insert(id, node);
+    }
+
+    /// Gives every node a table with these regions, as if all had restarted.
+    pub fn declare(&mut self, regions: &[&[u16]]) {
+        self.regions = Regions::new(regions.iter().map(|zones| zones.to_vec()).collect()).unwrap();
+        let setup = self.setup();
+        self.nodes.values_mut().for_each(|node| node.setup = setup.clone());
+        self.replace_directory_leader();
+    }
+
+    fn setup(&self) -> Arc<Setup> {
+        Arc::new(Setup { regions: self.regions.clone(), ..Setup::default() })
     }
 
     pub fn node(&mut self, id: u16) -> &mut Node {
@@ -165,8 +177,13 @@ impl Toy {
     /// Starts another directory leader. The requests of the old one stay in flight.
     pub fn replace_directory_leader(&mut self) -> Vec<usize> {
         self.now = self.now + TICK;
-        let directory_leader =
-            DirectoryLeader::new(self.policy.clone(), self.now.0, Timestamp::ZERO, self.now);
+        let directory_leader = DirectoryLeader::new(
+            self.policy.clone(),
+            self.regions.clone(),
+            self.now.0,
+            Timestamp::ZERO,
+            self.now,
+        );
         std::mem::replace(&mut self.directory_leader, directory_leader).take_callers()
     }
 
@@ -318,7 +335,6 @@ impl Toy {
             if !(tick + u64::from(id.0) * 37).is_multiple_of(100) && !changed.contains(id) {
                 continue;
             }
-            let (peers, other_zones) = self.timings_of(node);
             let status = |range: &Range| {
                 let span = &range.route.descriptor.span;
                 let is_watched = self.now >= range.since + seconds(1);
@@ -338,8 +354,7 @@ impl Toy {
                     epsilon: Duration::from_millis(4),
                     fit: node.fit,
                     broken_links: node.broken_links.clone(),
-                    peers,
-                    other_zones,
+                    setup: node.setup.clone(),
                     ..Health::default()
                 },
                 leases: self.ranges.led_by(*id).map(status).collect(),
@@ -355,26 +370,6 @@ impl Toy {
                 self.directory_leader.take_report(self.now, NOBODY, report, Default::default())
             });
         }
-    }
-
-    /// What a node measures of those that share a range with it, and of the others.
-    fn timings_of(&self, node: &Node) -> (Vec<PeerTiming>, Vec<PeerTiming>) {
-        let Some(distance) = self.distance else { return Default::default() };
-        let sets = self.ranges.iter().map(|range| &range.descriptor().voters);
-        let peers = BTreeSet::from_iter(sets.filter(|it| it.contains(&node.member.id)).flatten());
-        let direct = |a: &Node, b: &Node| {
-            let works = b.up && !a.broken_links.contains(&b.member.id);
-            works.then(|| distance(a.lies_in.min(b.lies_in), a.lies_in.max(b.lies_in)))
-        };
-        let timing = |&peer: &NodeId| {
-            let other = &self.nodes[&peer];
-            let by_way_of = |third| Some(direct(node, third)? + direct(third, other)?);
-            let detour = || self.nodes.values().filter_map(by_way_of).min();
-            let round_trip = direct(node, other).or_else(detour).map(Duration::from_millis);
-            PeerTiming { peer, round_trip, added_delay: Duration::ZERO, stalls: Duration::ZERO }
-        };
-        let others = self.nodes.keys().filter(|peer| **peer != node.member.id);
-        others.map(timing).partition(|it| peers.contains(&it.peer))
     }
 
     pub fn range(&self, id: RangeId) -> &Range {

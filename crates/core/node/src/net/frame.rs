@@ -12,7 +12,6 @@ use tally_types::{
 };
 
 use crate::{
-    health::zone_timer::Ping,
     net::{
         delta_list::{DeltaExchange, DeltaList},
         links::{BrokenLink, Detour},
@@ -48,7 +47,6 @@ pub struct Frame {
     pub(crate) credentials: Option<Box<Credentials>>,
     /// Where the directory is, for a node that does not report to it.
     pub(crate) greeting: Vec<Route>,
-    pub(crate) pings: Vec<Ping>,
     #[serde(skip)]
     pub(crate) bytes_read: usize,
 }
@@ -73,7 +71,6 @@ impl Frame {
             fragment: None,
             credentials: None,
             greeting: Vec::new(),
-            pings: Vec::new(),
             bytes_read,
         }
     }
@@ -138,9 +135,8 @@ impl Frame {
             snapshots.len(),
             calls.len(),
             replies.len(),
-            self.pings.len(),
         ];
-        items == [0; 7] && fragment.is_none() && self.checks.is_empty() && self.greeting.is_empty()
+        items == [0; 6] && fragment.is_none() && self.checks.is_empty() && self.greeting.is_empty()
     }
 
     /// About how many bytes of rows and records its replies have, on the side that sends it.

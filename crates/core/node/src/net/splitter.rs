@@ -76,12 +76,10 @@ impl Splitter {
             replies,
             fragment,
             greeting,
-            pings,
         } = frame;
         assert!(fragment.is_none(), "a fragment is not split again");
         parts.add(heartbeats, |frame| &mut frame.heartbeats);
         parts.add(heartbeat_responses, |frame| &mut frame.heartbeat_responses);
-        parts.add(pings, |frame| &mut frame.pings);
         parts.add(checks, |frame| &mut frame.checks);
         parts.add(raft, |frame| &mut frame.raft);
         parts.add(snapshots, |frame| &mut frame.snapshots);

@@ -15,7 +15,7 @@ use tally_types::{
     Call, DataRequest, Failure, Forward, History, Interval, NodeId, Outcome, Overload, Position,
     RangeId, RangeRequest, Rejection, Reply, Request, Response, Timestamp, Uptime, When,
     limits::MAX_READ_AHEAD,
-    testhooks::{Bug, planted, reached},
+    testhooks::{Bug, planted},
 };
 
 use super::Node;
@@ -115,14 +115,6 @@ fn sheddable_bytes(reply: &Reply) -> usize {
     }
 }
 
-fn changes_data(request: &Request) -> bool {
-    match request {
-        Request::Data(request) => request.is_write(),
-        Request::Range(RangeRequest::Restore(step)) => step.contents().is_shut(),
-        _ => false,
-    }
-}
-
 impl Node {
     /// Takes a call from a client or another node, to serve it or to relay it.
     pub(super) fn take_call(&mut self, origin: Origin, Call { id, request, forward }: Call) {
@@ -158,11 +150,6 @@ impl Node {
         let found = self.replicas.layout().find(key, at);
         let found =
             if planted(Bug::NoBoundsCheck) { self.replicas.misplace(key, at) } else { found };
-        if found.is_some_and(|range| self.holds_first_write(range)) && changes_data(&request) {
-            reached("first write held back");
-            self.reporter.report_soon();
-            return self.reject(caller, Rejection::Unavailable);
-        }
         match (request, found) {
             (Request::Ping, _) => self.reply(caller, Ok(Response::Done), Reveals::NOTHING),
             (Request::Name, _) => self.reply(

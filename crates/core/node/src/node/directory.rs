@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use tally_range::Replica;
 use tally_routing::Relays;
 use tally_types::{
-    AdoptionStage, Contents, Descriptor, Failure, Health, Interval, Position, RangeId,
-    RangeRequest, Report, Request, Response, Route, testhooks::reached,
+    AdoptionStage, Descriptor, Failure, Health, Interval, RangeId, RangeRequest, Report, Request,
+    Response, Route, testhooks::reached,
 };
 
 use super::{Node, calls::RequestPurpose};
@@ -65,8 +65,8 @@ impl Node {
                 is_denied_lane: self.guard.is_denied_lane(&self.replicas, self.host.uptime),
                 free_lanes: self.guard.lanes.free(),
                 peers: self.monitor.peer_timer.timings(),
-                other_zones: self.monitor.zone_timer.timings(),
                 suitability: self.host.suitability,
+                setup: self.config.setup.clone(),
             },
             leases,
             edition,
@@ -101,7 +101,6 @@ impl Node {
         let response = *response;
         self.reporter.reached_cluster = self.host.uptime;
         self.reporter.members_digest = response.members_digest;
-        self.reporter.allows_first_write = response.allows_first_write;
         self.rounds.hear_roll_call(response.roll_call);
         if let Some(grant) = self.guard.hear_of_lanes(response.lane) {
             self.with_each(Replica::take_tenure_back);
@@ -117,12 +116,13 @@ impl Node {
         {
             self.reporter.ask_again_soon();
         }
-        if let Some((members, denylist)) = response.members.zip(response.denylist.as_ref()) {
+        if let Some(members) = response.members.filter(|_| response.denylist.is_some()) {
             self.router.set_seeds(members.iter().map(|member| member.id).collect());
             let zones = members.iter().map(|member| (member.id, member.zone));
+            self.host.geography.learn(zones.clone());
+            self.review_regions();
             let Config { member, relay_above, .. } = &self.config;
             self.router.set_relays(Relays::new(member.zone, zones, *relay_above));
-            self.monitor.zone_timer.set_members(member, &members, &denylist.nodes);
             self.outbox.pacer.set_large(members.len() > *relay_above);
             self.start_route_prefetch(&members);
             self.reporter.members = Some(members);
@@ -222,17 +222,6 @@ impl Node {
         if self.replicas.iter().any(is_gathering) {
             self.reporter.report_soon();
         }
-    }
-
-    /// Whether the node leads `range`, which is all of a blank cluster's data, and must not yet write to it.
-    pub(super) fn holds_first_write(&self, range: RangeId) -> bool {
-        let is_new = |it: &Replica| {
-            it.state().contents == Contents::Blank && it.descriptor().span.end == Position::last()
-        };
-        range == RangeId::FIRST_DATA
-            && !self.reporter.allows_first_write
-            && self.config.policy.automatic
-            && self.replica(range).is_some_and(|it| it.leads() && is_new(it))
     }
 
     /// Takes a leader's offer of a snapshot, and notes whether a stray in its way is no older.

@@ -28,7 +28,9 @@ impl Node {
         let id = tenure?;
         let written = self.replicas.replica(RangeId::DIRECTORY)?.state().high;
         let (policy, now) = (&self.config.policy, self.host.uptime);
-        let new = || (id, DirectoryLeader::new(policy.clone(), id.opened, written, now));
+        let regions = &self.config.setup.regions;
+        let new =
+            || (id, DirectoryLeader::new(policy.clone(), regions.clone(), id.opened, written, now));
         Some(&mut self.directory_leader.get_or_insert_with(new).1)
     }
 

@@ -19,7 +19,6 @@ use tally_types::{Map, NodeId, RangeId, Uptime, testhooks::reached};
 use super::Node;
 use crate::admission::limits::BACKLOG_STOPS_LEASES;
 use crate::{
-    health::zone_timer::Ping,
     net::{
         delta_list::DeltaExchange,
         frame::{CoalescedHeartbeat, CoalescedHeartbeatResponse, HealthSample},
@@ -137,9 +136,6 @@ impl Node {
         let cell = self.renew_leases();
         self.links.begin_round(&cell);
         self.monitor.peer_timer.begin_round(&cell, now);
-        for peer in self.monitor.zone_timer.begin_round(&cell, now) {
-            self.outbox.to(peer).pings.push(Ping::Request(now));
-        }
         self.host.farthest_peer = self.monitor.peer_timer.farthest();
         self.monitor.range_peers = (self.replicas.len() > 0).then(|| cell.clone());
         self.outbox.pacer.set_cell(cell);
@@ -282,12 +278,6 @@ impl Node {
                     host,
                 )
             });
-        }
-    }
-
-    pub(super) fn receive_ping(&mut self, from: NodeId, ping: Ping) {
-        if let Some(echo) = self.monitor.zone_timer.receive(from, ping, self.host.uptime) {
-            self.outbox.to(from).pings.push(echo);
         }
     }
 

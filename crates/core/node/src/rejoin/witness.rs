@@ -24,6 +24,8 @@ use crate::Halt;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Credentials {
     pub cluster: Option<ClusterId>,
+    /// The sender's zone, so that a leader knows the region of every replica that acknowledges an entry.
+    pub zone: u16,
     mark: Mark,
     /// A leader has vouched for some replica of the sender's since it started.
     is_vouched: bool,
@@ -82,12 +84,13 @@ impl Identity {
         Some(Successor { node, generation })
     }
 
-    pub fn credentials(&self, to: NodeId) -> Credentials {
+    pub fn credentials(&self, to: NodeId, zone: u16) -> Credentials {
         let yours = self.mark_of(to);
         let is_dismissed = yours.is_some_and(|it| self.dismissed.get(&to) == Some(&it.store));
         let is_news = |generation: &u64| yours.is_none_or(|it| it.generation < *generation);
         Credentials {
             cluster: self.cluster(),
+            zone,
             mark: self.mark(),
             is_vouched: self.is_vouched(),
             yours,

@@ -7,7 +7,7 @@ use raft::{
     Progress,
     eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, MessageType},
 };
-use tally_types::{NodeId, Timestamp, wire};
+use tally_types::{Descriptor, NodeId, Timestamp, wire};
 
 use super::Group;
 use crate::Host;
@@ -55,8 +55,29 @@ impl Group {
         self.node.raft.raft_log.committed
     }
 
-    /// How much of the log a majority of the present voters is known to hold. Just after a learner's
-    /// promotion that can be far less than is committed, since the old voters committed without it.
+    /// Tells Raft the members' regions (see `geography.rs`). Raft keeps them from term to term, but gives a new
+    /// member none. So call this when the group opens, and after any change of members or of their zones.
+    pub fn review_regions(&mut self, descriptor: &Descriptor, host: &Host) {
+        let geography = &host.geography;
+        if !geography.commits_in_two_regions() {
+            return;
+        }
+        self.is_confined = !geography.are_spread(descriptor.voters.iter().copied());
+        let group = |member: NodeId| Some((member.0.into(), geography.region_of(member)?.0.into()));
+        let raft = &mut self.node.raft;
+        raft.enable_group_commit(true);
+        raft.clear_commit_group();
+        raft.assign_commit_groups(&Vec::from_iter(descriptor.members().filter_map(group)));
+    }
+
+    /// Whether a commit needs two regions, and the voters are not known to be in two.
+    pub fn is_confined(&self) -> bool {
+        self.is_confined
+    }
+
+    /// How much of the log a majority of the present voters is known to hold, in as many regions as a commit
+    /// needs. Just after a learner's promotion that can be far less than is committed, since the old voters
+    /// committed without it.
     pub fn held_by_majority(&mut self) -> u64 {
         self.node.raft.mut_prs().maximal_committed_index().0
     }

@@ -230,7 +230,10 @@ impl Planner<'_> {
         match wire::decode::<Box<MergeData>>(merge_data) {
             Ok(merge_data) => match self.merge_outcome(&merge_data.state.descriptor) {
                 Some(answer) => answer,
-                None if self.state.archive.contradicts(&merge_data.state.archive) => {
+                // A confined range would be the end of the neighbour's replicas in other regions.
+                None if self.group.is_confined()
+                    || self.state.archive.contradicts(&merge_data.state.archive) =>
+                {
                     log(Command::Refuse(merge_data.state.descriptor.generation))
                 }
                 None => log(Command::Absorb(merge_data)),
@@ -304,12 +307,14 @@ impl Planner<'_> {
             && self.group.matched(node) + MAX_CAUGHT_UP_LAG >= self.group.last_index()
     }
 
-    /// Whether the voters after a change would have a live majority.
+    /// Whether the voters after a change would have a live majority, in as many regions as a commit needs.
     fn survives_without(&self, remove: Option<NodeId>, promote: Option<NodeId>) -> bool {
         let stay =
             self.state.descriptor.voters.iter().copied().filter(|voter| Some(*voter) != remove);
         let voters: Vec<_> = stay.chain(promote).collect();
-        voters.iter().filter(|voter| self.is_caught_up(**voter)).count() > voters.len() / 2
+        let live = || voters.iter().copied().filter(|voter| self.is_caught_up(*voter));
+        live().count() > voters.len() / 2
+            && (self.group.is_confined() || self.host.geography.are_spread(live()))
     }
 
     /// A member's request for its store to be admitted, if there is one that still applies.

@@ -37,6 +37,7 @@ impl Replica {
             if is_member_change {
                 let promised = wire::decode(&entry.context).expect(wire::ANOTHER_FORMAT);
                 self.state.set_members(&self.group.apply_member_change(&entry), promised);
+                self.group.review_regions(&self.state.descriptor, host);
                 if !self.descriptor().members().any(|member| member == host.id) {
                     self.group.sync_commit(host);
                     return ControlFlow::Break(Event::Obsolete);

@@ -32,12 +32,15 @@ pub(super) struct Queued {
 impl Replica {
     /// Takes a client's read or write that needs the lease.
     pub fn serve_data(&mut self, caller: Caller, request: DataRequest, host: &mut Host) {
-        let checks_restore = self.checks_restore(&request);
+        let (checks_restore, is_confined) = (self.checks_restore(&request), self.is_confined());
         let Some((leader, state)) = self.leaseholder(host) else {
             return self.serve_later(caller, Request::Data(request), host);
         };
         leader.traffic.note(&request, &state.descriptor.span, &mut host.rng);
         let is_write = request.is_write();
+        if is_write && is_confined {
+            return self.refuse_as_confined(caller, host);
+        }
         if !checks_restore && let Some(rejection) = refuse_new_work(leader, state, is_write, host) {
             return self.reply(caller, Err(rejection), host);
         }
@@ -63,10 +66,14 @@ impl Replica {
         mut request: ProtocolRequest,
         host: &mut Host,
     ) {
+        let is_confined = self.is_confined();
         let Some((leader, state)) = self.leaseholder(host) else {
             return self.serve_later(caller, Request::Protocol(request), host);
         };
         if let ProtocolRequest::Prepare { ranked, .. } = &mut request {
+            if is_confined {
+                return self.refuse_as_confined(caller, host);
+            }
             leader.traffic.note_write(&ranked.op.key, &mut host.rng);
             if let Some(rejection) = refuse_new_work(leader, state, true, host) {
                 return self.reply(caller, Err(rejection), host);
@@ -80,6 +87,7 @@ impl Replica {
 
     /// Takes a client's request about the range itself.
     pub fn serve_range(&mut self, caller: Caller, request: RangeRequest, host: &mut Host) {
+        let is_confined = self.is_confined();
         let Some((leader, state)) = self.leaseholder(host) else {
             return self.serve_later(caller, Request::Range(request), host);
         };
@@ -99,6 +107,9 @@ impl Replica {
             }
             RangeRequest::Resume(position, at) => {
                 return self.admin_request(caller, position, AdminGoal::Resumed(at), host);
+            }
+            RangeRequest::Restore(_) if is_confined => {
+                return self.refuse_as_confined(caller, host);
             }
             RangeRequest::Restore(step) => match &*step {
                 Restore::Advance(position, next) => {
@@ -124,6 +135,17 @@ impl Replica {
             },
         };
         self.reply(caller, result, host);
+    }
+
+    /// Whether one region would commit a write alone. The directory must write if it is to move any vote, and
+    /// a recovery keeps nothing of it anyway.
+    fn is_confined(&self) -> bool {
+        self.group.is_confined() && self.state.descriptor.id != RangeId::DIRECTORY
+    }
+
+    fn refuse_as_confined(&self, caller: Caller, host: &mut Host) {
+        reached("write refused in one region");
+        self.reply(caller, Err(Rejection::Unavailable), host);
     }
 
     /// Takes a node's request to change the range.

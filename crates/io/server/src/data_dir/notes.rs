@@ -1,10 +1,11 @@
 //! The small files in which a process leaves word for the next.
 //!
 //! Only a file that is absent says "none". One that is damaged, or cannot be read, is an error. A node
-//! ignores that error for `addresses` and `token-path`, which it can write again from what it knows. The
+//! ignores that error for `addresses`, `zones` and `token-path`, which it can write again from what it knows. The
 //! other notes that it parses are kept twice, since after a blackout all nodes wait for one that stays down.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsString,
     io::{self, ErrorKind},
     os::unix::ffi::{OsStrExt, OsStringExt},
@@ -29,6 +30,20 @@ impl DataDir {
     pub fn write_addresses(&self, nodes: &[Seed]) -> io::Result<()> {
         let lines: String = nodes.iter().map(|node| format!("{node}\n")).collect();
         self.write_note("addresses", &lines)
+    }
+
+    /// The nodes' last known zones.
+    pub fn zones(&self) -> io::Result<BTreeMap<NodeId, u16>> {
+        let parse = |line: &str| {
+            let (node, zone) = line.split_once('=')?;
+            Some((NodeId(node.parse().ok()?), zone.parse().ok()?))
+        };
+        self.read_note("zones", |text| text.lines().map(parse).collect())
+    }
+
+    pub fn write_zones(&self, zones: &BTreeMap<NodeId, u16>) -> io::Result<()> {
+        let lines: String = zones.iter().map(|(node, zone)| format!("{node}={zone}\n")).collect();
+        self.write_note("zones", &lines)
     }
 
     /// Where the last process kept its boot token. Formats 9 and 10 did not say.

@@ -1,7 +1,6 @@
-//! The first voters of a cluster that lies in three regions.
+//! The recovery of a cluster that lies in three regions.
 
-use tally_client::NewAccount;
-use tally_sim::{BANK, Layout, Rng, World, ms};
+use tally_sim::{BANK, Layout, World, ms};
 use tally_types::{NodeId, RangeId};
 
 use super::cells::*;
@@ -32,7 +31,7 @@ fn assert_no_majority(regions: Regions, voters: &[NodeId]) {
 fn a_learner_that_alone_survives_gives_its_region_no_majority() {
     let regions: Regions = [&[1, 2, 6, 7], &[3, 4, 8, 9], &[5, 10]];
     for (from, to) in [(2, 7), (4, 9), (5, 10)].map(|(from, to)| (NodeId(from), NodeId(to))) {
-        let mut scene = cluster();
+        let mut scene = cluster_of(&two_cells().in_regions(&[&[1, 2], &[3, 4], &[5]]), &[]);
         move_over(&mut scene, RangeId::FIRST_DATA, 1..=5);
         spread_out(&mut scene, regions);
         scene.run_for(ms(5000));
@@ -63,21 +62,19 @@ fn a_learner_that_alone_survives_gives_its_region_no_majority() {
     }
 }
 
-/// Bug 252. Each region has three of nine zones, and the seeds are nodes 1 to 5.
+/// Bug 252. Region A has three of the five votes, and is cut off before it is lost.
 #[test]
-fn seeds_that_are_mostly_in_one_region_take_no_commit() {
-    let regions: Regions = [&[1, 2, 3], &[4, 5, 6], &[7, 8, 9]];
-    let mut layout = Layout { spares: 4, new_zones: 4, ..Layout::plain(5) };
-    layout.policy.automatic = true;
-    let mut world = World::new(&layout, Rng::for_scenario());
-    spread_out(&mut world, regions);
-    world.nodes().into_iter().for_each(|node| world.start(node));
-    let client = world.client(None).raw;
-    let mut open = || {
-        let client = client.clone();
-        world.finish(async move { client.open_account(NewAccount::new(BANK)).await }).is_ok()
-    };
-    assert!((0..20).any(|_| open()), "the cluster never serves");
-    let first = world.replica(NodeId(4), RangeId::FIRST_DATA).unwrap();
-    assert_no_majority(regions, &first.descriptor().voters);
+fn the_loss_of_a_region_with_a_majority_loses_no_commit() {
+    let mut scene = cluster_of(&Layout::plain(5).in_regions(&[&[1, 2, 3], &[4], &[5]]), &[]);
+    scene.network.cut(&Vec::from_iter(nodes(1..=3)), &Vec::from_iter(nodes(4..=4)));
+    scene.pay(BANK.0, BOB, 2).result.unwrap();
+    scene.network.cut(&Vec::from_iter(nodes(1..=3)), &Vec::from_iter(nodes(4..=5)));
+    let (client, alone) = (scene.client.raw.clone(), transfer("alone", ALICE, CAROL));
+    let answer = scene.finish(async move { client.transfer(&alone).await });
+    assert!(answer.is_err(), "one region acknowledged {answer:?}");
+
+    nodes(1..=3).for_each(|node| scene.kill(node));
+    scene.network.heal();
+    go_on_without(&mut scene, &[1, 2, 3]);
+    assert_eq!(scene.balance(BOB), 7);
 }

@@ -1,0 +1,147 @@
+//! With three regions or more, nothing commits in one alone (bugs 252 and 442). Every step of these scenarios is
+//! also checked for that on the disks.
+
+use std::sync::Arc;
+
+use tally_client::{AccountId, Cluster, NewAccount, Via};
+use tally_sim::{BANK, Layout, Rng, Scene, World, ms};
+use tally_types::{NodeId, RangeId, Request, Reshape};
+
+const ALICE: u64 = 10;
+const BOB: u64 = 20;
+/// Region A has all five seeds, and the other two have a spare each.
+const SEEDS_TOGETHER: &[&[u16]] = &[&[1, 2, 3, 4, 5], &[6], &[7]];
+
+fn nodes(ids: &[u16]) -> Vec<NodeId> {
+    ids.iter().copied().map(NodeId).collect()
+}
+
+fn with_two_new_zones() -> Layout {
+    let mut layout = Layout { spares: 2, new_zones: 2, ..Layout::plain(5) };
+    layout.policy.automatic = true;
+    layout
+}
+
+/// Tries for some seconds to make a cluster's first write.
+fn opens_an_account(world: &mut World) -> bool {
+    let (client, limit) = (world.client(None).raw, world.time() + ms(20_000));
+    while world.time() < limit {
+        let client = client.clone();
+        if world.finish(async move { client.open_account(NewAccount::new(BANK)).await }).is_ok() {
+            return true;
+        }
+        world.run_for(ms(100));
+    }
+    false
+}
+
+/// Restarts a node with another table of regions.
+fn declare(world: &mut World, node: NodeId, regions: &[&[u16]]) {
+    world.stop(node);
+    let setup = Arc::make_mut(&mut world.machine(node).config.setup);
+    setup.regions = Layout::plain(5).in_regions(regions).regions;
+    world.start(node);
+    world.run_for(ms(4000));
+}
+
+fn voters(scene: &Scene, account: u64) -> Vec<NodeId> {
+    scene.serving(account).expect("it is served").1.descriptor().voters.to_vec()
+}
+
+#[test]
+fn a_region_with_a_majority_commits_nothing_alone_even_after_a_restart() {
+    let layout = Layout::plain(5).in_regions(&[&[1, 2, 3], &[4], &[5]]);
+    let mut scene = Scene::new(&layout, &[(ALICE, 1), (BOB, 2)]);
+    scene.kill(NodeId(4));
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    scene.kill(NodeId(5));
+    scene.pay(ALICE, BOB, 1).result.unwrap_err();
+    for node in nodes(&[1, 2, 3]) {
+        scene.kill(node);
+        scene.start(node);
+    }
+    scene.run_for(ms(5000));
+    scene.pay(ALICE, BOB, 1).result.unwrap_err();
+
+    scene.start(NodeId(4));
+    scene.run_for(ms(10_000));
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    scene.start(NodeId(5));
+    scene.verify();
+}
+
+#[test]
+fn seeds_in_one_region_take_no_write_until_another_has_a_vote_though_two_of_them_die() {
+    let mut world =
+        World::new(&with_two_new_zones().in_regions(SEEDS_TOGETHER), Rng::for_scenario());
+    assert!(!opens_an_account(&mut world));
+    nodes(&[1, 2, 3, 4, 5]).into_iter().for_each(|node| world.kill(node));
+    nodes(&[1, 2, 3]).into_iter().for_each(|node| world.start(node));
+    assert!(!opens_an_account(&mut world));
+    world.start(NodeId(6));
+    assert!(opens_an_account(&mut world));
+}
+
+/// Bug 442.
+#[test]
+fn a_blank_cluster_takes_a_write_with_three_nodes_of_five() {
+    for regions in [&[&[1, 2, 3, 4, 5][..]][..], &[&[1, 2], &[3, 4], &[5]]] {
+        let mut layout = Layout::plain(5).in_regions(regions);
+        layout.policy.automatic = true;
+        let mut world = World::new(&layout, Rng::for_scenario());
+        world.machine(NodeId(2)).config.member.zone = 1;
+        world.settle();
+        world.nodes().into_iter().for_each(|node| world.kill(node));
+        nodes(&[1, 2, 3]).into_iter().for_each(|node| world.start(node));
+        assert!(opens_an_account(&mut world), "in {regions:?}");
+    }
+}
+
+/// The directory would refuse that move, so it is asked of the range itself.
+#[test]
+fn a_range_keeps_its_last_vote_in_a_second_region() {
+    let layout = Layout { spares: 2, ..Layout::plain(3) }.in_regions(&[&[1, 2], &[3], &[4]]);
+    let mut scene = Scene::new(&layout, &[]);
+    let runtime = scene.client.runtime().clone();
+    let (from, to) = (Some(NodeId(3)), Some(NodeId(4)));
+    let position = scene.serving(BANK.0).unwrap().1.descriptor().span.start.clone();
+    let change = Box::new(Reshape::Move { range: RangeId::FIRST_DATA, from, to });
+    let request = Request::Reshape { position, change };
+    scene.finish(async move { runtime.call(request, Via::Route).await }).unwrap_err();
+    assert_eq!(voters(&scene, BANK.0), nodes(&[1, 2, 3]));
+    scene.verify();
+}
+
+#[test]
+fn books_in_one_region_refuse_writes_once_three_are_declared_until_a_vote_has_moved() {
+    let spares = nodes(&[6, 7]);
+    let mut scene = Scene::without(&with_two_new_zones(), &[(ALICE, 1), (BOB, 2)], &spares);
+    nodes(&[1, 2, 3, 4, 5]).into_iter().for_each(|node| declare(&mut scene, node, SEEDS_TOGETHER));
+    scene.pay(ALICE, BOB, 1).result.unwrap_err();
+    let (client, account) = (scene.client.raw.clone(), NewAccount::new(AccountId(11)));
+    scene.finish(async move { client.open_account(account).await }).unwrap_err();
+    assert_eq!(scene.balance(ALICE), Scene::FUNDS);
+
+    spares.into_iter().for_each(|node| declare(&mut scene, node, SEEDS_TOGETHER));
+    scene.run_for(ms(10_000));
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    scene.verify();
+}
+
+/// As "Gain regions" in docs/operators/regions.md has it.
+#[test]
+fn a_cluster_gains_regions_by_way_of_two_and_never_stops() {
+    let mut scene = Scene::without(&with_two_new_zones(), &[(ALICE, 1), (BOB, 2)], &nodes(&[6, 7]));
+    for regions in [&[&[1, 2, 3, 4, 5][..], &[6, 7]][..], SEEDS_TOGETHER] {
+        for node in scene.nodes() {
+            declare(&mut scene, node, regions);
+            scene.pay(ALICE, BOB, 1).result.unwrap();
+        }
+        scene.run_for(ms(20_000));
+    }
+    for account in [ALICE, BOB] {
+        let voters = voters(&scene, account);
+        assert!(nodes(&[6, 7]).iter().all(|it| voters.contains(it)), "{voters:?}");
+    }
+    scene.verify();
+}
