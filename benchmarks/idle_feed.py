@@ -55,14 +55,14 @@ class Consumer:
     """It waits a second for each page, as a gRPC stream does."""
 
     def __init__(self, address: str) -> None:
-        self.address, self.after = address, ""
+        self.address, self.cursor = address, ""
 
     def poll(self) -> None:
         link = HTTPConnection(self.address, timeout=60)
         while True:
-            link.request("GET", f"/v1/changes?limit=10000&wait_ms=1000{self.after}")
+            link.request("GET", f"/v1/changes?limit=10000&wait_ms=1000&cursor={self.cursor}")
             page = json.load(link.getresponse())
-            self.after = f"&after={page['through']}"
+            self.cursor = page["cursor"]
             if not page["changes"]:
                 return link.close()
 

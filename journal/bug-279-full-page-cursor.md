@@ -33,10 +33,15 @@ That was a page whose limit falls between two nodes' changes with no mark betwee
 (`Cursor::page_to_a_mark`), and that covers streams, the libraries and `tallydb feed`. It keeps its commits until it has ended; that cost was not measured.
 The tests are `a_page_that_may_be_short_has_a_mark_though_five_nodes_stamp_at_once` and `tests/faults/backups/crowded_page_cursor.py waiting`, which failed without the fix.
 
-## What stays open
+## What stayed open
 
 A poll without `wait_ms` can still get a cursor with no mark (`crowded_page_cursor.py at-once`). So can a page whose changes all lie within 1,024 ns, such as one with a `limit` of 1
 (`known_issue_279_a_page_that_ends_between_adjacent_nanoseconds_has_a_mark`). Such a page must have exactly `limit` changes, so if the next is a nanosecond later, there is only one cursor that it can have.
 The restored cluster knows nothing of that change. It could refuse the cursor only by refusing every time that a commit might have, which is nearly all of them ([bug 394](bug-394-plain-time-has-a-mark.md)).
 
 Either of two weaker promises would end it: that a page may exceed its limit by the changes of one microsecond, or that a consumer must name its history.
+
+## The end of it
+
+Neither was needed. The marks are gone, and [a cursor carries its history](cursors.md). The same hole was in the action log, in `tallydb feed --after`, and in the cursors of statements, tags and open holds, none of which needed any crowding.
+`every_list_refuses_a_cursor_of_the_parent_that_ran_on_and_takes_its_own` and `crates/core/ledger/tests/cursors.rs` test it, and `crowded_page_cursor.py at-once` holds.

@@ -1,4 +1,4 @@
-# Bug 394: a restored cluster refuses one plain time in a thousand as the feed's `after` (open)
+# Bug 394: a restored cluster refuses one plain time in a thousand as the feed's `after`
 
 Found by: the author of [bug 357](bug-357-page-over-its-limit.md)'s fix (a model), as its cost. In 05fafd51 it was one in a million.
 
@@ -23,8 +23,12 @@ These were weighed, and none was built:
 | Put cursors outside the range of plausible times | `through` is documented as the resolved timestamp, which programs compare with expiries |
 | Take the mark out | It brings back bug 279 or 357. A refusal is the lesser harm |
 
-The error now says to round a time of one's own to a microsecond. That is advice, and no fix.
+For a while the error said to round a time of one's own to a microsecond. That was advice, and no fix.
+
+## Fix
+
+Each of those options kept the cursor a timestamp. Now [it is opaque](cursors.md), and a time goes in `since`, which only a gap refuses.
 
 ## Test
 
-`known_issue_394_outside_a_gap_no_plain_nanosecond_is_doubted` is expected to fail.
+`outside_a_gap_the_feed_starts_at_any_nanosecond`, in `crates/tallydb/tests/ports/backup/gaps.rs`.

@@ -3,7 +3,7 @@
 **Decision.** A restore or a recovery leaves a *gap* in every range's descriptor. A moment in a gap is refused unless the request names the history. Libraries and SQL sessions keep to the first history
 that they saw. A feed's cursor carries its cluster's mark in its last six digits.
 
-**Status.** Built. It closes [bug 191](bug-191-one-timestamp-two-histories.md) and [bug 200](bug-200-cursor-beyond-a-restore.md). The options below were reasoned about, and only the chosen ones were built.
+**Status.** Built, but the marks have since given way to [opaque cursors](cursors.md). It closes [bug 191](bug-191-one-timestamp-two-histories.md) and [bug 200](bug-200-cursor-beyond-a-restore.md). The options below were reasoned about, and only the chosen ones were built.
 
 **Prior art.** PostgreSQL's timelines, and their history files. Kafka's leader epochs, with which a consumer learns that the log was truncated under it. etcd's revision bump after a restore, and the 410 that Kubernetes gives a watch.
 

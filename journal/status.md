@@ -34,13 +34,11 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 
 | Bug | What was tried |
 |---|---|
-| [279](bug-279-full-page-cursor.md) | Narrowed twice: see [bug 357](bug-357-page-over-its-limit.md). No cursor between adjacent nanoseconds can have a mark |
 | [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. Having writes wait for the scan was built and withdrawn: a first payment took 8.3 s |
 | [419](bug-419-tenants-scans-lack-a-capture.md) | Fixed, but for captures that 0.1.0 stored. No fix was built for those |
 | [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
 | [429](bug-429-place-lost-with-the-coordinator.md) | One fix made matters worse. The second came too late to be measured |
 | [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays. An attempt with fewer copies kept neither the promise nor the bound |
-| [394](bug-394-plain-time-has-a-mark.md) | The fix of bug 357 caused it. Its entry argues that no mark can do better |
 | [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to about 150, where 153 are allowed, so that case goes either way. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
 | [94](bug-94-flood-in-doubt.md) | An early refusal was measured and dropped, since it hid more commits than it spared doubts |
 | [440](bug-440-queue-is-unavailable.md) | A fix came too late to be measured |
@@ -472,7 +470,6 @@ Their leads, not yet tried:
 
 - Unreleased builds with messages of format 12 cannot all talk to each other, though they do not say so.
 - In one of 50 rounds with two processes under one id, both exited with 7. The id stayed down until `replaced` was deleted.
-- By reading, a library whose only answer came from a node that did not yet know its history is held to no cluster (420).
 - By reading, a tenant may be listed with too short a span, if only a narrower token of its survives the upgrade.
 - After two restores under 0.1.0, reads in the first gap are answered. That release seems to have stored nothing of it.
 - A `backup --follow` of 05fafd51 that ran through the upgrade had printed no error 8 s later.

@@ -184,7 +184,7 @@ type StatementQuery struct {
 type Statement struct {
 	client     *Client
 	query      StatementQuery
-	cursor     *uint64
+	cursor     *string
 	page       []*pb.Entry
 	isLastPage bool
 	entry      Entry
@@ -223,8 +223,11 @@ func (s *Statement) Next(ctx context.Context) bool {
 			s.err = &Error{Code: ErrClockUncertain.Code, Detail: "the period has ended by this machine's clock, but not by the cluster's"}
 			return false
 		}
-		next := answer.GetStatement().GetNext()
-		s.page, s.cursor, s.isLastPage = answer.GetStatement().GetEntries(), &next, next == 0
+		var next string
+		if next, s.err = nextOf(answer.GetStatement(), nil); s.err != nil {
+			return false
+		}
+		s.page, s.cursor, s.isLastPage = answer.GetStatement().GetEntries(), &next, next == ""
 	}
 	first := s.page[0]
 	s.entry = Entry{

@@ -78,7 +78,7 @@ type Client struct {
 	// The index of the node for calls that a stream cannot carry.
 	unaryNode atomic.Int32
 	queue     chan *attempt
-	// The first history that a node has named.
+	// The first history that a node has named, or as much of its id as is known.
 	seenHistory atomic.Pointer[string]
 	// Ends when the client is closed.
 	life context.Context
@@ -235,8 +235,7 @@ func (c *Client) invoke(ctx context.Context, node int32, method string, request,
 	var headers, trailers metadata.MD
 	err := c.nodes[node].Invoke(ctx, method, request, answer, grpc.Header(&headers), grpc.Trailer(&trailers))
 	if err == nil {
-		c.learnHistory(headers)
-		return nil
+		return c.keepToHistory(headers)
 	}
 	problem := fromStatus(err, trailers)
 	if problem.isTransient() {

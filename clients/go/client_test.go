@@ -141,7 +141,7 @@ func (n idleNode) ListChanges(ctx context.Context, request *pb.ListChangesReques
 	case n.polls <- poll{time.Duration(request.GetWaitMs()) * time.Millisecond, headers}:
 	default:
 	}
-	return &pb.ChangePage{Through: 1}, nil
+	return &pb.ChangePage{Through: 1, Cursor: "c"}, nil
 }
 
 // firstPoll is the first poll that a node gets. Each has only timeout, if that is not zero, so a busy

@@ -40,23 +40,27 @@ type Change struct {
 type ChangePage struct {
 	// Oldest first.
 	Changes []Change
-	// The cursor. Store it to the nanosecond with whatever you make of this page, and resume after it.
+	// No change at or before this is still to come.
 	Through time.Time
+	// Store it with whatever you make of this page, and resume from it.
+	Cursor string
 }
 
 // A FeedQuery says which changes to follow.
 type FeedQuery struct {
-	// The Through of the last page that was handled, or any past time. Zero is the start of the books.
-	After time.Time
+	// The Cursor of the last page that was handled. Without this or Since, the feed starts when the books began.
+	Cursor string
+	// In place of a Cursor: only changes later than this.
+	Since time.Time
 	// Consumers can share the work by giving spans of accounts that do not overlap. Nil leaves that end open.
 	FirstAccount, LastAccount *uint64
 }
 
 // A Feed follows the change feed for ever. If nothing changes, an empty page comes every second.
 //
-//	feed := client.Changes(tallydb.FeedQuery{After: cursor})
+//	feed := client.Changes(tallydb.FeedQuery{Cursor: cursor})
 //	for feed.Next(ctx) {
-//		store(feed.Page().Changes, feed.Page().Through)
+//		store(feed.Page().Changes, feed.Page().Cursor)
 //	}
 //	return feed.Err()
 type Feed struct {
@@ -75,7 +79,8 @@ func (c *Client) Changes(query FeedQuery) *Feed {
 func (f *Feed) Next(ctx context.Context) bool {
 	waitMs := uint64(f.wait(ctx).Milliseconds())
 	request := &pb.ListChangesRequest{
-		After:        toTimestamp(f.query.After),
+		Cursor:       optional(f.query.Cursor),
+		Since:        toTimestamp(f.query.Since),
 		WaitMs:       &waitMs,
 		FirstAccount: f.query.FirstAccount,
 		LastAccount:  f.query.LastAccount,
@@ -84,11 +89,15 @@ func (f *Feed) Next(ctx context.Context) bool {
 	if f.err = f.client.call(ctx, pb.Changes_ListChanges_FullMethodName, request, page, pollWait); f.err != nil {
 		return false
 	}
-	f.page = ChangePage{make([]Change, len(page.Changes)), fromTimestamp(page.Through)}
+	if page.Cursor == "" {
+		f.err = errNoCursor
+		return false
+	}
+	f.page = ChangePage{make([]Change, len(page.Changes)), fromTimestamp(page.Through), page.Cursor}
 	for i, change := range page.Changes {
 		f.page.Changes[i] = fromChange(change)
 	}
-	f.query.After = f.page.Through
+	f.query.Cursor, f.query.Since = page.Cursor, time.Time{}
 	return true
 }
 

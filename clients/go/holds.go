@@ -150,9 +150,10 @@ func (c *Client) FindHoldByReference(ctx context.Context, reference string) (Rec
 // Holds lists the holds that are in force against an account, newest first.
 func (c *Client) Holds(ctx context.Context, account uint64) ([]RecordedHold, error) {
 	holds := []RecordedHold{}
-	for cursor := (*uint64)(nil); ; {
+	for cursor := (*string)(nil); ; {
 		request := &pb.ListHoldsRequest{Account: account, Cursor: cursor}
 		answer, err := c.ask(ctx, reads, &pb.StreamRequest{Call: &pb.StreamRequest_ListHolds{ListHolds: request}})
+		next, err := nextOf(answer.GetHolds(), err)
 		if err != nil {
 			return nil, err
 		}
@@ -163,8 +164,7 @@ func (c *Client) Holds(ctx context.Context, account uint64) ([]RecordedHold, err
 			}
 			holds = append(holds, hold)
 		}
-		next := answer.GetHolds().GetNext()
-		if next == 0 {
+		if next == "" {
 			return holds, nil
 		}
 		cursor = &next

@@ -17,12 +17,12 @@ type List[T any] struct {
 	err        error
 }
 
-// newList takes a function that fetches the page at a cursor, and gives a zero cursor with the last.
-func newList[Message, T any, Cursor comparable](
+// newList takes a function that fetches the page at a cursor, and gives an empty cursor with the last.
+func newList[Message, T any](
 	convert func(Message, error) (T, error),
-	fetch func(context.Context, *Cursor) ([]Message, Cursor, error),
+	fetch func(context.Context, *string) ([]Message, string, error),
 ) *List[T] {
-	var cursor *Cursor
+	var cursor *string
 	list := &List[T]{}
 	list.fetch = func(ctx context.Context) error {
 		messages, next, err := fetch(ctx, cursor)
@@ -31,11 +31,28 @@ func newList[Message, T any, Cursor comparable](
 			page[i], err = convert(message, err)
 		}
 		if err == nil {
-			list.page, list.isLastPage, cursor = page, next == *new(Cursor), &next
+			list.page, list.isLastPage, cursor = page, next == "", &next
 		}
 		return err
 	}
 	return list
+}
+
+var errNoCursor = &Error{
+	Code:   ErrInvalid.Code,
+	Field:  "cursor",
+	Detail: "the node gave no cursor to go on from, so it is older than this library. Upgrade the cluster first",
+}
+
+// nextOf gives the cursor that follows a page, unless fetching that page ended with err.
+func nextOf(page interface {
+	GetNext() string
+	GetContinues() bool
+}, err error) (string, error) {
+	if err == nil && page.GetContinues() && page.GetNext() == "" {
+		return "", errNoCursor
+	}
+	return page.GetNext(), err
 }
 
 // Next moves to the next item. It returns false at the end, or on an error. After an error it can be

@@ -129,7 +129,9 @@ func (c *Client) converse() *Error {
 		return fromStatus(err, s.rpc.Trailer()).withoutDoubt()
 	}
 	s.watchdog.Stop()
-	c.learnHistory(headers)
+	if problem := c.keepToHistory(headers); problem != nil {
+		return problem.withoutDoubt()
+	}
 
 	sent := make(chan struct{})
 	go func() {
@@ -145,11 +147,25 @@ func (c *Client) converse() *Error {
 	return nil
 }
 
-func (c *Client) learnHistory(headers metadata.MD) {
-	// A node that does not know its history yet names only the start of an id.
-	if history := headers.Get("tallydb-history"); len(history) > 0 && !strings.HasSuffix(history[0], "@") {
-		c.seenHistory.CompareAndSwap(nil, &history[0])
+// keepToHistory learns the history from a reply, or refuses a reply of another one. Such a reply answers
+// a request that left before the history was known, so the next try settles the matter.
+func (c *Client) keepToHistory(headers metadata.MD) *Error {
+	for _, named := range headers.Get("tallydb-history") {
+		seen := c.seenHistory.Load()
+		if seen == nil || isPartOf(*seen, named) {
+			if named := named; !c.seenHistory.CompareAndSwap(seen, &named) {
+				return c.keepToHistory(headers)
+			}
+		} else if named != *seen && !isPartOf(named, *seen) {
+			return &Error{Code: ErrOutcomeUnknown.Code, Detail: "a node of another history has answered"}
+		}
 	}
+	return nil
+}
+
+// isPartOf reports whether part is what a node calls this history while it knows only its cluster.
+func isPartOf(part, history string) bool {
+	return strings.HasSuffix(part, "@") && strings.HasPrefix(history, part)
 }
 
 // withHeaders replaces any headers of the caller's, which are meant for other services.

@@ -27,12 +27,15 @@ def payment(id: str) -> dict[str, Any]:
 def fields(message: bytes) -> Iterator[tuple[int, bytes]]:
     """The fields of a message in protobuf: integers as they are encoded, and short texts or messages."""
     while message:
-        if message[0] & 7 == 0:
+        key = message[0]
+        if key >= 128:
+            key, message = key & 127 | message[1] << 7, message[1:]
+        if key & 7 == 0:
             start, end = 1, next(place for place in range(1, len(message)) if message[place] < 128) + 1
         else:
             assert message[1] < 128
             start, end = 2, 2 + message[1]
-        yield message[0] >> 3, message[start:end]
+        yield key >> 3, message[start:end]
         message = message[end:]
 
 

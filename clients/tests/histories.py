@@ -66,14 +66,15 @@ async def check(drivers: Sequence[Driver]) -> None:
             kept = (await pay(drivers[0], "kept"))["timestamp"]
             await run("backup", "--address", address, "--to", backups)
             lost = (await pay(drivers[0], "lost"))["timestamp"]
+            cursor = (await drivers[0].call("changes", untilId="lost"))["cursor"]
 
         async with node(address):
             await run("restore", "--address", address, "--from", backups)
             for driver in drivers:
-                await check_restored(driver, address, kept, lost)
+                await check_restored(driver, address, kept, lost, cursor)
 
 
-async def check_restored(driver: Driver, address: str, kept: int, lost: int) -> None:
+async def check_restored(driver: Driver, address: str, kept: int, lost: int, cursor: str) -> None:
     old = await driver.call("history")
     assert await is_refused(pay(driver, "astray")), driver.name
     assert await is_refused(driver.call("audit")), driver.name
@@ -84,9 +85,10 @@ async def check_restored(driver: Driver, address: str, kept: int, lost: int) -> 
     await pay(driver, "new")
     new = await driver.call("history")
     assert old and new and old != new, driver.name
-    assert await is_refused(driver.call("changes", after=lost, untilId="new")), driver.name
+    assert await is_refused(driver.call("changes", cursor=cursor, untilId="new")), driver.name
+    assert await is_refused(driver.call("changes", since=lost, untilId="new")), driver.name
     assert await is_refused(driver.call("account", account=2, at=lost)), driver.name
-    feed = await driver.call("changes", after=kept, untilId="new")
+    feed = await driver.call("changes", since=kept, untilId="new")
     assert [change["id"] for change in feed["changes"]] == ["new"], driver.name
     await driver.call("close")
 

@@ -36,8 +36,9 @@ CASES: list[tuple[list[Try], list[str]]] = [
 
 def field(number: int, value: bytes) -> bytes:
     """A short field of text or a message, in protobuf."""
-    assert number < 16 and len(value) < 128
-    return bytes([number << 3 | 2, len(value)]) + value
+    key = number << 3 | 2
+    assert len(value) < 128
+    return bytes([*([key] if key < 128 else [key & 127 | 128, key >> 7]), len(value)]) + value
 
 
 def outcome(code: str) -> bytes:

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import cut_off
 import histories
+import strangers
 import long_audit
 import ordered_tries
 import yaml
@@ -206,9 +207,11 @@ async def main(names):
         print("clients: a node that is cut off is left, whatever it still answers: ok", flush=True)
         await asyncio.gather(*map(ordered_tries.check, drivers))
         print("clients: an ordered batch's results are true of all its tries: ok", flush=True)
+        await asyncio.gather(*map(strangers.check, drivers))
+        print("clients: a client keeps to the cluster of its first answer, and needs cursors: ok", flush=True)
         await histories.check(drivers)
         print("clients: a client keeps to one history across a restore: ok", flush=True)
-    print(f"clients: {(len(scenarios) + 4) * len(drivers)} passed, 0 failed")
+    print(f"clients: {(len(scenarios) + 5) * len(drivers)} passed, 0 failed")
 
 
 asyncio.run(main(sys.argv[1:] or DRIVERS))

@@ -104,7 +104,7 @@
   steps:
     - placeHold: {transfer: &abroad {id: abroad, legs: {$pool: -10, $ben: -90, $shop: 100}}, lifetimeMs: 3600000}
       save: held
-    - changes: {after: $held.timestamp-1, firstAccount: $pool, lastAccount: $pool, untilId: abroad}
+    - changes: {since: $held.timestamp-1, firstAccount: $pool, lastAccount: $pool, untilId: abroad}
       gives: {changes: [{kind: hold, expiresAt: $held.expiresAt}]}
     - placeHold: {transfer: *abroad, lifetimeMs: 7200000}
       gives: {timestamp: $held.timestamp, expiresAt: $held.expiresAt}
@@ -138,7 +138,7 @@
       gives: {transfer: {legs: {}}, hold: bill}
     - findHold: {payer: $ann, hold: bill}
       gives: {state: captured, captures: [{id: share}, {id: rest, legs: {$ben: -90, $shop: 90}}, {id: nothing, legs: {}}]}
-    - changes: {after: $share.timestamp, firstAccount: $ann, lastAccount: $ann, untilId: nothing}
+    - changes: {since: $share.timestamp, firstAccount: $ann, lastAccount: $ann, untilId: nothing}
       gives: {changes: [{payer: $ann, id: rest, legs: {$ben: -90, $shop: 90}}, {id: nothing, legs: {}, final: true}]}
     # A period that ends in the year 2200.
     - statement: {account: $shop, through: 7258118400000000000, details: true}
@@ -314,7 +314,7 @@
       gives: {decline: {reason: exceeds_original}}
     - placeHold: {transfer: {<<: *refund, id: held-refund}, lifetimeMs: 1000}
       gives: {decline: {reason: exceeds_original}}
-    - changes: {after: $held.timestamp-1, firstAccount: $bank, lastAccount: $shop, untilId: refund}
+    - changes: {since: $held.timestamp-1, firstAccount: $bank, lastAccount: $shop, untilId: refund}
       gives:
         changes:
           - {<<: *order, kind: hold, payer: $bank, timestamp: $held.timestamp}
@@ -347,8 +347,10 @@
       save: feed
     - transfer: {transfer: {id: elsewhere, legs: {$other: -1, $bank: 1}}}
     - transfer: {transfer: {id: tip, legs: {$bank: -1, $shop: 1}}}
-    - changes: {after: $feed.through, firstAccount: $bank, lastAccount: $shop, untilId: tip}
+    - changes: {cursor: $feed.cursor, firstAccount: $bank, lastAccount: $shop, untilId: tip}
       gives: {changes: [{id: tip}]}
+    - changes: {cursor: c00, untilId: tip}
+      fails: {code: invalid, field: cursor}
     - statement: {account: $shop, oldestFirst: true, details: true}
       gives: [{id: sale, metadata: "[1]", reference: $reference, effectiveAt: *day}, {id: tip, metadata: null}]
     - statement: {account: $shop}

@@ -76,12 +76,17 @@ test("an unknown field or option is invalid before anything is sent", async (t) 
     asOf: () => client.account(1n, { asOf: 5n }),
     through: () => client.balances([1n], { through: 5n }),
     at: () => client.statement(1n, { at: 5n }).next(),
-    since: () => client.changes({ since: 5n }).next(),
+    from: () => client.changes({ from: 5n }).next(),
     after: () => client.audit({ after: 5n }),
     tsl: async () => connectToNobody(t, { tsl: true }),
   })) {
     await assert.rejects(call, { code: "invalid", field }, String(call));
   }
+});
+
+test("the feed's `after` is refused with what to do instead", async (t) => {
+  const feed = connectToNobody(t).changes({ after: 5n });
+  await assert.rejects(feed.next(), { code: "invalid", field: "after", detail: /once as `since`/ });
 });
 
 test("a class's getters are fields, and its methods are not", async (t) => {

@@ -1,4 +1,4 @@
-"""A consumer gives each poll less time than a first page may take. It must get a page in the end, with a cursor or without."""
+"""A consumer gives each poll less time than a first page may take. It must get a page in the end, from a time or from the beginning."""
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 
@@ -16,7 +16,7 @@ with Lab("--nodes", "3", "--zones", "3", "--zone-rtt", "80ms", "--memory-mib", "
             undecided("the ranges were not made")
     paid = int(lab.ok("/v1/transfers", transfer("rent", 1, 2, 1))["timestamp"])
     starved, abandoned = [], 0
-    for node, path in product(PATIENCE, [f"/v1/changes?limit=1&after={paid - 1}", "/v1/changes?limit=1"]):
+    for node, path in product(PATIENCE, [f"/v1/changes?limit=1&since={paid - 1}", "/v1/changes?limit=1"]):
         polls = next((n for n in range(1, POLLS) if lab.call(path, node=node, timeout=PATIENCE[node])[0] == 200), None)
         print(f"{path}, {PATIENCE[node]} s: " + (f"poll {polls} got a page" if polls else "no page"), flush=True)
         abandoned += (polls or POLLS) - 1

@@ -91,15 +91,15 @@ def outcome(command: subprocess.Popen[str]) -> Any:
 
 
 def books(lab: Lab, through: str) -> list[tuple[str, str, str]]:
-    found, cursor = [], ""
-    while int(cursor or 0) < int(through):
-        status, page = lab.call(f"/v1/changes?limit=5000&after={cursor}")
+    found, cursor, reached = [], "", 0
+    while reached < int(through):
+        status, page = lab.call(f"/v1/changes?limit=5000&cursor={cursor}")
         if status != 200:
             undecided(f"the feed: {page}")
         for change in page["changes"]:
             if change["kind"] == "transfer" and int(change["timestamp"]) <= int(through):
                 found.append((change["id"], change["timestamp"], str(hash(json.dumps(change)))))
-        cursor = page["through"]
+        cursor, reached = page["cursor"], int(page["through"])
     return found
 
 

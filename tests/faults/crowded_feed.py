@@ -19,7 +19,7 @@ with Lab("--nodes", "3", "--zones", "3", "--zone-rtt", "10ms", "--memory-mib", "
     def poll(id):
         paid = int(lab.ok("/v1/transfers", transfer(id, 1, 2, 1))["timestamp"])
         began = time.monotonic()
-        status, page = lab.call(f"/v1/changes?after={paid - 1}&limit=1", timeout=60)
+        status, page = lab.call(f"/v1/changes?since={paid - 1}&limit=1", timeout=60)
         print(f"{status} {page.get('code', '')} after {time.monotonic() - began:.1f} s", flush=True)
         return status == 200
 
@@ -31,7 +31,7 @@ with Lab("--nodes", "3", "--zones", "3", "--zone-rtt", "10ms", "--memory-mib", "
     def follow_one_account():
         while not done.is_set():
             now = lab.call("/v1/clock")[1].get("earliest")
-            lab.call(f"/v1/changes?after={now}&first_account=5&last_account=5&wait_ms=60000", timeout=90)
+            lab.call(f"/v1/changes?since={now}&first_account=5&last_account=5&wait_ms=60000", timeout=90)
 
     [threading.Thread(target=follow_one_account, daemon=True).start() for _ in range(NEIGHBOURS)]
     time.sleep(2)

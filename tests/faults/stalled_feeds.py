@@ -19,7 +19,7 @@ def follow(address, after, wanted):
     headers = {":method": "POST", ":scheme": "http", ":path": "/tallydb.v1.Changes/Follow", ":authority": address,
                "content-type": "application/grpc", "te": "trailers"}
     block = b"".join(bytes([0, len(k)]) + k.encode() + bytes([len(v)]) + v.encode() for k, v in headers.items())
-    request = field(1, after)
+    request = field(7, after)
     link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0) + frame(4, 1, 0) + frame(1, 4, 1, block)
                  + frame(0, 1, 1, b"\0" + struct.pack(">I", len(request)) + request)
                  + b"".join(frame(8, 0, it, struct.pack(">I", wanted)) for it in (0, 1)))

@@ -225,7 +225,7 @@ class Books:
             count = sum(int(item["timestamp"]) <= full for item in items)
             assert count > 0, path
             page = ask(f"{path}limit={count}")
-            for volatile in ("through", "has_more"):
+            for volatile in ("through", "cursor", "has_more"):
                 page.pop(volatile, None)
 
 

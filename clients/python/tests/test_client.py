@@ -60,6 +60,8 @@ class Test(unittest.TestCase):
             lambda: client.open_account(None),
             lambda: client.account(None),
             lambda: next(client.statement(None)),
+            lambda: next(client.changes(cursor=5)),
+            lambda: next(client.changes(after=5)),
             lambda: next(client.statement(1, oldest_first="false")),
             lambda: client.find_transfer(None, "id"),
             lambda: client.find_hold(None, "id"),

@@ -35,6 +35,13 @@ const MAX_UNARY_BYTES = (16 << 20) - 5;
 /** How long a poll of the feed waits for a change. */
 const POLL_MS = 1000;
 
+/** The cursor of a page that is not the last. Without it, a reader would start again for ever. */
+function given(cursor?: string): string {
+  if (cursor) return cursor;
+  const cause = "the node gave no cursor to go on from, so it is older than this library";
+  throw new TallyError("invalid", `${cause}. Upgrade the cluster first`, "cursor");
+}
+
 /** Makes a time-ordered id (UUID version 7). Store it first, to send the write again after a crash. */
 export function newId(): string {
   return uuidV7();
@@ -200,24 +207,30 @@ export class Client {
         throw new TallyError("clock_uncertain", detail);
       }
       yield* page.entries.map(fromEntry);
-      listEntries.cursor = page.next;
+      listEntries.cursor = page.continues ? given(page.next) : undefined;
     } while (listEntries.cursor !== undefined);
   }
 
   /** Follows the change feed for ever. If nothing changes, an empty page comes every second. */
   async *changes(options?: types.FeedOptions): AsyncGenerator<types.ChangePage, void> {
-    const timeoutMs = this.#timeoutOf(options, ["after", "firstAccount", "lastAccount"]);
+    if ((options as { after?: unknown })?.after !== undefined) {
+      const step = "pass a stored timestamp once as `since`, and from then on each page's `cursor`";
+      throw new TallyError("invalid", `after: is no longer taken; ${step}`, "after");
+    }
+    const timeoutMs = this.#timeoutOf(options, ["cursor", "since", "firstAccount", "lastAccount"]);
     const { firstAccount, lastAccount } = options ?? {};
-    for (let after = toTimestamp(options?.after); ;) {
+    let [cursor, since] = [optional(text, options?.cursor, "cursor"), toTimestamp(options?.since)];
+    for (;;) {
       const request = encode(ListChangesRequest, {
-        after,
+        cursor,
+        since,
         waitMs: BigInt(Math.floor(Math.max(0, Math.min(POLL_MS, timeoutMs / 2)))),
         firstAccount: firstAccount ?? undefined,
         lastAccount: lastAccount ?? undefined,
       });
       const page = ChangePage.decode(await this.#call("Changes/ListChanges", request, POLL_MS, timeoutMs));
-      yield { changes: page.changes.map(fromChange), through: page.through };
-      after = page.through;
+      [cursor, since] = [given(page.cursor), undefined];
+      yield { changes: page.changes.map(fromChange), through: page.through, cursor };
     }
   }
 
@@ -284,7 +297,7 @@ export class Client {
     do {
       const page = (await this.#ask("read", { listTaggedTransfers }, options)).transfers!;
       yield* page.transfers.map(fromRecordedTransfer);
-      listTaggedTransfers.cursor = page.next;
+      listTaggedTransfers.cursor = page.continues ? given(page.next) : undefined;
     } while (listTaggedTransfers.cursor !== undefined);
   }
 
@@ -391,7 +404,7 @@ export class Client {
     do {
       const page = (await this.#ask("read", { listHolds }, options)).holds!;
       yield* page.holds.map(fromRecordedHold);
-      listHolds.cursor = page.next;
+      listHolds.cursor = page.continues ? given(page.next) : undefined;
     } while (listHolds.cursor !== undefined);
   }
 
@@ -401,7 +414,7 @@ export class Client {
     do {
       const page = (await this.#ask("read", { listTaggedHolds }, options)).holds!;
       yield* page.holds.map(fromRecordedHold);
-      listTaggedHolds.cursor = page.next;
+      listTaggedHolds.cursor = page.continues ? given(page.next) : undefined;
     } while (listTaggedHolds.cursor !== undefined);
   }
 

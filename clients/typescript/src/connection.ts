@@ -48,6 +48,11 @@ interface Stream {
   awaited?: bigint;
 }
 
+/** Whether `part` is what a node calls this history while it knows only its cluster. */
+function isPartOf(part: string, history: string): boolean {
+  return part.endsWith("@") && history.startsWith(part);
+}
+
 export class Connection {
   /** The one that was named, or else the first that a node has named. */
   history?: string;
@@ -133,8 +138,8 @@ export class Connection {
       let headers: grpc.Metadata | undefined;
       const finish = (status: grpc.ServiceError | null, answer?: T) => {
         stopProbing?.();
-        if (!status && headers) this.learnHistory(headers);
-        const result = status ? fromStatus(status) : answer!;
+        const error = status ? fromStatus(status) : this.keepToHistory(headers);
+        const result = error ? error : answer!;
         if (saysNotNow(result) && this.unaryNode === node) {
           this.unaryNode = (node + 1) % this.nodes.length;
         }
@@ -153,12 +158,19 @@ export class Connection {
     });
   }
 
-  private learnHistory(headers: grpc.Metadata): void {
-    const seen = headers.get("tallydb-history")[0]?.toString();
-    // A node that does not know its history yet names only the start of an id.
-    if (this.history || !seen || seen.endsWith("@")) return;
-    this.history = seen;
-    this.headers.set("tallydb-history-seen", seen);
+  /**
+   * Learns the history from a reply, or refuses a reply of another one. Such a reply answers a request
+   * that left before the history was known, so the next try settles the matter.
+   */
+  private keepToHistory(headers?: grpc.Metadata): TallyError | undefined {
+    const named = headers?.get("tallydb-history")[0]?.toString();
+    if (!named || named === this.history || this.config.history) return;
+    if (!this.history || isPartOf(this.history, named)) {
+      this.history = named;
+      this.headers.set("tallydb-history-seen", named);
+    } else if (!isPartOf(named, this.history)) {
+      return new TallyError("outcome_unknown", "a node of another history has answered");
+    }
   }
 
   /** Asks for small reads until it is stopped, and hangs up after a silence with no useful answer. */
@@ -207,7 +219,8 @@ export class Connection {
     this.startWatchdog(stream);
     // Headers show that the node has taken the token, so a refusal leaves no request in doubt.
     rpc.on("metadata", (headers) => {
-      this.learnHistory(headers);
+      const stranger = this.keepToHistory(headers);
+      if (stranger) return this.endStream(stream, stranger);
       stream.isOpen = true;
       this.refusal = undefined;
       stopWatchdog(stream);

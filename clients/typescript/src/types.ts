@@ -76,8 +76,10 @@ export interface StatementOptions extends CallOptions, DatedOptions {
 }
 
 export interface FeedOptions extends CallOptions {
-  /** The `through` of the last page that was handled, or any past moment. By default, the start of the books. */
-  after?: Moment;
+  /** The `cursor` of the last page that was handled. Without this or `since`, the start of the books. */
+  cursor?: string;
+  /** In place of a cursor: only changes later than this. */
+  since?: Moment;
   /** Consumers can share the work by giving spans of accounts that do not overlap. */
   firstAccount?: bigint;
   lastAccount?: bigint;
@@ -293,6 +295,8 @@ export interface Change extends Partial<TransferKey>, Details, Timestamped {
 export interface ChangePage {
   /** Oldest first. */
   changes: Change[];
-  /** The cursor. Store it with whatever you make of this page, and resume `after` it. */
+  /** No change at or before this timestamp is still to come. */
   through: bigint;
+  /** Store it with whatever you make of this page, and resume from it. */
+  cursor: string;
 }

@@ -25,6 +25,8 @@ const STREAM_FILE: &str = "tallydb/v1/stream.proto";
 const SPARSE_MESSAGE: &str = "Change";
 /// The optional numbers and flags that JSON leaves out when they are absent.
 const LEFT_OUT: &[&str] = &["payer", "account", "amount", "adjusted_at", "force", "up_to"];
+/// The fields that only gRPC has.
+const NOT_IN_JSON: &[&str] = &["continues", "numeric_cursor"];
 const DERIVE: &str = "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]";
 /// A timestamp, or an RFC 3339 time. The OpenAPI document has it for query parameters too.
 const MOMENT_PATTERN: &str = "^([0-9]{1,20}|[0-9]{4}-[0-9]{2}-[0-9]{2}[Tt ][0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]+)?([Zz]|[+-][0-9]{2}:[0-9]{2}))$";
@@ -83,6 +85,9 @@ fn describe(mut builder: Builder, message: &DescriptorProto) -> Builder {
 }
 
 fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
+    if NOT_IN_JSON.contains(&field.name()) {
+        return "#[serde(skip)]".into();
+    }
     let (optional, repeated) = (field.proto3_optional(), field.label() == Label::Repeated);
     let as_string = field.options.as_ref().is_some_and(|it| it.jstype() == JsType::JsString);
     let (mut serde, mut schema) = (Vec::new(), None);
@@ -93,7 +98,8 @@ fn attributes(field: &FieldDescriptorProto, is_sparse: bool) -> String {
     if is_sparse && field.name() == "timestamp" {
         return format!("{} #[serde(default)] #[schema(required)]", attributes(field, false));
     }
-    let is_moment = as_string && optional && ["at", "after", "through"].contains(&field.name());
+    let is_moment =
+        as_string && optional && ["at", "after", "since", "through"].contains(&field.name());
     let is_date = field.name() == "effective_at";
     match field.r#type() {
         _ if is_date => {

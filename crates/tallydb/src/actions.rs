@@ -6,7 +6,8 @@ use tally_server::proto::ActionPage;
 
 use crate::{
     output::{Output, table, time},
-    remote::{Verb, parse_time},
+    remote::Verb,
+    start_args::StartArgs,
 };
 
 #[derive(Debug, clap::Args)]
@@ -14,16 +15,16 @@ pub struct Actions {
     /// Only actions on this account
     #[arg(long)]
     account: Option<u64>,
-    /// Only actions later than this timestamp or RFC 3339 time
-    #[arg(long, value_parser = parse_time)]
-    after: Option<Timestamp>,
+    #[command(flatten)]
+    from: StartArgs,
     #[arg(long, default_value_t = 100)]
     limit: u32,
 }
 
 impl Verb for Actions {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let page = client.actions(self.account.map(AccountId), self.after, self.limit).await?;
+        let page =
+            client.actions(self.account.map(AccountId), self.from.start(), self.limit).await?;
         let page = ActionPage::from(page);
         let mut rows = table(["time", "caller", "from", "action", "account", "details", "status"]);
         for action in &page.actions {
@@ -38,7 +39,7 @@ impl Verb for Actions {
             ]);
         }
         let more =
-            page.has_more.then(|| format!("\n\nFor later actions, add --after {}.", page.through));
+            page.has_more.then(|| format!("\n\nFor later actions, add --cursor {}.", page.cursor));
         output.print(format_args!("{rows}{}", more.unwrap_or_default()), json!(page))
     }
 }

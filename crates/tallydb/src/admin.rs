@@ -465,7 +465,7 @@ mod tests {
     use std::sync::Arc;
 
     use tally_types::{
-        AdoptionStage, CursorMark, Descriptor, Gap, Health, Member, Position, RangeStatus, Route,
+        AdoptionStage, Descriptor, Gap, Health, Member, NameHash, Position, RangeStatus, Route,
         Span, Timestamp,
     };
 
@@ -560,7 +560,7 @@ mod tests {
     fn status_fails_until_a_recovered_cluster_is_verified() {
         for (resumed, is_well) in [(Timestamp::MAX, false), (Timestamp(9), true)] {
             let (nodes, mut range) = cluster(&[1, 2, 3], &[1, 2, 3], &[]);
-            let gap = Gap { intact_through: Timestamp(5), resumed, parent: CursorMark::of("old") };
+            let gap = Gap { intact_through: Timestamp(5), resumed, parent: NameHash::of("old") };
             Arc::make_mut(&mut range.status.route.descriptor).gaps.push(gap);
             let summary = summarise(&nodes, &[range]);
             assert_eq!(summary.well, is_well);

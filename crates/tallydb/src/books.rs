@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use serde_json::json;
-use tally_client::{AccountId, Client, Timestamp};
+use tally_client::{AccountId, Client, Cursor, Timestamp};
 use tally_server::proto;
 
 use crate::{
@@ -17,9 +17,9 @@ pub struct Statement {
     account: u64,
     #[arg(long, default_value_t = 20)]
     limit: u32,
-    /// Go on from where an earlier page ended, or from any timestamp or RFC 3339 time
-    #[arg(long, value_parser = parse_time)]
-    cursor: Option<Timestamp>,
+    /// Go on from where an earlier page ended
+    #[arg(long)]
+    cursor: Option<Cursor>,
     /// Only entries later than this timestamp or RFC 3339 time
     #[arg(long, value_parser = parse_time)]
     after: Option<Timestamp>,
@@ -45,7 +45,7 @@ impl Verb for Statement {
         let mut page = page.ok_or_else(|| missing(account, self.through))?;
         let mut rows = table(["time", "payer", "id", "amount", "balance"]);
         if self.details {
-            page = client.with_details(page).await?;
+            page = client.with_details(account, page).await?;
             rows = table([
                 "time",
                 "payer",

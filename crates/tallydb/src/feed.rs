@@ -5,19 +5,26 @@ use std::{
     time::Duration,
 };
 
+use serde_json::json;
 use tally_client::{AccountId, Client, Timestamp, feed::MAX_CHANGES};
 use tally_server::proto::Change;
 
 use crate::{
     output::{Output, escaped_lines},
     remote::{Verb, parse_time, until_answered},
+    start_args::StartArgs,
 };
 
 #[derive(Debug, clap::Args)]
 pub struct Feed {
-    /// Only changes later than this timestamp or RFC 3339 time [default: since the books began]
-    #[arg(long, value_parser = parse_time)]
-    after: Option<Timestamp>,
+    #[command(flatten)]
+    from: StartArgs,
+    /// After each page, print a line of the kind `cursor`, to store with that page's changes
+    // Gains a place to go on from, however the command ends; there is nothing to measure. Off because
+    // a digest is of the changes' lines. Turn it on for a consumer that resumes. See
+    // journal/cursors.md.
+    #[arg(long)]
+    print_cursors: bool,
     /// Stop once everything up to this timestamp or RFC 3339 time is printed
     #[arg(long, value_parser = parse_time)]
     through: Option<Timestamp>,
@@ -42,7 +49,7 @@ impl Verb for Feed {
     async fn run(self, client: &Client, _: Output) -> anyhow::Result<()> {
         let client = if self.salvage { &client.salvaging() } else { client };
         let accounts = AccountId(self.first_account)..=AccountId(self.last_account);
-        let mut feed = client.feed(accounts, self.after)?;
+        let mut feed = client.feed(accounts, self.from.start())?;
         if let Some(through) = self.through {
             until_answered(async || client.check_moment("through", through).await).await?;
         }
@@ -60,6 +67,13 @@ impl Verb for Feed {
             for event in events {
                 Change::from(event).write_line(&mut lines);
                 lines.push(b'\n');
+            }
+            if self.print_cursors {
+                let unprinted = page.events.get(events.len()).map(|it| it.timestamp.previous());
+                let cursor = page.cursor.back_to(unprinted.unwrap_or(page.through));
+                let (through, cursor) = (cursor.moment().to_string(), cursor.to_string());
+                let line = json!({"kind": "cursor", "cursor": cursor, "through": through});
+                writeln!(lines, "{line}")?;
             }
             // The escapes are JSON's, but a digest is of the bytes without them.
             if io::stdout().is_terminal() {

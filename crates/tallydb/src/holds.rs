@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use tally_client::{
-    AccountId, AsOf, Capture, CaptureOptions, Client, FoundHold, Hold, Leg, Portion, Reference,
-    Timestamp, TransferId, When, parse_date,
+    AccountId, AsOf, Capture, CaptureOptions, Client, Cursor, FoundHold, Hold, Leg, Portion,
+    Reference, Timestamp, TransferId, When, parse_date,
 };
 use tally_server::proto::{self, HoldPage, HoldReceipt, Receipt, RecordedHold};
 
@@ -56,8 +56,8 @@ enum HoldCommand {
         #[arg(long, default_value_t = 100)]
         limit: u32,
         /// Go on from where an earlier page ended
-        #[arg(long, value_parser = parse_time)]
-        cursor: Option<Timestamp>,
+        #[arg(long)]
+        cursor: Option<Cursor>,
     },
     /// Find the hold that was placed with a reference
     Find {
@@ -217,7 +217,7 @@ fn list(account: AccountId, page: HoldPage, output: Output) -> anyhow::Result<()
             time(Timestamp(hold.expires_at())),
         ]);
     }
-    let more = page.next.map(|next| format!("\n\nThere are more: add --cursor {next}."));
+    let more = page.next.as_ref().map(|next| format!("\n\nThere are more: add --cursor {next}."));
     // As in every other command, metadata is text.
     let holds = page.holds.into_iter().map(|mut hold| {
         let metadata = hold.metadata.take().unwrap_or_default();
@@ -225,7 +225,7 @@ fn list(account: AccountId, page: HoldPage, output: Output) -> anyhow::Result<()
         hold["metadata"] = metadata.into();
         hold
     });
-    let json = json!({"holds": Vec::from_iter(holds), "next": page.next.map(|it| it.to_string())});
+    let json = json!({"holds": Vec::from_iter(holds), "next": page.next});
     output.print(format!("{rows}{}", more.unwrap_or_default()), json)
 }
 

@@ -28,6 +28,7 @@ mod output;
 mod recover;
 mod remote;
 mod show;
+mod start_args;
 mod time_server;
 mod tokens;
 mod torn;

@@ -29,6 +29,7 @@ type Page struct {
 	Actions []Action `json:"actions"`
 	Through int64    `json:"through,string"`
 	HasMore bool     `json:"has_more"`
+	Cursor  string   `json:"cursor"`
 }
 
 // An Op is one attempt to read a page or, with a Deed, to do what needs a certain role.
@@ -37,14 +38,20 @@ type Op struct {
 	Deed, Role string `json:",omitempty"`
 	Allowed    bool   `json:",omitempty"`
 
-	After    int64  `json:",omitempty"`
-	Account  uint64 `json:",omitempty"`
+	After    int64         `json:",omitempty"`
+	From     history.Place // of the page that ended at After
+	Account  uint64        `json:",omitempty"`
 	Page     Page
 	Final    bool  `json:",omitempty"` // whether it is part of the last reading, from the beginning
 	Restored int64 `json:",omitempty"` // the moment that the cluster was restored to, if it is not the first one
 }
 
 func (op Op) String() string { return history.JSON(op) }
+
+// follow makes it ask for the page after the last.
+func (op *Op) follow(last Op) {
+	op.After, op.From = last.Page.Through, history.Place{Cursor: last.Page.Cursor, Call: last.Call}
+}
 
 // Kind is what the operation is counted under.
 func (op Op) Kind() (kind, outcome string) {
@@ -71,7 +78,7 @@ func (a *Actions) Start(account uint64) {
 		next := Op{Account: account}
 		a.load.Repeat(50*time.Millisecond, func(r *rand.Rand) {
 			if op := a.read(a.anyNode(r), a.lab.Token("auditor"), next, 1+r.Intn(100)); op.Result == history.Answered {
-				next.After = op.Page.Through
+				next.follow(op)
 			}
 		})
 	}
@@ -85,10 +92,8 @@ func (a *Actions) Start(account uint64) {
 }
 
 func (a *Actions) read(node lab.Node, token string, op Op, limit int) Op {
-	fields, path := map[string]any{"limit": limit}, "/v1/actions?"
-	if op.After != 0 {
-		fields["after"] = op.After
-	}
+	fields, path := a.load.History.Start(op.From, op.After), "/v1/actions?"
+	fields["limit"] = limit
 	if op.Account != 0 {
 		fields["account"] = op.Account
 	}
@@ -166,7 +171,8 @@ func (a *Actions) readAll(cluster *lab.Lab, next Op) {
 			if op.Result != history.Answered {
 				return fmt.Errorf("%v", op)
 			}
-			next.After, more = op.Page.Through, op.Page.HasMore
+			next.follow(op)
+			more = op.Page.HasMore
 			return nil
 		})
 	}

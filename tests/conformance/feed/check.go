@@ -122,11 +122,7 @@ func judgePage(op Op, all []history.Change, shown []time.Duration, found *check.
 		found.Add(check.Feed, "%s should not have %v", op.brief(), got[0])
 	}
 	n := len(op.Changes)
-	var overrun time.Duration // In a gap, a page may run on to a cursor that has its cluster's digits.
-	if op.HasGap {
-		overrun = time.Millisecond
-	}
-	if n > op.Limit && op.Changes[n-1].Timestamp > op.Changes[op.Limit-1].Timestamp+int64(overrun) {
+	if n > op.Limit && op.Changes[n-1].Timestamp > op.Changes[op.Limit-1].Timestamp {
 		found.Add(check.Feed, "%s is over its limit", op.brief())
 	}
 	if upToDate := op.Via != "stream" && (n == 0 || op.WaitMs == 0 && n < op.Limit); !upToDate {

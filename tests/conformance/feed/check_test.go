@@ -24,8 +24,8 @@ func changes(some ...history.Change) []history.Change { return some }
 
 // judged checks a last reading and one more page, once an edit has been made to them.
 func judged(edit func(final, page *Op)) check.Violations {
-	final := Op{history.Attempt{Call: 40, Result: history.Answered}, "HTTP", whole(0, 10), Page{changes(opened, a, b, c, d), 40}, true, 0, false}
-	page := Op{history.Attempt{Call: 25, Result: history.Answered}, "HTTP", whole(5, 10), Page{changes(a, b, c), 25}, false, 0, false}
+	final := Op{history.Attempt{Call: 40, Result: history.Answered}, "HTTP", whole(0, 10), Page{changes(opened, a, b, c, d), 40, ""}, true, 0}
+	page := Op{history.Attempt{Call: 25, Result: history.Answered}, "HTTP", whole(5, 10), Page{changes(a, b, c), 25, ""}, false, 0}
 	edit(&final, &page)
 	found, _ := Check([]Op{final, page}, commits, openings)
 	return found
@@ -33,12 +33,11 @@ func judged(edit func(final, page *Op)) check.Violations {
 
 func TestSoundPagesPass(t *testing.T) {
 	for name, edit := range map[string]func(final, page *Op){
-		"a page":                       func(_, _ *Op) {},
-		"a span":                       func(_, page *Op) { page.Last, page.Changes = 1, changes(a, c) },
-		"a batch over the limit":       func(_, page *Op) { page.Limit = 2 },
-		"a page that runs on in a gap": func(_, page *Op) { page.Limit, page.HasGap = 1, true },
-		"a long poll":                  func(_, page *Op) { page.WaitMs, page.Page = 1, Page{changes(a), 10} },
-		"a restored cluster":           func(_, page *Op) { page.Restored, page.Through, page.Call = 20, 99, 99 },
+		"a page":                 func(_, _ *Op) {},
+		"a span":                 func(_, page *Op) { page.Last, page.Changes = 1, changes(a, c) },
+		"a batch over the limit": func(_, page *Op) { page.Limit = 2 },
+		"a long poll":            func(_, page *Op) { page.WaitMs, page.Page = 1, Page{changes(a), 10, ""} },
+		"a restored cluster":     func(_, page *Op) { page.Restored, page.Through, page.Call = 20, 99, 99 },
 	} {
 		if found := judged(edit); len(found) > 0 {
 			t.Errorf("%s: %v", name, found)
@@ -58,27 +57,16 @@ func TestEachAnomalyIsFound(t *testing.T) {
 		"a through that lies":     func(_, page *Op) { page.Through = 30 },
 		"a change beyond through": func(_, page *Op) { page.Changes = changes(a, b, c, d) },
 		"a change before after":   func(_, page *Op) { page.After = 10 },
-		"a batch parted":          func(_, page *Op) { page.Limit, page.Page = 2, Page{changes(a, b), 20} },
+		"a batch parted":          func(_, page *Op) { page.Limit, page.Page = 2, Page{changes(a, b), 20, ""} },
 		"a page over its limit":   func(_, page *Op) { page.Limit = 1 },
-		"a stale page":            func(_, page *Op) { page.Page = Page{changes(a), 15} },
-		"a stale empty page":      func(_, page *Op) { page.WaitMs, page.Page = 1, Page{nil, 9} },
-		"a cursor going back":     func(_, page *Op) { page.Via, page.Page = "stream", Page{nil, 4} },
+		"a stale page":            func(_, page *Op) { page.Page = Page{changes(a), 15, ""} },
+		"a stale empty page":      func(_, page *Op) { page.WaitMs, page.Page = 1, Page{nil, 9, ""} },
+		"a cursor going back":     func(_, page *Op) { page.Via, page.Page = "stream", Page{nil, 4, ""} },
 		"a change beyond a span":  func(_, page *Op) { page.Last = 1 },
 		"a later commit restored": func(_, page *Op) { page.Restored = 19 },
 	} {
 		if !judged(edit).Has(check.Feed) {
 			t.Errorf("%s went unnoticed", name)
-		}
-	}
-}
-
-func TestAPageRunsOnInAGapForAMillisecondAtMost(t *testing.T) {
-	for overrun, isSound := range map[int64]bool{1e6: true, 1e6 + 1: false} {
-		late := transfer("late", 1, opened.Timestamp+overrun)
-		page := Op{history.Attempt{Call: 2e6, Result: history.Answered}, "HTTP", whole(0, 1), Page{changes(opened, late), 2e6}, true, 0, true}
-		found, _ := Check([]Op{page}, []history.Commit{{Change: late, Shown: 15e5}}, openings)
-		if found.Has(check.Feed) == isSound {
-			t.Errorf("%d ns: %v", overrun, found)
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 // A Query asks for a page. Its limit is too low for the page to end early at 2 MiB.
 type Query struct {
 	After       int64
+	From        history.Place // of the page that ended at After, if there was one
 	Limit       int
 	WaitMs      int
 	First, Last uint64
@@ -32,6 +33,7 @@ func whole(after int64, limit int) Query {
 type Page struct {
 	Changes []history.Change `json:"changes"`
 	Through int64            `json:"through,string"`
+	Cursor  string           `json:"cursor"`
 }
 
 // An Op is one attempt at a page.
@@ -42,7 +44,6 @@ type Op struct {
 	Page
 	Final    bool  `json:",omitempty"` // whether it is part of the last reading, from the beginning
 	Restored int64 `json:",omitempty"` // the moment that the cluster was restored to, if it is not the first one
-	HasGap   bool  `json:",omitempty"` // whether the cluster has been recovered
 }
 
 func (op Op) String() string { return history.JSON(op) }
@@ -56,7 +57,7 @@ type Feed struct {
 	lab     *lab.Lab
 	load    *load.Load
 	token   string
-	cursors history.Log[int64]
+	moments history.Log[int64]
 }
 
 func New(cluster *lab.Lab, l *load.Load) *Feed { return &Feed{lab: cluster, load: l} }
@@ -84,11 +85,15 @@ func (f *Feed) Burst(node int) {
 
 func (f *Feed) anyNode(r *rand.Rand) lab.Node { return f.lab.Node(1 + r.Intn(len(f.lab.Nodes()))) }
 
-func (q Query) fields() map[string]any {
-	fields := map[string]any{"limit": q.Limit}
-	if q.After != 0 {
-		fields["after"] = q.After
-	}
+// next asks for the page that follows.
+func (op Op) next() Query {
+	op.After, op.From = op.Through, history.Place{Cursor: op.Cursor, Call: op.Call}
+	return op.Query
+}
+
+func (f *Feed) fields(q Query) map[string]any {
+	fields := f.load.History.Start(q.From, q.After)
+	fields["limit"] = q.Limit
 	if q.WaitMs != 0 {
 		fields["wait_ms"] = q.WaitMs
 	}
@@ -102,15 +107,14 @@ func (f *Feed) poll(node lab.Node, op Op) Op {
 	op.Via = []string{"HTTP", "gRPC"}[rand.Intn(2)]
 	op.Attempt = f.load.History.Try(node.ID, &op.Page, func() api.Reply {
 		if op.Via == "gRPC" {
-			return api.Call(node.GRPC, f.token, "Changes.ListChanges", op.fields())
+			return api.Call(node.GRPC, f.token, "Changes.ListChanges", f.fields(op.Query))
 		}
 		query := url.Values{}
-		for name, value := range op.fields() {
+		for name, value := range f.fields(op.Query) {
 			query.Set(name, fmt.Sprint(value))
 		}
 		return node.HTTP.GetAs(f.token, "/v1/changes?"+query.Encode())
 	})
-	op.HasGap = f.load.History.HasGap()
 	return f.Log.Add(op)
 }
 
@@ -120,7 +124,8 @@ func (f *Feed) consume(r *rand.Rand, q Query) {
 		q.WaitMs = []int{0, 20, 1000}[r.Intn(3)]
 		op := f.poll(node, Op{Query: q})
 		if op.Result == history.Answered {
-			q.After = f.cursors.Add(op.Through)
+			q = op.next()
+			f.moments.Add(op.Through)
 		} else {
 			time.Sleep(50 * time.Millisecond)
 		}
@@ -139,12 +144,11 @@ func (f *Feed) follow(r *rand.Rand, q Query) {
 			continue
 		}
 		time.AfterFunc(time.Duration(1+r.Intn(10))*time.Second, stream.Close)
-		for open := stream.Send(q.fields()) == nil; open; {
+		for open := stream.Send(f.fields(q)) == nil; open; {
 			op := Op{Via: "stream", Query: q}
 			op.Attempt = f.load.History.Try(node.ID, &op.Page, stream.Receive)
-			op.HasGap = f.load.History.HasGap()
 			if open = f.Log.Add(op).Result == history.Answered; open {
-				q.After = op.Through
+				q = op.next()
 			}
 		}
 	}
@@ -152,13 +156,13 @@ func (f *Feed) follow(r *rand.Rand, q Query) {
 
 // sample reads a short page from anywhere in the past, or all that is new.
 func (f *Feed) sample(r *rand.Rand, node lab.Node) {
-	cursors := f.cursors.Ops()
-	if len(cursors) == 0 {
+	moments := f.moments.Ops()
+	if len(moments) == 0 {
 		return
 	}
-	q := whole(cursors[len(cursors)-1], 2000)
+	q := whole(moments[len(moments)-1], 2000)
 	if r.Intn(2) == 0 {
-		q = whole(cursors[r.Intn(len(cursors))]+r.Int63n(1e6), 1+r.Intn(40))
+		q = whole(moments[r.Intn(len(moments))]+r.Int63n(1e6), 1+r.Intn(40))
 	}
 	if r.Intn(3) == 0 {
 		q.First = f.load.Base + uint64(r.Intn(load.Bands*load.BandWidth))
@@ -186,6 +190,6 @@ func (f *Feed) readAll(cluster *lab.Lab, template Op) {
 		if len(op.Changes) == 0 || op.Through <= op.After {
 			return
 		}
-		template.After = op.Through
+		template.Query = op.next()
 	}
 }

@@ -109,6 +109,24 @@ func (r *Recorder) Predates(timestamp int64) bool {
 	return r.HasGap() && timestamp-r.began.UnixNano() < r.changing.Load()
 }
 
+// Start gives the parameter with which a reader goes on from a page: its cursor, unless a recovery has come
+// between. The reader then has to name the new history, and go on from the page's timestamp.
+func (r *Recorder) Start(from Place, through int64) map[string]any {
+	switch {
+	case from.Cursor != "" && int64(from.Call) > r.changing.Load():
+		return map[string]any{"cursor": from.Cursor}
+	case through != 0:
+		return map[string]any{"since": through}
+	}
+	return map[string]any{}
+}
+
+// A Place is the cursor of a page, and when that page was asked for.
+type Place struct {
+	Cursor string
+	Call   time.Duration
+}
+
 // OfChangedHistory is the result of a request that began at a moment, and got `history_changed`.
 func (r *Recorder) OfChangedHistory(call time.Duration) Result {
 	if int64(call) <= r.changing.Load() {

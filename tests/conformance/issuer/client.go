@@ -154,9 +154,9 @@ func (r Read) call(cursor string) load.Call {
 		fields["tag"] = r.Text
 		return load.Get("/v1/transfers", "ListTaggedTransfers", "list_tagged_transfers", fields)
 	case OfFeed:
-		return load.Get("/v1/changes", "", "", given(body{"after": cursor, "limit": r.Limit, "first_account": bank, "last_account": lastAccount}))
+		return load.Get("/v1/changes", "", "", given(body{"cursor": cursor, "limit": r.Limit, "first_account": bank, "last_account": lastAccount}))
 	}
-	return load.Get("/v1/actions", "", "", given(body{"after": cursor, "limit": r.Limit}))
+	return load.Get("/v1/actions", "", "", given(body{"cursor": cursor, "limit": r.Limit}))
 }
 
 func (c client) read(r Read) Op {
@@ -169,14 +169,14 @@ func (c client) read(r Read) Op {
 	for pages := 1; ; pages++ {
 		var page struct {
 			Transfers, Entries, Changes, Actions []Item
-			Next, Through                        string
+			Next, Cursor                         string
 		}
 		op.Attempt = c.load.Try(c.node, c.node.HTTP.Admin(), op.Via, r.call(cursor), &page)
 		for _, items := range [][]Item{page.Transfers, page.Entries, page.Changes, page.Actions} {
 			op.View.Items = append(op.View.Items, items...)
 		}
 		if cursor = page.Next; len(page.Changes)+len(page.Actions) > 0 {
-			cursor = page.Through
+			cursor = page.Cursor
 		}
 		if op.Call, op.View.HasMore = began, cursor != ""; op.Result != history.Answered || cursor == "" || pages == r.Pages {
 			return c.Log.Add(op)

@@ -34,14 +34,14 @@ func readsAt(node lab.Node, at int64) map[string]func() api.Reply {
 		"metadata":               get(account + "/metadata?at="),
 		"a statement up to it":   get(account + "/entries?through="),
 		"a statement from it":    get(account + "/entries?after="),
-		"the feed":               get("/v1/changes?after="),
+		"the feed":               get("/v1/changes?since="),
 		"balances":               post("/v1/balances", balances),
 		"an audit":               post("/v1/audits", body{"at": moment}),
 		"balances by gRPC":       call("Ledger.GetBalances", balances),
 		"a statement by gRPC":    call("Ledger.ListEntries", body{"account": load.Merchant, "through": moment}),
 		"an audit by gRPC":       call("Ledger.RunAudit", body{"at": moment}),
-		"the feed by gRPC":       call("Changes.ListChanges", body{"after": moment}),
-		"the action log by gRPC": call("Actions.ListActions", body{"after": moment}),
+		"the feed by gRPC":       call("Changes.ListChanges", body{"since": moment}),
+		"the action log by gRPC": call("Actions.ListActions", body{"since": moment}),
 		"SQL":                    func() api.Reply { return queryAt(node, at) },
 	}
 }
@@ -70,12 +70,12 @@ func (r *run) wantReads(cluster *lab.Lab, at int64, status int, why string) {
 	}
 }
 
-// cursor is where a consumer stands that has all of the feed so far.
-func (r *run) cursor() int64 {
+// lastPage is that of a consumer that has all of the feed so far.
+func (r *run) lastPage() feed.Page {
 	var page feed.Page
 	now := r.load.AwaitBalancesAt(1, []uint64{load.Merchant}, 0).Timestamp
-	lab.Await("a page of the feed", func() error { return r.anyAddress().Get(fmt.Sprint("/v1/changes?after=", now)).Into(&page) })
-	return page.Through
+	lab.Await("a page of the feed", func() error { return r.anyAddress().Get(fmt.Sprint("/v1/changes?since=", now)).Into(&page) })
+	return page
 }
 
 // readGapOfRecovery reads a moment at which the old cluster had lost its majority. Clients that still name the old history get nothing.
@@ -102,7 +102,7 @@ func readGapOfRestore(r *run) {
 	taken, err := r.backUp()
 	lab.Must(err)
 	r.load.AwaitProgress(1)
-	beyond := r.cursor()
+	beyond := r.lastPage().Through
 	target := r.newTarget()
 	defer target.Run("down")
 	lab.Must(target.Tool(toolTimeout, new(any), "restore", "--from", r.backups()))
@@ -113,7 +113,7 @@ func readGapOfRestore(r *run) {
 		r.wantReads(target, taken.Timestamp, http.StatusOK, "which is the restored moment")
 		r.wantReads(target, taken.Timestamp+1, http.StatusGone, "just beyond the restored moment")
 		r.wantReads(target, beyond, http.StatusGone, "beyond the restored moment")
-		late := fmt.Sprint("/v1/changes?after=", r.cursor())
+		late := "/v1/changes?cursor=" + r.lastPage().Cursor
 		if reply := untilFinal(late, func() api.Reply { return target.Node(1).HTTP.Get(late) }); reply.Status != http.StatusGone {
 			r.found.Add(check.Histories, "a cursor that the original gave out after the restore got %v", reply)
 		}

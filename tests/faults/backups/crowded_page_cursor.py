@@ -24,16 +24,16 @@ def pay(lab: Lab, node: int, round: int) -> None:
 
 def crowded_page(lab: Lab) -> int:
     """The moment after which the second and the third change are that close."""
-    after = lab.ok("/v1/changes")["through"]
+    cursor = lab.ok("/v1/changes")["cursor"]
     with ThreadPoolExecutor() as pool:
         for round in range(ROUNDS):
             for paying in [pool.submit(pay, lab, node, round) for node in (1, 2)]:
                 paying.result()
-            page = lab.ok(f"/v1/changes?limit=10000&after={after}")
+            page = lab.ok(f"/v1/changes?limit=10000&cursor={cursor}")
             slots = [int(change["timestamp"]) // SLOT_NS for change in page["changes"]]
             if count := next((n for n in range(2, len(slots)) if slots[n - 2] < slots[n - 1] == slots[n]), 0):
                 return int(page["changes"][count - 2]["timestamp"]) - 1
-            after = page["through"]
+            cursor = page["cursor"]
     undecided("no two changes were that close")
 
 
@@ -43,9 +43,9 @@ with Lab(*SMALL) as old, Lab(*SMALL) as new:
     must(new, "restore", "--from", f"{old.dir}/backup")
     for node in (1, 2):
         old.place(100 * node, node)
-    after = crowded_page(old)
-    page = old.ok(f"/v1/changes?after={after}&limit={LIMIT - CONTROL}&wait_ms={1000 * (PART == 'waiting')}")
-    status, reply = new.call(f"/v1/changes?after={page['through']}")
+    since = crowded_page(old)
+    page = old.ok(f"/v1/changes?since={since}&limit={LIMIT - CONTROL}&wait_ms={1000 * (PART == 'waiting')}")
+    status, reply = new.call(f"/v1/changes?cursor={page['cursor']}")
 
 if not 0 < len(page["changes"]) <= LIMIT:
     broken(f"with a limit of {LIMIT}, the page had {len(page['changes'])} changes")

@@ -23,7 +23,7 @@ with Lab(*SMALL) as old, Lab(*SMALL) as new:
     page = old.ok(f"/v1/changes?limit={100 if CONTROL else 10}")
     old.cli("lab down")
     lost = sum(change.get("id", "").startswith("lost-") for change in page["changes"])
-    status, reply = new.call(f"/v1/changes?after={page['through']}")
+    status, reply = new.call(f"/v1/changes?cursor={page['cursor']}")
 
 if not lost:
     undecided("the consumer had not passed the restored moment")

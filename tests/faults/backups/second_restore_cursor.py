@@ -18,14 +18,15 @@ class Consumer:
         self.transfers: dict[str, int] = {}
 
     def catch_up(self, lab: Lab) -> None:
-        status, page = lab.call(f"/v1/changes?after={self.cursor}")
+        status, page = lab.call(f"/v1/changes?cursor={self.cursor}")
         if status == 410:
             # If the error names no shared cursor, the consumer begins again.
-            self.cursor = "".join(re.findall(r"Undo those later than (\d+)", page["detail"]))
-            self.transfers = {id: at for id, at in self.transfers.items() if at <= int(self.cursor or 0)}
-        page = lab.ok(f"/v1/changes?after={self.cursor}")
+            advice = re.search(r"Undo those later than (\d+), and go on from the cursor (\w+)", page["detail"])
+            shared, self.cursor = advice.groups() if advice else ("0", "")
+            self.transfers = {id: at for id, at in self.transfers.items() if at <= int(shared)}
+        page = lab.ok(f"/v1/changes?cursor={self.cursor}")
         self.transfers |= {it["id"]: int(it["timestamp"]) for it in page["changes"] if it["kind"] == "transfer"}
-        self.cursor = page["through"]
+        self.cursor = page["cursor"]
 
 
 def must(lab: Lab, verb: str, *words: object) -> None:

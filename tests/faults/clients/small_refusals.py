@@ -28,7 +28,7 @@ async def case(driver: Driver) -> str:
     if PART == "feed":
         now = (await driver.call("account", account=1))["timestamp"]
         following = asyncio.create_task(
-            attempt(driver, "changes", after=now, untilId=driver.name, timeoutMs=2000 if CONTROL else 1000)
+            attempt(driver, "changes", since=now, untilId=driver.name, timeoutMs=2000 if CONTROL else 1000)
         )
         await asyncio.sleep(3)
         await driver.call("transfer", transfer=payment(driver.name))

@@ -16,9 +16,9 @@ with Lab("--nodes", 1, "--zones", 1) as lab:
     for batch in [[it] for it in transfers] if CONTROL else [transfers]:
         lab.ok("/v1/transfers/batch", {"mode": "ordered", "transfers": batch})
     time.sleep(1)
-    after, sizes = "", list[int]()
-    while (page := lab.ok(f"/v1/changes?limit={LIMIT}&after={after}"))["changes"]:
-        after = page["through"]
+    cursor, sizes = "", list[int]()
+    while (page := lab.ok(f"/v1/changes?limit={LIMIT}&cursor={cursor}"))["changes"]:
+        cursor = page["cursor"]
         sizes.append(len(page["changes"]))
 
 if any(size < LIMIT for size in sizes[:-1]):

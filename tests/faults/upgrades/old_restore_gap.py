@@ -34,7 +34,7 @@ with tempfile.TemporaryDirectory() as place:
         time.sleep(1)
         if not CONTROL:
             must(lab, "lab recover", "--lost", "1,2")
-        (status, answer), feed = lab.call(past), lab.call(f"/v1/changes?after={lost}")[0]
+        (status, answer), feed = lab.call(past), lab.call(f"/v1/changes?since={lost}")[0]
         if status == 200 and answer["balance"] != first:
             broken(
                 f"the balance at {lost} was {first}, was then refused, and is now {answer['balance']}. "

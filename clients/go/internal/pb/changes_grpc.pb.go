@@ -1,8 +1,8 @@
 // The change feed: everything that commits to the ledger, in order of timestamp. Any node serves it.
 //
-// The cursor is a timestamp, so the cluster keeps nothing for a consumer. A consumer stores a page's
-// `through` together with whatever it made of that page, and passes it as the next `after`, to any
-// node and at any later time. It then sees every change exactly once.
+// The cluster keeps nothing for a consumer. A consumer stores a page's `cursor` together with whatever
+// it made of that page, and sends it with the next request, to any node and at any later time. It then
+// sees every change exactly once.
 //
 // docs/developers/change-feed.md says more. Errors are as in ledger.proto.
 
@@ -39,7 +39,7 @@ type ChangesClient interface {
 	ListChanges(ctx context.Context, in *ListChangesRequest, opts ...grpc.CallOption) (*ChangePage, error)
 	// Sends pages as fast as they are read, and an empty one about every second if nothing changes.
 	// It waits out the failures of other nodes. It ends with UNAVAILABLE when this node shuts down, and
-	// with UNAUTHENTICATED if the token is revoked. However it ends, call again with the last `through`.
+	// with UNAUTHENTICATED if the token is revoked. However it ends, call again with the last `cursor`.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (Changes_FollowClient, error)
 }
 
@@ -100,7 +100,7 @@ type ChangesServer interface {
 	ListChanges(context.Context, *ListChangesRequest) (*ChangePage, error)
 	// Sends pages as fast as they are read, and an empty one about every second if nothing changes.
 	// It waits out the failures of other nodes. It ends with UNAVAILABLE when this node shuts down, and
-	// with UNAUTHENTICATED if the token is revoked. However it ends, call again with the last `through`.
+	// with UNAUTHENTICATED if the token is revoked. However it ends, call again with the last `cursor`.
 	Follow(*FollowRequest, Changes_FollowServer) error
 	mustEmbedUnimplementedChangesServer()
 }

@@ -491,7 +491,8 @@ func (*StreamRequest_CloseAccount) isStreamRequest_Call() {}
 
 func (*StreamRequest_ClosePeriod) isStreamRequest_Call() {}
 
-// Under 4 MiB, which is what gRPC libraries accept by default.
+// Under 4 MiB, which is what gRPC libraries accept by default. One with no answers is a heartbeat,
+// which only a stream that was opened with the header `tallydb-heartbeat-ms` gets.
 type StreamAnswers struct {
 	state         protoimpl.MessageState
 	sizeCache     protoimpl.SizeCache

@@ -120,11 +120,13 @@ class AsyncClient(BaseClient):
     def changes(
         self,
         *,
-        after: Moment | None = None,
+        cursor: str | None = None,
+        since: Moment | None = None,
         first_account: int | None = None,
         last_account: int | None = None,
+        after: None = None,
     ) -> AsyncIterator[ChangePage]:
-        return self._pages(calls.changes(after, first_account, last_account, self._timeout))
+        return self._pages(calls.changes(cursor, since, first_account, last_account, self._timeout, after))
 
     async def audit(
         self,

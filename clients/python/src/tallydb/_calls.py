@@ -128,15 +128,23 @@ def _write(decode: Callable[[Any], T], **request: Any) -> Call[T]:
     return _streamed(True, decode, **request)
 
 
+def _given(cursor: str) -> str:
+    """The cursor of a page that is not the last. Without it, a reader would start again for ever."""
+    if not cursor:
+        cause = "the node gave no cursor to go on from, so it is older than this library"
+        raise Invalid(f"{cause}. Upgrade the cluster first", "cursor")
+    return cursor
+
+
 def _paged(call: str, request: dict[str, Any], reply: str, convert: Callable[[Any], T]) -> Call[Page[T]]:
     """The first page of a list. Its answer and that answer's items are both in a field named `reply`."""
 
     def decode(answer: Any) -> Page[T]:
         page = getattr(answer, reply)
         items = [convert(it) for it in getattr(page, reply)]
-        if not page.HasField("next"):
+        if not page.next and not getattr(page, "continues", False):
             return Page(items, None)
-        return Page(items, _read(decode, **{call: dict(request, cursor=page.next)}))
+        return Page(items, _read(decode, **{call: dict(request, cursor=_given(page.next))}))
 
     return _read(decode, **{call: request})
 
@@ -257,24 +265,34 @@ def statement(
         if page.HasField("through") and end is not None and end <= time.time_ns():
             raise ClockUncertain("the period has ended by this machine's clock, but not by the cluster's")
         entries = [from_entry(it) for it in page.entries]
-        if not page.HasField("next"):
+        if not page.next and not page.continues:
             return Page(entries, None)
-        return Page(entries, _read(decode, list_entries=dict(request, cursor=page.next)))
+        return Page(entries, _read(decode, list_entries=dict(request, cursor=_given(page.next))))
 
     return _read(decode, list_entries=request)
 
 
 @_checked
 def changes(
-    after: Moment | None, first_account: int | None, last_account: int | None, timeout: float
+    cursor: str | None,
+    since: Moment | None,
+    first_account: int | None,
+    last_account: int | None,
+    timeout: float,
+    after: object = None,
 ) -> Call[Page[ChangePage]]:
     def decode(encoded: bytes) -> Page[ChangePage]:
         message = changes_pb2.ChangePage.FromString(encoded)
-        page = ChangePage([from_change(it) for it in message.changes], message.through)
-        return Page([page], changes(page.through, first_account, last_account, timeout))
+        changed = [from_change(it) for it in message.changes]
+        page = ChangePage(changed, message.through, _given(message.cursor))
+        return Page([page], changes(page.cursor, None, first_account, last_account, timeout))
 
+    if after is not None:
+        step = "pass a stored timestamp once as `since`, and from then on each page's `cursor`"
+        raise Invalid(f"after: is no longer taken; {step}", "after")
     request = changes_pb2.ListChangesRequest(
-        after=to_timestamp(after),
+        cursor=None if cursor is None else to_text(cursor),
+        since=to_timestamp(since),
         wait_ms=int(max(0, min(POLL_SECONDS, timeout / 2)) * 1000),
         first_account=to_optional_integer(first_account),
         last_account=to_optional_integer(last_account),

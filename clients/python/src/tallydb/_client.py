@@ -134,16 +134,19 @@ class Client(BaseClient):
     def changes(
         self,
         *,
-        after: Moment | None = None,
+        cursor: str | None = None,
+        since: Moment | None = None,
         first_account: int | None = None,
         last_account: int | None = None,
+        after: None = None,
     ) -> Iterator[ChangePage]:
         """Follows the change feed for ever, by default from the start of the books.
 
-        If nothing changes, an empty page comes every second. Consumers can share the work by giving
-        spans of accounts that do not overlap.
+        It goes on from a page's `cursor`, or else begins later than the moment `since`. An `after` is
+        refused. If nothing changes, an empty page comes every second. Consumers can share the work by
+        giving spans of accounts that do not overlap.
         """
-        return self._pages(calls.changes(after, first_account, last_account, self._timeout))
+        return self._pages(calls.changes(cursor, since, first_account, last_account, self._timeout, after))
 
     def audit(
         self,

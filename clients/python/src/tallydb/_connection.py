@@ -77,6 +77,7 @@ class Connection:
         ]
         self._headers: tuple[tuple[str, str], ...] = (("authorization", f"Bearer {token}"),) if token else ()
         self.history = history or None
+        self._is_history_named = bool(history)
         # Its own lock, since a unary call can finish on a thread that holds the other.
         self._history_lock = threading.Lock()
         if history:
@@ -131,8 +132,7 @@ class Connection:
 
         def finish(rpc: Any) -> None:
             if rpc.code() == grpc.StatusCode.OK:
-                self._learn_history(rpc.initial_metadata())
-                result = call.parse(rpc.result())
+                result = self._keep_to_history(rpc.initial_metadata()) or call.parse(rpc.result())
             else:
                 result = _from_status(rpc)
             call.spent_seconds += time.monotonic() - began
@@ -152,13 +152,21 @@ class Connection:
                 target=self._probe, args=(node, rpc, silence), name="tallydb-probe", daemon=True
             ).start()
 
-    def _learn_history(self, headers: Any) -> None:
-        seen = dict(headers or ()).get("tallydb-history")
+    def _keep_to_history(self, headers: Any) -> Error | None:
+        """Learns the history from a reply, or refuses a reply of another one.
+
+        Such a reply answers a request that left before the history was known, so the next try settles it.
+        """
+        named = dict(headers or ()).get("tallydb-history")
         with self._history_lock:
-            # A node that does not know its history yet names only the start of an id.
-            if self.history is None and seen and not seen.endswith("@"):
-                self._headers += (("tallydb-history-seen", seen),)
-                self.history = seen
+            if not named or named == self.history or self._is_history_named:
+                return None
+            if self.history is None or _is_part_of(self.history, named):
+                others = (it for it in self._headers if it[0] != "tallydb-history-seen")
+                self._headers, self.history = (*others, ("tallydb-history-seen", named)), named
+            elif not _is_part_of(named, self.history):
+                return OutcomeUnknown("a node of another history has answered")
+        return None
 
     def _probe(self, node: int, rpc: Any, silence: float) -> None:
         """Asks for small reads while `rpc` runs, and cancels it after `silence` with no useful answer."""
@@ -243,7 +251,10 @@ class Connection:
             # Headers show that the node has taken the token, so a refusal leaves no request in doubt.
             if headers := rpc.initial_metadata():
                 with self._lock:
-                    self._learn_history(headers)
+                    if stranger := self._keep_to_history(headers):
+                        stream.ending = stream.ending or stranger
+                        self._watchdog_wakeup.notify()
+                        return
                     stream.is_open, stream.silent_since, self._refusal = True, None, None
                     self._sender_wakeup.notify_all()
             for message in rpc:
@@ -257,6 +268,11 @@ class Connection:
         with self._lock:
             stream.ending = stream.ending or ending
             self._watchdog_wakeup.notify()
+
+
+def _is_part_of(part: str, history: str) -> bool:
+    """Whether `part` is what a node calls this history while it knows only its cluster."""
+    return part.endswith("@") and history.startswith(part)
 
 
 def _hand_out(stream: _Stream, message: StreamAnswers) -> None:

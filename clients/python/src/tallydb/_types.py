@@ -256,4 +256,6 @@ class ChangePage:
     changes: Sequence[Change]
     """Oldest first."""
     through: int
-    """The cursor. Store it with whatever you make of this page, and resume `after` it."""
+    """No change at or before this timestamp is still to come."""
+    cursor: str
+    """Store it with whatever you make of this page, and resume from it."""

@@ -38,12 +38,12 @@ type request struct {
 	Accounts                                         []uint64
 	TLS, AllowNegative, OldestFirst, Details         bool
 	Final                                            *bool
-	At, After, Through                               moment
+	At, After, Since, Through                        moment
 	Transfer                                         tallydb.Transfer
 	Transfers                                        []tallydb.Transfer
 	Legs                                             []tallydb.Leg
 	Pairs                                            [][2]uint64
-	Name, Prefix, Label, Metadata                    string
+	Name, Prefix, Label, Metadata, Cursor            string
 	Day                                              tallydb.Day
 	CreditLimit                                      int64
 	SweepTo                                          *uint64
@@ -187,9 +187,9 @@ func collect[T any](ctx context.Context, list *tallydb.List[T]) ([]T, error) {
 }
 
 func follow(ctx context.Context, client *tallydb.Client, r request) (all tallydb.ChangePage, err error) {
-	feed := client.Changes(tallydb.FeedQuery{After: r.After.Time, FirstAccount: r.FirstAccount, LastAccount: r.LastAccount})
+	feed := client.Changes(tallydb.FeedQuery{Cursor: r.Cursor, Since: r.Since.Time, FirstAccount: r.FirstAccount, LastAccount: r.LastAccount})
 	for isDone := false; !isDone && feed.Next(ctx); {
-		all = tallydb.ChangePage{Changes: append(all.Changes, feed.Page().Changes...), Through: feed.Page().Through}
+		all = tallydb.ChangePage{Changes: append(all.Changes, feed.Page().Changes...), Through: feed.Page().Through, Cursor: feed.Page().Cursor}
 		for _, change := range feed.Page().Changes {
 			isDone = isDone || change.ID == r.UntilID
 		}

@@ -110,7 +110,8 @@ def start(r):
             )
         case "changes":
             span = {"first_account": r.get("firstAccount"), "last_account": r.get("lastAccount")}
-            return follow(client.changes(after=after, **span), r["untilId"])
+            start = {"cursor": r.get("cursor"), "since": moment(r.get("since"))}
+            return follow(client.changes(**start, **span), r["untilId"])
         case "audit":
             return client.audit(
                 at=at, prefix=r.get("prefix"), effective_through=day, digest=r.get("digest", False)
@@ -177,9 +178,9 @@ def follow(pages, until_id):
     async def follow_async():
         async for page in pages:
             if is_last(page):
-                return tallydb.ChangePage(changes, page.through)
+                return dataclasses.replace(page, changes=changes)
 
-    return follow_async() if IS_ASYNC else tallydb.ChangePage(changes, next(filter(is_last, pages)).through)
+    return follow_async() if IS_ASYNC else dataclasses.replace(next(filter(is_last, pages)), changes=changes)
 
 
 def payment(pair):

@@ -75,9 +75,9 @@ async function run(r: any): Promise<unknown> {
     case "changes":
       const changes = [];
       const span = { firstAccount: r.firstAccount, lastAccount: r.lastAccount };
-      for await (const page of client.changes({ ...options, ...span, after })) {
+      for await (const page of client.changes({ ...options, ...span, cursor: r.cursor, since: moment(r.since) })) {
         changes.push(...page.changes);
-        if (page.changes.some((change) => change.id === r.untilId)) return { changes, through: page.through };
+        if (page.changes.some((change) => change.id === r.untilId)) return { ...page, changes };
       }
       throw new Error("the feed has ended");
     case "audit":

@@ -12,17 +12,17 @@
 //!              after          resolved        through
 //!  ─────────────┼────────────────┼───────────────┼──────────────▶ time
 //!    delivered  │ read ahead, in │  the window   │  not asked for yet
-//!               │ the `Cursor`   │ being filled  │
+//!               │ the `Pager`   │ being filled  │
 //! ```
 //!
-//! A consumer's whole position is the timestamp `after`. It names no node, range or log index, so
+//! A consumer's [`Cursor`](crate::Cursor) is the timestamp `after`, and its history. It names no node, range or log index, so
 //! no failover, split or restart affects it, and the cluster keeps nothing for a consumer.
 //!
 //! # Catching up
 //!
 //! A push is small, and leaves out the ranges that have too much. The consumer scans those for itself.
 //! Stored history is sorted by key, in runs that each cover a span of time. A scan of a window
-//! decodes every run that overlaps the window, however few commits it finds there. So a [`Cursor`]
+//! decodes every run that overlaps the window, however few commits it finds there. So a [`Pager`]
 //! that is behind reads far ahead of its consumer: it makes each window as long as its memory
 //! allows. If a [`Window`] turns out too long, it is shortened in mid-scan, and nothing is scanned
 //! again.
@@ -31,13 +31,13 @@
 //!
 //! [millwheel]: https://doi.org/10.14778/2536222.2536229
 
-mod cursor;
 mod event;
 mod frontier;
+mod pager;
 mod streams;
 mod window;
 
-pub use cursor::{Cursor, MAX_CHANGES, Page};
 pub use event::{Event, Kind};
+pub use pager::{MAX_CHANGES, Page, Pager};
 pub use streams::{CatchUp, Streams, Ticket};
 pub use window::Window;

@@ -110,6 +110,7 @@ mod audit;
 mod batch;
 mod change;
 pub mod cross_check;
+mod cursor;
 pub mod dates;
 mod error;
 pub mod excerpt;
@@ -143,6 +144,7 @@ pub use batch::{
     AtomicBatch, MAX_BATCH_METADATA_BYTES, MAX_BATCH_TRANSACTION_BYTES, MAX_BATCH_TRANSFERS,
 };
 pub use change::*;
+pub use cursor::{Cursor, Listing, Start};
 pub use dates::Day;
 pub use error::*;
 pub use extras::{Reference, TransferKey, check_new_date, wrong_unit};

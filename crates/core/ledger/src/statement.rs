@@ -4,19 +4,19 @@ use std::sync::Arc;
 
 use tally_types::{Timestamp, Version};
 
-use crate::{AccountId, Error, Transfer, TransferId, keys};
+use crate::{AccountId, Cursor, Error, Transfer, TransferId, keys};
 
 /// The most entries on one page.
 pub const MAX_ENTRIES: u32 = 1000;
 
-/// One page of an account's entries.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Statement {
+/// One page of an account's entries. While it is being read, `Next` is a bare timestamp.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement<Next = Cursor> {
     /// Newest first, unless the oldest were asked for.
     pub entries: Vec<Entry>,
-    /// The cursor of the next page, if there is one. It is a timestamp, so later transfers do not
-    /// shift it. A page can have one even if it is short, or empty.
-    pub next: Option<Timestamp>,
+    /// The cursor of the next page, if there is one. Later transfers do not shift it. A page can have
+    /// one even if it is short, or empty.
+    pub next: Option<Next>,
     /// Where the period was cut short, if it was to end in the far future. The account gains no entry
     /// at or below this.
     pub through: Option<Timestamp>,
@@ -58,7 +58,13 @@ impl Entry {
     }
 }
 
-impl Statement {
+impl Default for Statement {
+    fn default() -> Self {
+        Self { entries: Vec::new(), next: None, through: None }
+    }
+}
+
+impl Statement<Timestamp> {
     /// The page that starts with `entries`, which are in order of time, either way, and must end with
     /// a whole version. It has `limit` of them, or more if that keeps entries with one timestamp together,
     /// since a cursor cannot point between those.

@@ -4,12 +4,11 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_ledger::{
     AccountId, Leg, Transfer, TransferId,
-    feed::{CatchUp, Cursor, Event, MAX_CHANGES, Streams, Ticket},
+    feed::{CatchUp, Event, MAX_CHANGES, Pager, Streams, Ticket},
     keys,
 };
 use tally_types::{
-    Committed, CommittedBody, DataRequest, Follow, Followed, History, NodeId, Request, Span,
-    Timestamp,
+    Committed, CommittedBody, DataRequest, Follow, Followed, NodeId, Request, Span, Timestamp,
 };
 
 const ACCOUNTS: u64 = 12;
@@ -73,12 +72,11 @@ proptest! {
         let wanted = Vec::from_iter(stored.iter().map(|it| Event::decode(it).unwrap()));
         let mut nodes = Nodes { stored, leases: vec![NodeId(1); ACCOUNTS as usize], rng };
 
-        let history = History { cluster: "a".into(), began: Timestamp(1), gaps: vec![], is_blank: false };
         let all = keys::span_of(AccountId(0), AccountId(ACCOUNTS - 1));
-        let (mut cursor, mut streams) = (Cursor::new(Timestamp::ZERO), Streams::new(all, Timestamp::ZERO));
+        let (mut pager, mut streams) = (Pager::new(Timestamp::ZERO), Streams::new(all, Timestamp::ZERO));
         let (mut under_way, mut seen) = (Vec::new(), Vec::new());
-        while cursor.after() < Timestamp(END) {
-            for (ticket, follow) in streams.calls(&mut cursor, &history, max_bytes) {
+        while pager.after() < Timestamp(END) {
+            for (ticket, follow) in streams.calls(&mut pager, max_bytes) {
                 under_way.push(Answer::Push(ticket, follow.after, nodes.push(&follow)));
             }
             under_way.extend(std::iter::from_fn(|| streams.next_scan()).map(Answer::Scan));
@@ -89,7 +87,7 @@ proptest! {
                     Answer::Push(ticket, after, push) => streams.pushed(&ticket, after, push),
                     Answer::Scan(scan) if fails => {
                         streams.repeat(scan);
-                        streams.shorten_window(&mut cursor);
+                        streams.shorten_window(&mut pager);
                     }
                     Answer::Scan(scan) => {
                         let commits = nodes.commits(&scan.span, scan.after, scan.through);
@@ -98,8 +96,8 @@ proptest! {
                 }
             }
             prop_assert!(streams.bytes() <= max_bytes * 3 / 2);
-            streams.resolve(&mut cursor, &history);
-            seen.extend(cursor.page(MAX_CHANGES, &history).unwrap().events);
+            streams.resolve(&mut pager);
+            seen.extend(pager.page(MAX_CHANGES).unwrap().events);
         }
         prop_assert_eq!(seen, wanted);
     }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    AdoptionStage, CursorMark, Descriptor, Gap, LogPoint, NodeId, RangeId, Span, Timestamp,
+    AdoptionStage, Descriptor, Gap, LogPoint, NameHash, NodeId, RangeId, Span, Timestamp,
 };
 
 use crate::{Disk, RangeState, StoreId, eras::Eras, replay::Provenance, store_table::StoreTable};
@@ -70,7 +70,7 @@ impl Adoption {
             intact_through = intact_through.min(unverified.intact_through);
         }
         let high = high.max(intact_through);
-        let gap = Gap { intact_through, resumed: Timestamp::MAX, parent: CursorMark::of(parent) };
+        let gap = Gap { intact_through, resumed: Timestamp::MAX, parent: NameHash::of(parent) };
         Self { generation, start, high, gaps: gap.after(&earlier), is_parent_shut: !was_open }
     }
 

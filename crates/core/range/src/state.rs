@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{LogPoint, Write};
 use tally_txn::{Locks, Redo, WarmRows};
 use tally_types::{
-    AdoptionStage, Contents, CursorMark, DIRECTORY_PREFIX, Descriptor, Gap, History, LOG_DISORDER,
+    AdoptionStage, Contents, DIRECTORY_PREFIX, Descriptor, Gap, History, LOG_DISORDER, NameHash,
     NodeId, Position, RangeId, Span, Timestamp, format9, versioned, wire,
 };
 
@@ -285,7 +285,7 @@ impl RangeState {
         })
     }
 
-    /// The gaps of its history. A restore of format 9 recorded none, and no mark of its parent.
+    /// The gaps of its history. A restore of format 9 recorded none, and nothing of its parent.
     pub(crate) fn gaps(&self) -> Vec<Gap> {
         let mut gaps = self.descriptor.gaps.clone();
         if let Contents::Restored { backup, .. } = self.contents
@@ -294,7 +294,7 @@ impl RangeState {
             // A revival or a recovery overwrites when the restore ended. It began after the founding.
             let has_leapt = self.descriptor.generation >= LEAP;
             let resumed = self.founded.filter(|_| has_leapt).unwrap_or(self.continuous_since);
-            let parent = CursorMark::of("");
+            let parent = NameHash::of("");
             gaps.insert(0, Gap { intact_through: backup, resumed, parent });
         }
         gaps

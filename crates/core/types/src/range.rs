@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CursorMark, Gap, Key, NodeId, Position, Span, Timestamp, Value, format9};
+use crate::{Gap, Key, NameHash, NodeId, Position, Span, Timestamp, Value, format9};
 
 /// Names a range. A range keeps its id and its start for life, and ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -250,7 +250,7 @@ impl Descriptor {
         if !self.is_unverified()
             && let Some(first) = self.lost_after.take()
         {
-            self.gaps.retain(|gap| (gap.intact_through, gap.parent) != (first, CursorMark::of("")));
+            self.gaps.retain(|gap| (gap.intact_through, gap.parent) != (first, NameHash::of("")));
         }
     }
 

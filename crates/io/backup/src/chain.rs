@@ -203,7 +203,7 @@ impl<'a> Catalog<'a> {
 
 #[cfg(test)]
 mod tests {
-    use tally_types::{CursorMark, Gap};
+    use tally_types::{Gap, NameHash};
 
     use super::*;
 
@@ -277,7 +277,7 @@ mod tests {
         let gap = Gap {
             intact_through: Timestamp(10),
             resumed: Timestamp::MAX,
-            parent: CursorMark::of("old"),
+            parent: NameHash::of("old"),
         };
         let place = [Manifest { gaps: vec![gap], ..backup(20, 1, 7) }, backup(30, 1, 8)];
         assert_eq!(chosen(&place, Some(15)).await.unwrap(), 30);

@@ -3,9 +3,7 @@
 use std::{cell::RefCell, collections::BTreeSet, time::Instant};
 
 use tally_client::{Client, refuse_before, with_retries};
-use tally_types::{
-    BLANK_FOR, Contents, CursorMark, DenseMark, Gap, MAX_BACKUP_LEAD, ScanKind, Timestamp,
-};
+use tally_types::{BLANK_FOR, Contents, Gap, MAX_BACKUP_LEAD, NameHash, ScanKind, Timestamp};
 
 use crate::{
     Error, Progress, Repository, Result, Summary, TaskCounts,
@@ -19,7 +17,7 @@ use crate::{
     scatter::scatter,
     scheduler::{Scheduler, Work},
     task::{Direction, Task},
-    verify::{Load, Verified, is_quiet, verify},
+    verify::{Load, Verified, verify},
 };
 
 /// The layer that ranges take all items in. Layer zero only shuts them.
@@ -61,9 +59,6 @@ pub async fn restore(
     nodes.refresh(client).await;
     let mut scheduler = job.scheduler(&nodes);
     let verified = verify(&mut scheduler, &chain, at).await?;
-    let parent = CursorMark::of(top.cluster.as_deref().unwrap_or_default());
-    let cursor = DenseMark::of(&top.gaps).round_up(at);
-    let shares_cursor = cursor > at && is_quiet(&mut scheduler, &chain, &verified, cursor).await?;
     let mut tasks = scheduler.counts;
     drop(scheduler);
     if let Some(written) = verified.unknown_write.filter(|_| !target.allow_no_keys) {
@@ -75,7 +70,7 @@ pub async fn restore(
 
     // Nothing has changed so far.
     let has_keys = verified.unknown_write.is_none();
-    let filled = job.fill(reached, verified, (parent, shares_cursor), &mut nodes, &mut tasks).await;
+    let filled = job.fill(reached, verified, &mut nodes, &mut tasks).await;
     let resumed_items = filled.map_err(|error| match error {
         Error::Cluster(error) if error.is_passing() => Error::CutShort(error),
         other => other,
@@ -160,7 +155,6 @@ impl Restore<'_> {
         &self,
         reached: Contents,
         Verified { loads, checksum, histogram, .. }: Verified<'_>,
-        (parent, shares_cursor): (CursorMark, bool),
         nodes: &mut Nodes,
         tasks: &mut TaskCounts,
     ) -> Result<u64> {
@@ -192,12 +186,8 @@ impl Restore<'_> {
         }
         cluster::outlast(client, settled).await?;
         let resumed = with_retries(|| client.clock()).await?.earliest.max(at.next());
-        let mut gaps = Gap { intact_through: at, resumed, parent }.after(&top.gaps);
-        // A page of the parent's feed that ended with the last restored change has this cursor.
-        let cursor = DenseMark::of(&top.gaps).round_up(at);
-        if shares_cursor && cursor < resumed {
-            gaps.insert(top.gaps.len(), Gap { intact_through: cursor, resumed: cursor, parent });
-        }
+        let parent = NameHash::of(top.cluster.as_deref().unwrap_or_default());
+        let gaps = Gap { intact_through: at, resumed, parent }.after(&top.gaps);
         let restored = Contents::Restored { backup: at, began: top.began };
         match with_retries(|| client.finish_restore(restored, gaps.clone())).await? {
             None => Ok(Part::totals(loads[..loaded].iter().map(|load| load.part)).0),

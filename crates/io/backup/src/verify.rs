@@ -30,8 +30,6 @@ pub struct Verified<'a> {
     pub loads: Vec<Load<'a>>,
     /// Of all that they load.
     pub checksum: u64,
-    /// The same without the collected rows.
-    history_checksum: u64,
     pub histogram: Histogram,
     /// See [`Survey::unknown_write`]. If there is one, no collected rows are loaded.
     pub unknown_write: Option<Timestamp>,
@@ -58,7 +56,6 @@ pub async fn verify<'a>(
     };
     survey_all(scheduler, &mut loads, take).await?;
 
-    let history_checksum = checksum;
     let (mut rewritten, mut bounds) = (BTreeMap::<Key, Timestamp>::new(), Vec::new());
     let take = |index, survey: Survey| {
         for (key, written) in survey.rewritten {
@@ -89,27 +86,7 @@ pub async fn verify<'a>(
         loads.extend(rows);
     }
     loads.retain(|load| load.start.is_some());
-    Ok(Verified { loads, checksum, history_checksum, histogram, unknown_write })
-}
-
-/// Whether the backups show that nothing was written after the moment that was `verified`, up to `through`.
-pub async fn is_quiet(
-    scheduler: &mut Scheduler<'_>,
-    chain: &Chain,
-    verified: &Verified<'_>,
-    through: Timestamp,
-) -> Result<bool> {
-    let top = chain.top();
-    if through > top.timestamp {
-        return Ok(false);
-    }
-    let mut loads =
-        loads_of(&chain.0, |layer| &layer.history, &Moment { at: through, ..Moment::LAST });
-    scheduler.progress.begin("placing the feed's cursor", loads.len() as u64);
-    let mut checksum = 0u64;
-    let take = |_, survey: Survey| checksum = checksum.wrapping_add(survey.checksum);
-    survey_all(scheduler, &mut loads, take).await?;
-    Ok(checksum == verified.history_checksum)
+    Ok(Verified { loads, checksum, histogram, unknown_write })
 }
 
 fn loads_of<'a>(

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tally_ledger::{
-    AccountId, Error, Invalid, MAX_ENTRIES,
+    AccountId, Cursor, Error, Invalid, Listing, MAX_ENTRIES, Start,
     actions::{self, LoggedAction},
+    keys,
 };
-use tally_types::{Scan, ScanKind, Scanned, Timestamp};
+use tally_types::{History, Scan, ScanKind, Scanned, Timestamp};
 
 use crate::{Client, Cluster, Via};
 
@@ -15,19 +16,21 @@ use crate::{Client, Cluster, Via};
 pub struct ActionPage {
     /// Oldest first.
     pub actions: Vec<LoggedAction>,
-    /// No action at or before this is still to come. It is the next page's `after`.
+    /// No action at or before this is still to come.
     pub through: Timestamp,
+    /// Where the next page begins.
+    pub cursor: Cursor,
     /// Whether there are later actions already.
     pub has_more: bool,
 }
 
 impl<C: Cluster> Client<C> {
-    /// Reads the first `limit` actions later than `after`, on one account or on anything. Actions
+    /// Reads the first `limit` actions from `start`, on one account or on anything. Actions
     /// that share a timestamp stay on one page, even if that makes it longer.
     pub async fn actions(
         &self,
         account: Option<AccountId>,
-        after: Option<Timestamp>,
+        start: Option<Start>,
         limit: u32,
     ) -> Result<ActionPage, Error> {
         if !(1..=MAX_ENTRIES).contains(&limit) {
@@ -36,38 +39,32 @@ impl<C: Cluster> Client<C> {
         if account.is_some_and(|account| !self.reaches(account)) {
             return Err(crate::Denial::Forbidden.into());
         }
-        if let Some(after) = after {
-            self.check_place_in_log(account, after).await?;
-        }
-        self.actions_after(account, after.unwrap_or_default(), limit).await
-    }
-
-    /// The log has entries in a gap, such as the restore's own, so a page can end there. The entry that it
-    /// ended with shows that the cursor is of these books.
-    async fn check_place_in_log(
-        &self,
-        account: Option<AccountId>,
-        after: Timestamp,
-    ) -> Result<(), Error> {
-        let checked = self.check_moment("after", after).await;
-        if matches!(&checked, Err(Error::HistoryChanged(doubt)) if doubt.field == "after") {
-            let page = self.actions_after(account, after.previous(), 1).await?;
-            if page.actions.first().is_some_and(|action| action.timestamp == after) {
-                return Ok(());
+        let position = account.map_or(keys::span().start, keys::start_of);
+        loop {
+            let history = self.history_from(position.clone(), Via::Route).await?;
+            let after = self.place_of(start, Listing::Actions, &history)?.unwrap_or_default();
+            let page = self.actions_after(&history, account, after, limit).await;
+            let page = page.map_err(|it| it.blaming(start.map_or("since", |it| it.field())))?;
+            // A restore may have filled a blank cluster meanwhile.
+            if !history.is_blank
+                || self.history_from(position.clone(), Via::Route).await?.began == history.began
+            {
+                return Ok(page);
             }
         }
-        checked
     }
 
     async fn actions_after(
         &self,
+        history: &History,
         account: Option<AccountId>,
         after: Timestamp,
         limit: u32,
     ) -> Result<ActionPage, Error> {
         // Only a scan at `through` keeps later actions above it, so even a page that must be empty makes one.
         let now = self.any_clock().await?.latest.max(after);
-        let mut page = ActionPage { actions: Vec::new(), through: now, has_more: false };
+        let cursor = Cursor::new(Listing::Actions, history, now);
+        let mut page = ActionPage { actions: Vec::new(), through: now, cursor, has_more: false };
         // Rows come in order of key. Once the page is full, scans ask only for what would displace
         // its last action.
         for span in actions::spans(account) {
@@ -85,7 +82,7 @@ impl<C: Cluster> Client<C> {
                         continue;
                     }
                     Err(Error::Invalid(_)) if after == now => {
-                        return Err(Invalid::new("after", "is in the future").into());
+                        return Err(Invalid::new("since", "is in the future").into());
                     }
                     scanned => scanned.map_err(Error::at_picked_timestamp)?,
                 };
@@ -131,7 +128,7 @@ impl ActionPage {
         let kept = self.actions.partition_point(|action| action.timestamp <= last);
         if kept < self.actions.len() {
             self.actions.truncate(kept);
-            (self.through, self.has_more) = (last, true);
+            (self.through, self.cursor, self.has_more) = (last, self.cursor.back_to(last), true);
         }
     }
 }

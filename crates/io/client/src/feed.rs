@@ -7,7 +7,7 @@
 //! let mut feed = client.feed(tally_client::feed::ALL_ACCOUNTS, None)?;
 //! loop {
 //!     let page = feed.next(1000, Duration::from_secs(10)).await?;
-//!     // Store `page.through` together with what the events did, and resume from there.
+//!     // Store `page.cursor` together with what the events did, and resume with `Start::Cursor`.
 //! }
 //! # }
 //! ```
@@ -17,6 +17,7 @@
 mod reader;
 
 use std::{
+    mem,
     ops::RangeInclusive,
     pin::pin,
     sync::{Arc, OnceLock},
@@ -24,13 +25,13 @@ use std::{
 };
 
 use futures::future::{Either, select};
-pub use tally_ledger::feed::{Event, Kind, MAX_CHANGES, Page};
-use tally_ledger::{AccountId, Error, Invalid, feed::Cursor, keys};
+pub use tally_ledger::feed::{Event, Kind, MAX_CHANGES};
+use tally_ledger::{AccountId, Cursor, Error, Invalid, Listing, Start, feed::Pager, keys};
 use tally_types::{Failure, History, Request, Response, Timestamp};
 use tokio::sync::Semaphore;
 
 use self::reader::{Reader, Resources};
-use crate::{Client, Expected, Runtime, Session, Via, moments::refuse_before};
+use crate::{Client, Expected, Runtime, Session, Via};
 
 /// The whole feed.
 pub const ALL_ACCOUNTS: RangeInclusive<AccountId> = AccountId(0)..=AccountId(u64::MAX);
@@ -45,6 +46,17 @@ pub trait Detach: Runtime {
 
     /// As [`Cluster::call`](crate::Cluster::call).
     fn begin(&self, request: Request, via: Via) -> Self::Call;
+}
+
+/// All the changes from where the last page ended, and up to a timestamp.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// Oldest first.
+    pub events: Vec<Event>,
+    /// Nothing at or below this is still to come.
+    pub through: Timestamp,
+    /// Where the next page begins.
+    pub cursor: Cursor,
 }
 
 /// What one feed may use.
@@ -72,9 +84,9 @@ pub struct Feed<C: Detach = Session> {
     pub shared_scans: Option<Arc<Semaphore>>,
     client: Client<C>,
     accounts: RangeInclusive<AccountId>,
-    /// The moment that the consumer named.
-    after: Option<Timestamp>,
-    /// `None` until the start has been checked against the beginning of the books.
+    /// Where the next page begins.
+    start: Option<Start>,
+    /// `None` until the start has been checked against the history.
     reader: Option<Box<Reader<C>>>,
     /// The history that it reads, from then on.
     history: Option<Arc<History>>,
@@ -82,12 +94,12 @@ pub struct Feed<C: Detach = Session> {
 }
 
 impl<C: Detach> Client<C> {
-    /// The changes above the timestamp `after`, or else since the books began, whose
+    /// The changes from `start`, or else since the books began, whose
     /// [account](Event::account) is among `accounts`. To a tenant, [`ALL_ACCOUNTS`] are its own.
     pub fn feed(
         &self,
         accounts: RangeInclusive<AccountId>,
-        after: Option<Timestamp>,
+        start: Option<Start>,
     ) -> Result<Feed<C>, Invalid> {
         let tenant = self.cluster.tenant().filter(|_| accounts == ALL_ACCOUNTS);
         let accounts = tenant.map_or(accounts, |tenant| tenant.accounts());
@@ -99,30 +111,20 @@ impl<C: Detach> Client<C> {
             shared_scans: None,
             client: self.clone(),
             accounts,
-            after,
+            start,
             reader: None,
             history: None,
             is_unfinished: false,
         })
     }
-
-    /// The history that a feed of these accounts would read, unless it cannot go on there from `after`.
-    pub async fn history_for_feed(
-        &self,
-        accounts: &RangeInclusive<AccountId>,
-        after: Option<Timestamp>,
-    ) -> Result<Arc<History>, Error> {
-        let history = self.history_from(keys::start_of(*accounts.start()), Via::Route).await?;
-        if let Some(after) = after {
-            // A feed from the beginning can give out the moment just before it.
-            refuse_before(history.began, "after", after.next())?;
-            self.refuse_cursor(&history, after)?;
-        }
-        Ok(history)
-    }
 }
 
 impl<C: Detach> Feed<C> {
+    /// Checks where it starts, which the first page does otherwise.
+    pub async fn open(&mut self) -> Result<(), Error> {
+        self.check_history().await.map(drop)
+    }
+
     /// The next page, of about `limit` changes at most. It comes as soon as there is a change, or
     /// after about `wait`. If `wait` is zero, a page that is not full has everything that was
     /// acknowledged before the call. So has any page that is empty.
@@ -133,31 +135,36 @@ impl<C: Detach> Feed<C> {
         if !(1..=MAX_CHANGES).contains(&limit) {
             return Err(Invalid::new("limit", format!("must be 1 to {MAX_CHANGES}")).into());
         }
-        let mut history = self.check_history().await?;
         let max_bytes = self.budget.bytes;
-        let is_enough = |cursor: &Cursor| {
-            cursor.has_page(limit, max_bytes) || (!wait.is_zero() && cursor.has_changes())
+        let is_enough = |pager: &Pager| {
+            pager.has_page(limit, max_bytes) || (!wait.is_zero() && pager.has_changes())
         };
-        if !self.reader().has_read(limit, &history, is_enough) {
+        let mut history = self.check_history().await?;
+        while !self.reader().has_read(is_enough) {
             self.is_unfinished = true;
-            self.read(limit, &history, wait, is_enough).await?;
-            history = self.check_history().await?;
+            let field = self.start.map_or("since", |start| start.field());
+            self.read(wait, is_enough).await.map_err(|error| error.blaming(field))?;
+            let before = mem::replace(&mut history, self.check_history().await?);
+            if before.began == history.began {
+                break;
+            }
         }
         self.is_unfinished = false;
-        self.reader().page(limit, &history, !wait.is_zero())
+        let tally_ledger::feed::Page { events, through } = self.reader().page(limit)?;
+        let cursor = Cursor::new(Listing::Changes, &history, through);
+        self.start = Some(Start::Cursor(cursor));
+        Ok(Page { events, through, cursor })
     }
 
-    /// Reads until the cursor has enough, or until it has reached the present after `wait`.
+    /// Reads until the pager has enough, or until it has reached the present after `wait`.
     async fn read(
         &mut self,
-        limit: u32,
-        history: &History,
         wait: Duration,
-        is_enough: impl Fn(&Cursor) -> bool,
+        is_enough: impl Fn(&Pager) -> bool,
     ) -> Result<(), Error> {
         let (client, reader) = (&self.client, self.reader.as_mut().expect("the feed has started"));
         let shared_scans = self.shared_scans.as_deref();
-        let resources = Resources { client, limit, history, budget: self.budget, shared_scans };
+        let resources = Resources { client, budget: self.budget, shared_scans };
         let (start, present) = (keys::start_of(*self.accounts.start()), OnceLock::new());
         let timer = async {
             if wait > USUAL_LAG {
@@ -170,9 +177,8 @@ impl<C: Detach> Feed<C> {
             present.get_or_init(|| clock.latest);
             Ok::<_, Error>(())
         };
-        let is_done = |cursor: &Cursor| {
-            is_enough(cursor)
-                || present.get().is_some_and(|it| cursor.resolved() >= history.mark().round_up(*it))
+        let is_done = |pager: &Pager| {
+            is_enough(pager) || present.get().is_some_and(|it| pager.resolved() >= *it)
         };
         match select(pin!(reader.read(resources, is_done)), pin!(timer)).await {
             Either::Left((result, _)) => result,
@@ -183,11 +189,18 @@ impl<C: Detach> Feed<C> {
         }
     }
 
-    /// Makes the next page begin above `after`, if this feed has read that far already and has
-    /// given out nothing beyond it.
+    /// Takes the place of a feed that has not read yet, and has just been [opened](Self::open). That
+    /// works if this one has read as far as the other's start, and has given out nothing beyond it.
     #[must_use]
-    pub fn seek(&mut self, accounts: &RangeInclusive<AccountId>, after: Timestamp) -> bool {
-        self.accounts == *accounts && self.reader.as_mut().is_some_and(|it| it.cursor.seek(after))
+    pub fn stand_in_for(&mut self, other: &Self) -> bool {
+        let began = |feed: &Self| feed.history.as_ref().map(|history| history.began);
+        let is_alike = self.accounts == other.accounts && began(self) == began(other);
+        let readers = self.reader.as_mut().zip(other.reader.as_ref()).filter(|_| is_alike);
+        let fits = readers.is_some_and(|(own, other)| own.pager.seek(other.pager.after()));
+        if fits {
+            self.start = other.start;
+        }
+        fits
     }
 
     /// Whether a call ended before it had a page, so that the next call goes on with its work.
@@ -209,19 +222,21 @@ impl<C: Detach> Feed<C> {
     }
 
     /// Checks the start the first time, and after that that the history is the same. A restore fills
-    /// the time that a feed of the blank cluster has found empty.
+    /// the time that a feed of the blank cluster has found empty, so that feed starts again.
     async fn check_history(&mut self) -> Result<Arc<History>, Error> {
-        let history = match &self.history {
-            Some(known) => {
-                let present = self.client.history_for_feed(&self.accounts, None).await?;
-                Expected::Seen(known.id().into()).check(&present.id()).map(|()| present)?
+        let (first, last) = (*self.accounts.start(), *self.accounts.end());
+        let history = self.client.history_from(keys::start_of(first), Via::Route).await?;
+        if let Some(known) = self.history.as_ref().filter(|known| known.id() != history.id()) {
+            if !known.is_blank || known.cluster != history.cluster {
+                Expected::Seen(known.id().into()).check(&history.id())?;
             }
-            None => self.client.history_for_feed(&self.accounts, self.after).await?,
-        };
-        self.reader.get_or_insert_with(|| {
-            let span = keys::span_of(*self.accounts.start(), *self.accounts.end());
-            Box::new(Reader::new(span, self.after.unwrap_or(history.began.previous()), self.after))
-        });
+            self.reader = None;
+        }
+        if self.reader.is_none() {
+            let named = self.client.place_of(self.start, Listing::Changes, &history)?;
+            let after = named.unwrap_or(history.began.previous());
+            self.reader = Some(Box::new(Reader::new(keys::span_of(first, last), after, named)));
+        }
         Ok(self.history.insert(history).clone())
     }
 

@@ -1,19 +1,23 @@
 //! Keeps a client to one [history](tally_types::History) of the books.
 //!
-//! Four checks do that:
+//! Five checks do that:
 //!
 //! - A pool's connections lead only to the cluster that it first reached ([`grpc`](crate::grpc)).
 //! - A session that [expects](Client::expecting) a history sends no read or write to another.
 //! - A moment in a gap is refused, unless the client has [named](Expected::Named) this history.
+//! - A [`Cursor`] is refused, unless this history has all that its reader may have been given.
 //! - A reader that began on a blank cluster asks again after it has read, since a restore gives that
 //!   cluster another history under the same name.
 
 use std::sync::Arc;
 
-use tally_ledger::{Error, Invalid, keys};
+use tally_ledger::{Cursor, Error, Invalid, Listing, Start, keys};
 use tally_types::{Failure, History, Position, RangeRequest, Response, Span, Timestamp};
 
-use crate::{Client, Cluster, Via, moments::spell};
+use crate::{
+    Client, Cluster, Via,
+    moments::{refuse_before, spell},
+};
 
 /// The id of the history that a caller expects. Any other is [`Error::HistoryChanged`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,30 +109,51 @@ impl<C: Cluster> Client<C> {
         Err(Error::HistoryChanged(Invalid::new(field, problem)))
     }
 
-    /// Refuses the cursor of a consumer that may have been given changes which this history lacks.
-    pub(crate) fn refuse_cursor(&self, history: &History, after: Timestamp) -> Result<(), Error> {
-        let Some(shared) = history.doubt_of_cursor(after).filter(|_| !self.names_history()) else {
-            return Ok(());
-        };
-        let advice = if history.knows_origin_of(after) {
-            format!("Undo those later than {shared}, and go on from that cursor")
-        } else {
-            format!(
-                "It does not show which cluster gave it. The one that these books came from agrees with \
-                 them up to {shared}. Another restore of those books agrees only up to the earlier of that \
-                 and its own restored moment. Undo the changes beyond, and go on from there"
-            )
-        };
-        let if_plain = match history.gap_at(after) {
-            Some(_) => "",
-            None => ". If it is a time of your own, round it to a microsecond",
-        };
-        let problem = format!(
-            "may be from before a restore or a recovery, and its consumer may have other changes than \
-             these books do. {advice}{if_plain}. If it is of these books, name their history, {}",
-            history.id(),
-        );
-        Err(Error::HistoryChanged(Invalid::new("after", problem)))
+    /// The moment after which a reader of the feed or the action log goes on. `None` is the beginning.
+    pub(crate) fn place_of(
+        &self,
+        start: Option<Start>,
+        listing: Listing,
+        history: &History,
+    ) -> Result<Option<Timestamp>, Error> {
+        match start {
+            None => Ok(None),
+            Some(Start::Cursor(cursor)) => cursor.place_in(listing, history),
+            Some(Start::Since(moment)) => {
+                // A page from the beginning can end just before it.
+                refuse_before(history.began, "since", moment.next())?;
+                self.refuse_gap(history, "since", moment).map(|()| Some(moment))
+            }
+        }
+    }
+
+    /// The moment at which a list goes on, whose row is at `position`.
+    pub(crate) async fn moment_of(
+        &self,
+        cursor: Option<Cursor>,
+        listing: Listing,
+        position: Position,
+    ) -> Result<Option<Timestamp>, Error> {
+        let Some(cursor) = cursor else { return Ok(None) };
+        cursor.place_in(listing, &*self.history_from(position, Via::Route).await?)
+    }
+
+    /// The cursor with which such a list goes on at `moment`.
+    pub(crate) async fn cursor_of(
+        &self,
+        moment: Option<Timestamp>,
+        listing: Listing,
+        position: Position,
+    ) -> Result<Option<Cursor>, Error> {
+        let Some(moment) = moment else { return Ok(None) };
+        Ok(Some(Cursor::new(listing, &*self.history_from(position, Via::Route).await?, moment)))
+    }
+
+    /// A cursor with which a list begins at the moment `at`, if the books can be read there.
+    pub async fn cursor_at(&self, listing: Listing, at: Timestamp) -> Result<Cursor, Error> {
+        let history = self.history().await?;
+        refuse_before(history.began, "at", at)?;
+        self.refuse_gap(&history, "at", at).map(|()| Cursor::new(listing, &history, at))
     }
 
     fn names_history(&self) -> bool {

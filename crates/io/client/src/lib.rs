@@ -2,7 +2,7 @@
 //!
 //! ```no_run
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
-//! use tally_client::{AccountId, Client, Leg, NewAccount, Transfer, TransferId, When};
+//! use tally_client::{AccountId, Client, Leg, Listing, NewAccount, Transfer, TransferId, When};
 //!
 //! let client = Client::connect(["127.0.0.1:7401"]).await?;
 //! let (bank, alice) = (AccountId(1), AccountId(2));
@@ -103,10 +103,10 @@ pub use tally_ledger::cross_check::{Findings, Torn};
 pub use tally_ledger::user_keys::{Commit, Ending, KeyRange, TransactionBuilder};
 pub use tally_ledger::{
     Account, AccountId, AccountName, AccountSpec, AsOf, AtomicBatch, Audit, Capture,
-    CaptureOptions, Change, Currency, Day, Difference, Entry, Error, FoundHold, Hold, HoldEnding,
-    HoldState, HoldTerms, Invalid, Leg, NewAccount, Opened, Opening, PeriodClosing, Placed,
-    Portion, Reason, Receipt, Reference, State, Statement, Status, Tag, Tenant, Transfer,
-    TransferId, TransferKey,
+    CaptureOptions, Change, Currency, Cursor, Day, Difference, Entry, Error, FoundHold, Hold,
+    HoldEnding, HoldState, HoldTerms, Invalid, Leg, Listing, NewAccount, Opened, Opening,
+    PeriodClosing, Placed, Portion, Reason, Receipt, Reference, Start, State, Statement, Status,
+    Tag, Tenant, Transfer, TransferId, TransferKey,
 };
 pub use tally_routing::Counters;
 pub use tally_security::{Credentials, Token};

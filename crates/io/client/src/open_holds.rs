@@ -6,10 +6,14 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_ledger::{AccountId, AsOf, Error, FoundHold, HoldState, keys};
+use tally_ledger::{AccountId, AsOf, Cursor, Error, FoundHold, HoldState, Listing, keys};
 use tally_types::{DataRequest, ReservationIndex, Response, Timestamp, When};
 
-use crate::{Client, Cluster, reservations::Sighting, statements::check_limit};
+use crate::{
+    Client, Cluster,
+    reservations::Sighting,
+    statements::{check_limit, row_of},
+};
 
 /// A page ends once its holds take this much memory.
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -21,8 +25,8 @@ const LOOKUP_WINDOW: usize = 16;
 pub struct HoldPage {
     /// Newest first.
     pub holds: Vec<FoundHold>,
-    /// The cursor of the next page, if there is one. It is a timestamp, so other holds do not shift it.
-    pub next: Option<Timestamp>,
+    /// The cursor of the next page, if there is one. Other holds do not shift it.
+    pub next: Option<Cursor>,
 }
 
 impl<C: Cluster> Client<C> {
@@ -32,12 +36,10 @@ impl<C: Cluster> Client<C> {
         &self,
         account: AccountId,
         limit: u32,
-        cursor: Option<Timestamp>,
+        cursor: Option<Cursor>,
     ) -> Result<AsOf<Option<HoldPage>>, Error> {
         check_limit(limit)?;
-        if let Some(cursor) = cursor {
-            self.check_cursor(account, cursor).await?;
-        }
+        let cursor = self.moment_of(cursor, Listing::OpenHolds, row_of(account)).await?;
         let read = DataRequest::Read { key: keys::account(account), when: When::Now };
         let Response::Row { at, head } = self.call(read).await? else {
             return Err(Error::Unintelligible);
@@ -65,7 +67,9 @@ impl<C: Cluster> Client<C> {
             holds.extend(found);
             done += 1;
         }
-        let page = HoldPage { holds, next: placings.get(done).copied() };
+        let next = placings.get(done).copied();
+        let next = self.cursor_of(next, Listing::OpenHolds, row_of(account)).await?;
+        let page = HoldPage { holds, next };
         Ok(AsOf { timestamp: at, value: Some(page) })
     }
 

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use tally_ledger::{
-    Account, AccountId, AsOf, Day, Entry, Error, Invalid, MAX_ENTRIES, Statement, keys,
+    Account, AccountId, AsOf, Cursor, Day, Entry, Error, Invalid, Listing, MAX_ENTRIES, Statement,
+    keys,
 };
 use tally_types::{DataRequest, Key, Position, RangeRequest, Response, Timestamp, Version, When};
 
@@ -42,7 +43,7 @@ impl<C: Cluster> Client<C> {
         &self,
         id: AccountId,
         limit: u32,
-        cursor: Option<Timestamp>,
+        cursor: Option<Cursor>,
     ) -> Result<Option<Statement>, Error> {
         self.statement_between(id, (None, None), limit, cursor).await
     }
@@ -54,20 +55,19 @@ impl<C: Cluster> Client<C> {
         book: impl Into<Book>,
         (after, through): (Option<Timestamp>, Option<Timestamp>),
         limit: u32,
-        cursor: Option<Timestamp>,
+        cursor: Option<Cursor>,
     ) -> Result<Option<Statement>, Error> {
         let book @ Book { account: id, .. } = book.into();
         let after = self.check_period(id, after, through).await?;
-        let Some(cursor) = cursor else {
+        let Some(cursor) = self.moment_of(cursor, Listing::Entries, row_of(id)).await? else {
             check_limit(limit)?;
             let AsOf { timestamp, value: Some(_) } = self.upper_bound(id, through).await? else {
                 return Ok(None);
             };
             let page = self.entries(book, limit, after, timestamp).await;
             let through = cut_short(through, timestamp);
-            return Ok(page
-                .map_err(Error::at_picked_timestamp)?
-                .map(|page| Statement { through, ..page }));
+            let Some(page) = page.map_err(Error::at_picked_timestamp)? else { return Ok(None) };
+            return self.with_cursor(id, Statement { through, ..page }).await.map(Some);
         };
         let (field, newest) = match through {
             Some(through) if through < cursor => ("through", through),
@@ -75,11 +75,20 @@ impl<C: Cluster> Client<C> {
         };
         let page =
             self.entries(book, limit, after, newest).await.map_err(|it| it.blaming(field))?;
-        match field {
-            "cursor" => self.check_cursor(id, cursor).await?,
-            _ => self.check_moment_near(row_of(id), field, newest).await?,
+        if field == "through" {
+            self.check_moment_near(row_of(id), field, newest).await?;
         }
-        Ok(page)
+        let Some(page) = page else { return Ok(None) };
+        self.with_cursor(id, page).await.map(Some)
+    }
+
+    async fn with_cursor(
+        &self,
+        id: AccountId,
+        Statement { entries, next, through }: Statement<Timestamp>,
+    ) -> Result<Statement, Error> {
+        let next = self.cursor_of(next, Listing::Entries, row_of(id)).await?;
+        Ok(Statement { entries, next, through })
     }
 
     /// Settles where a statement ends, by reading the account there. From then on, the account can gain
@@ -127,14 +136,12 @@ impl<C: Cluster> Client<C> {
         book: impl Into<Book>,
         (after, through): (Option<Timestamp>, Option<Timestamp>),
         limit: u32,
-        cursor: Option<Timestamp>,
+        cursor: Option<Cursor>,
     ) -> Result<Option<Statement>, Error> {
         let book @ Book { account: id, .. } = book.into();
         check_limit(limit)?;
         let after = self.check_period(id, after, through).await?;
-        if let Some(cursor) = cursor {
-            self.check_cursor(id, cursor).await?;
-        }
+        let cursor = self.moment_of(cursor, Listing::Entries, row_of(id)).await?;
         let read = self.upper_bound(id, through).await?;
         if read.value.is_none() {
             return Ok(None);
@@ -150,7 +157,7 @@ impl<C: Cluster> Client<C> {
         while done < read.timestamp && !Statement::overflows(&entries, limit as usize) {
             if sparse_reads == MAX_SPARSE_READS {
                 let next = Some(last_written.next());
-                return Ok(Some(Statement { entries, next, through }));
+                return self.with_cursor(id, Statement { entries, next, through }).await.map(Some);
             }
             let end = read.timestamp.min(Timestamp(done.0.saturating_add(stretch)));
             let page = self.versions(book, (done, end), probe).await;
@@ -169,12 +176,17 @@ impl<C: Cluster> Client<C> {
             sparse_reads += usize::from(entries.len() - before < inside);
             (done, stretch) = (end, stretch.saturating_mul(if inside == 0 { 8 } else { 2 }));
         }
-        Ok(Some(Statement { through, ..Statement::page(entries, limit as usize) }))
+        let page = Statement { through, ..Statement::page(entries, limit as usize) };
+        self.with_cursor(id, page).await.map(Some)
     }
 
-    /// Gives each entry of a page its [transfer](Entry::transfer). If those are large, the page ends
+    /// Gives each entry of a page of `account` its [transfer](Entry::transfer). If those are large, the page ends
     /// sooner, and its cursor says where. A tenant does not get the transfers that only outsiders paid.
-    pub async fn with_details(&self, page: Statement) -> Result<Statement, Error> {
+    pub async fn with_details(
+        &self,
+        account: AccountId,
+        page: Statement,
+    ) -> Result<Statement, Error> {
         let Statement { mut entries, next, through } = page;
         // A transfer's entries lie together. Each run of them begins at one of these places, and ends at the next.
         let is_first = |i: &usize| {
@@ -190,7 +202,8 @@ impl<C: Cluster> Client<C> {
                 let done = run.start;
                 let is_tied = done > 0 && entries[done].timestamp == entries[done - 1].timestamp;
                 if bytes >= MAX_DETAIL_BYTES && !is_tied {
-                    return Ok(Statement { through, ..Statement::page(entries, done) });
+                    let page = Statement { through, ..Statement::page(entries, done) };
+                    return self.with_cursor(account, page).await;
                 }
                 // An answer repeats the metadata in each entry.
                 let size = |it: &Transfer| run.len() * it.metadata().len() + size_of_val(it.legs());
@@ -208,19 +221,6 @@ impl<C: Cluster> Client<C> {
             Ok(Some(found.ok_or(Error::Unintelligible)?.0))
         };
         self.if_shown(entry.payer, lookup).await
-    }
-
-    /// Checks the cursor of a page about one account. A recovered cluster has entries in its gap, and so gives
-    /// out cursors there. Each is at or next to a version of the account, which shows that it is of these books.
-    pub(crate) async fn check_cursor(&self, id: AccountId, cursor: Timestamp) -> Result<(), Error> {
-        let checked = self.check_moment_near(row_of(id), "cursor", cursor).await;
-        if matches!(&checked, Err(Error::HistoryChanged(doubt)) if doubt.field == "cursor") {
-            let (newest, _) = self.versions(id.into(), (Timestamp::ZERO, cursor.next()), 1).await?;
-            if newest.first().is_some_and(|it| it.head.written >= cursor.previous()) {
-                return Ok(());
-            }
-        }
-        checked
     }
 
     /// Checks a statement's bounds, and returns the lower one.
@@ -277,7 +277,7 @@ impl<C: Cluster> Client<C> {
         limit: u32,
         after: Timestamp,
         newest: Timestamp,
-    ) -> Result<Option<Statement>, Error> {
+    ) -> Result<Option<Statement<Timestamp>>, Error> {
         check_limit(limit)?;
         let (mut entries, mut seen, mut from) = (Vec::new(), 0usize, Some(newest));
         let (mut max_versions, mut sparse_reads) = (MAX_ENTRIES as usize + 1, 0);
@@ -313,7 +313,7 @@ impl<C: Cluster> Client<C> {
     }
 }
 
-fn row_of(id: AccountId) -> Position {
+pub(crate) fn row_of(id: AccountId) -> Position {
     Position::of(keys::account(id))
 }
 

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::RwLock;
 use tally_security::Identity;
 use tally_system::resolver::resolve;
-use tally_types::{DenseMark, Interval, NodeId, Now, Timestamp};
+use tally_types::{Interval, NodeId, Now};
 
 use crate::{
     Drift, Reference, Sample, Step, Tracker,
@@ -107,7 +107,7 @@ impl Clock {
         // Uptime is read under the lock, so that the next bound starts above this reading.
         let tracker = self.tracker.read();
         let uptime = uptime();
-        (Now { uptime, interval: tracker.interval(uptime).map(unmarked) }, tracker.steps())
+        (Now { uptime, interval: tracker.interval(uptime) }, tracker.steps())
     }
 
     /// The name of each source, and whether it answered its last request.
@@ -244,15 +244,6 @@ impl Link {
         socket.connect(server)?;
         socket.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
         Ok(socket)
-    }
-}
-
-/// Widens an interval by a few nanoseconds, so that no read's timestamp passes for a cursor of the feed.
-fn unmarked(Interval { earliest, latest }: Interval) -> Interval {
-    let step = DenseMark::CLOCK_STEP;
-    Interval {
-        earliest: Timestamp(earliest.0 / step * step),
-        latest: latest.0.checked_next_multiple_of(step).map_or(latest, Timestamp),
     }
 }
 

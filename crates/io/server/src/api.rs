@@ -6,6 +6,7 @@ mod batch;
 mod changes;
 mod cluster;
 mod convert;
+pub mod cursors;
 pub mod digest;
 mod holds;
 mod keys;

@@ -96,6 +96,7 @@ mod store;
 mod transit;
 mod unsent;
 
+pub use api::cursors::refusal_of_after;
 pub use cluster_args::{ClusterArgs, ClusterDescription};
 pub use config::{Config, ConfigArgs, RegionsSetting, Seed, release};
 pub use data_dir::readdress;

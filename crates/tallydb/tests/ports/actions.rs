@@ -52,7 +52,7 @@ async fn every_action_is_logged_with_its_caller_and_outlives_a_blackout() {
     let [alice, auditor] = [secure.create("alice", Role::Admin), secure.token(Role::Auditor)];
     let list =
         |query: &str| secure.ask(2, &auditor, &format!("GET /v1/actions?{query}"), json!({}));
-    let start = list("").ok()["through"].as_str().unwrap().to_owned();
+    let start = list("").ok()["cursor"].as_str().unwrap().to_owned();
     let post = |token: &str, path: &str, body| secure.ask(1, token, &format!("POST {path}"), body);
 
     let created = post(&alice, "/v1/admin/tokens", json!({"name": "till", "role": "app"})).ok();
@@ -95,24 +95,24 @@ async fn every_action_is_logged_with_its_caller_and_outlives_a_blackout() {
         "alice | revoke_token | till | requested",
         "alice | drain | node 1 | requested",
     ];
-    let all = list(&format!("after={start}")).ok();
+    let all = list(&format!("cursor={start}")).ok();
     assert_eq!(lines(&all), expected);
     assert_eq!(all["actions"][2]["timestamp"], frozen["timestamp"]);
     assert_eq!(lines(&list("account=2").ok()), expected[2..5]);
 
-    let (mut paged, mut after) = (Vec::new(), start.clone());
+    let (mut paged, mut cursor) = (Vec::new(), start.clone());
     for has_more in [true, true, true, false] {
-        let page = list(&format!("after={after}&limit=3")).ok();
+        let page = list(&format!("cursor={cursor}&limit=3")).ok();
         assert_eq!(page["has_more"], has_more);
         paged.extend(lines(&page));
-        after = page["through"].as_str().unwrap().into();
+        cursor = page["cursor"].as_str().unwrap().into();
     }
     assert_eq!(paged, expected);
 
-    let request = ListActionsRequest { after: start.parse().ok(), ..Default::default() };
+    let request = ListActionsRequest { cursor: Some(start.clone()), ..Default::default() };
     let page = ActionsClient::new(channel(&auditor).await.unwrap()).list_actions(request).await;
     assert_eq!(lines(&json!(page.unwrap().into_inner())), expected);
-    let mut command = secure.command(&format!("actions --after {start} --json --timeout 60s"));
+    let mut command = secure.command(&format!("actions --cursor {start} --json --timeout 60s"));
     let printed = command.env("TALLYDB_TOKEN", &auditor).output().unwrap();
     assert_eq!(lines(&serde_json::from_slice(&printed.stdout).unwrap()), expected);
 

@@ -47,7 +47,17 @@ impl Cluster {
 
     fn answers(&self, questions: &[Question]) -> Vec<(u16, Value)> {
         let answers = questions.iter().map(|(method, path, body)| self.send(method, path, body));
-        answers.map(|answer| (answer.status, answer.json)).collect()
+        let mut answers = Vec::from_iter(answers.map(|answer| (answer.status, answer.json)));
+        // A restored cluster's cursors name another history, and must point at the same moments.
+        for (_, answer) in &mut answers {
+            for field in ["cursor", "next"] {
+                if let Some(cursor) = answer[field].as_str() {
+                    answer[field] =
+                        cursor.parse::<tally_client::Cursor>().unwrap().moment().0.into();
+                }
+            }
+        }
+        answers
     }
 
     /// Starts again with nothing in memory, and with an archive in the lab's directory.
@@ -139,8 +149,8 @@ fn questions(middle: &str) -> Vec<Question> {
         get(format!("/v1/accounts/125?at={middle}")),
         get("/v1/accounts/125/entries?details=true".into()),
         get("/v1/accounts/105/entries?order=oldest".into()),
-        get(format!("/v1/accounts/1/entries?limit=200&cursor={middle}")),
-        get(format!("/v1/changes?after={middle}&limit=50")),
+        get(format!("/v1/accounts/1/entries?limit=200&through={middle}")),
+        get(format!("/v1/changes?since={middle}&limit=50")),
     ]
 }
 

@@ -79,11 +79,11 @@ impl Blocking {
     /// Every account at one moment, with all its entries.
     fn books(&self, at: Timestamp) -> Vec<(Account, Vec<Entry>)> {
         let accounts = self.ask(async |client| client.accounts(AccountId(0), at, 10_000).await);
+        let newest = self.ask(async |it| it.cursor_at(tally_client::Listing::Entries, at).await);
         let entries = |id| {
-            let (mut entries, mut cursor) = (Vec::new(), Some(at));
+            let (mut entries, mut cursor) = (Vec::new(), Some(newest));
             while cursor.is_some() {
-                let page =
-                    self.ask(async |client| client.statement(id, 1000, cursor).await).unwrap();
+                let page = self.ask(async |it| it.statement(id, 1000, cursor).await).unwrap();
                 entries.extend(page.entries);
                 cursor = page.next;
             }
@@ -292,7 +292,7 @@ fn a_poll_that_was_abandoned_before_a_restore_hides_no_change_after_it() {
     let (source, archive) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let target = Cluster::empty(1, Options::default());
     target.get("/v1/changes").ok();
-    let cursor = source.get("/v1/changes").ok()["through"].take();
+    let cursor = source.get("/v1/changes").ok()["cursor"].take();
     source.post("/v1/transfers", transfer("late", 2, 300, 1)).ok();
     source.back_up(&[], archive.path());
 
@@ -302,7 +302,7 @@ fn a_poll_that_was_abandoned_before_a_restore_hides_no_change_after_it() {
     drop(poll);
     target.command(&["restore", "--from"], archive.path()).unwrap();
 
-    let page = target.get(&format!("/v1/changes?after={}", cursor.as_str().unwrap())).ok();
+    let page = target.get(&format!("/v1/changes?cursor={}", cursor.as_str().unwrap())).ok();
     assert_eq!(page["changes"][0]["id"], "late", "{page}");
 }
 

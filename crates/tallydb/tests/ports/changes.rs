@@ -3,32 +3,36 @@
 use std::{process::Command, thread};
 
 use serde_json::{Value, json};
+use tally_client::Cursor;
 use tally_lab::Options;
 use tally_security::Role;
-use tally_server::proto::{FollowRequest, changes_client::ChangesClient};
+use tally_server::proto::{
+    FollowRequest, ListActionsRequest, ListChangesRequest, ListEntriesRequest,
+    actions_client::ActionsClient, changes_client::ChangesClient, ledger_client::LedgerClient,
+};
 use tally_types::NodeId;
 
 use crate::{Cluster, eventually, send_once, transfer};
 
 impl Cluster {
-    /// The changes and the `through` of one page.
+    /// The changes and the cursor of one page.
     fn changes(&self, query: &str) -> (Vec<Value>, String) {
         let page = self.get(&format!("/v1/changes?{query}")).ok();
-        (page["changes"].as_array().unwrap().clone(), page["through"].as_str().unwrap().into())
+        (page["changes"].as_array().unwrap().clone(), page["cursor"].as_str().unwrap().into())
     }
 
     /// Every change so far, asked for a few at a time from each node in turn.
     fn paged_changes(&self, nodes: u16, query: &str) -> Vec<Value> {
-        let (mut all, mut after) = (Vec::new(), String::new());
+        let (mut all, mut cursor) = (Vec::new(), String::new());
         for node in (1..=nodes).cycle() {
-            let path = format!("/v1/changes?limit=3&after={after}&{query}");
+            let path = format!("/v1/changes?limit=3&cursor={cursor}&{query}");
             let ask = || Some(send_once(&self.node(node), "GET", &path, ""));
             let page = eventually(|| ask().filter(|answer| answer.status != 503)).ok();
             match page["changes"].as_array().unwrap().as_slice() {
                 [] => break,
                 changes => all.extend_from_slice(changes),
             }
-            after = page["through"].as_str().unwrap().into();
+            cursor = page["cursor"].as_str().unwrap().into();
         }
         all
     }
@@ -50,8 +54,8 @@ fn a_capture_of_nothing_has_an_empty_list_of_legs() {
         "kind": "transfer", "timestamp": nothing["timestamp"].take(), "payer": "2", "id": "nothing",
         "legs": [], "metadata": {"n": 9}, "hold": "order", "final": true,
     });
-    let after = last["timestamp"].as_str().unwrap();
-    assert_eq!(cluster.changes(&format!("after={after}")).0, [wanted]);
+    let since = last["timestamp"].as_str().unwrap();
+    assert_eq!(cluster.changes(&format!("since={since}")).0, [wanted]);
     assert_eq!(cluster.get("/v1/accounts/2/transfers/nothing").ok()["legs"], json!([]));
 }
 
@@ -59,7 +63,7 @@ fn a_capture_of_nothing_has_an_empty_list_of_legs() {
 fn the_feed_tells_of_every_kind_of_commit_and_of_no_decline() {
     let cluster = Cluster::start(1);
     cluster.post("/v1/admin/split", json!({"account": "200"})).ok();
-    let (start, after) = cluster.changes("");
+    let (start, cursor) = cluster.changes("");
     let kinds: Vec<_> = start.iter().map(|change| &change["kind"]).collect();
     assert_eq!(kinds, ["account_opened", "account_opened", "account_opened", "transfer"]);
 
@@ -112,7 +116,7 @@ fn the_feed_tells_of_every_kind_of_commit_and_of_no_decline() {
         expect(&format!("/v1/accounts/400/{path}"), fields, change);
     }
     cluster.post("/v1/accounts/400/close", json!({"id": "again"})).ok();
-    assert_eq!(cluster.changes(&format!("after={after}")).0, wanted);
+    assert_eq!(cluster.changes(&format!("cursor={cursor}")).0, wanted);
 
     let all = [start, wanted].concat();
     assert_eq!(cluster.paged_changes(1, ""), all);
@@ -134,18 +138,19 @@ fn the_feed_tells_of_every_kind_of_commit_and_of_no_decline() {
 #[test]
 fn a_poll_waits_for_a_change_and_mistakes_are_named() {
     let cluster = Cluster::start(1);
-    let (_, after) = cluster.changes("");
-    let (none, later) = cluster.changes(&format!("after={after}&wait_ms=300"));
-    assert!(none.is_empty() && later > after);
+    let (_, cursor) = cluster.changes("");
+    let (none, later) = cluster.changes(&format!("cursor={cursor}&wait_ms=300"));
+    let moment = |cursor: &str| cursor.parse::<Cursor>().unwrap().moment();
+    assert!(none.is_empty() && moment(&later) > moment(&cursor));
     thread::scope(|scope| {
-        let poll = scope.spawn(|| cluster.changes(&format!("after={later}&wait_ms=60000")).0);
+        let poll = scope.spawn(|| cluster.changes(&format!("cursor={later}&wait_ms=60000")).0);
         thread::sleep(std::time::Duration::from_secs(1));
         cluster.post("/v1/transfers", transfer("awaited", 2, 300, 1)).ok();
         assert_eq!(poll.join().unwrap()[0]["id"], "awaited");
     });
     for (query, field) in [
-        ("after=1799000000000", "after"),
-        ("after=2200-01-01T00:00:00Z", "after"),
+        ("since=1799000000000", "since"),
+        ("since=2200-01-01T00:00:00Z", "since"),
         ("limit=0", "limit"),
         ("limit=10001", "limit"),
         ("wait_ms=60001", "wait_ms"),
@@ -157,13 +162,82 @@ fn a_poll_waits_for_a_change_and_mistakes_are_named() {
 }
 
 #[test]
+fn a_timestamp_in_place_of_a_cursor_is_refused_with_what_to_do() {
+    let cluster = Cluster::start(1);
+    let page = cluster.get("/v1/changes?limit=1").ok();
+    let [through, cursor] = ["through", "cursor"].map(|field| page[field].as_str().unwrap());
+    let step = "once as `since`";
+    for (path, command) in [("changes", "feed --once"), ("actions", "actions")] {
+        for after in [through, ""] {
+            let answer = cluster.get(&format!("/v1/{path}?after={after}"));
+            assert!(answer.text.contains(step), "{}", answer.text);
+            assert_eq!(answer.problem(400, "invalid"), "after");
+        }
+        assert!(cluster.run(&format!("{command} --after {through}")).unwrap_err().1.contains(step));
+        cluster.get(&format!("/v1/{path}?cursor=&since={through}")).ok();
+    }
+    cluster.get(&format!("/v1/changes?cursor={cursor}&since={through}")).problem(400, "invalid");
+    for path in
+        ["actions?", "accounts/2/entries?", "accounts/2/holds?", "transfers?tag=a&", "holds?tag=a&"]
+    {
+        for wrong in [through, cursor] {
+            let answer = cluster.get(&format!("/v1/{path}cursor={wrong}"));
+            assert_eq!(answer.problem(400, "invalid"), "cursor", "{path}");
+        }
+    }
+
+    cluster.post("/v1/transfers", transfer("second", 2, 300, 1)).ok();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let channel = tally_client::grpc::channel(&cluster.node(1).grpc.to_string(), None).await;
+        let (channel, after) = (channel.unwrap(), through.parse().ok());
+        let (mut changes, mut actions) =
+            (ChangesClient::new(channel.clone()), ActionsClient::new(channel.clone()));
+        for refusal in [
+            changes.list_changes(ListChangesRequest { after, ..Default::default() }).await.err(),
+            changes.follow(FollowRequest { after, ..Default::default() }).await.err(),
+            actions.list_actions(ListActionsRequest { after, ..Default::default() }).await.err(),
+        ] {
+            assert!(refusal.unwrap().message().contains(step));
+        }
+        // Code that was generated for numeric cursors finds one in field 2, and sends it back in field 3.
+        let mut ledger = LedgerClient::new(channel);
+        let first = ListEntriesRequest { account: 2, limit: Some(1), ..Default::default() };
+        let page = ledger.list_entries(first.clone()).await.unwrap().into_inner();
+        let numeric_cursor = Some(page.continues.unwrap().into());
+        let refusal = ledger.list_entries(ListEntriesRequest { numeric_cursor, ..first }).await;
+        assert_eq!(refusal.unwrap_err().code(), tonic::Code::InvalidArgument);
+    });
+}
+
+#[test]
+fn the_command_goes_on_from_the_cursor_that_it_printed_last() {
+    let cluster = Cluster::start(1);
+    let pay = |id| cluster.post("/v1/transfers", transfer(id, 2, 300, 1)).ok()["timestamp"].take();
+    let [first, _] = ["first", "second"].map(pay);
+    let feed = |flags: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallydb"));
+        let output = command.arg("feed").args(flags).arg("--dir").arg(cluster.dir.path()).output();
+        let lines = String::from_utf8(output.unwrap().stdout).unwrap();
+        Vec::from_iter(lines.lines().map(|line| line.parse::<Value>().unwrap()))
+    };
+    let last = feed(&["--print-cursors", "--through", first.as_str().unwrap()]).pop().unwrap();
+    assert!(last["kind"] == "cursor" && last["through"].as_str() >= first.as_str(), "{last}");
+    for start in
+        [["--cursor", last["cursor"].as_str().unwrap()], ["--since", first.as_str().unwrap()]]
+    {
+        let rest = feed(&[&start[..], &["--once"]].concat());
+        assert_eq!(Vec::from_iter(rest.iter().map(|change| &change["id"])), ["second"]);
+    }
+}
+
+#[test]
 fn a_stream_and_a_cursor_outlast_splits_and_the_death_of_each_other_node() {
     let cluster = Cluster::start(3);
-    let (_, after) = cluster.changes("");
+    let (_, cursor) = cluster.changes("");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let mut pages = runtime.block_on(async {
         let address = format!("http://{}", cluster.node(1).grpc);
-        let request = FollowRequest { after: after.parse().ok(), ..FollowRequest::default() };
+        let request = FollowRequest { cursor: Some(cursor.clone()), ..FollowRequest::default() };
         ChangesClient::connect(address).await.unwrap().follow(request).await.unwrap().into_inner()
     });
     let mut paid = Vec::new();
@@ -214,11 +288,11 @@ fn an_app_and_an_auditor_may_read_the_feed() {
 #[test]
 fn a_consumer_that_stops_reading_holds_nothing_up_and_loses_nothing() {
     let cluster = Cluster::start(1);
-    let (_, after) = cluster.changes("");
+    let (_, cursor) = cluster.changes("");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let mut stalled = runtime.block_on(async {
         let address = format!("http://{}", cluster.node(1).grpc);
-        let request = FollowRequest { after: after.parse().ok(), ..FollowRequest::default() };
+        let request = FollowRequest { cursor: Some(cursor.clone()), ..FollowRequest::default() };
         ChangesClient::connect(address).await.unwrap().follow(request).await.unwrap().into_inner()
     });
     // This is several times what the stream's buffers and flow control let through.
@@ -235,12 +309,12 @@ fn a_consumer_that_stops_reading_holds_nothing_up_and_loses_nothing() {
             answer["results"].as_array().unwrap().iter().all(is_done).then_some(())
         });
     }
-    let (mut polled, mut after) = (Vec::new(), after);
+    let (mut polled, mut cursor) = (Vec::new(), cursor);
     while polled.len() < 1500 {
-        let (changes, through) = cluster.changes(&format!("after={after}"));
+        let (changes, next) = cluster.changes(&format!("cursor={cursor}"));
         assert!((1..150).contains(&changes.len()), "a page has {} changes", changes.len());
         polled.extend(changes.iter().map(|change| change["id"].as_str().unwrap().to_owned()));
-        after = through;
+        cursor = next;
     }
     let mut streamed = Vec::new();
     while streamed.len() < 1500 {

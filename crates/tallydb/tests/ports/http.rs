@@ -52,8 +52,9 @@ fn the_books_are_kept_across_ranges() {
 
     let page = cluster.get("/v1/accounts/2/entries?limit=1&cursor=").ok();
     assert_eq!([&page["entries"][0]["amount"], &page["entries"][0]["balance"]], ["-300", "700"]);
-    let page =
-        cluster.get(&format!("/v1/accounts/2/entries?cursor={}", number(&page["next"]))).ok();
+    let page = cluster
+        .get(&format!("/v1/accounts/2/entries?cursor={}", page["next"].as_str().unwrap()))
+        .ok();
     assert_eq!((&page["entries"][0]["id"], &page["next"]), (&json!("funding"), &Value::Null));
 
     let audit = cluster.send("POST", "/v1/audits", "").ok();

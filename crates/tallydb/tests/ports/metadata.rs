@@ -9,8 +9,8 @@ use tally_client::{
 };
 use tally_ledger::{Amendment, keys};
 use tally_types::{
-    Contents, CursorMark, DataRequest, Failure, Gap, Item, Scan, ScanKind, Scanned, Span,
-    Timestamp, Transaction,
+    Contents, DataRequest, Failure, Gap, Item, NameHash, Scan, ScanKind, Scanned, Span, Timestamp,
+    Transaction,
 };
 use tokio::runtime::Runtime;
 
@@ -196,7 +196,7 @@ async fn restore(client: &Client, items: &[Item], backup: Timestamp) {
     client.load_backup_items(loading, items).await.unwrap();
     let began = items.iter().map(Item::timestamp).min().unwrap();
     let gap =
-        Gap { intact_through: backup, resumed: backup.next(), parent: CursorMark::of("source") };
+        Gap { intact_through: backup, resumed: backup.next(), parent: NameHash::of("source") };
     assert_eq!(
         client.finish_restore(Contents::Restored { backup, began }, vec![gap]).await,
         Ok(None)

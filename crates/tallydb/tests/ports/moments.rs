@@ -38,7 +38,6 @@ fn ask_everywhere(cluster: &Cluster, moment: &str) -> Vec<(&'static str, Answer)
         ("/holds/hotel", "at"),
         ("/entries", "after"),
         ("/entries", "through"),
-        ("/entries", "cursor"),
     ] {
         let moment = moment.replace('+', "%2B");
         answers.push((field, cluster.get(&format!("/v1/accounts/2{path}?{field}={moment}"))));
@@ -86,6 +85,8 @@ fn a_moment_before_the_books_began_is_invalid() {
             "statement 2 --after",
             "account list --at",
             "feed --through",
+            "feed --once --since",
+            "actions --since",
         ] {
             let (code, complaint) = cluster.run(&format!("{command} {moment}")).unwrap_err();
             assert!(code == INVALID && complaint.contains(hint), "{command}: {code}: {complaint}");
@@ -165,10 +166,7 @@ fn an_empty_or_unreadable_query_parameter_is_never_taken_for_another() {
         }
     }
     may_be_empty.sort();
-    assert_eq!(
-        may_be_empty,
-        ["/v1/accounts?prefix", "/v1/changes?after", "/v1/changes?wait_ms", "/v1/ranges?account"]
-    );
+    assert_eq!(may_be_empty, ["/v1/accounts?prefix", "/v1/changes?wait_ms", "/v1/ranges?account"]);
     assert_eq!(cluster.get("/v1/accounts/2?at").problem(400, "invalid"), "at");
     cluster.post("/v1/accounts", json!({"name": "caf\u{fffd}"})).ok();
     cluster.get("/v1/accounts?name=caf%EF%BF%BD&").ok();

@@ -45,7 +45,7 @@ fn an_account_opens_whole_in_one_call_and_is_used_by_its_name() {
         (2, &Value::Null)
     );
 
-    let fed = cluster.get(&format!("/v1/changes?after={before}&limit=1")).ok();
+    let fed = cluster.get(&format!("/v1/changes?since={before}&limit=1")).ok();
     let wanted = json!({
         "kind": "account_opened", "timestamp": opened["timestamp"], "account": id, "currency": "USD",
         "allow_negative": false, "name": "c/alice", "credit_limit": "50", "metadata": {"tier": 2},

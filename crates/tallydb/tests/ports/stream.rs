@@ -150,7 +150,10 @@ async fn every_call_works_on_a_stream_and_a_bad_one_fails_alone() {
         (hold("room"), "held"),
         (hold("car"), "held"),
         (read(2), "500"),
-        (Call::ListHolds(ListHoldsRequest { account: 2, limit: Some(1), cursor: None }), "car"),
+        (
+            Call::ListHolds(ListHoldsRequest { account: 2, limit: Some(1), ..Default::default() }),
+            "car",
+        ),
         (
             Call::CaptureHold(CaptureHoldRequest { payer, id: id("room"), ..Default::default() }),
             "captured",

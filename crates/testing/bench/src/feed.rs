@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 use tally_checker::{Change, Event, FeedPage, Op, Recorder};
 use tally_client::{
-    Client, Timestamp,
+    Client, Start, Timestamp,
     feed::{ALL_ACCOUNTS, Feed, MAX_CHANGES},
     with_retries,
 };
@@ -73,7 +73,9 @@ impl Source {
     async fn open(via: FeedVia, client: &Client, after: Timestamp) -> anyhow::Result<Self> {
         Ok(match via {
             FeedVia::Grpc => Self::Grpc(Box::new(grpc::Follower::new(client, after).await?)),
-            FeedVia::Rust => Self::Rust(Box::new(client.feed(ALL_ACCOUNTS, Some(after))?)),
+            FeedVia::Rust => {
+                Self::Rust(Box::new(client.feed(ALL_ACCOUNTS, Some(Start::Since(after)))?))
+            }
         })
     }
 

@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use tally_checker::{FeedPage, Op};
 use tally_client::{
-    AccountId, Error,
+    AccountId, Cursor, Error, Start,
     feed::{ALL_ACCOUNTS, Budget, Event, Feed, MAX_CHANGES},
 };
 use tally_types::{Committed, Row, Timestamp, testhooks::reached};
@@ -32,17 +32,20 @@ struct Consumer {
     client: RecordingClient,
     feed: Feed<SimClient>,
     accounts: RangeInclusive<AccountId>,
-    after: Option<Timestamp>,
+    cursor: Option<Cursor>,
 }
 
 impl Consumer {
     fn new(
         client: RecordingClient,
         accounts: RangeInclusive<AccountId>,
-        after: Option<Timestamp>,
+        cursor: Option<Cursor>,
     ) -> Self {
-        let feed = client.raw.feed(accounts.clone(), after).expect("the span has an account");
-        Self { client, feed, accounts, after }
+        let feed = client
+            .raw
+            .feed(accounts.clone(), cursor.map(Start::Cursor))
+            .expect("the span has an account");
+        Self { client, feed, accounts, cursor }
     }
 
     /// Reads a page, and returns how many changes it had.
@@ -53,7 +56,7 @@ impl Consumer {
         let sizes = Vec::from_iter(page.events.iter().map(Event::bytes));
         let is_short = !may_be_full(&sizes, limit, self.feed.budget.bytes);
         let recorded = FeedPage {
-            after: self.after.replace(page.through).unwrap_or_default().0,
+            after: self.cursor.replace(page.cursor).map_or(0, |cursor| cursor.moment().0),
             through: page.through.0,
             accounts: (self.accounts.start().0, self.accounts.end().0),
             is_strong: count == 0 || (wait.is_zero() && is_short),
@@ -74,10 +77,10 @@ pub(crate) async fn keep_following(
     end: Timestamp,
 ) {
     let runtime = clients[0].runtime().clone();
-    let (mut span, mut after) = (ALL_ACCOUNTS, None);
+    let (mut span, mut cursor) = (ALL_ACCOUNTS, None);
     while runtime.time() < end {
         let client = rng.pick(&clients).with_timeout(ms(rng.pick(&[400, 2000])));
-        let mut consumer = Consumer::new(client, span.clone(), after);
+        let mut consumer = Consumer::new(client, span.clone(), cursor);
         consumer.feed.budget =
             Budget { bytes: rng.pick(&[4 << 10, 32 << 10, 1 << 20]), scans: rng.pick(&[2, 64]) };
         let until = end.min(runtime.time() + rng.up_to(Duration::from_secs(8)));
@@ -95,10 +98,11 @@ pub(crate) async fn keep_following(
                 runtime.sleep(rng.up_to(ms(2000))).await;
             }
         }
-        after = consumer.after;
+        cursor = consumer.cursor;
         if rng.chance(0.2) {
             let first = rng.between(0..=accounts);
-            (span, after) = (AccountId(first)..=AccountId(rng.between(first..=2 * accounts)), None);
+            (span, cursor) =
+                (AccountId(first)..=AccountId(rng.between(first..=2 * accounts)), None);
         }
     }
 }

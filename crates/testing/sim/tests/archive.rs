@@ -7,7 +7,7 @@ mod large_payer;
 use std::{sync::Arc, thread, time::Duration};
 
 use futures::future::{Either, join_all, select};
-use tally_client::{AccountId, Cluster, Leg, Transfer, TransferId, Via, feed::ALL_ACCOUNTS};
+use tally_client::{AccountId, Cluster, Leg, Start, Transfer, TransferId, Via, feed::ALL_ACCOUNTS};
 use tally_ledger::keys;
 use tally_sim::{Fault, Layout, Plan, Scene, ms};
 use tally_storage::{ArchiveHealth, Change, MemoryArchive, Query};
@@ -421,14 +421,16 @@ fn a_feed_gets_through_a_slow_archive_although_each_poll_is_given_up() {
 
     let client = scene.client.clone();
     let given_up = scene.finish(async move {
-        let mut feed = client.raw.feed(ALL_ACCOUNTS, Some(start)).unwrap();
+        let mut feed = client.raw.feed(ALL_ACCOUNTS, Some(Start::Since(start))).unwrap();
         for given_up in 0..100 {
             let (page, timeout) = (feed.next(1, ms(0)), client.runtime().sleep(ms(2000)));
             if let Either::Left((page, _)) = select(Box::pin(page), Box::pin(timeout)).await {
                 assert_eq!(page.unwrap().events.len(), 1);
                 return Some(given_up);
             }
-            assert!(feed.seek(&ALL_ACCOUNTS, start), "the next poll would not find the feed");
+            let mut next_poll = client.raw.feed(ALL_ACCOUNTS, Some(Start::Since(start))).unwrap();
+            next_poll.open().await.unwrap();
+            assert!(feed.stand_in_for(&next_poll), "the next poll would not find the feed");
         }
         None
     });
@@ -457,7 +459,8 @@ fn the_feed_the_action_log_and_a_comparison_of_replicas_go_through_many_slices()
 
     let (client, last) = (scene.client.clone(), paid[59]);
     let events = scene.finish(async move {
-        let (mut feed, mut events) = (client.raw.feed(ALL_ACCOUNTS, Some(start)).unwrap(), 0);
+        let (mut feed, mut events) =
+            (client.raw.feed(ALL_ACCOUNTS, Some(Start::Since(start))).unwrap(), 0);
         loop {
             let page = feed.next(1000, ms(0)).await.unwrap();
             events += page.events.len();

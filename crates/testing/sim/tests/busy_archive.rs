@@ -5,7 +5,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use futures::future::LocalBoxFuture;
 use tally_client::{
-    Client, Cluster, Error, Runtime, Via,
+    Client, Cluster, Error, Runtime, Start, Via,
     feed::{ALL_ACCOUNTS, Detach},
 };
 use tally_sim::{Layout, Scene, SimClient, ms};
@@ -92,7 +92,7 @@ fn beyond_eight_at_once(_: u32, running: u32) -> Option<Failure> {
 fn read_feed(refusal: Refusal) -> u32 {
     let (mut scene, client, paid) = scene(refusal);
     scene.finish(async move {
-        let mut feed = client.feed(ALL_ACCOUNTS, Some(paid[0].previous())).unwrap();
+        let mut feed = client.feed(ALL_ACCOUNTS, Some(Start::Since(paid[0].previous()))).unwrap();
         let (mut read, mut failed) = (Vec::new(), 0);
         while read.len() < paid.len() {
             match feed.next(1, Duration::ZERO).await {
@@ -135,7 +135,7 @@ fn a_feed_and_an_audit_still_report_an_archive_that_is_down() {
     let (mut scene, client, paid) = scene(|_, _| Some(UNREACHABLE));
     scene.finish(async move {
         let down = Some(Error::Archive(ArchiveFault::Unreachable));
-        let mut feed = client.feed(ALL_ACCOUNTS, Some(paid[0])).unwrap();
+        let mut feed = client.feed(ALL_ACCOUNTS, Some(Start::Since(paid[0]))).unwrap();
         for _ in 0..3 {
             assert_eq!(feed.next(1, Duration::ZERO).await.err(), down);
         }

@@ -12,7 +12,7 @@ use futures::{
     future::{LocalBoxFuture, RemoteHandle},
 };
 use tally_client::{
-    AccountId, Client, Cluster, Error, Runtime, Via,
+    AccountId, Client, Cluster, Error, Runtime, Start, Via,
     feed::{ALL_ACCOUNTS, Detach, MAX_CHANGES},
 };
 use tally_sim::{Disk, Layout, Scene, SimClient, ms};
@@ -83,7 +83,7 @@ impl Consumer {
             (changes.clone(), lag.clone()),
         );
         let _task = runtime.clone().spawn(async move {
-            let mut feed = client.feed(ALL_ACCOUNTS, Some(runtime.time())).unwrap();
+            let mut feed = client.feed(ALL_ACCOUNTS, Some(Start::Since(runtime.time()))).unwrap();
             loop {
                 for event in feed.next(MAX_CHANGES, ms(1000)).await.unwrap().events {
                     seen.0.update(|it| it + 1);
@@ -185,8 +185,9 @@ fn a_consumer_that_is_behind_reads_the_past_of_a_range_with_no_majority() {
     (1..=3).for_each(|node| scene.kill(NodeId(node)));
     scene.run_for(ms(500));
     let page = scene.ask(async move |client| {
-        let mut feed =
-            client.raw.feed(AccountId(ALICE)..=AccountId(ALICE), Some(paid[0].previous()))?;
+        let mut feed = client
+            .raw
+            .feed(AccountId(ALICE)..=AccountId(ALICE), Some(Start::Since(paid[0].previous())))?;
         feed.next(1, ms(1000)).await
     });
     assert_eq!(page.events[0].timestamp, paid[0]);
@@ -200,7 +201,7 @@ fn a_consumer_that_never_waits_for_an_answer_gets_its_page_even_by_scans() {
         let client =
             Client::over(Counted(client.runtime().clone(), Rc::default(), OnceLock::new()));
         client.history().await?;
-        let mut feed = client.feed(ALL_ACCOUNTS, Some(paid.previous()))?;
+        let mut feed = client.feed(ALL_ACCOUNTS, Some(Start::Since(paid.previous())))?;
         // No push has room for the transfer.
         feed.budget.bytes = 0;
         for _ in 0..1000 {
@@ -228,7 +229,7 @@ fn calls_for_a_page(shrink_by: usize, taken: usize) -> u64 {
         let client =
             Client::over(Counted(client.runtime().clone(), Rc::default(), OnceLock::new()));
         client.history().await?;
-        let mut feed = client.feed(ALL_ACCOUNTS, Some(paid.previous()))?;
+        let mut feed = client.feed(ALL_ACCOUNTS, Some(Start::Since(paid.previous())))?;
         let permits = Arc::new(Semaphore::new(PERMITS));
         // No push has room for anything.
         (feed.budget.bytes, feed.shared_scans) = (0, Some(permits.clone()));
@@ -268,9 +269,9 @@ fn a_feed_with_no_memory_or_no_permits_to_spare_goes_on_with_one_scan() {
 fn a_cursor_that_is_far_ahead_is_invalid() {
     let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 2), (BOB, 3)]);
     for after in [scene.time() + ms(60_000), Timestamp::MAX] {
-        let mut feed = scene.client.raw.feed(ALL_ACCOUNTS, Some(after)).unwrap();
+        let mut feed = scene.client.raw.feed(ALL_ACCOUNTS, Some(Start::Since(after))).unwrap();
         let page = scene.finish(async move { feed.next(1, Duration::ZERO).await });
-        assert!(matches!(&page, Err(Error::Invalid(it)) if it.field == "after"), "{page:?}");
+        assert!(matches!(&page, Err(Error::Invalid(it)) if it.field == "since"), "{page:?}");
     }
 }
 
@@ -295,8 +296,9 @@ fn assert_a_page_outlives(forget: impl FnOnce(&mut Scene)) {
     scene.run_for(ms(5000));
     scene.kill(NodeId(4));
     let now = scene.time();
-    let page =
-        scene.ask(async move |it| it.raw.feed(ALL_ACCOUNTS, Some(now))?.next(1, ms(100_000)).await);
+    let page = scene.ask(async move |it| {
+        it.raw.feed(ALL_ACCOUNTS, Some(Start::Since(now)))?.next(1, ms(100_000)).await
+    });
     forget(&mut scene);
     let payment = scene.begin_paying(ALICE, CAROL, 5);
     scene.run_for(ms(1000));
@@ -305,8 +307,9 @@ fn assert_a_page_outlives(forget: impl FnOnce(&mut Scene)) {
     scene.nodes().into_iter().for_each(|node| scene.start(node));
     scene.settle();
     assert_eq!(scene.balance(ALICE), Scene::FUNDS - 5);
-    let next = scene
-        .ask(async move |it| it.raw.feed(ALL_ACCOUNTS, Some(page.through))?.next(9, ms(0)).await);
+    let next = scene.ask(async move |it| {
+        it.raw.feed(ALL_ACCOUNTS, Some(Start::Cursor(page.cursor)))?.next(9, ms(0)).await
+    });
     assert_eq!(next.events.len(), 1, "the feed skipped a transfer");
 }
 

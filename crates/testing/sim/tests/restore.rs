@@ -4,7 +4,7 @@ use tally_client::{AccountId, Cluster, Commit, Ending, Error, KeyRange, NewAccou
 use tally_ledger::{Account, keys, user_keys};
 use tally_sim::{Layout, RecordingClient, Rng, World, ms};
 use tally_types::{
-    BLANK_FOR, Contents, CursorMark, Gap, Head, Item, NodeId, Position, Row, Timestamp, Value,
+    BLANK_FOR, Contents, Gap, Head, Item, NameHash, NodeId, Position, Row, Timestamp, Value,
     Version, When,
 };
 
@@ -49,7 +49,7 @@ impl Target {
         let advanced = self.ask(async move |client| match next {
             RESTORED => {
                 let resumed = client.raw.clock().await?.earliest;
-                let gap = Gap { intact_through: BACKUP, resumed, parent: CursorMark::of("old") };
+                let gap = Gap { intact_through: BACKUP, resumed, parent: NameHash::of("old") };
                 client.raw.finish_restore(next, vec![gap]).await
             }
             _ => client.raw.advance_restore(next).await,

@@ -3,7 +3,7 @@
 use std::{pin::pin, time::Duration};
 
 use futures::future::{Either, select};
-use tally_client::feed::ALL_ACCOUNTS;
+use tally_client::{Start, feed::ALL_ACCOUNTS};
 use tally_sim::{Layout, Scene, ms};
 
 #[test]
@@ -13,7 +13,7 @@ fn a_feed_goes_on_with_the_window_that_a_dropped_call_began() {
     let paid = scene.pay(1000, 2000, 5).result.unwrap().timestamp;
     scene.run_for(ms(1000));
     let page = scene.ask(async move |client| {
-        let mut feed = client.raw.feed(ALL_ACCOUNTS, Some(paid.previous())).unwrap();
+        let mut feed = client.raw.feed(ALL_ACCOUNTS, Some(Start::Since(paid.previous()))).unwrap();
         feed.budget.scans = 1;
         for dropped in 0..200 {
             // This is time for a few of the thirty ranges.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tally_client::{
-    AccountId, Change, Client, Cluster, Error, Hold, Leg, NewAccount, Statement, Transfer,
+    AccountId, Change, Client, Cluster, Cursor, Error, Hold, Leg, NewAccount, Statement, Transfer,
     TransferId, Via,
 };
 use tally_sim::{Layout, Scene, SimClient, ms};
@@ -32,7 +32,7 @@ fn page(
     scene: &mut Scene,
     order: Order,
     through: Option<Timestamp>,
-    cursor: Option<Timestamp>,
+    cursor: Option<Cursor>,
 ) -> Result<Statement, Error> {
     let (client, alice, period) = (scene.client.raw.clone(), AccountId(ALICE), (None, through));
     let page = scene.finish(async move {

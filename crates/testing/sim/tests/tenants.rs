@@ -8,7 +8,7 @@ use tally_client::{
 };
 use tally_ledger::{Opening, Sequence, Sequenced};
 use tally_sim::{Layout, Scene, SimClient};
-use tally_types::{DataRequest, Failure, Gap, Request, Response, Timestamp, Transaction};
+use tally_types::{DataRequest, Failure, Gap, NameHash, Request, Response, Timestamp, Transaction};
 
 /// The tenant has Alice and Bob.
 const SPAN: &str = "10-29";
@@ -194,7 +194,7 @@ impl Cluster for Recovered {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
         let mut response = self.0.call(request, via).await?;
         if let Response::Beginning(history) = &mut response {
-            let (intact_through, parent) = (history.began, history.mark());
+            let (intact_through, parent) = (history.began, NameHash::of("old"));
             history.gaps.push(Gap { intact_through, resumed: self.1, parent });
         }
         Ok(response)

@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tally_types::{
-    Committed, Follow, Followed, History, NodeId, Position, Span, Timestamp, testhooks::reached,
+    Committed, Follow, Followed, NodeId, Position, Span, Timestamp, testhooks::reached,
 };
 
-use super::{Cursor, Window, frontier::Frontier};
+use super::{Pager, Window, frontier::Frontier};
 
 /// This many probes may be under way, or one for each node that is known. More would mostly find the same nodes.
 const MIN_PROBES: usize = 4;
@@ -56,7 +56,7 @@ struct Stream {
     scans: usize,
 }
 
-/// One consumer's streams. It says what to send, takes the answers, and fills a [`Cursor`].
+/// One consumer's streams. It says what to send, takes the answers, and fills a [`Pager`].
 #[derive(Debug)]
 pub struct Streams {
     frontier: Frontier,
@@ -81,24 +81,19 @@ impl Streams {
         credits + self.window.as_ref().map_or(0, Window::bytes)
     }
 
-    /// Gives `cursor` all that is resolved, up to a timestamp with the history's mark if there is one.
-    pub fn resolve(&mut self, cursor: &mut Cursor, history: &History) {
+    /// Gives `pager` all that is resolved.
+    pub fn resolve(&mut self, pager: &mut Pager) {
         let resolved = self.frontier.resolved();
         if let Some(window) = self.window.take_if(|window| resolved == window.through) {
-            cursor.resolve(window);
+            pager.resolve(window);
         } else if let Some(window) = &mut self.window {
-            cursor.resolve_part(window, history.mark().round_down(resolved).min(resolved));
+            pager.resolve_part(window, resolved);
         }
     }
 
-    /// The calls to send now, for a consumer that wants more than `cursor` has, and may use `max_bytes`.
-    pub fn calls(
-        &mut self,
-        cursor: &mut Cursor,
-        history: &History,
-        max_bytes: usize,
-    ) -> Vec<(Ticket, Follow)> {
-        let window = self.window.get_or_insert_with(|| next_window(cursor, history, max_bytes));
+    /// The calls to send now, for a consumer that wants more than `pager` has, and may use `max_bytes`.
+    pub fn calls(&mut self, pager: &mut Pager, max_bytes: usize) -> Vec<(Ticket, Follow)> {
+        let window = self.window.get_or_insert_with(|| pager.window(Timestamp::MAX, max_bytes));
         window.max_bytes = max_bytes;
         let follow = |position: &Position, after, until, credit: usize| Follow {
             position: position.clone(),
@@ -238,8 +233,8 @@ impl Streams {
     }
 
     /// Shortens the window after a failure, which its length may have caused.
-    pub fn shorten_window(&mut self, cursor: &mut Cursor) {
-        self.change_window(|window| cursor.shorten(window));
+    pub fn shorten_window(&mut self, pager: &mut Pager) {
+        self.change_window(|window| pager.shorten(window));
     }
 
     /// Takes all the commits of `spans` above `after` and up to `through`, wherever that leaves no gap.
@@ -281,17 +276,4 @@ impl Streams {
 
 fn bytes_of(commits: &[Committed]) -> usize {
     commits.iter().map(Committed::bytes).sum()
-}
-
-/// A window that ends at a marked timestamp, if it can. If no page can end where it begins, that is the first.
-fn next_window(cursor: &mut Cursor, history: &History, max_bytes: usize) -> Window {
-    let (after, mark) = (cursor.resolved(), history.mark());
-    let lacks_mark = cursor.has_changes() && !mark.is_on(after);
-    let is_no_end = lacks_mark || history.doubt_of_cursor(after).is_some();
-    let until = if is_no_end { mark.round_up(after) } else { Timestamp::MAX };
-    let mut window = cursor.window(until, max_bytes);
-    if mark.round_down(window.through) > after {
-        window.end_by(mark.round_down(window.through));
-    }
-    window
 }

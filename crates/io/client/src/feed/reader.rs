@@ -18,10 +18,10 @@ use futures::{
 };
 use tally_ledger::{
     Error,
-    feed::{CatchUp, Cursor, Page, Streams, Ticket},
+    feed::{CatchUp, Page, Pager, Streams, Ticket},
 };
 use tally_types::{
-    DataRequest, Failure, Follow, History, Request, Response, ScanKind, Scanned, Span, Timestamp,
+    DataRequest, Failure, Follow, Request, Response, ScanKind, Scanned, Span, Timestamp,
 };
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -42,9 +42,6 @@ struct Scan<Call> {
 /// What one read works with.
 pub(super) struct Resources<'a, C> {
     pub client: &'a Client<C>,
-    /// That of the page to come.
-    pub limit: u32,
-    pub history: &'a History,
     pub budget: Budget,
     pub shared_scans: Option<&'a Semaphore>,
 }
@@ -58,9 +55,9 @@ struct Sent {
 }
 
 pub(super) struct Reader<C: Detach> {
-    pub cursor: Cursor,
+    pub pager: Pager,
     span: Span,
-    /// The moment that the consumer named. It may be in the future, until the cursor has passed it.
+    /// The moment that the consumer named. It may be in the future, until the pager has passed it.
     named: Option<Timestamp>,
     streams: Streams,
     calls: FuturesUnordered<Join<Ready<Sent>, C::Call>>,
@@ -72,14 +69,14 @@ pub(super) struct Reader<C: Detach> {
 
 impl<C: Detach> fmt::Debug for Reader<C> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        (&self.cursor, &self.streams).fmt(formatter)
+        (&self.pager, &self.streams).fmt(formatter)
     }
 }
 
 impl<C: Detach> Reader<C> {
     pub fn new(span: Span, after: Timestamp, named: Option<Timestamp>) -> Self {
         Self {
-            cursor: Cursor::new(after),
+            pager: Pager::new(after),
             streams: Streams::new(span.clone(), after),
             span,
             named,
@@ -91,7 +88,7 @@ impl<C: Detach> Reader<C> {
     }
 
     pub fn bytes(&self) -> usize {
-        self.cursor.bytes() + self.streams.bytes() + self.scans.len() * SCAN_BYTES
+        self.pager.bytes() + self.streams.bytes() + self.scans.len() * SCAN_BYTES
     }
 
     /// Gives up enough scans to free `bytes`, but never the last.
@@ -106,39 +103,22 @@ impl<C: Detach> Reader<C> {
         }
     }
 
-    pub fn page(
-        &mut self,
-        limit: u32,
-        history: &History,
-        may_be_short: bool,
-    ) -> Result<Page, Error> {
-        let page = match may_be_short {
-            true => self.cursor.page_to_a_mark(limit, history),
-            false => self.cursor.page(limit, history),
-        };
-        // A cursor that fails forgets what was read ahead.
-        page.inspect_err(|_| *self = Self::new(self.span.clone(), self.cursor.after(), self.named))
+    pub fn page(&mut self, limit: u32) -> Result<Page, Error> {
+        let page = self.pager.page(limit);
+        // A pager that fails forgets what was read ahead.
+        page.inspect_err(|_| *self = Self::new(self.span.clone(), self.pager.after(), self.named))
     }
 
-    /// Whether the cursor passes `is_done`, and ends where a consumer can come back to.
-    pub fn has_read(
-        &self,
-        limit: u32,
-        history: &History,
-        is_done: impl Fn(&Cursor) -> bool,
-    ) -> bool {
-        let resolved = self.cursor.resolved();
-        self.named != Some(resolved)
-            && history.doubt_of_cursor(resolved).is_none()
-            && is_done(&self.cursor)
-            && self.cursor.can_end_page(limit, history)
+    /// Whether the pager passes `is_done`, and is beyond any moment that may be in the future.
+    pub fn has_read(&self, is_done: impl Fn(&Pager) -> bool) -> bool {
+        self.named != Some(self.pager.resolved()) && is_done(&self.pager)
     }
 
     /// Reads until [`Self::has_read`], which it tests whenever it is polled, and until no scan would be wasted.
     pub async fn read(
         &mut self,
         resources: Resources<'_, C>,
-        is_done: impl Fn(&Cursor) -> bool,
+        is_done: impl Fn(&Pager) -> bool,
     ) -> Result<(), Error> {
         self.reads += 1;
         // As with a push, an old failure says nothing of the cluster now. The scan is then repeated.
@@ -156,8 +136,8 @@ impl<C: Detach> Reader<C> {
         let reading = poll_fn(|context| {
             loop {
                 held.truncate(self.scans.len().saturating_sub(1));
-                self.streams.resolve(&mut self.cursor, resources.history);
-                if !self.has_read(resources.limit, resources.history, &is_done) {
+                self.streams.resolve(&mut self.pager);
+                if !self.has_read(&is_done) {
                     self.send_calls(&resources);
                     let at_once = self.scans_at_once(resources.budget);
                     if self.scans.is_empty() {
@@ -189,12 +169,12 @@ impl<C: Detach> Reader<C> {
         result.inspect_err(|_: &Error| {
             // Scans of the longer window could fail the next reads, one after another.
             self.keep_scans(1);
-            self.streams.shorten_window(&mut self.cursor);
+            self.streams.shorten_window(&mut self.pager);
         })
     }
 
-    fn send_calls(&mut self, Resources { client, history, budget, .. }: &Resources<C>) {
-        for (ticket, follow) in self.streams.calls(&mut self.cursor, history, budget.bytes) {
+    fn send_calls(&mut self, Resources { client, budget, .. }: &Resources<C>) {
+        for (ticket, follow) in self.streams.calls(&mut self.pager, budget.bytes) {
             let sent = Sent { ticket, after: follow.after, read: self.reads };
             let follow = Follow { is_salvage: client.is_salvaging, ..follow };
             let call = client.cluster.begin(Request::Follow(follow.into()), Via::RouteWithRetries);
@@ -271,7 +251,7 @@ impl<C: Detach> Reader<C> {
 
     /// Puts a refusal of `moment` down to the consumer, if it named that moment.
     fn blame(&self, error: Error, moment: Timestamp) -> Error {
-        error.at_timestamp(self.named == Some(moment)).blaming("after")
+        error.at_timestamp(self.named == Some(moment))
     }
 }
 

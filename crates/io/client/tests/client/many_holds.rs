@@ -8,8 +8,8 @@ use std::{
 use futures::future::join_all;
 use tally_client::{AccountId, Client, Cluster, Error, SharedIndexes, Via};
 use tally_types::{
-    DataRequest, Failure, Head, Note, Request, Reservation, ReservationIndex, Reservations,
-    Response, Row, Timestamp, Value, Version,
+    DataRequest, Failure, Head, History, Note, RangeRequest, Request, Reservation,
+    ReservationIndex, Reservations, Response, Row, Timestamp, Value, Version,
 };
 use tokio::time::{Instant, sleep};
 
@@ -66,6 +66,10 @@ impl Cluster for Pool {
                 let versions = heads.iter().rev().map(version).collect();
                 Response::History { at, versions, next: Some(Timestamp(next)) }
             }
+            Request::Range(RangeRequest::Beginning(_)) => {
+                let (cluster, began, gaps) = Default::default();
+                Response::Beginning(History { cluster, began, gaps, is_blank: false }.into())
+            }
             // The look-up of a listed hold, which finds none.
             _ => Response::History {
                 at: Timestamp::ZERO,
@@ -85,7 +89,7 @@ async fn list(client: &Client<Pool>, account: u64) -> Result<(), Error> {
     let before = client.cluster().heads.borrow().len() as u64;
     let page = client.open_holds(AccountId(account), 1, None).await?;
     assert!(page.timestamp.0 > before);
-    assert_eq!(page.value.unwrap().next, Some(page.timestamp.previous()));
+    assert_eq!(page.value.unwrap().next.map(|it| it.moment()), Some(page.timestamp.previous()));
     Ok(())
 }
 

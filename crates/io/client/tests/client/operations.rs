@@ -314,10 +314,11 @@ fn only_a_timestamp_that_the_user_supplied_can_be_invalid() {
     ];
     assert_eq!(picked, [const { Some(Error::ClockUncertain) }; 8]);
 
+    let cursor = block_on(client.cursor_at(tally_client::Listing::Entries, PRESENT)).unwrap();
     let supplied = [
         block_on(client.balances(&ids, When::At(PRESENT))).err(),
         block_on(client.audit(Some(PRESENT))).err(),
-        block_on(client.statement(ids[0], 100, Some(PRESENT))).err(),
+        block_on(client.statement(ids[0], 100, Some(cursor))).err(),
         block_on(client.get_many(&keys, When::At(PRESENT))).err(),
     ];
     assert!(supplied.iter().all(|it| matches!(it, Some(Error::Invalid(_)))), "{supplied:?}");

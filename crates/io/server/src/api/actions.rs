@@ -1,9 +1,9 @@
 //! The `Actions` service.
 
-use tally_client::{AccountId, Timestamp};
+use tally_client::AccountId;
 use tally_ledger::actions;
 
-use super::{Api, DEFAULT_PAGE, Result};
+use super::{Api, DEFAULT_PAGE, Result, cursors};
 use crate::{
     access::Caller,
     proto::{ActionPage, ListActionsRequest, LoggedAction},
@@ -16,16 +16,21 @@ impl Api {
         request: ListActionsRequest,
     ) -> Result<ActionPage> {
         let _slot = self.admit_scans(caller, 1)?;
-        let (account, after) = (request.account.map(AccountId), request.after.map(Timestamp));
+        let start = cursors::start(request.cursor.as_deref(), request.since, request.after)?;
         let (client, limit) = (self.long_running_client(), request.limit.unwrap_or(DEFAULT_PAGE));
-        Ok(client.actions(account, after, limit).await?.into())
+        Ok(client.actions(request.account.map(AccountId), start, limit).await?.into())
     }
 }
 
 impl From<tally_client::ActionPage> for ActionPage {
     fn from(page: tally_client::ActionPage) -> Self {
         let actions = page.actions.into_iter().map(LoggedAction::from).collect();
-        Self { actions, through: page.through.0, has_more: page.has_more }
+        Self {
+            actions,
+            through: page.through.0,
+            cursor: page.cursor.to_string(),
+            has_more: page.has_more,
+        }
     }
 }
 

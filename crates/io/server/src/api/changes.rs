@@ -15,7 +15,7 @@ use std::{
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use tally_client::{
-    self as client, AccountId, Error, Expected, Tenant, Timestamp,
+    self as client, AccountId, Error, Expected, Start, Tenant,
     feed::{ALL_ACCOUNTS, Event, Feed, Kind, MAX_CHANGES, Page},
 };
 use tally_types::{Denial, Overload};
@@ -27,6 +27,7 @@ use tokio::{
 use super::{
     Api, LONG_TIMEOUT_FACTOR, Result,
     convert::{flag, legs, metadata, tags},
+    cursors,
 };
 use crate::{
     access::Grant,
@@ -77,11 +78,9 @@ fn accounts(
     }
 }
 
-/// A feed, and when the books began that it has read.
+/// A feed, and whose it is.
 struct Opened {
     feed: Feed,
-    /// A restore changes this, and adds history where the feed may have found none.
-    began: Timestamp,
     /// A tenant's feed of a span has more than an unconfined consumer's.
     tenant: Option<Tenant>,
 }
@@ -106,28 +105,21 @@ impl Feeds {
         }
     }
 
-    /// A parked feed that can go on from `after`, or else a new one.
+    /// A parked feed that can go on from `start`, or else a new one.
     async fn open(
         &self,
         accounts: RangeInclusive<AccountId>,
-        after: Option<u64>,
+        start: Option<Start>,
         expected: Option<Expected>,
         tenant: Option<Tenant>,
     ) -> std::result::Result<Opened, Error> {
-        let (after, client) = (after.map(Timestamp), self.gateway.clone().expecting(expected));
-        let feed = client.clone().confined_to(tenant).feed(accounts.clone(), after)?;
-        // A parked feed would go on from any cursor that it has passed.
-        let began = client.history_for_feed(&accounts, after).await?.began;
-        // An earlier poll from the beginning may have left its first window unfinished.
-        let after = after.unwrap_or(began.previous());
+        let client = self.gateway.clone().expecting(expected);
+        let mut feed = client.confined_to(tenant).feed(accounts, start)?;
+        feed.open().await?;
         let mut parked = self.parked.lock();
-        let fits = |it: &mut Opened| {
-            (it.began, it.tenant) == (began, tenant) && it.feed.seek(&accounts, after)
-        };
+        let fits = |it: &mut Opened| it.tenant == tenant && it.feed.stand_in_for(&feed);
         let found = parked.iter_mut().rposition(|(_, it)| fits(it));
-        Ok(found
-            .and_then(|it| parked.remove(it))
-            .map_or(Opened { feed, began, tenant }, |(_, it)| it))
+        Ok(found.and_then(|it| parked.remove(it)).map_or(Opened { feed, tenant }, |(_, it)| it))
     }
 
     fn park(&self, opened: Opened) {
@@ -179,7 +171,8 @@ impl Api {
         grant: Option<Grant>,
     ) -> Result<ChangePage> {
         let poll = async {
-            let ListChangesRequest { after, limit, wait_ms, first_account, last_account } = request;
+            let start = cursors::start(request.cursor.as_deref(), request.since, request.after)?;
+            let ListChangesRequest { limit, wait_ms, first_account, last_account, .. } = request;
             let wait = Duration::from_millis(wait_ms.unwrap_or_default());
             if wait > MAX_WAIT {
                 let problem = format!("must be at most {}", MAX_WAIT.as_millis());
@@ -190,13 +183,13 @@ impl Api {
             let page = async {
                 let opened = self
                     .feeds
-                    .open(accounts, after, history::expected(), tenant_of(grant.as_ref()))
+                    .open(accounts, start, history::expected(), tenant_of(grant.as_ref()))
                     .await?;
                 let mut polled = Polled { feeds: &self.feeds, opened: Some(opened) };
                 let feed = &mut polled.opened.as_mut().expect("it was just opened").feed;
                 self.next_page(feed, limit.unwrap_or(DEFAULT_LIMIT), wait).await
             };
-            self.unless_cut_off(grant.as_ref(), page).await
+            self.unless_cut_off(grant.as_ref(), page).await.map(ChangePage::from)
         };
         // The wait is the consumer's choice, and says nothing of the node's latency.
         let result = poll.await;
@@ -211,12 +204,13 @@ impl Api {
         request: FollowRequest,
         grant: Option<Grant>,
     ) -> Result<impl Stream<Item = Result<ChangePage>>> {
+        let start = cursors::start(request.cursor.as_deref(), request.since, request.after)?;
         let slot = admit(grant.as_ref())?;
         // This refuses a span that is empty before the stream begins.
         let span = accounts(request.first_account, request.last_account, grant.as_ref())?;
         self.feeds.gateway.feed(span, None).map_err(Error::from)?;
         let expected = history::expected();
-        let follower = Follower { api: self, request, grant, expected, _slot: slot };
+        let follower = Follower { api: self, request, start, grant, expected, _slot: slot };
         Ok(stream::try_unfold(follower, async |mut follower| {
             Ok(Some((follower.next().await?, follower)))
         }))
@@ -239,14 +233,14 @@ impl Api {
         &self,
         grant: Option<&Grant>,
         page: impl Future<Output = std::result::Result<Page, Error>>,
-    ) -> Result<ChangePage> {
+    ) -> Result<Page> {
         tokio::select! {
             biased;
             () = self.stop.cancelled() => {
                 Err(Problem::because(Error::Unavailable, "the node is stopping"))
             }
             problem = Grant::lapse(grant) => Err(problem),
-            page = page => Ok(page?.into()),
+            page = page => Ok(page?),
         }
     }
 }
@@ -254,8 +248,9 @@ impl Api {
 /// The consumer of a stream.
 struct Follower {
     api: Arc<Api>,
-    /// Its `after` moves on with each page.
     request: FollowRequest,
+    /// Where its next page begins.
+    start: Option<Start>,
     grant: Option<Grant>,
     expected: Option<Expected>,
     _slot: Slot,
@@ -263,14 +258,14 @@ struct Follower {
 
 impl Follower {
     async fn next(&mut self) -> Result<ChangePage> {
-        let Self { api, request, grant, expected, .. } = self;
+        let Self { api, request, start, grant, expected, .. } = self;
         let accounts = accounts(request.first_account, request.last_account, grant.as_ref())?;
         let limit = request.limit.unwrap_or(MAX_CHANGES);
         let page = async {
             let open = || {
                 api.feeds.open(
                     accounts.clone(),
-                    request.after,
+                    *start,
                     expected.clone(),
                     tenant_of(grant.as_ref()),
                 )
@@ -291,14 +286,18 @@ impl Follower {
             Ok(page)
         };
         let page = api.unless_cut_off(grant.as_ref(), page).await?;
-        request.after = Some(page.through);
-        Ok(page)
+        *start = Some(Start::Cursor(page.cursor));
+        Ok(page.into())
     }
 }
 
 impl From<Page> for ChangePage {
     fn from(page: Page) -> Self {
-        Self { changes: page.events.iter().map(Change::from).collect(), through: page.through.0 }
+        Self {
+            changes: page.events.iter().map(Change::from).collect(),
+            through: page.through.0,
+            cursor: page.cursor.to_string(),
+        }
     }
 }
 

@@ -240,7 +240,11 @@ impl HoldPage {
     /// A page that was read as of `at`.
     pub fn new(page: &client::HoldPage, at: Timestamp) -> Self {
         let holds = page.holds.iter().map(|found| RecordedHold::new(found, at));
-        Self { holds: holds.collect(), next: page.next.map(|next| next.0) }
+        Self {
+            holds: holds.collect(),
+            next: page.next.map(|next| next.to_string()),
+            continues: page.next.map(|_| true),
+        }
     }
 }
 
@@ -295,7 +299,8 @@ impl From<client::Statement> for Statement {
         });
         Self {
             entries: entries.collect(),
-            next: page.next.map(|next| next.0),
+            next: page.next.map(|next| next.to_string()),
+            continues: page.next.map(|_| true),
             through: page.through.map(|through| through.0),
         }
     }

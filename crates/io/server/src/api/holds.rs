@@ -10,6 +10,7 @@ use tally_client::{
 use super::{
     Api, DEFAULT_PAGE, Result, accounts,
     convert::{self, parse_legs, when},
+    cursors,
 };
 use crate::{access::Caller, proto::*};
 
@@ -111,8 +112,9 @@ impl Api {
 
     pub async fn list_holds(&self, request: ListHoldsRequest) -> Result<HoldPage> {
         let list = async {
-            let ListHoldsRequest { account, limit, cursor } = request;
-            let (limit, cursor) = (limit.unwrap_or(DEFAULT_PAGE), cursor.map(Timestamp));
+            let ListHoldsRequest { account, limit, cursor, numeric_cursor } = request;
+            let cursor = cursors::cursor(cursor.as_deref(), numeric_cursor)?;
+            let limit = limit.unwrap_or(DEFAULT_PAGE);
             let read = self.reader().open_holds(AccountId(account), limit, cursor).await?;
             read.transpose().ok_or_else(|| Problem::no_account(account))
         };

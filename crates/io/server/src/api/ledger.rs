@@ -11,6 +11,7 @@ use super::{
     accounts::open,
     batch,
     convert::{effective_through, when},
+    cursors,
 };
 use crate::{access::Caller, proto::*, request_context::RequestContext};
 
@@ -224,7 +225,8 @@ impl Api {
         let read = async {
             let (id, limit) = (AccountId(request.account), request.limit.unwrap_or(DEFAULT_PAGE));
             let period = (request.after.map(Timestamp), request.through.map(Timestamp));
-            let (client, cursor) = (self.reader(), request.cursor.map(Timestamp));
+            let cursor = cursors::cursor(request.cursor.as_deref(), request.numeric_cursor)?;
+            let client = self.reader();
             let book = Book {
                 account: id,
                 effective_through: effective_through(request.effective_through.as_deref())?,
@@ -236,9 +238,9 @@ impl Api {
                 Some("oldest") => client.statement_from_oldest(book, period, limit, cursor).await?,
                 Some(_) => return Err(Problem::invalid("order", "must be newest or oldest")),
             };
-            let newest = request.cursor.into_iter().chain(request.through).min();
-            let page = page.ok_or_else(|| Problem::no_account_yet(request.account, newest))?;
-            Ok(if request.details() { client.with_details(page).await? } else { page })
+            let page =
+                page.ok_or_else(|| Problem::no_account_yet(request.account, request.through))?;
+            Ok(if request.details() { client.with_details(id, page).await? } else { page })
         };
         self.metrics.observe("list_entries", read).await.map(Statement::from)
     }

@@ -1,8 +1,8 @@
 //! The part of the `Ledger` service that finds transfers and holds by their tags.
 
-use tally_client::{Invalid, Tag, Timestamp};
+use tally_client::{Cursor, Invalid, Tag};
 
-use super::{Api, DEFAULT_PAGE, Result};
+use super::{Api, DEFAULT_PAGE, Result, cursors};
 use crate::proto::*;
 
 impl Api {
@@ -13,7 +13,11 @@ impl Api {
         };
         let page = self.metrics.observe("list_tagged_transfers", list).await?;
         let transfers = page.items.iter().map(|(it, receipt)| RecordedTransfer::new(it, *receipt));
-        Ok(TransferPage { transfers: transfers.collect(), next: page.next.map(|next| next.0) })
+        Ok(TransferPage {
+            transfers: transfers.collect(),
+            next: page.next.map(|next| next.to_string()),
+            continues: page.next.map(|_| true),
+        })
     }
 
     pub async fn list_tagged_holds(&self, request: ListTaggedRequest) -> Result<HoldPage> {
@@ -23,12 +27,17 @@ impl Api {
         };
         let page = self.metrics.observe("list_tagged_holds", list).await?;
         let holds = page.items.iter().map(|read| RecordedHold::new(&read.value, read.timestamp));
-        Ok(HoldPage { holds: holds.collect(), next: page.next.map(|next| next.0) })
+        Ok(HoldPage {
+            holds: holds.collect(),
+            next: page.next.map(|next| next.to_string()),
+            continues: page.next.map(|_| true),
+        })
     }
 }
 
 impl ListTaggedRequest {
-    fn parse(self) -> std::result::Result<(Tag, u32, Option<Timestamp>), Invalid> {
-        Ok((self.tag.try_into()?, self.limit.unwrap_or(DEFAULT_PAGE), self.cursor.map(Timestamp)))
+    fn parse(self) -> std::result::Result<(Tag, u32, Option<Cursor>), Invalid> {
+        let cursor = cursors::cursor(self.cursor.as_deref(), self.numeric_cursor)?;
+        Ok((self.tag.try_into()?, self.limit.unwrap_or(DEFAULT_PAGE), cursor))
     }
 }

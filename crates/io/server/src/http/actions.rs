@@ -10,7 +10,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{moment, parameter},
+    extract::{moment, parameter, text},
 };
 use crate::{access::Caller, api::Api, proto::*};
 
@@ -22,7 +22,8 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 #[utoipa::path(get, path = "/v1/actions",
     params(
         ("account" = Option<String>, Query, description = "Only actions on this account."),
-        ("after" = Option<String>, Query, description = "A timestamp or an RFC 3339 time, such as the `through` of the previous page."),
+        ("cursor" = Option<String>, Query, description = "The `cursor` of the previous page. Without this or `since`, the first page."),
+        ("since" = Option<String>, Query, description = "In place of a cursor: only actions later than this timestamp or RFC 3339 time."),
         ("limit" = Option<u32>, Query, description = "1 to 1,000; 100 by default.")),
     responses((status = 200, body = ActionPage, description = "Done.")))]
 async fn list_actions(
@@ -32,7 +33,9 @@ async fn list_actions(
 ) -> Answer<ActionPage> {
     let request = ListActionsRequest {
         account: parameter(&query, "account")?,
-        after: moment(&query, "after")?,
+        cursor: text(&query, "cursor"),
+        since: moment(&query, "since")?,
+        after: None,
         limit: parameter(&query, "limit")?,
     };
     api.list_actions(&caller, request).await.map(Json)

@@ -10,7 +10,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{moment, parameter},
+    extract::{moment, parameter, text},
 };
 use crate::{access::Grant, api::Api, proto::*};
 
@@ -21,7 +21,8 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 /// Reads a page of the change feed: everything that commits, in order of timestamp.
 #[utoipa::path(get, path = "/v1/changes",
     params(
-        ("after" = Option<String>, Query, description = "The `through` of the previous page, or any timestamp or RFC 3339 time. By default, the beginning of the books."),
+        ("cursor" = Option<String>, Query, description = "The `cursor` of the previous page. Without this or `since`, the first page."),
+        ("since" = Option<String>, Query, description = "In place of a cursor: only changes later than this timestamp or RFC 3339 time."),
         ("limit" = Option<u32>, Query, description = "1 to 10,000; 1,000 by default. Changes with one timestamp are never parted."),
         ("wait_ms" = Option<u32>, Query, description = "How long to wait for a change; at most 60,000."),
         ("first_account" = Option<String>, Query, description = "Only changes whose `payer` or `account` is at least this."),
@@ -33,7 +34,9 @@ async fn list_changes(
     RawQuery(query): RawQuery,
 ) -> Answer<ChangePage> {
     let request = ListChangesRequest {
-        after: moment(&query, "after")?,
+        cursor: text(&query, "cursor"),
+        since: moment(&query, "since")?,
+        after: None,
         limit: parameter(&query, "limit")?,
         wait_ms: parameter(&query, "wait_ms")?,
         first_account: parameter(&query, "first_account")?,

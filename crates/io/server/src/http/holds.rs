@@ -15,7 +15,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{Payload, Segments, moment, number, parameter},
+    extract::{Payload, Segments, moment, number, parameter, text},
     json::{self, decimal, verbatim},
     ledger::{Outcome, status_of},
 };
@@ -244,7 +244,8 @@ async fn list_holds(
     RawQuery(query): RawQuery,
 ) -> Answer<HoldPage> {
     let (account, limit) = (number("id", &id)?, parameter(&query, "limit")?);
-    let request = ListHoldsRequest { account, limit, cursor: moment(&query, "cursor")? };
+    let request =
+        ListHoldsRequest { account, limit, cursor: text(&query, "cursor"), numeric_cursor: None };
     api.list_holds(request).await.map(Json)
 }
 

@@ -215,7 +215,8 @@ async fn list_entries(
     let request = ListEntriesRequest {
         account: number("id", &id)?,
         limit: parameter(&query, "limit")?,
-        cursor: moment(&query, "cursor")?,
+        cursor: text(&query, "cursor"),
+        numeric_cursor: None,
         after: moment(&query, "after")?,
         through: moment(&query, "through")?,
         details: flag(&query, "details")?,

@@ -12,7 +12,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Answer,
-    extract::{has, moment, parameter, refuse_beside, text},
+    extract::{has, parameter, refuse_beside, text},
 };
 use crate::{api::Api, proto::*};
 
@@ -36,7 +36,8 @@ impl Lookup {
         Ok(Self::Tag(ListTaggedRequest {
             tag: text(query, "tag").unwrap_or_default(),
             limit: parameter(query, "limit")?,
-            cursor: moment(query, "cursor")?,
+            cursor: text(query, "cursor"),
+            numeric_cursor: None,
         }))
     }
 }

@@ -13,8 +13,8 @@ use crate::access::rules::OPERATIONS;
 const PROBLEMS: &str =
     "400, 401, 403, 404, 409, 410, 413, 429, 503 or 504. Only after 504 may it take effect.";
 const DIGITS: &str = "^[0-9]{1,20}$";
-const MOMENTS: [&str; 4] = ["at", "after", "through", "cursor"];
-const TEXTS: [&str; 4] = ["name", "prefix", "reference", "tag"];
+const MOMENTS: [&str; 4] = ["at", "after", "since", "through"];
+const TEXTS: [&str; 5] = ["cursor", "name", "prefix", "reference", "tag"];
 const TOKEN: &str = "token";
 
 /// Adds the problems, the form of parameters and, on a secure node, which operations need a token.

@@ -16,7 +16,7 @@ use percent_encoding::percent_decode_str;
 use tally_types::Map;
 use utoipa::openapi::{OpenApi, RefOr, path::ParameterIn};
 
-use crate::proto::Problem;
+use crate::{api::cursors::refusal_of_after, proto::Problem};
 
 /// A name is a stranger's text, so an error quotes only this much of it.
 const MAX_QUOTED_BYTES: usize = 100;
@@ -61,6 +61,9 @@ fn check(path: &str, query: &str, known: &[String]) -> Result<(), Problem> {
     let mut seen = Vec::new();
     for pair in query.split('&') {
         let Some((name, value)) = form_urlencoded::parse(pair.as_bytes()).next() else { continue };
+        if name == "after" && matches!(path, "/v1/changes" | "/v1/actions") {
+            return Err(refusal_of_after().into());
+        }
         if !known.iter().any(|known| *known == name) {
             let takes = if known.is_empty() { "none".into() } else { known.join(", ") };
             let problem = format!("is not a query parameter of this route, which takes {takes}");
@@ -89,8 +92,6 @@ fn check(path: &str, query: &str, known: &[String]) -> Result<(), Problem> {
 fn may_be_empty(path: &str, name: &str) -> bool {
     matches!(
         (path, name),
-        (_, "cursor" | "limit" | "wait_ms" | "prefix")
-            | ("/v1/changes", "after")
-            | ("/v1/ranges", "account")
+        (_, "cursor" | "limit" | "wait_ms" | "prefix") | ("/v1/ranges", "account")
     )
 }

@@ -1,10 +1,9 @@
 //! Reading transfers and holds by way of the indexes of references and of tags.
 
 use datafusion::logical_expr::Expr;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tally_client::TagPage;
-use tally_ledger::{Error, MAX_ENTRIES, Posting, Reference, Tag, Tagged};
-use tally_types::Timestamp;
+use tally_ledger::{Cursor, Error, Listing, MAX_ENTRIES, Posting, Reference, Tag, Tagged};
 
 use super::TransferRow;
 use crate::{
@@ -31,7 +30,7 @@ pub(super) fn by_reference(reading: &Reading, filters: &[Expr]) -> Option<Pages<
 
 pub(super) fn transfers_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<TransferRow>> {
     let client = reading.client.clone();
-    by_tag(reading.at, filters, move |tag, cursor| {
+    by_tag(reading, filters, move |tag, cursor| {
         let client = client.clone();
         async move {
             let TagPage { items, next } =
@@ -45,7 +44,7 @@ pub(super) fn transfers_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pa
 
 pub(super) fn holds_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<(Tag, Posting)>> {
     let client = reading.client.clone();
-    by_tag(reading.at, filters, move |tag, cursor| {
+    by_tag(reading, filters, move |tag, cursor| {
         let client = client.clone();
         async move {
             let TagPage { items, next } =
@@ -55,22 +54,27 @@ pub(super) fn holds_by_tag(reading: &Reading, filters: &[Expr]) -> Option<Pages<
     })
 }
 
-/// Every `page` of each tag that the filters list, from `at` backwards.
+/// Every `page` of each tag that the filters list, from the reading's moment backwards.
 fn by_tag<T: Send + 'static, F: Future<Output = Result<TagPage<T>, Error>> + Send + 'static>(
-    at: Timestamp,
+    reading: &Reading,
     filters: &[Expr],
-    page: impl Fn(Tag, Timestamp) -> F + Clone + Send + 'static,
+    page: impl Fn(Tag, Cursor) -> F + Clone + Send + 'static,
 ) -> Option<Pages<T>> {
     let tags: Vec<Tag> = bounds::texts("tag", filters)?.into_iter().flat_map(str::parse).collect();
-    let pages = stream::iter(tags).flat_map(move |tag| {
+    let Reading { client, at, .. } = reading.clone();
+    let first = stream::once(async move { client.cursor_at(Listing::Tagged, at).await });
+    let pages = first.map_ok(move |first| {
         let page = page.clone();
-        stream::try_unfold(Some(at), move |cursor| {
-            let page = cursor.map(|cursor| page(tag.clone(), cursor));
-            async move {
-                let Some(page) = page else { return Ok(None) };
-                page.await.map(|TagPage { items, next }| Some((items, next)))
-            }
+        stream::iter(tags.clone()).flat_map(move |tag| {
+            let page = page.clone();
+            stream::try_unfold(Some(first), move |cursor| {
+                let page = cursor.map(|cursor| page(tag.clone(), cursor));
+                async move {
+                    let Some(page) = page else { return Ok(None) };
+                    page.await.map(|TagPage { items, next }| Some((items, next)))
+                }
+            })
         })
     });
-    Some(pages.boxed())
+    Some(pages.try_flatten().boxed())
 }

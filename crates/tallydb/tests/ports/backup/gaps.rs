@@ -4,7 +4,7 @@
 use std::{path::Path, process::Command};
 
 use serde_json::{Value, json};
-use tally_client::{AccountId, Error, Expected, Timestamp, When, feed::ALL_ACCOUNTS, grpc};
+use tally_client::{AccountId, Error, Expected, Start, Timestamp, When, feed::ALL_ACCOUNTS, grpc};
 use tally_lab::Options;
 use tally_server::proto::{
     CommitRequest, FollowRequest, GetBalancesRequest, GetKeysRequest, KeyValue,
@@ -65,8 +65,8 @@ impl Cluster {
     fn follow(&self, mut cursor: String) -> (Vec<String>, String) {
         let mut ids = Vec::new();
         loop {
-            let page = self.get(&format!("/v1/changes?limit=1&after={cursor}")).ok();
-            cursor = page["through"].as_str().unwrap().into();
+            let page = self.get(&format!("/v1/changes?limit=1&cursor={cursor}")).ok();
+            cursor = page["cursor"].as_str().unwrap().into();
             match &page["changes"].as_array().unwrap()[..] {
                 [] => return (ids, cursor),
                 [change] => ids.extend(change["id"].as_str().map(String::from)),
@@ -75,10 +75,19 @@ impl Cluster {
         }
     }
 
+    /// Gives the refusal's words.
     #[track_caller]
-    fn refuses_cursor(&self, cursor: impl ToString) {
-        let page = self.get(&format!("/v1/changes?after={}", cursor.to_string()));
-        assert_eq!(page.problem(410, "history_changed"), "after");
+    fn refuses_cursor(&self, cursor: &str) -> String {
+        let page = self.get(&format!("/v1/changes?cursor={cursor}"));
+        let text = page.text.clone();
+        assert_eq!(page.problem(410, "history_changed"), "cursor");
+        text
+    }
+
+    /// The cursor of a page that ends with the last change so far.
+    fn cursor_of_last_change(&self) -> String {
+        let count = self.get("/v1/changes").ok()["changes"].as_array().unwrap().len();
+        self.get(&format!("/v1/changes?limit={count}")).ok()["cursor"].as_str().unwrap().into()
     }
 }
 
@@ -86,35 +95,45 @@ impl Cluster {
 fn a_cursor_from_beyond_the_restored_moment_is_refused_through_every_interface() {
     let Restored { old, new, backup, lost, .. } = &restored();
     new.post("/v1/transfers", transfer("new", 2, 300, 1)).ok();
-    // This one is later than the new cluster's opening.
-    let (seen, caught_up) = old.follow(String::new());
-    assert_eq!(seen, ["funding", "lost"]);
+    let in_gap = old.cursor_of_last_change();
+    // These are later than the new cluster's opening.
+    old.post("/v1/transfers", transfer("late", 2, 300, 1)).ok();
+    let (full, (seen, caught_up)) = (old.cursor_of_last_change(), old.follow(String::new()));
+    assert_eq!(seen, ["funding", "lost", "late"]);
     // A feed that has passed those cursors is parked meanwhile.
     new.get("/v1/changes?limit=1").ok();
 
     let Blocking { client, runtime } = new.connect();
     let channel = runtime.block_on(grpc::channel(&new.node(1).grpc.to_string(), None)).unwrap();
-    for cursor in [backup.0 + 1, lost.0, caught_up.parse().unwrap()] {
-        new.refuses_cursor(cursor);
+    let history = new.history();
+    for cursor in [in_gap, full, caught_up] {
+        let refusal = new.refuses_cursor(&cursor);
+        let advice = format!("later than {backup}, and go on from the cursor ");
+        let offered = refusal.split_once(&advice).unwrap().1.split('"').next().unwrap();
+        assert_eq!(new.follow(offered.into()).0, ["new"]);
+        let path = format!("/v1/changes?cursor={cursor}");
+        assert_eq!(new.get_with(&path, Some(("tallydb-history", &history))).0, 410);
 
-        let request = FollowRequest { after: Some(cursor), ..FollowRequest::default() };
+        let request = FollowRequest { cursor: Some(cursor.clone()), ..FollowRequest::default() };
         let mut changes = ChangesClient::new(channel.clone());
         let page = async { changes.follow(request).await?.into_inner().message().await };
         let status = runtime.block_on(page).unwrap_err();
         assert_eq!(status.code(), tonic::Code::FailedPrecondition);
         assert_eq!(status.metadata().get("tallydb-code").unwrap(), "history_changed");
 
-        let mut feed = client.feed(ALL_ACCOUNTS, Some(Timestamp(cursor))).unwrap();
+        let start = Start::Cursor(cursor.parse().unwrap());
+        let mut feed = client.feed(ALL_ACCOUNTS, Some(start)).unwrap();
         let page = runtime.block_on(feed.next(1, Default::default()));
         assert!(matches!(page, Err(Error::HistoryChanged(_))), "{page:?}");
 
-        let (code, complaint) = new.run(&format!("feed --once --after {cursor}")).unwrap_err();
+        let (code, complaint) = new.run(&format!("feed --once --cursor {cursor}")).unwrap_err();
         assert!(code == NO && complaint.contains(&backup.to_string()), "{code}: {complaint}");
     }
 
     assert_eq!(new.follow(String::new()).0, ["funding", "new"]);
-    assert_eq!(new.follow(backup.to_string()).0, ["new"]);
-    let (path, history) = (format!("/v1/changes?after={lost}"), new.history());
+    assert_eq!(new.get(&format!("/v1/changes?since={backup}")).ok()["changes"][0]["id"], "new");
+    new.get(&format!("/v1/changes?since={}", backup.next())).problem(410, "history_changed");
+    let path = format!("/v1/changes?since={lost}");
     assert_eq!(new.get_with(&path, Some(("tallydb-history-seen", &history))).0, 410);
     assert_eq!(
         new.get_with(&path, Some(("tallydb-history", &history))).2["changes"][0]["id"],
@@ -123,17 +142,78 @@ fn a_cursor_from_beyond_the_restored_moment_is_refused_through_every_interface()
 }
 
 #[test]
+fn every_list_refuses_a_cursor_of_the_parent_that_ran_on_and_takes_its_own() {
+    let Restored { old, new, .. } = &restored();
+    for cluster in [old, new] {
+        for id in ["a", "b", "c"] {
+            let mut sale = transfer(id, 2, 300, 1);
+            sale["tags"] = json!(["sale"]);
+            cluster.post("/v1/transfers", sale.clone()).ok();
+            (sale["id"], sale["expires_in_ms"]) = (format!("hold-{id}").into(), 3_600_000.into());
+            cluster.post("/v1/holds", sale).ok();
+            cluster
+                .post(
+                    "/v1/accounts/2/credit_limit",
+                    json!({"id": id, "credit_limit": id.as_bytes()[0]}),
+                )
+                .ok();
+        }
+    }
+    for (path, field) in [
+        ("actions?account=2&limit=1", "cursor"),
+        ("actions?limit=1000", "cursor"),
+        ("accounts/2/entries?limit=1", "next"),
+        ("accounts/2/entries?limit=3&order=oldest&details=true", "next"),
+        ("accounts/2/holds?limit=1", "next"),
+        ("transfers?tag=sale&limit=1", "next"),
+        ("holds?tag=sale&limit=1", "next"),
+    ] {
+        let next_page = |from: &Cluster| {
+            let cursor = from.get(&format!("/v1/{path}")).ok()[field].take();
+            format!("/v1/{path}&cursor={}", cursor.as_str().unwrap())
+        };
+        for (one, other) in [(old, new), (new, old)] {
+            one.get(&next_page(one)).ok();
+            assert_eq!(
+                other.get(&next_page(one)).problem(410, "history_changed"),
+                "cursor",
+                "{path}"
+            );
+        }
+    }
+}
+
+/// Bug 394: some of the ten low bits once marked a cursor of the parent's.
+#[test]
+fn outside_a_gap_the_feed_starts_at_any_nanosecond() {
+    let Restored { new, .. } = &restored();
+    let opened = timestamp(&new.post("/v1/transfers", transfer("opened", 2, 300, 1)).ok());
+    new.post("/v1/transfers", transfer("later", 2, 300, 1)).ok();
+    let Blocking { client, runtime } = new.connect();
+    for moment in opened.0..opened.0 + 1024 {
+        let mut feed = client.feed(ALL_ACCOUNTS, Some(Start::Since(Timestamp(moment)))).unwrap();
+        runtime.block_on(feed.open()).unwrap();
+    }
+    let marked = (opened.0 + 1024) / 1024 * 1024 + 1020;
+    assert_eq!(new.get(&format!("/v1/changes?since={marked}")).ok()["changes"][0]["id"], "later");
+}
+
+#[test]
 fn a_full_pages_cursor_is_taken_only_if_the_restored_books_have_all_of_the_page() {
     let (old, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let page_after = |cluster: &Cluster, page: &Value| {
-        cluster.get(&format!("/v1/changes?limit=1&after={}", page["through"].as_str().unwrap()))
+        cluster.get(&format!("/v1/changes?limit=1&cursor={}", page["cursor"].as_str().unwrap()))
     };
     let first = old.get("/v1/changes?limit=1").ok();
     let kept = old.get("/v1/changes?limit=3").ok();
     old.back_up(&[], place.path());
     let last_change = timestamp(kept["changes"].as_array().unwrap().last().unwrap());
     let new = restore(place.path(), &format!("--at {last_change} "));
-    assert_eq!(new.get("/v1/changes?limit=1").ok(), first);
+    let restored = new.get("/v1/changes?limit=1").ok();
+    assert_eq!(
+        [&restored["changes"], &restored["through"]],
+        [&first["changes"], &first["through"]]
+    );
     assert_eq!(page_after(&new, &kept).ok()["changes"], json!([]));
 
     // These are later than the new cluster's opening, and as close together as one node's changes can be.
@@ -144,7 +224,7 @@ fn a_full_pages_cursor_is_taken_only_if_the_restored_books_have_all_of_the_page(
     for number in 0..=201 {
         page = page_after(&old, &page).ok();
         assert_eq!(page["changes"].as_array().unwrap().len(), usize::from(number <= 200));
-        assert_eq!(page_after(&new, &page).problem(410, "history_changed"), "after");
+        assert_eq!(page_after(&new, &page).problem(410, "history_changed"), "cursor");
     }
 }
 
@@ -158,10 +238,8 @@ fn a_read_in_the_gap_must_name_its_history() {
         ("accounts/2/metadata?at=", "at"),
         ("accounts/2/entries?after=", "after"),
         ("accounts/2/entries?through=", "through"),
-        ("accounts/2/entries?cursor=", "cursor"),
-        ("accounts/2/entries?order=oldest&cursor=", "cursor"),
-        ("accounts/2/holds?cursor=", "cursor"),
-        ("actions?after=", "after"),
+        ("changes?since=", "since"),
+        ("actions?since=", "since"),
     ] {
         let at = |moment| format!("/v1/{path}{moment}");
         assert_eq!(new.get(&at(lost)).problem(410, "history_changed"), field, "{path}");
@@ -174,9 +252,7 @@ fn a_read_in_the_gap_must_name_its_history() {
         "accounts?prefix=lost&at=",
         "accounts/9?at=",
         "accounts/9/metadata?at=",
-        "accounts/9/entries?cursor=",
-        "accounts/9/holds?cursor=",
-        "transfers?tag=lost&cursor=",
+        "accounts/9/entries?through=",
     ] {
         new.get(&format!("/v1/{missing}{lost}")).problem(410, "history_changed");
     }
@@ -191,13 +267,13 @@ fn a_read_in_the_gap_must_name_its_history() {
     }
 
     // The restore's own entries lie in the gap, and pages end with them.
-    let (mut after, mut actions) = (String::new(), 0);
+    let (mut cursor, mut actions) = (String::new(), 0);
     loop {
-        let page = new.get(&format!("/v1/actions?limit=1{after}")).ok();
+        let page = new.get(&format!("/v1/actions?limit=1&cursor={cursor}")).ok();
         if page["actions"] == json!([]) {
             break;
         }
-        (after, actions) = (format!("&after={}", page["through"].as_str().unwrap()), actions + 1);
+        (cursor, actions) = (page["cursor"].as_str().unwrap().into(), actions + 1);
     }
     assert_eq!(actions, new.get("/v1/actions").ok()["actions"].as_array().unwrap().len());
 
@@ -243,17 +319,17 @@ fn gaps_last_through_restarts_splits_and_further_restores() {
     third.lab.up(Options::default()).unwrap();
     assert_eq!(third.history(), history);
     for moment in [lost, &lost_again] {
-        third.refuses_cursor(moment);
+        third.get(&format!("/v1/changes?since={moment}")).problem(410, "history_changed");
         third.get(&format!("/v1/accounts/300?at={moment}")).problem(410, "history_changed");
     }
-    third.refuses_cursor(of_first);
+    third.refuses_cursor(&of_first);
     assert_eq!(third.follow(of_second.clone()).0, [""; 0]);
     assert_eq!(third.follow(String::new()).0, ["funding", "second"]);
 
     // This goes back to before the first gap, and so shares less with both.
     let earlier = restore(place.path(), &format!("--at {} ", backup.previous()));
-    earlier.refuses_cursor(backup);
-    earlier.refuses_cursor(of_second);
+    earlier.get(&format!("/v1/changes?since={backup}")).problem(410, "history_changed");
+    earlier.refuses_cursor(&of_second);
     assert_eq!(earlier.follow(String::new()).0, ["funding"]);
 }
 
@@ -267,12 +343,14 @@ fn a_request_that_names_a_blank_clusters_history_reaches_the_directory() {
 
 /// The backup is taken after these readers began, so their timestamps lie in no gap.
 #[test]
-fn whoever_read_a_blank_cluster_is_refused_once_it_is_restored() {
+fn once_a_blank_cluster_is_restored_its_cursors_mean_the_beginning_and_its_other_readers_are_refused()
+ {
     let (old, place) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let early = timestamp(&old.get("/v1/accounts/2").ok());
     let new = Cluster::empty(1, Options::default());
     new.get(&format!("/v1/accounts/2?at={early}")).problem(400, "invalid");
     let (blank, (_, cursor)) = (new.history(), new.follow(String::new()));
+    let of_actions = new.get("/v1/actions").ok()["cursor"].take();
     let Blocking { client, runtime } = new.connect();
     let mut feed = client.feed(ALL_ACCOUNTS, None).unwrap();
     runtime.block_on(feed.next(1, Default::default())).unwrap();
@@ -294,7 +372,10 @@ fn whoever_read_a_blank_cluster_is_refused_once_it_is_restored() {
     }
 
     assert_eq!(new.balance(2), "1000");
-    new.refuses_cursor(cursor);
+    let all = new.get("/v1/changes").ok()["changes"].take();
+    assert_eq!(new.get(&format!("/v1/changes?cursor={cursor}")).ok()["changes"], all);
+    let actions = new.get(&format!("/v1/actions?cursor={}", of_actions.as_str().unwrap())).ok();
+    assert_eq!(actions["actions"], new.get("/v1/actions").ok()["actions"]);
     let balances = GetBalancesRequest { accounts: vec![1, 2], ..Default::default() };
     for call in [read(2), Call::CreateTransfer(pay("late", 5, 5)), Call::GetBalances(balances)] {
         assert_eq!(gist(&runtime.block_on(stream.ask(call)).unwrap()), "history_changed");
@@ -306,8 +387,8 @@ fn whoever_read_a_blank_cluster_is_refused_once_it_is_restored() {
     assert!(matches!(paid, Err(Error::HistoryChanged(_))), "{paid:?}");
     assert_eq!(new.balance(2), "1000");
     assert_eq!(new.get_with("/v1/accounts/2", Some(("tallydb-history-seen", &blank))).0, 410);
-    let page = runtime.block_on(feed.next(1, Default::default()));
-    assert!(matches!(page, Err(Error::HistoryChanged(_))), "{page:?}");
+    let page = runtime.block_on(feed.next(100, Default::default())).unwrap();
+    assert_eq!(page.events.len(), all.as_array().unwrap().len());
 }
 
 /// What one session prints for these statements, and its errors.

@@ -97,7 +97,7 @@ fn a_tenant_finds_all_that_debits_its_accounts_and_no_outsiders_leg() {
 
     let after = it.get(&it.admin, "accounts/1/transfers/more").ok()["timestamp"].take();
     let feed = |token: &str, span: &str| {
-        it.get(token, &format!("changes?after={}{span}", after.as_str().unwrap())).ok()["changes"]
+        it.get(token, &format!("changes?since={}{span}", after.as_str().unwrap())).ok()["changes"]
             .take()
     };
     let mut whole = feed(&it.admin, "");
@@ -168,7 +168,8 @@ async fn a_routing_tenant_reads_excerpts_on_many_pages_and_nobody_can_store_one(
         (large["force"], large["metadata"]) = (true.into(), "m".repeat(16_000).into());
         it.post(&it.admin, "transfers", large).ok();
     }
-    let (mut feed, mut fed) = (client.feed(ALL_ACCOUNTS, Some(after)).unwrap(), Vec::new());
+    let (mut feed, mut fed) =
+        (client.feed(ALL_ACCOUNTS, Some(tally_client::Start::Since(after))).unwrap(), Vec::new());
     loop {
         match feed.next(100, Duration::ZERO).await.unwrap().events {
             events if events.is_empty() => break,
@@ -200,7 +201,7 @@ fn a_tenants_scans_have_each_capture_of_a_hold_that_debits_it() {
         it.get(app, &format!("accounts/1001/transfers/{id}")).ok();
     }
     let feed = |token: &str| {
-        it.get(token, &format!("changes?after={}", after.as_str().unwrap())).ok()["changes"].take()
+        it.get(token, &format!("changes?since={}", after.as_str().unwrap())).ok()["changes"].take()
     };
     let mut whole = feed(&it.admin);
     assert_eq!(ids(&whole), captures.map(|it| it.0));

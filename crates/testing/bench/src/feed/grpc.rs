@@ -25,7 +25,8 @@ pub struct Follower {
     /// The first is that of the node in use.
     addresses: Vec<String>,
     credentials: Option<Credentials>,
-    after: Timestamp,
+    /// Where the next stream begins.
+    request: FollowRequest,
     stream: Option<Streaming<ChangePage>>,
     /// Doubles while no node answers in time, since a page from far back can take longer.
     timeout: Duration,
@@ -36,18 +37,28 @@ impl Follower {
         let nodes = with_retries(|| client.nodes()).await.context("cannot list the nodes")?;
         let addresses = nodes.into_iter().map(|node| node.member.grpc).collect();
         let credentials = client.credentials().cloned();
-        Ok(Self { addresses, credentials, after, stream: None, timeout: SILENCE_TIMEOUT })
+        let request = FollowRequest { since: Some(after.0), ..Default::default() };
+        Ok(Self { addresses, credentials, request, stream: None, timeout: SILENCE_TIMEOUT })
     }
 
     pub async fn next(&mut self) -> anyhow::Result<Page> {
         loop {
             match timeout(self.timeout, self.receive()).await {
                 Ok(Ok(page)) => {
-                    (self.after, self.timeout) = (Timestamp(page.through), SILENCE_TIMEOUT);
+                    self.request =
+                        FollowRequest { cursor: Some(page.cursor), ..Default::default() };
+                    self.timeout = SILENCE_TIMEOUT;
                     let changes = page.changes.into_iter().map(translate);
-                    return Ok((changes.collect::<anyhow::Result<_>>()?, self.after));
+                    return Ok((changes.collect::<anyhow::Result<_>>()?, Timestamp(page.through)));
                 }
-                Ok(Err(status)) if status.code() == Code::InvalidArgument => bail!(status),
+                Ok(Err(status))
+                    if matches!(
+                        status.code(),
+                        Code::InvalidArgument | Code::FailedPrecondition
+                    ) =>
+                {
+                    bail!(status)
+                }
                 Ok(Err(_)) => sleep(RECONNECT_PAUSE).await,
                 Err(_) => self.timeout *= 2,
             }
@@ -62,8 +73,7 @@ impl Follower {
             None => {
                 let channel = grpc::channel(&self.addresses[0], self.credentials.as_ref()).await;
                 let mut node = ChangesClient::new(channel.map_err(Status::from_error)?);
-                let request = FollowRequest { after: Some(self.after.0), ..Default::default() };
-                self.stream.insert(node.follow(request).await?.into_inner())
+                self.stream.insert(node.follow(self.request.clone()).await?.into_inner())
             }
         };
         stream.message().await?.ok_or_else(|| Status::unavailable("the stream ended"))

@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use futures::future::LocalBoxFuture;
 use tally_client::{
-    AccountId, Client, Cluster, Error, Runtime, Via, When,
+    AccountId, Client, Cluster, Error, Runtime, Start, Via, When,
     feed::{ALL_ACCOUNTS, Detach, Feed, Page},
 };
 use tally_sim::{BANK, Layout, Rng, Scene, SimClient, World, ms};
@@ -53,7 +53,8 @@ fn feed_that_is_behind(scene: &mut Scene) -> (Addresses, Feed<Addresses>) {
     let paid = [1, 2, 3].map(|amount| scene.pay(BANK.0, CAROL, amount).result.unwrap().timestamp);
     // One push then has all three.
     scene.run_for(ms(200));
-    let feed = Client::over(addresses.clone()).feed(ALL_ACCOUNTS, Some(paid[0].previous()));
+    let feed =
+        Client::over(addresses.clone()).feed(ALL_ACCOUNTS, Some(Start::Since(paid[0].previous())));
     let (feed, page) = next(scene, feed.unwrap());
     assert!((paid[0]..paid[1]).contains(&page.unwrap().through));
     assert!(feed.bytes() > 0);
@@ -145,14 +146,14 @@ fn readers_that_follow_their_cursors_get_through_a_gap_that_has_commits() {
     scene.finish(async move {
         let history = client.history().await.unwrap();
         assert!(paid.iter().all(|at| history.gap_at(*at).is_some()));
-        let page = async |after| client.feed(ALL_ACCOUNTS, after)?.next(1, Duration::ZERO).await;
-        assert!(matches!(page(Some(paid[0])).await, Err(Error::HistoryChanged(_))));
-        let (mut after, mut changes) = (None, Vec::new());
-        while let Page { events, through } = page(after).await.unwrap()
+        let page = async |start| client.feed(ALL_ACCOUNTS, start)?.next(1, Duration::ZERO).await;
+        assert!(matches!(page(Some(Start::Since(paid[0]))).await, Err(Error::HistoryChanged(_))));
+        let (mut start, mut changes) = (None, Vec::new());
+        while let Page { events, cursor, .. } = page(start).await.unwrap()
             && !events.is_empty()
         {
             changes.extend(events.iter().map(|event| event.timestamp));
-            after = Some(through);
+            start = Some(Start::Cursor(cursor));
         }
         assert!(changes.ends_with(&paid) && changes.is_sorted_by(|a, b| a < b));
 

@@ -115,9 +115,10 @@ async fn statement<C: Cluster>(
             break;
         }
     }
+    let next = cursor.map(|cursor| cursor.moment());
     let (mut after, through) = match is_oldest_first {
-        true => (0, cursor.map_or(at, Timestamp::previous).0),
-        false => (cursor.unwrap_or_default().0, at.0),
+        true => (0, next.map_or(at, Timestamp::previous).0),
+        false => (next.unwrap_or_default().0, at.0),
     };
     if !is_oldest_first {
         entries.reverse();

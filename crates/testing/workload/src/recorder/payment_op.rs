@@ -261,7 +261,7 @@ async fn read_from_oldest<C: Cluster>(
     let (mut entries, mut cursor) = (Vec::new(), None);
     for _ in 0..PAGES {
         let page = client.statement_from_oldest(account, (None, Some(at)), limit, cursor).await?;
-        let page = client.with_details(page.unwrap_or_default()).await?;
+        let page = client.with_details(account, page.unwrap_or_default()).await?;
         for it in &page.entries {
             let legs = it.transfer.iter().flat_map(|transfer| transfer.legs());
             if !legs.map(|leg| (leg.account, leg.amount)).any(|leg| leg == (account, it.amount)) {
@@ -274,7 +274,7 @@ async fn read_from_oldest<C: Cluster>(
             break;
         }
     }
-    at = cursor.map_or(at, |next| next.previous());
+    at = cursor.map_or(at, |next| next.moment().previous());
     entries.reverse();
     let when = check::When::At(at.0);
     Ok(Op::Statement { account: account.0, when, timestamp: at.0, entries, complete: true })

@@ -1,12 +1,12 @@
 //! From when on a plan takes commits to be lost, and which gaps it keeps.
 
 use tally_range::Farewell;
-use tally_types::{Contents, CursorMark, Gap};
+use tally_types::{Contents, Gap, NameHash};
 
 use super::*;
 
 fn gap(parent: &str, intact_through: u64, resumed: Timestamp) -> Gap {
-    Gap { intact_through: second(intact_through), resumed, parent: CursorMark::of(parent) }
+    Gap { intact_through: second(intact_through), resumed, parent: NameHash::of(parent) }
 }
 
 /// A replica that has every write up to `seconds`, as it is read from a disk.

@@ -254,7 +254,10 @@ public final class Client implements AutoCloseable {
     return Stream.iterate(
             entries(message),
             Objects::nonNull,
-            page -> page.hasNext() ? entries(message.setCursor(page.getNext())) : null)
+            page ->
+                page.getContinues()
+                    ? entries(message.setCursor(Messages.given(page.getNext())))
+                    : null)
         .flatMap(page -> page.getEntriesList().stream().map(Messages::fromEntry));
   }
 
@@ -263,7 +266,7 @@ public final class Client implements AutoCloseable {
    * blocks and throws as {@link #statement} does.
    */
   public Stream<ChangePage> changes(FeedQuery query) {
-    return Stream.iterate(poll(query, query.after()), page -> poll(query, page.through()));
+    return Stream.iterate(poll(query), page -> poll(query.following(page)));
   }
 
   public CompletableFuture<Audit> audit() {
@@ -330,8 +333,8 @@ public final class Client implements AutoCloseable {
     return pages(
             () -> request().setListTaggedTransfers(message),
             StreamAnswer::getTransfers,
-            TransferPage::hasNext,
-            page -> message.setCursor(page.getNext()))
+            TransferPage::getContinues,
+            page -> message.setCursor(Messages.given(page.getNext())))
         .flatMap(page -> page.getTransfersList().stream().map(Messages::fromRecordedTransfer));
   }
 
@@ -430,12 +433,12 @@ public final class Client implements AutoCloseable {
   }
 
   private Stream<RecordedHold> holdPages(
-      Supplier<StreamRequest.Builder> request, Consumer<Long> setCursor) {
+      Supplier<StreamRequest.Builder> request, Consumer<String> setCursor) {
     return pages(
             request,
             StreamAnswer::getHolds,
-            HoldPage::hasNext,
-            page -> setCursor.accept(page.getNext()))
+            HoldPage::getContinues,
+            page -> setCursor.accept(Messages.given(page.getNext())))
         .flatMap(page -> page.getHoldsList().stream().map(Messages::fromRecordedHold));
   }
 
@@ -460,14 +463,15 @@ public final class Client implements AutoCloseable {
     return ChangeStateRequest.newBuilder().setAccount(account).setId(id);
   }
 
-  private ChangePage poll(FeedQuery query, Instant after) {
+  private ChangePage poll(FeedQuery query) {
     long waitMs = Math.max(0, Math.min(POLL.toMillis(), timeout.toMillis() / 2));
     var message = ListChangesRequest.newBuilder().setWaitMs(waitMs);
     // A tenant may not name others' accounts. With no span, it gets its own.
-    if (!query.equals(FeedQuery.after(query.after()))) {
+    if (query.hasSpan()) {
       message.setFirstAccount(query.firstAccount()).setLastAccount(query.lastAccount());
     }
-    setTime(message::setAfter, after);
+    set(message::setCursor, query.cursor());
+    setTime(message::setSince, query.since());
     var page = call("Changes/ListChanges", message, tallydb.v1.ChangePage.parser(), POLL);
     return Messages.fromChangePage(await(page));
   }

@@ -217,7 +217,11 @@ final class Connection {
     /** Headers show that the node has taken the token, so a refusal leaves no request in doubt. */
     @Override
     public void onHeaders(Metadata headers) {
-      nodes.learnHistory(headers);
+      var stranger = nodes.keepToHistory(headers);
+      if (stranger != null) {
+        end(stranger);
+        return;
+      }
       isOpen = true;
       refusal = null;
       stopWatchdog();
@@ -350,8 +354,9 @@ final class Connection {
     @Override
     public void onClose(Status status, Metadata trailers) {
       if (status.isOk() && answer != null) {
-        nodes.learnHistory(headers);
-        result.complete(answer);
+        var stranger = nodes.keepToHistory(headers);
+        if (stranger == null) result.complete(answer);
+        else result.completeExceptionally(stranger);
         return;
       }
       result.completeExceptionally(Nodes.fromStatus(status, trailers));

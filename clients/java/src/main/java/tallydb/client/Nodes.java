@@ -43,7 +43,7 @@ final class Nodes {
   private final Config config;
   private final List<ManagedChannel> channels = new ArrayList<>();
 
-  /** The first history that a node has named. */
+  /** The first history that a node has named, or as much of its id as is known. */
   private volatile String seenHistory;
 
   Nodes(Config config) throws IOException {
@@ -72,11 +72,25 @@ final class Nodes {
     return config.history() != null ? config.history() : seenHistory;
   }
 
-  /** Takes the headers with which a node has opened a stream or answered a unary call. */
-  synchronized void learnHistory(Metadata headers) {
-    String seen = headers.get(key("tallydb-history"));
-    // A node that does not know its history yet names only the start of an id.
-    if (seenHistory == null && seen != null && !seen.endsWith("@")) seenHistory = seen;
+  /**
+   * Learns the history from a reply. Returns an error if the reply is of another one, and otherwise
+   * null. Such a reply answers a request that left before the history was known, so the next try
+   * settles the matter.
+   */
+  synchronized TallyException keepToHistory(Metadata headers) {
+    String named = headers.get(key("tallydb-history"));
+    if (named == null || named.equals(seenHistory)) return null;
+    if (seenHistory == null || isPartOf(seenHistory, named)) {
+      seenHistory = named;
+    } else if (!isPartOf(named, seenHistory)) {
+      return new TallyException(Code.OUTCOME_UNKNOWN, "a node of another history has answered");
+    }
+    return null;
+  }
+
+  /** Whether {@code part} is what a node calls this history while it knows only its cluster. */
+  private static boolean isPartOf(String part, String history) {
+    return part.endsWith("@") && history.startsWith(part);
   }
 
   void close() {

@@ -27,6 +27,8 @@ public class Driver {
       boolean allowNegative,
       Instant at,
       Instant after,
+      Instant since,
+      String cursor,
       Instant through,
       Transfer transfer,
       long payer,
@@ -176,14 +178,14 @@ public class Driver {
   }
 
   static ChangePage follow(Client client, Request r) {
-    var query = FeedQuery.after(r.after);
+    var query = r.since == null ? FeedQuery.from(r.cursor) : FeedQuery.since(r.since);
     if (r.firstAccount != null) query = query.withAccounts(r.firstAccount, r.lastAccount);
     var changes = new ArrayList<Change>();
     for (var pages = client.changes(query).iterator(); ; ) {
       var page = pages.next();
       changes.addAll(page.changes());
       if (page.changes().stream().anyMatch(change -> r.untilId.equals(change.id()))) {
-        return new ChangePage(changes, page.through());
+        return new ChangePage(changes, page.through(), page.cursor());
       }
     }
   }

@@ -1,8 +1,8 @@
-//! A consumer's place in the feed, and what has been read ahead of it.
+//! Keeps what has been read ahead of a consumer, and cuts it into pages.
 
 use std::{cmp::Ordering, collections::BinaryHeap, mem, time::Duration};
 
-use tally_types::{Committed, History, Timestamp};
+use tally_types::{Committed, Timestamp};
 
 use super::{Event, Window};
 use crate::Error;
@@ -11,8 +11,6 @@ use crate::Error;
 pub const MAX_CHANGES: u32 = 10_000;
 /// A page ends once its changes take this much. gRPC libraries accept twice as much by default.
 const MAX_PAGE_BYTES: usize = 2 << 20;
-/// A page that is full by size grows by about this much, at most, to reach a marked cursor.
-const MAX_EXTRA_BYTES: usize = 256 << 10;
 /// A page that ends early for want of memory still has this many changes.
 const MIN_EARLY_PAGE: usize = 16;
 /// The length of the first window.
@@ -33,7 +31,7 @@ pub struct Page {
 
 /// Takes complete [`Window`]s, and gives out [`Page`]s.
 #[derive(Debug)]
-pub struct Cursor {
+pub struct Pager {
     after: Timestamp,
     resolved: Timestamp,
     /// Every commit above `after`, and up to `resolved`. A heap spreads the cost of sorting over
@@ -46,7 +44,7 @@ pub struct Cursor {
     is_scanning: bool,
 }
 
-impl Cursor {
+impl Pager {
     /// For a consumer that has everything at or below `after`.
     pub fn new(after: Timestamp) -> Self {
         let ahead = BinaryHeap::new();
@@ -155,90 +153,32 @@ impl Cursor {
         true
     }
 
-    /// Whether enough is resolved for a page of `limit` changes to end at a marked cursor.
-    pub fn can_end_page(&self, limit: u32, history: &History) -> bool {
-        let marked = history.mark().round_down(self.resolved);
-        if self.ahead.is_empty() {
-            return marked > self.after;
-        }
-        let has_cursor = |at| at <= marked || history.cursor_from(at) <= self.resolved;
-        let ready = self.ahead.iter().filter(|OldestFirst(it)| has_cursor(it.timestamp));
-        let wanted = self.ahead.len().min(limit as usize);
-        ready.take(wanted).count() == wanted
-    }
-
     /// Gives out up to `limit` changes, or more if that keeps those with one timestamp together,
-    /// since `through` cannot point between them. In a gap of the `history`, the same goes for those
-    /// with no marked cursor between them, and the history must not doubt [`Self::resolved`].
-    ///
-    /// If [`Self::can_end_page`], the cursor has a mark, unless the page has to end between two changes
-    /// that are too close for one. Those are of different nodes, and less than 1,024 ns apart.
-    pub fn page(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
-        self.take_page(limit, history, false)
-    }
-
-    /// The same for a consumer that was not promised full pages. One that would have no mark ends at an earlier
-    /// cursor that has, if any lies among its changes.
-    pub fn page_to_a_mark(&mut self, limit: u32, history: &History) -> Result<Page, Error> {
-        self.take_page(limit, history, true)
-    }
-
-    fn take_page(
-        &mut self,
-        limit: u32,
-        history: &History,
-        may_be_short: bool,
-    ) -> Result<Page, Error> {
-        let (limit, mut taken) = (limit as usize, Vec::new());
+    /// since `through` cannot point between them.
+    pub fn page(&mut self, limit: u32) -> Result<Page, Error> {
+        let limit = limit as usize;
         let mut events = Vec::with_capacity(self.ahead.len().min(limit));
         let (mut last, mut bytes) = (self.after, 0);
-        // Where the page ends if it finds no mark: its length, and its cursor.
-        let mut unmarked_end = None;
         let through = loop {
+            // A full page ends with its last change, however far its node has read. So a restore to
+            // that change takes the page's pager.
             let is_full = events.len() >= limit || bytes >= MAX_PAGE_BYTES;
-            let Some(oldest) = self.oldest() else {
-                self.ahead = BinaryHeap::new();
-                break self.cursor_after_all(last, is_full, history);
-            };
-            if is_full && oldest > last {
-                let marked = history.cursor_from(last);
-                if marked < oldest {
-                    break marked;
-                }
-                let may_end =
-                    history.gap_at(oldest).is_none() && history.doubt_of_cursor(last).is_none();
-                unmarked_end = unmarked_end.or(may_end.then_some((events.len(), last)));
-                let must_end = events.len() >= limit || bytes >= MAX_PAGE_BYTES + MAX_EXTRA_BYTES;
-                if let Some(unmarked) = unmarked_end.filter(|_| must_end) {
-                    let (count, cursor) = last_mark_among(&taken, history).unwrap_or(unmarked);
-                    let surplus = events.drain(count..).count();
-                    for commit in taken.drain(taken.len() - surplus..) {
-                        self.ahead_bytes += commit.bytes();
-                        self.ahead.push(OldestFirst(commit));
-                    }
-                    break cursor;
-                }
+            if is_full && self.oldest() != Some(last) {
+                break last;
             }
-            let commit = self.pop().expect("it was just seen");
+            let Some(commit) = self.pop() else { break self.resolved };
             // Start afresh, so that asking again cannot pass over what was taken for this page.
             let event = Event::decode(&commit).inspect_err(|_| *self = Self::new(self.after))?;
-            (last, bytes) = (oldest, bytes + event.bytes());
+            (last, bytes) = (commit.timestamp, bytes + event.bytes());
             events.push(event);
-            taken.extend((may_be_short || unmarked_end.is_some()).then_some(commit));
         };
+        if self.ahead.is_empty() {
+            self.ahead = BinaryHeap::new();
+        }
         // The transfers of an atomic batch share a timestamp, and go in the batch's order.
         events.sort_by_key(|event| (event.timestamp, event.place_in_batch()));
         self.after = through;
         Ok(Page { events, through })
-    }
-
-    /// The cursor of a page that has every change that is resolved, of which the latest is at `last`.
-    fn cursor_after_all(&self, last: Timestamp, is_full: bool, history: &History) -> Timestamp {
-        let (near, far) = (history.cursor_from(last), history.mark().round_down(self.resolved));
-        // A full page ends alike however far its node has read.
-        let marked = if is_full { [near, far] } else { [far, near] };
-        let fits = |it: &Timestamp| (last..=self.resolved).contains(it) && *it > self.after;
-        marked.into_iter().find(fits).unwrap_or(self.resolved)
     }
 
     fn shorten_stride(&mut self) {
@@ -254,13 +194,6 @@ impl Cursor {
         self.ahead_bytes -= commit.bytes();
         Some(commit)
     }
-}
-
-/// The last marked cursor that lies between two of these commits, and how many come before it.
-fn last_mark_among(commits: &[Committed], history: &History) -> Option<(usize, Timestamp)> {
-    (1..commits.len())
-        .map(|count| (count, history.cursor_from(commits[count - 1].timestamp)))
-        .rfind(|(count, marked)| *marked < commits[*count].timestamp)
 }
 
 /// The feed's order, reversed for a max-heap. Of commits with one timestamp, openings come first,

@@ -1,0 +1,123 @@
+"""A library keeps to one cluster from its first answer on, and refuses a page that lacks its cursor.
+
+The nodes here are stand-ins, which check the header `tallydb-history-seen` as a real node does.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any
+
+import grpc
+from cut_off import A_RECEIPT, CREATE_TRANSFER, TAG, fields, payment
+from driver import CallFailed, Driver
+from ordered_tries import field
+
+# For each field of a StreamRequest that asks for a list, the field of the StreamAnswer.
+LISTS = {6: 7, 15: 12, 22: 21, 23: 12}
+# A page of an older release: its field 2, a number, is where to go on.
+OLD_PAGE = b"\x10\x07"
+
+
+class Node:
+    """One address. Its stream does not open until `may_stream` is set."""
+
+    def __init__(self, history: str) -> None:
+        self.history = history
+        self.stream_history: str | None = None
+        self.is_asked_to_stream, self.may_stream = asyncio.Event(), asyncio.Event()
+        self.payments = 0
+
+    async def admit(self, history: str, context: Any) -> None:
+        seen = dict(context.invocation_metadata()).get("tallydb-history-seen", "")
+        if not history.startswith(seen):
+            trailers = (("tallydb-code", "history_changed"),)
+            await context.abort(grpc.StatusCode.FAILED_PRECONDITION, "another history", trailers)
+        await context.send_initial_metadata([("tallydb-history", history)])
+
+    async def exchange(self, messages: AsyncIterator[bytes], context: Any) -> None:
+        self.is_asked_to_stream.set()
+        await self.may_stream.wait()
+        await self.admit(self.stream_history or self.history, context)
+        async for message in messages:
+            for _, encoded in fields(message):
+                request = dict(fields(encoded))
+                self.payments += CREATE_TRANSFER in request
+                pages = (field(LISTS[call], OLD_PAGE) for call in request if call in LISTS)
+                reply = next(pages, field(A_RECEIPT, b"\x10\x01"))
+                await context.write(field(1, b"\x08" + request[TAG] + reply))
+
+    async def unary(self, _request: bytes, context: Any) -> bytes:
+        await self.admit(self.history, context)
+        return b""
+
+
+@asynccontextmanager
+async def connected(driver: Driver, node: Node) -> AsyncIterator[None]:
+    unary = grpc.unary_unary_rpc_method_handler(node.unary)
+    services = {
+        "tallydb.v1.LedgerStream": {"Exchange": grpc.stream_stream_rpc_method_handler(node.exchange)},
+        "tallydb.v1.Ledger": {"RunAudit": unary},
+        "tallydb.v1.Changes": {"ListChanges": unary},
+    }
+    server = grpc.aio.server(handlers=[grpc.method_handlers_generic_handler(*it) for it in services.items()])
+    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    await server.start()
+    try:
+        plain = {"tls": False, "ca": None, "token": None, "silenceTimeoutMs": 60_000}
+        await driver.call("connect", addresses=[address], **plain)
+        yield
+        await driver.call("close")
+    except Exception as failure:
+        failure.add_note(f"with {driver.name}")
+        raise
+    finally:
+        await server.stop(None)
+
+
+async def refusal(driver: Driver, call: str, **arguments: Any) -> Any:
+    try:
+        answer = await driver.call(call, **arguments)
+    except CallFailed as failure:
+        return failure.args[0]["code"]
+    raise AssertionError(f"{call} gave {answer}")
+
+
+async def keeps_to_part_of_an_id(driver: Driver) -> None:
+    """Its first node knows only its cluster. Later the client learns the rest, and keeps to that too."""
+    async with connected(driver, node := Node("old@")):
+        await driver.call("audit")
+        node.history = "new@1"
+        assert await refusal(driver, "audit") == "history_changed"
+        node.history = "old@1"
+        await driver.call("audit")
+        assert await driver.call("history") == "old@1"
+        node.history = "old@2"
+        assert await refusal(driver, "audit") == "history_changed"
+
+
+async def leaves_a_stream_that_was_opening(driver: Driver) -> None:
+    """The stream was asked for before any history was known, and another cluster opens it."""
+    async with connected(driver, node := Node("old@1")):
+        await node.is_asked_to_stream.wait()
+        await driver.call("audit")
+        node.stream_history = "new@1"
+        node.may_stream.set()
+        assert await refusal(driver, "transfer", transfer=payment("astray")) == "history_changed"
+        assert node.payments == 0
+
+
+async def needs_cursors(driver: Driver) -> None:
+    async with connected(driver, node := Node("old@1")):
+        node.may_stream.set()
+        assert await refusal(driver, "changes", untilId="none") == "invalid"
+        for call in ("statement", "holds"):
+            assert await refusal(driver, call, account=1) == "invalid"
+        for call in ("taggedTransfers", "taggedHolds"):
+            assert await refusal(driver, call, label="sale") == "invalid"
+
+
+async def check(driver: Driver) -> None:
+    await keeps_to_part_of_an_id(driver)
+    await leaves_a_stream_that_was_opening(driver)
+    await needs_cursors(driver)
