@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use datafusion::{
-    arrow::datatypes::{DataType, Field, Schema},
-    catalog::{MemorySchemaProvider, SchemaProvider, TableProvider, empty::EmptyTable},
+    arrow::{
+        array::{ArrayRef, RecordBatch, StringArray, new_null_array},
+        datatypes::{DataType, Field, Schema, SchemaRef},
+    },
+    catalog::{MemTable, MemorySchemaProvider, SchemaProvider, TableProvider, empty::EmptyTable},
     common::{
         Result, ScalarValue, not_impl_err,
         tree_node::{Transformed, TreeNode},
@@ -85,8 +88,13 @@ fn correct(
 ) -> Result<Arc<dyn TableProvider>> {
     let columns = match name {
         _ if EMPTY_TABLES.contains(&name) => return Ok(Arc::new(EmptyTable::new(table.schema()))),
-        // DuckDB would read a table that has pages by their addresses.
-        "pg_class" => vec![("relpages", lit(0)), ("reloptions", lit(ScalarValue::Utf8(None)))],
+        "pg_settings" => return fixed_settings(table.schema()),
+        "pg_class" => vec![
+            // DuckDB would read a table that has pages by their addresses.
+            ("relpages", lit(0)),
+            ("reloptions", lit(ScalarValue::Utf8(None))),
+            ("relacl", lit(ScalarValue::Utf8(None))),
+        ],
         "pg_attribute" => attribute_corrections()?,
         _ => return Ok(table),
     };
@@ -95,6 +103,20 @@ fn correct(
         view = view.with_column(name, value)?;
     }
     Ok(view.into_view())
+}
+
+/// `pg_settings`, with the names and values of the settings that no session can change.
+fn fixed_settings(schema: SchemaRef) -> Result<Arc<dyn TableProvider>> {
+    let (names, values): (Vec<_>, Vec<_>) = settings::all_fixed().unzip();
+    let column = |field: &Arc<Field>| -> ArrayRef {
+        match field.name().as_str() {
+            "name" => Arc::new(StringArray::from(names.clone())),
+            "setting" => Arc::new(StringArray::from(values.clone())),
+            _ => new_null_array(field.data_type(), names.len()),
+        }
+    };
+    let rows = RecordBatch::try_new(schema.clone(), schema.fields().iter().map(column).collect())?;
+    Ok(Arc::new(MemTable::try_new(schema, vec![vec![rows]])?))
 }
 
 fn attribute_corrections() -> Result<Vec<(&'static str, Expr)>> {

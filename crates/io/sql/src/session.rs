@@ -106,6 +106,8 @@ struct Savepoint {
     name: String,
     settings: Settings,
     on_commit: Settings,
+    /// How many more just like it were made straight after it. JDBC's `autosave` makes one for each query.
+    repeats: u64,
 }
 
 pub struct Session {
@@ -234,17 +236,30 @@ impl Session {
 
     pub fn save(&mut self, name: &str) -> Result<()> {
         let block = self.block.as_mut().ok_or(Error::NoBlock("SAVEPOINT"))?;
+        if let Some(last) = block.savepoints.last_mut()
+            && last.name == name
+            && (&last.settings.texts, &last.on_commit.texts)
+                == (&self.settings.texts, &block.on_commit.texts)
+        {
+            last.repeats += 1;
+            return Ok(());
+        }
         if block.savepoints.len() >= MAX_SAVEPOINTS {
             return Err(Error::Limit("too many savepoints"));
         }
         let (settings, on_commit) = (self.settings.clone(), block.on_commit.clone());
-        block.savepoints.push(Savepoint { name: name.into(), settings, on_commit });
+        block.savepoints.push(Savepoint { name: name.into(), settings, on_commit, repeats: 0 });
         Ok(())
     }
 
     pub fn release(&mut self, name: &str) -> Result<()> {
         let block = self.block.as_mut().ok_or(Error::NoBlock("RELEASE SAVEPOINT"))?;
-        block.savepoints.truncate(block.find(name)?);
+        let position = block.find(name)?;
+        block.savepoints.truncate(position + 1);
+        match &mut block.savepoints[position].repeats {
+            0 => block.savepoints.truncate(position),
+            repeats => *repeats -= 1,
+        }
         Ok(())
     }
 

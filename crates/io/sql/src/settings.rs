@@ -39,16 +39,21 @@ pub const FIXED: [(&str, &str); 7] = [
 ];
 
 /// More settings that have one value only, which tools ask for.
-const ALSO_FIXED: [(&str, &str); 4] = [
+const ALSO_FIXED: [(&str, &str); 5] = [
     ("default_table_access_method", "heap"),
     ("jit", "off"),
     ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
     ("server_version_num", "160000"),
 ];
 
+/// Each setting that has one value only, with that value.
+pub fn all_fixed() -> impl Iterator<Item = (&'static str, &'static str)> {
+    FIXED.into_iter().chain(ALSO_FIXED)
+}
+
 pub fn fixed(name: &str) -> Option<&'static str> {
-    let mut all = FIXED.into_iter().chain(ALSO_FIXED);
-    all.find(|(fixed, _)| fixed.eq_ignore_ascii_case(name)).map(|(_, value)| value)
+    all_fixed().find(|(fixed, _)| fixed.eq_ignore_ascii_case(name)).map(|(_, value)| value)
 }
 
 #[derive(Clone, Default)]

@@ -95,7 +95,7 @@ pub fn parse(engine: &Engine, text: &str) -> Result<Vec<Statement>> {
     if text.len() > MAX_BYTES {
         return Err(Error::Limit("the statement is longer than 1 MiB"));
     }
-    let text = dialect::catalog::substitute(text);
+    let text = &*dialect::catalog::substitute(text);
     // What has no tokens has no tree either, and the parser says why.
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
     dialect::check_tokens(&tokens)?;

@@ -4,7 +4,7 @@
 //! Tools' queries about indexes, constraints and the like use much that DataFusion cannot plan. But
 //! there are no such things here, so [`rewrite`] can tell that the answer has no rows.
 
-use std::ops::ControlFlow;
+use std::{borrow::Cow, ops::ControlFlow};
 
 use datafusion::{
     common::{DataFusionError, Result},
@@ -27,7 +27,7 @@ use super::{
     unsupported,
 };
 
-/// The tables of things that TallyDB has none of.
+/// The tables of things that TallyDB has none of. The library's `pg_proc` has PostgreSQL's functions, most of which we refuse.
 pub const EMPTY_TABLES: &[&str] = &[
     "pg_attrdef",
     "pg_collation",
@@ -37,6 +37,7 @@ pub const EMPTY_TABLES: &[&str] = &[
     "pg_index",
     "pg_indexes",
     "pg_inherits",
+    "pg_proc",
     "pg_sequence",
 ];
 
@@ -72,13 +73,33 @@ const SUBSTITUTES: &[(&str, &str)] = &[
         "SELECT oid, typname, typreceive, typbasetype, typrelid, typarray FROM pg_type
         WHERE typreceive NOT IN ('-', 'array_recv') AND typtype != 'r'",
     ),
-    // pgcli asks for functions to complete. `pg_proc` has PostgreSQL's, most of which we refuse.
+    // JDBC asks for the types that are not those of tables' rows, by a correlated subquery.
+    (
+        "SELECT t.typname,t.oid FROM pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON (t.typnamespace = n.oid) WHERE n.nspname != 'pg_toast' AND (t.typrelid = 0 OR",
+        "SELECT typname, t.oid FROM pg_type t JOIN pg_namespace n ON typnamespace = n.oid WHERE typrelid = 0",
+    ),
+    // And in the same way for users' own types.
+    (
+        "select null as type_cat, n.nspname as type_schem, t.typname as type_name,",
+        "SELECT NULL AS type_cat, NULL AS type_schem, NULL AS type_name, NULL AS class_name,
+            NULL AS data_type, NULL AS remarks, NULL AS base_type FROM pg_type LIMIT 0",
+    ),
+    // It looks for a setting of its session in `pg_settings`, which has only the fixed ones.
+    (
+        "SELECT setting FROM pg_catalog.pg_settings WHERE name='default_transaction_isolation'",
+        "SELECT current_setting('default_transaction_isolation') AS setting",
+    ),
+    // pgcli asks for functions to complete.
     ("SELECT n.nspname schema_name, p.proname func_name,", "SELECT proname FROM pg_proc LIMIT 0"),
     (
         "SELECT * FROM unnest(current_schemas(true))",
         "SELECT nspname FROM pg_namespace WHERE nspname IN ('pg_catalog', 'public') ORDER BY 1",
     ),
 ];
+
+/// How JDBC's queries of types begin, and how they must, since the library's `pg_type` has functions' names.
+const ARRAY_TEST: (&str, &str) =
+    ("SELECT typinput='pg_catalog.array_in'::regproc ", "SELECT typinput='array_in' ");
 
 /// What `information_schema.columns` stands for. DataFusion's own has Arrow's names for types.
 const COLUMNS: &str = "(SELECT * REPLACE (CASE
@@ -167,12 +188,16 @@ pub fn is_mentioned(statement: &ast::Statement) -> bool {
 }
 
 /// The text to run in place of a client's.
-pub fn substitute(text: &str) -> &str {
+pub fn substitute(text: &str) -> Cow<'_, str> {
+    if let Some(rest) = text.strip_prefix(ARRAY_TEST.0) {
+        return format!("{}{rest}", ARRAY_TEST.1).into();
+    }
     let begins = |start: &str| {
         let (mut words, start) = (text.split_whitespace(), start.split_whitespace());
         start.into_iter().all(|word| words.next() == Some(word))
     };
-    SUBSTITUTES.iter().find(|(start, _)| begins(start)).map_or(text, |(_, substitute)| substitute)
+    let found = SUBSTITUTES.iter().find(|(start, _)| begins(start));
+    found.map_or(text, |(_, substitute)| substitute).into()
 }
 
 /// Makes a query into one that DataFusion can plan, or refuses it.

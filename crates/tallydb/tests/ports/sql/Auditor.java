@@ -40,6 +40,28 @@ public class Auditor {
         assert names(db.getMetaData().getColumns(null, "public", "accounts", "%"), "COLUMN_NAME")
             .containsAll(List.of("id", "currency", "balance"));
 
+        DatabaseMetaData about = db.getMetaData();
+        assert names(about.getTypeInfo(), "TYPE_NAME").containsAll(List.of("numeric", "date", "_int8"));
+        assert names(about.getVersionColumns(null, "public", "entries"), "TYPE_NAME").equals(List.of("tid"));
+        for (ResultSet none : List.of(
+                about.getImportedKeys(null, "public", "entries"),
+                about.getExportedKeys(null, "public", "accounts"),
+                about.getTablePrivileges(null, "public", "%"),
+                about.getColumnPrivileges(null, "public", "entries", "%"),
+                about.getFunctions(null, null, "%"),
+                about.getProcedures(null, null, "%"),
+                about.getUDTs(null, null, "%", null))) {
+            assert !none.next();
+        }
+
+        // It makes a savepoint before each query, and releases none.
+        Connection saving = DriverManager.getConnection(args[0] + "&autosave=always");
+        saving.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        saving.setAutoCommit(false);
+        for (int run = 0; run < 150; run++) assert failure(saving.createStatement(), "SHOW jit").equals("none");
+        assert failure(saving.createStatement(), "SELECT 1 / 0").equals("22012");
+        assert saving.getTransactionIsolation() == Connection.TRANSACTION_READ_COMMITTED;
+
         Statement statement = db.createStatement();
         assert failure(statement, "DELETE FROM accounts").equals("25006");
         statement.setQueryTimeout(2);

@@ -91,6 +91,13 @@ def check_ways() -> Iterator[str]:
         yield from check_level(db, "read uncommitted")
 
 
+def check_default() -> None:
+    """This is how JDBC asks for it."""
+    query = "SELECT setting FROM pg_catalog.pg_settings WHERE name='default_transaction_isolation'"
+    with session("SET default_transaction_isolation = 'read committed'") as db:
+        assert one(db, query) == "read committed"
+
+
 def check_cursors() -> None:
     with session("BEGIN ISOLATION LEVEL READ COMMITTED", f"DECLARE early CURSOR FOR {BALANCE}") as db:
         before = one(db, BALANCE)
@@ -138,6 +145,7 @@ def check_refusals() -> None:
 
 if problems := "\n".join(check_ways()):
     sys.exit(problems)
+check_default()
 check_cursors()
 check_as_of()
 check_statements_sent_together()

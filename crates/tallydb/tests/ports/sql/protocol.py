@@ -46,6 +46,7 @@ CONVERSATIONS = {
     "the unnamed statement after a query": [parse(b"", OLD), SYNC, query(NEW), run(b"")],
     "the unnamed portal after a query": [BEGIN, parse(b"s", OLD), bind(b"", b"s"), SYNC, query(NEW), execute(b"")],
     "a level after a query": [query(b"BEGIN ISOLATION LEVEL READ COMMITTED"), query(OLD), query(SERIALIZABLE)],
+    "savepoints of one name": [BEGIN, query(b"SAVEPOINT a; SAVEPOINT a; SAVEPOINT b"), *[query(b"RELEASE a")] * 3],
     "a copy out of turn": [message(b"d", b"1\n"), message(b"c", b""), message(b"f", b"why\0"), query(NEW)],
     "a function call": [FUNCTION_CALL, query(NEW)],
     "a function call in a block": [BEGIN, FUNCTION_CALL, query(NEW)],
