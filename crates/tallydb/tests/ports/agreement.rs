@@ -59,7 +59,7 @@ async fn assert_grpc_agrees(cluster: &Cluster) {
     }
     let mut feed = ChangesClient::new(connect(cluster).await);
     let request = ListChangesRequest { limit: Some(10_000), ..Default::default() };
-    let page = settle(async || feed.list_changes(request).await).await.unwrap();
+    let page = settle(async || feed.list_changes(request.clone()).await).await.unwrap();
     assert_eq!(as_json(page.changes), cluster.get("/v1/changes?limit=10000").ok()["changes"]);
 }
 
