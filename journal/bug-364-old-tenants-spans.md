@@ -35,6 +35,26 @@ An unconfined write first scans for its own text in all namespaces, unless the c
 
 The first build started the scans of a whole batch at once, and some of its items were `overloaded`. A gateway now has 256 under way at most.
 
+### A span that was listed too short
+
+Found later, by reading. Under 05fafd51 a tenant paid with a wide token, which was revoked, and a narrower one survived. The upgrade listed the narrow span, and the census only asked whether a namespace was listed.
+So an unconfined token paid the same order again, from the same account.
+
+The census now notes the highest account that each tenant is seen to have had. If that is beyond the listed end, the end is unknown, and the table above applies. It goes by three signs:
+
+| Sign | Why the one before is not enough |
+|---|---|
+| The account that a name has, or a reference's payer | |
+| Every leg of the payment that a reference leads to | An order with two debits has its payer within the narrow span, and was paid twice from its second account |
+| The spans of the tokens in the action log | The wide token may have paid only within the narrow span |
+
+A wrong belief, above: a revoked token's span is stored, in the action log. But a backup lacks that log, and it also has requests that failed. So its spans cause refusals, and never declines.
+
+Until the census is done, nothing shows whether a listed span is whole. A write that repeats a listed tenant's text from beyond its span is `unavailable` meanwhile, unless the tenant's own row decides it.
+The census has a new row, so those of format 11 are taken again. One that follows a restore or a recovery builds on the last, and looks up only the payments since the two histories parted.
+
+**What no fix can know:** books that come by a backup of 05fafd51, if nothing in them that has a name or a reference lies beyond the span that the operator then gives the tenant. That span is taken at the operator's word.
+
 ### A cluster without tokens
 
 It ignored the list, even if it was restored from a cluster that had tenants. Its gateways now go by the list too. Only a restore can add to the list there, so a node reads it once, when the census is done.
@@ -51,11 +71,12 @@ If both are empty, the node stops checking it (`Client::look_for_tenants`).
 So does `a_tenants_name_and_reference_stay_taken_in_a_cluster_without_tokens`, in `crates/tallydb/tests/ports/backup/tenants.rs`. The case is `tests/faults/backups/tenants_without_tokens.py`.
 For a tenant with no token, `old_tenant_without_token.py` and `old_tenant_of_large_books.py` in `tests/faults/upgrades` are broken without the fix.
 The simulator has `a_tenant_whose_span_is_unknown_keeps_its_names_and_references`.
+For a short span it has `a_span_that_was_listed_too_short_frees_no_reference` and `an_order_of_an_account_beyond_the_listed_span_is_not_paid_twice`. The case is `tests/faults/upgrades/old_tenant_with_short_span.py`.
 
 ## Cost
 
 A node compares two lists in its memory ten times a second.
 On a node without tokens, names and references need the list's range from its start until that one read.
 
-The census reads all names and references once, and its row is a new stored type. While writes scan for their text, a batch of 5,000 transfers with references took 1.6 to 1.9 s, and otherwise 0.3 s.
+The census reads all names and references once, and looks up the record of each tenant's reference. Those look-ups were not timed. While writes scan for their text, a batch of 5,000 transfers with references took 1.6 to 1.9 s, and otherwise 0.3 s.
 That was a debug build on a busy machine. It lasts until the census is done, and every tenant has had a token.

@@ -23,11 +23,15 @@ use tally_types::{
     Op, Order, Position, RangeRequest, Request, Span, Timestamp, Value, Version, wire,
 };
 
-use crate::{AccountId, Change, Day, Error, Opening, PeriodClosing, feed::Kind, keys, memo};
+use crate::{
+    AccountId, Change, Day, Error, Opening, PeriodClosing, Tenant, feed::Kind, keys, memo,
+};
 
 /// The first byte of the keys of actions on accounts.
 pub(crate) const PREFIX: u8 = 5;
 const CLUSTER_PREFIX: [u8; 2] = [DIRECTORY_PREFIX, b'u'];
+/// Stands between a token's role and its span.
+const OF_ACCOUNTS: &str = " of accounts ";
 
 /// The rows of all actions on accounts.
 pub(crate) fn span_of_accounts() -> Span {
@@ -181,6 +185,18 @@ impl Operation {
             | Self::OpenUnlimited(account) => Some(*account),
             _ => None,
         }
+    }
+
+    /// The making of a token with this `role`, which may be confined to a `tenant`.
+    pub fn create_token(name: String, role: &str, tenant: Option<Tenant>) -> Self {
+        let scope = tenant.map(|tenant| format!("{OF_ACCOUNTS}{tenant}")).unwrap_or_default();
+        Self::CreateToken { name, role: format!("{role}{scope}") }
+    }
+
+    /// The tenant of the token that it makes, if any.
+    pub(crate) fn tenant(&self) -> Option<Tenant> {
+        let Self::CreateToken { role, .. } = self else { return None };
+        role.split_once(OF_ACCOUNTS)?.1.parse().ok()
     }
 
     /// The name that the interfaces give it, and its arguments in words.

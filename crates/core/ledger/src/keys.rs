@@ -28,7 +28,8 @@
 //! 0b | account, big-endian                      a mark that the account has any of the next kind
 //! 0b | account, big-endian | day | commit       a dated entry of format 9
 //! 0c                                            the spans of the tenants' namespaces
-//! 0d                                            the census of namespaces
+//! 0d                                            the census of namespaces of format 11, which nothing reads
+//! 0d | 00                                       the census of namespaces and their spans
 //! 0d | 01                                       the export that the books came from
 //! ```
 //!
@@ -197,7 +198,7 @@ pub(crate) fn in_tenants_namespaces(common: &[u8]) -> Span {
 
 /// The key of the [`Census`](crate::Census).
 pub fn census() -> Key {
-    Key::new(&[CENSUS_PREFIX])
+    Key::new(&[CENSUS_PREFIX, 0])
 }
 
 /// The key of the [`Origin`](crate::imported::Origin).

@@ -378,7 +378,8 @@ impl Client {
                 return Ok(());
             }
             if last.as_ref() == Some(&stored) {
-                last = census::advance(&stored, &self.cluster).await?.map(Arc::new);
+                let way = (&self.cluster, Via::RouteWithRetries);
+                last = census::advance(&stored, way).await?.map(Arc::new);
             } else {
                 last = Some(stored);
                 tokio::time::sleep(TAKEOVER_TIMEOUT).await;

@@ -3,8 +3,8 @@
 use std::{cell::Cell, time::Duration};
 
 use tally_client::{
-    AccountId, AccountSpec, AtomicBatch, Cluster, Error, Hold, Leg, Mediator, Reason, Reference,
-    Status, Tenant, Transfer, TransferId, Via,
+    AccountId, AccountSpec, AtomicBatch, Cluster, Error, Hold, Leg, Mediator, NewAccount, Reason,
+    Reference, Status, Tenant, Transfer, TransferId, Via,
 };
 use tally_ledger::{Opening, Sequence, Sequenced};
 use tally_sim::{Layout, Scene, SimClient};
@@ -184,6 +184,79 @@ fn a_tenant_whose_span_is_unknown_keeps_its_names_and_references() {
             Status::Declined { account: AccountId(STRANGER), reason: Reason::ReferenceTaken };
         assert_eq!(pay(&mut scene, None, payment("second", STRANGER, "shared")), Ok(taken));
         assert_eq!(pay(&mut scene, SPAN.parse().ok(), strangers), Ok(Status::Committed));
+    }
+}
+
+/// Fails every scan of a whole index, if the census is to stay unfinished however hard it is tried.
+struct Stuck(SimClient, bool);
+
+impl Cluster for Stuck {
+    async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
+        match &request {
+            Request::Data(DataRequest::Scan { span, .. }) if self.1 && span.end.key.len() == 1 => {
+                Err(Failure::Unavailable)
+            }
+            _ => self.0.call(request, via).await,
+        }
+    }
+}
+
+/// Sends an unconfined caller's request through a gateway that knows of one tenant's token.
+fn send_beside(scene: &mut Scene, span: &str, is_stalled: bool, request: Request) -> Answer {
+    let (cluster, holder) = (Stuck(scene.client.runtime().clone(), is_stalled), span.parse());
+    let mediator = Mediator::new(move || Vec::from_iter(holder.clone()));
+    let call = async move { mediator.call(None, &cluster, request, Via::Route).await };
+    scene.finish(call).map_err(Error::from)
+}
+
+type Answer = Result<Response, Error>;
+
+/// Bug 364. Only a token with Alice's account is left of the tenant, and the books show Bob's in one way or another.
+#[test]
+fn a_span_that_was_listed_too_short_frees_no_reference() {
+    let transfer = |legs: &[(u64, i64)], reference| {
+        let legs = legs.iter().map(|&(account, amount)| Leg::new(AccountId(account), amount));
+        let transfer = Transfer::new(TransferId::new(reference).unwrap(), legs).unwrap();
+        transfer.with_reference(Reference::new(reference).unwrap())
+    };
+    let hold = |transfer| Hold::new(transfer, Duration::from_secs(60)).unwrap().request();
+    let name = AccountSpec::named("till".parse().unwrap());
+    let signs = [
+        transfer(&[(BOB, -1), (ALICE, 1)], "other").request(),
+        transfer(&[(ALICE, -1), (BOB, 1)], "other").request(),
+        hold(transfer(&[(ALICE, -1), (BOB, -1), (ALICE + 1, 2)], "other")),
+        name.opening(AccountId(BOB + 1), Some(AccountId(ALICE))).request(0),
+    ];
+    for sign in signs {
+        let mut scene = scene();
+        let (client, till) = (scene.client.clone(), NewAccount::new(AccountId(ALICE + 1)));
+        scene.finish(async move { client.open_account(till).await }).unwrap();
+        commit_unlisted(&mut scene, transfer(&[(ALICE, -1), (ALICE + 1, 1)], "order").request());
+        commit_unlisted(&mut scene, sign);
+        let again = payment("again", BOB, "order");
+        let mut pay = |span, is_stalled| {
+            Ok(again.receipt(send_beside(&mut scene, span, is_stalled, again.request())?)?.status)
+        };
+        assert_eq!(pay("10-19", true), Err(Error::Unavailable));
+        assert!(matches!(pay("10-19", false), Err(Error::Invalid(it)) if it.is_premature));
+        let taken = Status::Declined { account: AccountId(BOB), reason: Reason::ReferenceTaken };
+        assert_eq!(pay(SPAN, false), Ok(taken));
+        let strangers = payment("beyond", STRANGER, "order");
+        let answer = send_beside(&mut scene, SPAN, false, strangers.request()).unwrap();
+        assert_eq!(strangers.receipt(answer).unwrap().status, Status::Committed);
+    }
+}
+
+/// Bug 364.
+#[test]
+fn an_order_of_an_account_beyond_the_listed_span_is_not_paid_twice() {
+    for is_census_stalled in [false, true] {
+        let mut scene = scene();
+        commit_unlisted(&mut scene, payment("first", BOB, "order").request());
+        let again = payment("again", BOB, "order");
+        let answer = send_beside(&mut scene, "10-19", is_census_stalled, again.request()).unwrap();
+        let taken = Status::Declined { account: AccountId(BOB), reason: Reason::ReferenceTaken };
+        assert_eq!(again.receipt(answer).unwrap().status, taken);
     }
 }
 

@@ -123,6 +123,15 @@ impl Event {
 }
 
 impl Kind {
+    /// The transfer or the hold whose reference this gives, if it has one.
+    pub(crate) fn referenced(&self) -> Option<&Transfer> {
+        match self {
+            Self::Transfer(transfer) => Some(transfer),
+            Self::Hold(hold) => Some(hold.transfer()),
+            _ => None,
+        }
+    }
+
     pub(crate) fn of_record(key: &[u8], memo: &[u8]) -> Result<Self, Invalid> {
         let (account, id, _) = keys::parse_record(key).ok_or_else(memo::malformed)?;
         if !memo::is_special(memo) {

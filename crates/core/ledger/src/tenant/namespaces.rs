@@ -1,7 +1,7 @@
 //! The list of tenants' namespaces, by which an unconfined caller's commit learns whose names and references bind it.
 //!
 //! It is a row of the books, and not a part of the list of tokens. So it outlasts a revocation, and a backup has it.
-//! A namespace that it lacks is found by the [`Census`]. Its keys show where its span begins, but not where it ends.
+//! The [`Census`] finds a namespace that it lacks, or whose span it has too short. Its keys show where that span begins, but not where it ends.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +10,8 @@ use tally_types::{
     Transaction, Value, When, wire,
 };
 
-use super::{Census, Tenant};
-use crate::{AccountId, Error, NameEntry, error::UNKNOWN_SPAN, feed::Kind, keys};
+use super::{Census, Tenant, census::account_in};
+use crate::{AccountId, Error, error::UNKNOWN_SPAN, feed::Kind, keys};
 
 /// Each namespace, and the last account that a span of it has had.
 type Spans = BTreeMap<AccountId, AccountId>;
@@ -67,13 +67,14 @@ impl Namespaces {
         self.spans.is_empty() && self.is_whole(census)
     }
 
-    /// Whether it is known to have every namespace of the books.
+    /// Whether it is known to have the whole span of every namespace of the books.
     fn is_whole(&self, census: &Census) -> bool {
         self.is_whole_through(AccountId(u64::MAX), census)
     }
 
     fn is_whole_through(&self, last: AccountId, census: &Census) -> bool {
-        census.is_done() && census.found.range(..=last).all(|it| self.spans.contains_key(it))
+        let mut found = census.found.range(..=last);
+        census.is_done() && found.all(|(&first, &last)| self.has(Tenant { first, last }))
     }
 
     /// The listed tenants that have one of the accounts that a name or a reference is `given` for.
@@ -89,21 +90,29 @@ impl Namespaces {
     }
 
     /// Judges the `rows` that were found there. A span reaches at least to the account that one of its rows leads to.
-    pub fn unlisted_clash(&self, given: &Given, rows: &[(Key, Head)]) -> Option<Clash> {
+    pub fn unlisted_clash(
+        &self,
+        given: &Given,
+        census: &Census,
+        rows: &[(Key, Head)],
+    ) -> Option<Clash> {
         let mut possible = None;
         for (key, head) in rows {
             let Some(first) = keys::namespace_of(key) else { continue };
             let concerns = |last| given.concerns(Tenant { first, last });
+            let clash = |refusal| Some(Clash { key: key.clone(), refusal });
+            let used = account_in(key, head).unwrap_or(first);
+            let seen = census.found.get(&first).map_or(used, |highest| used.max(*highest));
             match self.spans.get(&first) {
                 Some(&last) if concerns(last) => return None,
-                Some(_) => {}
-                None if concerns(account_in(key, head).unwrap_or(first)) => {
-                    return Some(Clash { key: key.clone(), is_certain: true });
+                _ if concerns(used) => return clash(None),
+                _ if !concerns(AccountId(u64::MAX)) => {}
+                Some(&last) if seen <= last && census.is_done() => {}
+                // The census may yet find that this span is too short.
+                Some(&last) if seen <= last => {
+                    possible = possible.or(clash(Some(Failure::Unavailable)));
                 }
-                None if concerns(AccountId(u64::MAX)) => {
-                    possible = Some(Clash { key: key.clone(), is_certain: false });
-                }
-                None => {}
+                _ => possible = clash(Some(unknown_span(key, Tenant { first, last: seen }))),
             }
         }
         possible
@@ -140,41 +149,27 @@ impl Given {
 pub struct Clash {
     /// Its key.
     pub key: Key,
-    /// Whether the span is known to have one of the accounts. Otherwise it may.
-    pub is_certain: bool,
+    /// The answer to give, unless the span is known to have one of the accounts. A decline would be stored for good, and might be false.
+    pub refusal: Option<Failure>,
 }
 
-impl Clash {
-    /// The answer if it is not certain. A decline would be stored for good, and might be false.
-    pub fn refusal(&self) -> Failure {
-        let first = keys::namespace_of(&self.key).expect("it is in a namespace");
-        let field = if self.key[0] == keys::NAME_PREFIX { "name" } else { "reference" };
-        let text = String::from_utf8_lossy(&self.key[1..self.key.len() - 9]);
-        Failure::Invalid(format!(
-            "{field}: {text:?} was used by the tenant whose accounts begin at {first}{UNKNOWN_SPAN}"
-        ))
-    }
-}
-
-/// The account that has the name in this row, or the payer of the reference.
-fn account_in(key: &Key, head: &Head) -> Option<AccountId> {
-    match key[0] {
-        keys::NAME_PREFIX => NameEntry::account_in(head).ok()?,
-        _ => Some(keys::split_record(&head.row.as_ref()?.value)?.0),
-    }
+/// Refuses the text of the row at `key`, whose tenant has `at_least` these accounts.
+fn unknown_span(key: &Key, at_least: Tenant) -> Failure {
+    let field = if key[0] == keys::NAME_PREFIX { "name" } else { "reference" };
+    let text = String::from_utf8_lossy(&key[1..key.len() - 9]);
+    let Tenant { first, last } = at_least;
+    Failure::Invalid(format!(
+        "{field}: {text:?} was used by the tenant whose accounts begin at {first} and include {last}{UNKNOWN_SPAN}"
+    ))
 }
 
 /// The key of the name or the reference that the write with this record gives, and the accounts that it is for.
 fn given_by(id: &[u8], memo: &[u8]) -> Option<(Key, Vec<AccountId>)> {
     let kind = Kind::of_record(id, memo).ok()?;
-    let transfer = match &kind {
-        Kind::Opening(it) => {
-            return Some((keys::name(it.name.as_ref()?.as_str(), it.namespace), vec![it.id]));
-        }
-        Kind::Transfer(transfer) => transfer,
-        Kind::Hold(hold) => hold.transfer(),
-        _ => return None,
-    };
+    if let Kind::Opening(it) = &kind {
+        return Some((keys::name(it.name.as_ref()?.as_str(), it.namespace), vec![it.id]));
+    }
+    let transfer = kind.referenced()?;
     let debited = transfer.debits().iter().map(|leg| leg.account);
     Some((keys::reference(transfer.reference()?), debited.collect()))
 }

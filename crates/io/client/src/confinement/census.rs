@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tally_ledger::{Census, keys};
 use tally_types::{
@@ -9,21 +10,21 @@ use tally_types::{
     Timestamp,
 };
 
-use super::INDEX_PAGE;
-use crate::{Cluster, Via, history::history_of};
+use super::{INDEX_PAGE, commits};
+use crate::{Cluster, Via, cluster::WINDOW, history::history_of};
 
-/// How many pages are read for each write of the census's row.
+/// How many pages are read for each write of the census's row, unless one takes many look-ups.
 const PAGES_PER_STEP: usize = 8;
 /// How often one request tries to begin a census.
 const MAX_TRIES: usize = 4;
 /// A scan that is this far behind the clock seldom waits for the safe time.
 const SCAN_LAG: Duration = Duration::from_secs(1);
 
-/// A gateway's copy of the census. An old copy only makes requests look where they need not.
+/// A gateway's copy of the census. An old copy only makes requests look, or be sent again, where they need not.
 #[derive(Default)]
 pub(super) struct CensusCopy {
     copy: Mutex<Option<Arc<Census>>>,
-    /// Held while getting the first copy, so that one request does so for all.
+    /// Held while getting the first copy, or hastening the census, so that one request does so for all.
     loading: futures::lock::Mutex<()>,
 }
 
@@ -43,6 +44,13 @@ impl CensusCopy {
         }
     }
 
+    /// Takes a step for a request that needs the census done, unless another request is at it. Returns it if it is done then.
+    pub async fn hasten(&self, way: (&impl Cluster, Via)) -> Option<Arc<Census>> {
+        let _turn = self.loading.try_lock()?;
+        _ = advance(&*self.read(way).await.ok()?, way).await;
+        self.read(way).await.ok().filter(|census| census.is_done())
+    }
+
     /// Begins a census, if this history has none.
     pub async fn read(&self, (cluster, via): (&impl Cluster, Via)) -> Result<Arc<Census>, Failure> {
         let position = Position::of(keys::census());
@@ -58,7 +66,7 @@ impl CensusCopy {
             let clock = cluster.call(RangeRequest::Clock(position.clone()).into(), via).await?;
             let mut census = match clock {
                 Response::Clock(now) if opened < Timestamp::MAX => {
-                    Census::new(now.latest.max(opened))
+                    Census::new(now.latest.max(opened), stored.as_ref(), &history)
                 }
                 _ => return Err(Failure::Unavailable),
             };
@@ -74,10 +82,10 @@ impl CensusCopy {
 /// Goes on from the `stored` census, and returns what it has stored in its place, unless another gateway came first.
 pub(crate) async fn advance(
     stored: &Census,
-    cluster: &impl Cluster,
+    way @ (cluster, _): (&impl Cluster, Via),
 ) -> Result<Option<Census>, Failure> {
     let mut census = stored.clone();
-    let stepped = step(&mut census, (cluster, Via::RouteWithRetries)).await;
+    let stepped = step(&mut census, way).await;
     if census == *stored {
         return stepped.map(|()| None);
     }
@@ -89,7 +97,19 @@ async fn step(census: &mut Census, way: (&impl Cluster, Via)) -> Result<(), Fail
     for _ in 0..PAGES_PER_STEP {
         let Some(span) = census.unread() else { break };
         let (rows, next) = page(&span, census.at(), way).await?;
+        let payments = census.payments_on(&rows);
+        let is_long = payments.len() > WINDOW;
+        let look_up = |(namespace, key): (_, Key)| async move {
+            Ok::<_, Failure>((namespace, commits::find(&key, way).await?, key))
+        };
+        let mut records = stream::iter(payments).map(look_up).buffer_unordered(WINDOW);
+        while let Some((namespace, record, key)) = records.try_next().await? {
+            record.inspect(|record| census.count_payment(namespace, &key, record));
+        }
         census.count(&rows, next);
+        if is_long {
+            break;
+        }
     }
     Ok(())
 }

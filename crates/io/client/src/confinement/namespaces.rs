@@ -3,7 +3,7 @@
 //! A tenant is put on the list before it gives a name or a reference. An unconfined caller's commit checks the rows of the
 //! tenants that a gateway's copy of the list has, and also that the list is unchanged. So the copy needs no other upkeep.
 //!
-//! Unless the [`Census`] shows that the list lacks no namespace that could matter, the commit first scans for its text.
+//! Unless the [`Census`] shows that the list has the whole of each span that could matter, the commit first scans for its text.
 
 use std::{
     fmt,
@@ -133,8 +133,25 @@ impl Mediator {
         way: (&impl Cluster, Via),
     ) -> Result<Response, Failure> {
         let census = self.census.get(way).await?;
+        let result = self.commit_under(&census, sent, way).await;
+        // It may have been refused only because the census is unfinished.
+        if result == Err(Failure::Unavailable)
+            && !census.is_done()
+            && let Some(done) = self.census.hasten(way).await
+        {
+            return self.commit_under(&done, sent, way).await;
+        }
+        result
+    }
+
+    async fn commit_under(
+        &self,
+        census: &Census,
+        sent: &Transaction,
+        way: (&impl Cluster, Via),
+    ) -> Result<Response, Failure> {
         let (list, call) = (self.list_with(&(self.holders)(), way).await?, OneCall::new(way.0));
-        self.commit_by(list, &census, sent, (&call, way.1)).await.map_err(|it| call.failure(it))
+        self.commit_by(list, census, sent, (&call, way.1)).await.map_err(|it| call.failure(it))
     }
 
     /// Bets that the `list` is current.
@@ -210,27 +227,27 @@ impl Mediator {
             let listed = list.concerned(given).filter_map(|it| it.own_and_common(&given.key));
             let keys = listed.map(|[own, _]| own).chain(clash.iter().map(|it| it.key.clone()));
             rivals.extend(keys.map(|key| Rival { place: given.place, key }));
-            if let Some(clash) = clash.as_ref().filter(|it| !it.is_certain) {
-                uncertain.insert(&clash.key, (given, clash));
+            if let Some(Clash { key, refusal: Some(refusal) }) = clash {
+                uncertain.insert(key, (given, refusal));
             }
         }
         // The refusal waits for the lost bet, so that a retry still gets its record.
         let clashes = |key, _| {
             let uncertain = uncertain.get(&key).copied();
             async move {
-                let Some((given, clash)) = uncertain else { return Ok(true) };
+                let Some((given, refusal)) = uncertain else { return Ok(true) };
                 let own = DataRequest::Read { key: given.key.clone(), when: When::Now };
                 match cluster.call(own.into(), via).await? {
                     // It is taken in the caller's own namespace, wherever the span ends.
                     Response::Row { head, .. } if head.row.is_some() => Ok(false),
-                    _ => Err(clash.refusal()),
+                    _ => Err(refusal.clone()),
                 }
             }
         };
         unique::commit(way, transaction, rivals, clashes).await
     }
 
-    /// Looks for a name or a reference in the namespaces that the list lacks.
+    /// Looks for a name or a reference in the namespaces whose spans the list may lack.
     async fn search(
         &self,
         given: &Given,
@@ -239,6 +256,6 @@ impl Mediator {
     ) -> Result<Option<Clash>, Failure> {
         let Some(span) = list.to_search(given, census) else { return Ok(None) };
         let _turn = self.searches.acquire().await;
-        Ok(list.unlisted_clash(given, &census::rows(span, census.at(), way).await?))
+        Ok(list.unlisted_clash(given, census, &census::rows(span, census.at(), way).await?))
     }
 }

@@ -26,9 +26,7 @@ impl Api {
         let (holder, accounts) = (Holder::new(&name, rights)?, tenant.map(|it| it.to_string()));
         let client = self.client();
         let id = client.order_id(id).await?;
-        let scope = tenant.map(|tenant| format!(" of accounts {tenant}")).unwrap_or_default();
-        let operation =
-            Operation::CreateToken { name: name.clone(), role: format!("{role}{scope}") };
+        let operation = Operation::create_token(name.clone(), &role, tenant);
         caller.announce(operation, &client).await?;
         let token = Token::generate();
         let result = token_orders::create(&self.client(), &id, &holder, token.hash()).await;
