@@ -24,13 +24,21 @@ That also finds a capture that has no leg in the span at all, and so writes none
 | Follow the versions that credit the tenant too | Each scan would look up every deposit, also for tenants that share no payment. It misses a capture with no leg in the span |
 | Have a capture write every row that its hold debits | It changes the operations that stored records stand for, and finds no stored capture |
 
-**It stays open for books of 0.1.0.** Format 9 stored no pointers, and their backfill has later timestamps, which no scan of the capture's own time meets. So such a capture that 0.1.0 made, before there were tenants, is still only in look-ups.
+### Books of 0.1.0
+
+Format 9 stored no pointers, and their backfill has later timestamps, which no scan of the capture's own time meets. So such a capture that 0.1.0 made, before there were tenants, was still only in look-ups. Its id also stayed free under the tenant's account.
 Following the late pointers was rejected: whether the feed had the capture would depend on where its windows ended. Scanning the outsiders' records, or all later pointers, for each window would read other tenants' history, or the same pointers, over and over. None of these was built.
+
+The [migration](one-migration.md) now gives such a capture its pointers, and a row under each account that its hold debits and that it takes nothing from (`ledger/src/pointer/backfill/captures.rs`).
+A tenant's scan of that time waits for the migration, and merges those rows in. The rows are keyed by account and then by age, and a scan lists each where a version of the account would lie.
+So a page can end among them, and a window of the feed skips the rows of other times. A key by id would have each window read all rows again.
+A capture of format 10 can lie within the migration's bound too. It gets no row, since the answer to its pointer's write shows that it has had that pointer all along.
 
 ## Test
 
-`a_tenants_scans_have_each_capture_of_a_hold_that_debits_it`, and `tests/faults/access/tenant_capture_index.py`. For 0.1.0, `tests/faults/upgrades/tenants_old_capture.py` is expected to fail.
+`a_tenants_scans_have_each_capture_of_a_hold_that_debits_it`, and `tests/faults/access/tenant_capture_index.py`. For 0.1.0, `a_tenants_scans_have_each_old_capture_once` and `a_tenants_scan_of_many_old_captures_goes_in_pages`, in `crates/io/client/tests/client/backfill/gate.rs`.
+The cases are `tenants_old_capture.py`, which was an expected failure, and `migration_gate.py`, in `tests/faults/upgrades`.
 
 ## Cost
 
-A scan looks a shared payment up once more, if its pointer and its version are on different pages. This was not measured.
+A scan looks a shared payment up once more, if its pointer and its version are on different pages. In books that have old captures, each page of a scan of their time also reads that index. Neither was measured.

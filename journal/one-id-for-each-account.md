@@ -1,7 +1,7 @@
 # One id for each debited account
 
 **Decision.** A transfer, a hold or a named capture keeps one record, under its payer, and claims the same id under every other account that it debits. Each claim leaves a pointer.
-What format 9 stored gets its pointers from one background scan, and account by account for requests that cannot wait for it. **Status:** in use. **Prior art:** a unique secondary index that is written in its row's transaction, and an online index build.
+What format 9 stored got its pointers from one background scan, and account by account for requests that could not wait for it. **Status:** in use, but [one migration](one-migration.md) has replaced that scan. **Prior art:** a unique secondary index that is written in its row's transaction, and an online index build.
 
 ## The problem
 

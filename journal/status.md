@@ -34,8 +34,6 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 
 | Bug | What was tried |
 |---|---|
-| [388](bug-388-old-decline-frees-its-id.md) | Fixed once the scan has passed. Having writes wait for the scan was built and withdrawn: a first payment took 8.3 s |
-| [419](bug-419-tenants-scans-lack-a-capture.md) | Fixed, but for captures that 0.1.0 stored. No fix was built for those |
 | [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
 | [429](bug-429-place-lost-with-the-coordinator.md) | One fix made matters worse. The second came too late to be measured |
 | [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays. An attempt with fewer copies kept neither the promise nor the bound |
@@ -372,7 +370,7 @@ Each bug's entry has its own cost. These matter most:
 - Putting back a majority of old disks, after empty ones have served in their place, needs `recover` (437).
 - Until the census of namespaces has ended, 5,000 transfers with references took 1.6 to 1.9 s, against 0.3 s, on a debug build and a busy machine (364).
 - Two clusters of one name on one machine delete each other's boot tokens (351). So the tests of a fixture take turns.
-- An upgrade reads all records once more, in the background (388).
+- Books that 0.1.0 began take no payment until their [migration](one-migration.md) has ended (388, 419).
 - A node whose token's path has changed walks the machine's memory file systems once (351).
 - Verifying a recovery from disks of 0.1.0 reads as much as a full backup (255), and a recovery can repeat the upgrade's scan (256).
 - Beyond 3 MiB on a statement's page, a transfer's further entries do not repeat its metadata (303).

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     exit::{No, in_one_history, of_write},
+    migration,
     output::{Output, Table, bytes, millis, table},
     remote::{Verb, answer, channel},
     torn,
@@ -404,6 +405,11 @@ impl Verb for Status {
             }
         }
         let Summary { well, mut text, mut json } = summarise(&nodes, &ranges);
+        let migration = migration::unfinished(client).await;
+        if let Some((sentence, figures)) = migration.as_ref().map(migration::describe) {
+            text += &format!("\n{sentence}");
+            (json["migration"], json["well"]) = (figures, false.into());
+        }
         // A cluster that is being restored has none yet.
         if let Ok(history) = client.history_from(Span::of_schemas().start, Via::RouteBriefly).await
         {
@@ -412,6 +418,7 @@ impl Verb for Status {
         }
         output.print(text, json)?;
         ensure!(well, No("the cluster is not at full strength".into()));
+        ensure!(migration.is_none(), No("the books are being migrated".into()));
         Ok(())
     }
 }

@@ -23,6 +23,7 @@ mod import;
 mod init;
 mod lab;
 mod memory;
+mod migration;
 mod outage;
 mod output;
 mod recover;

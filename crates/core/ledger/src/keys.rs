@@ -31,6 +31,7 @@
 //! 0d                                            the census of namespaces of format 11, which nothing reads
 //! 0d | 00                                       the census of namespaces and their spans
 //! 0d | 01                                       the export that the books came from
+//! 0d | 02 | account | age | hash                a capture of format 9 that took nothing from this account of its hold
 //! ```
 //!
 //! A payer's records lie beside its row, so the range that coordinates a transfer usually holds
@@ -68,7 +69,8 @@ pub const TALLY_PREFIX: u8 = 10;
 pub const CORRECTION_PREFIX: u8 = 11;
 /// The key of the row of [`Namespaces`](crate::Namespaces).
 pub const NAMESPACES_PREFIX: u8 = 12;
-const CENSUS_PREFIX: u8 = 13;
+/// The first byte of the keys of what is known of where the books came from.
+const PROVENANCE_PREFIX: u8 = 13;
 
 const RECORD: u8 = 0;
 const ROW: u8 = 1;
@@ -198,12 +200,18 @@ pub(crate) fn in_tenants_namespaces(common: &[u8]) -> Span {
 
 /// The key of the [`Census`](crate::Census).
 pub fn census() -> Key {
-    Key::new(&[CENSUS_PREFIX, 0])
+    Key::new(&[PROVENANCE_PREFIX, 0])
+}
+
+/// The rows of all [`OldCapture`](crate::pointer::backfill::OldCapture)s.
+pub fn old_captures() -> Span {
+    let [start, end] = [2, 3].map(|kind| Position::of(Key::new(&[PROVENANCE_PREFIX, kind])));
+    Span { start, end }
 }
 
 /// The key of the [`Origin`](crate::imported::Origin).
 pub fn origin() -> Key {
-    Key::new(&[CENSUS_PREFIX, 1])
+    Key::new(&[PROVENANCE_PREFIX, 1])
 }
 
 /// The names that start with `prefix`, in all namespaces.

@@ -32,7 +32,7 @@ pub fn is_collected(key: &[u8]) -> bool {
 /// Whether the row at `key` is an entry of one of the ledger's indexes, which a leaseholder scans above the
 /// safe time.
 pub fn is_index(key: &[u8]) -> bool {
-    matches!(key.first(), Some(2 | 3 | 6 | 7 | 10 | 11))
+    matches!(key.first(), Some(2 | 3 | 6 | 7 | 10 | 11 | 13))
 }
 
 /// A place in the key space: a key, and a moment in its history.

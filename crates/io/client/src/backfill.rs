@@ -1,258 +1,138 @@
-//! One node's part in the [backfill of pointers](tally_ledger::pointer::backfill).
+//! One node's part in the [migration of books of format 9](tally_ledger::pointer::backfill).
 //!
-//! The node follows the scan of all commits, or runs it (`scan.rs`). When a request needs an account that the
-//! scan has yet to cover, the node *fills* that account: it writes the account's pointers from the account's
-//! own history.
+//! This file is the gate, at which requests wait. The node also follows the scan, or runs it (`scan.rs`).
 
 mod cursor;
 mod progress;
 mod scan;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt,
-    future::{BoxFuture, Shared, try_join_all},
-};
-use parking_lot::Mutex;
 use tally_ledger::{
-    AccountId, MAX_ENTRIES,
-    dates::Correction,
-    keys,
-    pointer::backfill::{self, Progress},
+    Error, keys,
+    pointer::backfill::{self, Need, Progress},
 };
-use tally_types::{
-    Committed, CommittedBody, DataRequest, Failure, Key, Map, Request, Response, Set, Timestamp,
-    When,
-};
+use tally_types::{Contents, Failure, Request, Response, Timestamp};
 use tokio::{
-    sync::{OnceCell, Semaphore, SetOnce},
-    time::{Instant, timeout_at},
+    sync::{Mutex, OnceCell, SetOnce},
+    time::{Instant, timeout, timeout_at},
 };
 
-use crate::{Client, Cluster, Via, cluster::WINDOW};
+pub use self::progress::Migration;
+use crate::{Client, Cluster, Via, confinement::census};
 
-/// The most accounts that a node fills at once.
-const MAX_FILLS: usize = 16_384;
-/// The most pages of history that those fills hold at once. They take turns, so a long one delays no other.
-const MAX_PAGES: usize = 256;
-/// How many accounts with short histories a node remembers as filled. Filling one again costs one read.
-const MAX_REMEMBERED: usize = 1 << 18;
+/// How often a node reads the progress, while that is not done.
+const POLL: Duration = Duration::from_millis(100);
+/// A write that needs no backfill waits this long at most for blank books to say so. The scan can find that out too.
+const MARK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The backfill of pointers, as one node sees it. Clones share their state.
+/// The backfill, as one node sees it. Clones share their state.
 #[derive(Clone, Debug)]
 pub struct Backfill(Arc<State>);
 
 #[derive(Debug)]
 struct State {
     client: Client,
-    /// Set once `accounts.progress` covers all accounts. A look at this is all that a request costs from then on.
-    done: SetOnce<()>,
-    accounts: Mutex<Accounts>,
-    pages: Semaphore,
-    /// The read of the scan's progress that comes before this node's first fill.
-    first_read: OnceCell<()>,
-}
-
-type Fill = Shared<BoxFuture<'static, Result<Filled, Failure>>>;
-
-/// Which accounts have their pointers.
-#[derive(Debug, Default)]
-struct Accounts {
-    /// The scan's, as this node last read or wrote it.
-    progress: Option<Progress>,
-    under_way: Map<AccountId, Fill>,
-    /// The next page of each long history whose fill is unfinished, for a fill that follows a failed one.
-    next_page: Map<AccountId, Timestamp>,
-    short: Set<AccountId>,
-    long: Set<AccountId>,
-}
-
-/// What a fill found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Filled {
-    /// The account does not exist, though a restore may yet bring it.
-    Absent,
-    /// Its history fits on one page.
-    Short,
-    Long,
-}
-
-impl Accounts {
-    fn has_pointers(&self, account: AccountId) -> bool {
-        self.progress.as_ref().is_some_and(|progress| progress.covers(account))
-            || self.short.contains(&account)
-            || self.long.contains(&account)
-    }
-
-    fn end_fill(&mut self, account: AccountId, result: &Result<Filled, Failure>) {
-        self.under_way.remove(&account);
-        if result.is_ok() {
-            self.next_page.remove(&account);
-        }
-        match result {
-            Ok(Filled::Short) => {
-                if self.short.len() == MAX_REMEMBERED {
-                    self.short.clear();
-                }
-                self.short.insert(account);
-            }
-            Ok(Filled::Long) => drop(self.long.insert(account)),
-            Ok(Filled::Absent) | Err(_) => {}
-        }
-    }
+    /// When it was stored as done. A look at this is all that a request costs from then on.
+    done: SetOnce<Timestamp>,
+    /// Set once the books are known to have any progress, and so not to be blank.
+    has_begun: SetOnce<()>,
+    /// The bound of what format 9 stored.
+    through: SetOnce<Timestamp>,
+    /// A moment at which the books were still blank. Held while asking, so that one request does so for all.
+    blank_at: Mutex<Option<Instant>>,
+    has_old_captures: OnceCell<bool>,
 }
 
 impl Backfill {
-    /// `client` must be a node's own, since no other may write pointers, and must not wait for a backfill.
+    /// `client` must be a node's own, since no other may write pointers.
     pub fn new(client: Client) -> Self {
-        let (accounts, pages) = (Mutex::default(), Semaphore::new(MAX_PAGES));
-        Self(Arc::new(State {
-            client,
-            done: SetOnce::new(),
-            accounts,
-            pages,
-            first_read: OnceCell::new(),
-        }))
+        let (done, has_begun, through, blank_at, has_old_captures) = Default::default();
+        let client = client.ahead_of_backfill();
+        Self(Arc::new(State { client, done, has_begun, through, blank_at, has_old_captures }))
     }
 
-    /// Whether `request` rests on pointers or corrections that may be missing, and so must [wait](Self::wait).
+    /// Whether `request` must [wait](Self::wait).
     #[inline]
     pub fn holds_back(&self, request: &Request) -> bool {
         !self.0.done.initialized()
-            && (Correction::is_barrier(request) || !self.unfilled(request).is_empty())
+            && Need::of(request)
+                .is_some_and(|need| need == Need::Backfill || !self.0.has_begun.initialized())
     }
 
-    fn unfilled(&self, request: &Request) -> Vec<AccountId> {
-        let mut needed = backfill::needed_by(request);
-        needed.retain(|account| !self.0.accounts.lock().has_pointers(*account));
-        needed
-    }
-
-    /// Returns once `request` may be sent. The work goes on if this gives up, so a retry need not start over.
+    /// Returns once `request` may be sent.
     pub async fn wait(&self, request: &Request, deadline: Instant) -> Result<(), Failure> {
-        let Some(find) = backfill::find_record(request) else {
-            return timeout_at(deadline, self.0.done.wait())
-                .await
-                .map(drop)
-                .or(Err(Failure::Unavailable));
-        };
-        // A record answers the request whatever else is missing.
-        let found = self.0.client.with_deadline(deadline).cluster.call(find, Via::RouteWithRetries);
-        if found.await? != Response::Record(None) {
+        if Need::of(request) != Some(Need::Backfill) {
+            let now = Instant::now();
+            let patience = MARK_TIMEOUT.min(deadline.saturating_duration_since(now) / 2);
+            _ = timeout(patience, self.is_blank(true)).await;
             return Ok(());
         }
-        timeout_at(deadline, self.fill_for(request)).await.unwrap_or(Err(Failure::Unavailable))
-    }
-
-    async fn fill_for(&self, request: &Request) -> Result<(), Failure> {
-        let fill_all = || try_join_all(self.unfilled(request).into_iter().map(|it| self.fill(it)));
-        let is_any_absent = fill_all().await?.contains(&Filled::Absent);
-        if is_any_absent && request.may_write() && self.0.accounts.lock().progress.is_none() {
-            // The books may be blank, and a restore could come before the request. After any write it cannot.
-            self.call(Progress::first().replacing(None)).await?;
-            fill_all().await?;
+        // A record answers the request whatever else is missing.
+        if let Some(find) = backfill::find_record(request) {
+            let client = self.0.client.with_deadline(deadline);
+            if client.cluster.call(find, Via::RouteWithRetries).await? != Response::Record(None) {
+                return Ok(());
+            }
         }
-        Ok(())
+        self.wait_until(|| false, request.may_write(), deadline).await
     }
 
-    /// Joins the account's fill, or starts one.
-    async fn fill(&self, account: AccountId) -> Result<Filled, Failure> {
-        let start = || {
-            let backfill = self.clone();
-            let task = tokio::spawn(async move {
-                let result = backfill.fill_from_history(account).await;
-                backfill.0.accounts.lock().end_fill(account, &result);
-                result
-            });
-            task.map(|result| result.unwrap_or(Err(Failure::Unavailable))).boxed().shared()
+    /// Waits for the [index of old captures](backfill::OldCapture), if a scan of the time above `after` needs it. Returns a
+    /// timestamp at which the index is whole, unless that scan can do without it.
+    pub(crate) async fn old_captures_at(
+        &self,
+        after: Timestamp,
+        deadline: Instant,
+    ) -> Result<Option<Timestamp>, Failure> {
+        let is_later = || self.0.through.get().is_some_and(|through| *through <= after);
+        self.wait_until(is_later, false, deadline).await?;
+        let Some(&done) = self.0.done.get().filter(|_| !is_later()) else { return Ok(None) };
+        let look = || async {
+            let client = self.0.client.with_deadline(deadline);
+            census::has_rows(keys::old_captures(), done, (&client.cluster, Via::Route)).await
         };
-        let fill = {
-            let under_way = &mut self.0.accounts.lock().under_way;
-            if under_way.len() == MAX_FILLS && !under_way.contains_key(&account) {
-                return Err(Failure::Overloaded);
+        Ok(self.0.has_old_captures.get_or_try_init(look).await?.then_some(done))
+    }
+
+    /// Returns once the backfill is done or `is_needless`, or the books are found blank.
+    async fn wait_until(
+        &self,
+        is_needless: impl Fn() -> bool,
+        is_writing: bool,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        let wait = async {
+            while !self.0.done.initialized() && !is_needless() {
+                if self.is_blank(is_writing).await == Ok(true) {
+                    return;
+                }
+                _ = timeout(POLL, self.0.done.wait()).await;
             }
-            under_way.entry(account).or_insert_with(start).clone()
         };
-        fill.await
+        timeout_at(deadline, wait).await.or(Err(Failure::Unavailable))
     }
 
-    /// Reads the account's history from its newest end, unless the scan gets there first.
-    async fn fill_from_history(&self, account: AccountId) -> Result<Filled, Failure> {
-        // A node that has just started may not know yet that the scan ended long ago.
-        let read = || async {
-            if let Ok(progress) = self.read_progress().await {
-                self.note_progress(progress);
-            }
-        };
-        self.0.first_read.get_or_init(read).await;
-        loop {
-            let _turn = self.0.pages.acquire().await;
-            if self.0.accounts.lock().has_pointers(account) {
-                return Ok(Filled::Short);
-            }
-            let next_page = self.0.accounts.lock().next_page.get(&account).copied();
-            let when = next_page.map_or(When::Now, When::At);
-            let page =
-                DataRequest::History { key: keys::account(account), when, limit: MAX_ENTRIES };
-            let Response::History { versions, next, .. } = self.call(page.into()).await? else {
-                return Err(Failure::Unavailable);
-            };
-            let pointers =
-                versions.iter().flat_map(|it| backfill::requests_of_version(account, it));
-            self.write_pointers(&Vec::from_iter(pointers)).await?;
-            let doubtful = Vec::from_iter(
-                versions.iter().flat_map(|it| backfill::doubtful_records(account, it)),
-            );
-            for window in doubtful.chunks(WINDOW) {
-                try_join_all(window.iter().map(|key| self.fill_from_record(key.clone()))).await?;
-            }
-            // Only an account's opening has no cause, and nothing comes before that.
-            match next.filter(|_| !versions.iter().any(|it| keys::is_opening(it.cause.as_ref()))) {
-                Some(next) => drop(self.0.accounts.lock().next_page.insert(account, next)),
-                None if next_page.is_some() => return Ok(Filled::Long),
-                None if versions.is_empty() => return Ok(Filled::Absent),
-                None => return Ok(Filled::Short),
-            }
+    /// Whether the books have been blank since this was called. Before a write they are made to say so, and then are not.
+    /// Nothing else writes to blank books, since only those can be restored into.
+    async fn is_blank(&self, is_writing: bool) -> Result<bool, Error> {
+        let asked = Instant::now();
+        let mut blank_at = self.0.blank_at.lock().await;
+        if self.0.has_begun.initialized() {
+            return Ok(false);
+        } else if !is_writing && blank_at.is_some_and(|at| at >= asked) {
+            return Ok(true);
         }
-    }
-
-    async fn fill_from_record(&self, key: Key) -> Result<(), Failure> {
-        let Response::Record(Some(record)) =
-            self.call(DataRequest::Find(key.clone()).into()).await?
-        else {
-            return Err(Failure::Unavailable);
-        };
-        let commit =
-            Committed { timestamp: record.timestamp, key, body: CommittedBody::Memo(record.memo) };
-        self.write_pointers(&backfill::requests_of_commit(&commit).or(Err(Failure::Unavailable))?)
-            .await
-    }
-
-    async fn write_pointers(&self, requests: &[Request]) -> Result<(), Failure> {
-        for window in requests.chunks(WINDOW) {
-            try_join_all(window.iter().map(|request| self.call(request.clone()))).await?;
+        let now = Instant::now();
+        if self.read_progress().await?.is_some()
+            || self.0.client.peek_contents().await?.iter().any(|it| *it != Contents::Blank)
+        {
+            return Ok(false);
         }
-        Ok(())
-    }
-
-    /// A failure here is passed on to a request that was never sent, so it leaves nothing in doubt.
-    async fn call(&self, request: Request) -> Result<Response, Failure> {
-        match self.0.client.cluster.call(request, Via::Route).await {
-            Err(Failure::OutcomeUnknown) => Err(Failure::Unavailable),
-            result => result,
+        *blank_at = Some(now);
+        if is_writing {
+            self.store(&Progress::Unneeded, None).await?;
         }
-    }
-
-    fn note_progress(&self, progress: Option<Progress>) {
-        let mut accounts = self.0.accounts.lock();
-        if accounts.progress == Some(Progress::Done) {
-            return;
-        }
-        if progress.as_ref().is_some_and(Progress::covers_all) && !self.0.done.initialized() {
-            (accounts.short, accounts.long) = Default::default();
-            self.0.done.set(()).expect("it was not done before");
-        }
-        accounts.progress = progress;
+        Ok(!is_writing)
     }
 }

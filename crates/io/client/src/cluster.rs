@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use tally_ledger::{AccountId, Error, Tenant};
-use tally_types::{Denial, Failure, History, NodeId, Request, Response};
+use tally_types::{Denial, Failure, History, NodeId, Request, Response, Timestamp};
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{Expected, NameCache, Session, SharedIndexes};
@@ -73,6 +73,16 @@ pub trait Cluster {
     /// The accounts that its user is confined to, if any.
     fn tenant(&self) -> Option<Tenant> {
         None
+    }
+
+    /// Waits for the index of [old captures](tally_ledger::pointer::backfill::OldCapture), if this is a node's gateway and a scan of
+    /// the time above `after` needs that. Returns a timestamp at which the index is whole, unless the scan can do without it.
+    fn old_captures_at(
+        &self,
+        _after: Timestamp,
+        _via: Via,
+    ) -> impl Future<Output = Result<Option<Timestamp>, Failure>> {
+        ready(Ok(None))
     }
 
     /// Permits for reads that turn out to be large once they have begun, if those are limited.

@@ -80,7 +80,7 @@ mod transaction;
 pub use actions::ActionPage;
 pub use adjustments::Adjusted;
 pub use admin::RangeInfo;
-pub use backfill::Backfill;
+pub use backfill::{Backfill, Migration};
 pub use cluster::{Client, Cluster, Via};
 pub use comparison::Comparison;
 pub use confinement::Mediator;

@@ -38,6 +38,11 @@ impl<C: Cluster> Client<C> {
         self.walk(RangeRequest::Backup, |_| true).await
     }
 
+    /// As [`Self::range_contents`], for a node's own client. It is a plain read, which waits for no change to a range.
+    pub(crate) async fn peek_contents(&self) -> Result<Vec<Contents>, Error> {
+        self.begin_backup().await
+    }
+
     /// The timestamp through which all history is in the archive.
     pub async fn archived_through(&self) -> Result<Timestamp, Error> {
         let (mut lowest, mut position) = (Timestamp::MAX, Span::of_schemas().start);

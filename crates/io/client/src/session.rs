@@ -16,7 +16,7 @@ use tally_ledger::{
     Transfer,
 };
 use tally_routing::Counters;
-use tally_types::{Failure, History, NodeId, Request, Response, When};
+use tally_types::{Failure, History, NodeId, Request, Response, Timestamp, When};
 use tokio::{sync::Semaphore, time::Instant};
 
 use self::expectation::Expectation;
@@ -83,6 +83,8 @@ pub struct Session {
     tenant: Option<Tenant>,
     /// Whether it keeps tenants and their names apart itself, as a gateway must. Otherwise the nodes do.
     is_enforcing: bool,
+    /// Whether it is the backfill's own, and so does not wait for that.
+    is_ahead_of_backfill: bool,
 }
 
 impl Session {
@@ -94,6 +96,7 @@ impl Session {
             expected: None,
             tenant: None,
             is_enforcing: false,
+            is_ahead_of_backfill: false,
         }
     }
 
@@ -105,7 +108,7 @@ impl Session {
             return self.mediate(request, via, completion);
         }
         match self.lane.backfill().get() {
-            Some(backfill) if backfill.holds_back(&request) => {
+            Some(backfill) if backfill.holds_back(&request) && !self.is_ahead_of_backfill => {
                 self.submit_after(backfill.clone(), request, via, completion);
             }
             _ => self.submit_at_once(request, via, completion),
@@ -211,6 +214,17 @@ impl Cluster for Session {
 
     fn tenant(&self) -> Option<Tenant> {
         self.tenant
+    }
+
+    async fn old_captures_at(
+        &self,
+        after: Timestamp,
+        via: Via,
+    ) -> Result<Option<Timestamp>, Failure> {
+        match self.lane.backfill().get() {
+            Some(backfill) => backfill.old_captures_at(after, self.deadline_by(via)).await,
+            None => Ok(None),
+        }
     }
 
     fn large_reads(&self) -> Option<&Semaphore> {
@@ -321,7 +335,13 @@ impl Client {
         self
     }
 
-    /// Has the whole pool's requests wait for the pointers that they rest on. This is for a node's gateway:
+    /// The same client, whose requests do not [wait](Self::wait_for) for the backfill.
+    pub(crate) fn ahead_of_backfill(mut self) -> Self {
+        self.cluster.is_ahead_of_backfill = true;
+        self
+    }
+
+    /// Has the whole pool's requests wait for the `backfill`, if they rest on it. This is for a node's gateway:
     /// other clients' requests wait at the node that they are sent to.
     ///
     /// # Panics

@@ -86,7 +86,8 @@ impl Api {
         tokio::spawn(slow_log::log_commits(health.inbox.clone(), config.slow_commit));
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
-        gateway.wait_for(start_backfill(for_feeds));
+        let backfill = start_backfill(for_feeds);
+        [&gateway, for_feeds].into_iter().for_each(|pool| pool.wait_for(backfill.clone()));
         let tokens = authorizer.clone();
         gateway.mediate_by(Mediator::new(move || tokens.tenants()));
         tokio::spawn(take_census(gateway.clone()));
@@ -182,7 +183,7 @@ async fn look_for_tenants(gateway: Client) {
 
 fn start_backfill(client: &Client) -> Backfill {
     let warn = |error: &Error| {
-        tracing::warn!(%error, "the scan that indexes old ids by account has failed, and goes on");
+        tracing::warn!(%error, "the migration of the books has failed, and goes on; payments wait for it");
     };
     let backfill = Backfill::new(client.clone());
     tokio::spawn(backfill.clone().run(warn));

@@ -16,19 +16,19 @@ const POLL: Duration = Duration::from_millis(100);
 /// A wait is mentioned after this many polls.
 const QUIET_POLLS: u64 = 50;
 
-/// Returns once every decline has its pointers. Books with no account are never scanned.
+/// Returns once every decline has its pointers. Blank books are never scanned.
 pub async fn wait_for_backfill(client: &Client) -> Result<(), Error> {
     let is_done = async || {
-        let read = Progress::request(When::Within(Duration::MAX));
+        let read = Progress::request(When::Now);
         let progress = Progress::from_response(client.cluster().call(read, Via::Route).await?)?;
-        Ok(progress == Some(Progress::Done)
+        Ok((progress.is_some() && client.migration(Via::Route).await?.is_none())
             || client.accounts(AccountId(0), client.clock().await?.latest, 1).await?.is_empty())
     };
     let mut polls = 0;
     while !until_answered(is_done).await? {
         polls += 1;
         if polls == QUIET_POLLS {
-            eprintln!("tallydb: waiting for the cluster's scan of old ids to end");
+            eprintln!("tallydb: waiting for the migration of the books to end");
         }
         tokio::time::sleep(POLL).await;
     }

@@ -251,7 +251,7 @@ fn a_backfill_that_ended_in_the_gap_is_done_again() {
         })?;
         let Response::Row { head, .. } = &response else { panic!("{response:?}") };
         let written = head.written;
-        (Progress::from_response(response) == Ok(Some(Progress::Done))).then_some(written)
+        (Progress::from_response(response).ok()??.is_done()).then_some(written)
     };
     let first = OnceCell::new();
     eventually(|| done_at().is_some_and(|at| first.set(at).is_ok()));

@@ -230,7 +230,7 @@ fn a_span_that_was_listed_too_short_frees_no_reference() {
     for sign in signs {
         let mut scene = scene();
         let (client, till) = (scene.client.clone(), NewAccount::new(AccountId(ALICE + 1)));
-        scene.finish(async move { client.open_account(till).await }).unwrap();
+        scene.finish(async move { client.raw.open_account(till).await }).unwrap();
         commit_unlisted(&mut scene, transfer(&[(ALICE, -1), (ALICE + 1, 1)], "order").request());
         commit_unlisted(&mut scene, sign);
         let again = payment("again", BOB, "order");

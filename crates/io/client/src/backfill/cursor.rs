@@ -1,129 +1,233 @@
-//! One node's place in the backfill's scan. It moves in short steps, and one that fails loses nothing.
+//! One node's place in the backfill's scan. Many ranges move side by side, each in short steps. A step that fails, or is
+//! dropped, loses nothing.
 
-use std::{collections::VecDeque, mem};
+use std::collections::{BTreeMap, VecDeque};
 
-use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
 use tally_ledger::{
     Error, keys,
-    pointer::backfill::{self, Pass},
+    pointer::backfill::{Pass, Place, Scanning, Write, Writes},
 };
-use tally_types::{Committed, Key, Position, Request, Scan, ScanKind, Scanned, Span, Timestamp};
+use tally_types::{Key, Position, Record, Scan, ScanKind, Scanned, Span, Timestamp};
+use tokio::sync::Semaphore;
 
-use super::Backfill;
 use crate::{Client, Via, cluster::WINDOW};
 
-/// How far the scan has got.
-pub(super) type Place = (Pass, Position);
+/// How many ranges are read at once. Each holds one page in memory.
+const PARALLEL_RANGES: usize = 32;
+/// How many writes are under way at once, for all of them.
+const MAX_WRITES: usize = 8 * WINDOW;
+/// The first pass keeps up to this much of the records that the second needs. If that is all of them, the second reads nothing.
+const MAX_KEPT_BYTES: usize = 16 << 20;
 
-/// What is left of one pass of the scan. Each list is in order of key.
+/// How far a cursor has got.
+#[derive(Clone, Debug)]
+pub(super) struct Reached {
+    /// The place before which all has been seen to, or `None` once all has.
+    pub next: Option<Place>,
+    pub records: u64,
+}
+
+/// What is left of one pass of the scan.
 pub(super) struct Cursor {
+    /// In order of key. None is done.
+    pieces: Vec<Piece>,
+    shared: Shared,
+}
+
+/// What the pieces of a pass have in common.
+struct Shared {
     start: Place,
     pass: Pass,
+    through: Timestamp,
+    writes: Semaphore,
+    found: Mutex<Found>,
+}
+
+struct Found {
+    records: u64,
+    /// The records that need the second pass, if the first has seen them all and they are not too many.
+    kept: Option<Vec<(Key, Record)>>,
+    kept_bytes: usize,
+}
+
+/// What is left of one range. Each list is in order of key.
+#[derive(Default)]
+struct Piece {
     /// The writes that are under way, each after the key of its record.
-    requests: Vec<(Key, Request)>,
+    writes: VecDeque<(Key, Write)>,
     /// The rest of the last page.
-    commits: VecDeque<Committed>,
-    /// What is unread of each range, and the timestamp at which to read it.
-    pieces: VecDeque<(Scan, Timestamp)>,
+    records: VecDeque<(Key, Record)>,
+    unread: Option<Scan>,
 }
 
 impl Cursor {
-    /// All from `start` on. It must [read the clocks](Self::read_clocks) before its first step.
-    pub async fn new(client: &Client, start: Place) -> Self {
-        let pieces = client.pieces(Span { start: start.1.clone(), ..keys::span() }).await;
-        let pieces = pieces.into_iter().map(|it| (Scan::new(it), Timestamp::MAX)).collect();
-        Self { pass: start.0, start, requests: Vec::new(), commits: VecDeque::new(), pieces }
+    /// All that is left after the stored progress.
+    pub async fn new(client: &Client, stored: &Scanning) -> Self {
+        let Scanning { through, next: start, records, .. } = stored.clone();
+        let kept = (start == Pass::Debits.start()).then(Vec::new);
+        let found = Mutex::new(Found { records, kept, kept_bytes: 0 });
+        let pieces = Piece::all_from(client, start.1.clone()).await;
+        let writes = Semaphore::new(MAX_WRITES);
+        Self { pieces, shared: Shared { pass: start.0, start, through, writes, found } }
     }
 
-    /// Later commits bring their own pointers. With a timestamp taken on reaching each range, the scan
-    /// would wait for every range's safe time in turn, and then read all that had come meanwhile.
-    pub async fn read_clocks(&mut self, client: &Client) -> Result<(), Error> {
-        let starts = Vec::from_iter(self.pieces.iter().filter_map(|(scan, _)| scan.first_unread()));
-        let clocks = try_join_all(starts.into_iter().map(|start| client.clock_at(start))).await?;
-        for ((_, at), clock) in self.pieces.iter_mut().zip(clocks) {
-            *at = clock.latest;
-        }
-        Ok(())
+    pub fn reached(&self) -> Reached {
+        self.shared.reached(self.pieces.iter().find_map(Piece::position))
     }
 
-    /// The place before which every record has its pointers, or `None` once all have.
-    pub fn position(&self) -> Option<Place> {
-        let unwritten = self.requests.first().map(|(key, _)| key);
-        let unwritten = unwritten.or(self.commits.front().map(|commit| &commit.key));
-        let unread = self.pieces.front().and_then(|(scan, _)| scan.first_unread());
-        let first = unwritten.cloned().map(Position::of).into_iter().chain(unread).min();
-        match (self.pass, first) {
-            (pass, Some(first)) => Some((pass, first).max(self.start.clone())),
-            (Pass::Commits, None) => Some((Pass::Declines, keys::span().start)),
-            (Pass::Declines, None) => None,
-        }
-    }
-
-    /// Whether it has got at least as far as a new cursor at `next` would be. It may have done much more
-    /// than its position shows, since it goes over archived keys once for each period.
+    /// Whether it has got at least as far as a new cursor at `next` would be. It may have done much more than its
+    /// position shows: in later ranges, and since it goes over archived keys once for each period.
     pub fn has_reached(&self, next: &Place) -> bool {
-        self.start <= *next && self.position().is_none_or(|own| *next <= own)
+        self.shared.start <= *next && self.reached().next.is_none_or(|own| *next <= own)
+    }
+
+    /// Takes one step in the first range that is unfinished.
+    pub async fn step(&mut self, client: &Client) -> Result<(), Error> {
+        self.move_on(client).await;
+        let Some(piece) = self.pieces.first_mut() else { return Ok(()) };
+        piece.step(client, &self.shared).await
+    }
+
+    /// Does all that is left, and keeps `reached` up to date. A range that fails does not stop the others of its pass.
+    pub async fn finish(&mut self, client: &Client, reached: &Mutex<Reached>) -> Result<(), Error> {
+        loop {
+            self.move_on(client).await;
+            *reached.lock() = self.reached();
+            if self.pieces.is_empty() {
+                return Ok(());
+            }
+            let positions = self.pieces.iter().filter_map(Piece::position).enumerate();
+            let (positions, shared) = (&Mutex::new(BTreeMap::from_iter(positions)), &self.shared);
+            let runs = self.pieces.iter_mut().enumerate().map(|(number, piece)| async move {
+                while piece.position().is_some() {
+                    piece.step(client, shared).await?;
+                    let mut positions = positions.lock();
+                    match piece.position() {
+                        Some(position) => positions.insert(number, position),
+                        None => positions.remove(&number),
+                    };
+                    *reached.lock() = shared.reached(positions.values().next().cloned());
+                }
+                Ok::<_, Error>(())
+            });
+            let runs = stream::iter(Vec::from_iter(runs)).buffer_unordered(PARALLEL_RANGES);
+            runs.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>()?;
+        }
+    }
+
+    /// Drops the pieces that are done, and begins the second pass if the first has ended.
+    async fn move_on(&mut self, client: &Client) {
+        self.pieces.retain(|piece| piece.position().is_some());
+        if !self.pieces.is_empty() || self.shared.pass == Pass::Rest {
+            return;
+        }
+        let kept = self.shared.found.get_mut().kept.take();
+        self.pieces = match kept {
+            Some(kept) if kept.is_empty() => Vec::new(),
+            Some(kept) => vec![Piece { records: sorted(kept), ..Piece::default() }],
+            None => Piece::all_from(client, keys::span().start).await,
+        };
+        self.shared.pass = Pass::Rest;
+    }
+}
+
+impl Shared {
+    /// `first` is where the first unfinished piece is.
+    fn reached(&self, first: Option<Position>) -> Reached {
+        let next = match (self.pass, first) {
+            (pass, Some(first)) => Some((pass, first).max(self.start.clone())),
+            (Pass::Debits, None) => Some(Pass::Rest.start()),
+            (Pass::Rest, None) => None,
+        };
+        Reached { next, records: self.found.lock().records }
+    }
+
+    /// The writes that a record needs in this pass.
+    fn writes_of(&self, key: &Key, record: &Record) -> Result<Vec<Write>, Error> {
+        let Writes { debits, rest } = Writes::of(key, record)?;
+        if self.pass == Pass::Rest {
+            return Ok(rest);
+        }
+        if !rest.is_empty() {
+            let Found { kept, kept_bytes, .. } = &mut *self.found.lock();
+            *kept_bytes += size_of::<(Key, Record)>() + key.len() + record.memo.len();
+            match kept {
+                Some(kept) if *kept_bytes <= MAX_KEPT_BYTES => {
+                    kept.push((key.clone(), record.clone()));
+                }
+                _ => *kept = None,
+            }
+        }
+        Ok(debits)
+    }
+}
+
+impl Piece {
+    async fn all_from(client: &Client, start: Position) -> Vec<Self> {
+        let spans = client.pieces(Span { start, ..keys::span() }).await.into_iter();
+        spans.map(|span| Self { unread: Some(Scan::new(span)), ..Self::default() }).collect()
+    }
+
+    /// The position before which all has been seen to, or `None` once all has.
+    fn position(&self) -> Option<Position> {
+        let unwritten = self.writes.front().map(|(key, _)| key);
+        let unwritten = unwritten.or(self.records.front().map(|(key, _)| key));
+        let unread = self.unread.as_ref().and_then(Scan::first_unread);
+        unwritten.cloned().map(Position::of).into_iter().chain(unread).min()
     }
 
     /// Reads one page, or makes one window of writes.
-    pub async fn step(&mut self, backfill: &Backfill) -> Result<(), Error> {
-        if let Some(next) = self.position().filter(|(pass, _)| *pass != self.pass) {
-            let mut cursor = Self::new(&backfill.0.client, next).await;
-            cursor.read_clocks(&backfill.0.client).await?;
-            (self.pass, self.pieces) = (cursor.pass, cursor.pieces);
-        }
-        while self.requests.len() < WINDOW
-            && let Some(commit) = self.commits.front()
+    async fn step(&mut self, client: &Client, shared: &Shared) -> Result<(), Error> {
+        while self.writes.len() < WINDOW
+            && let Some((key, record)) = self.records.front()
         {
-            let requests = backfill::requests_of_commit(commit)?;
-            self.requests.extend(requests.into_iter().map(|it| (commit.key.clone(), it)));
-            self.commits.pop_front();
+            let writes = shared.writes_of(key, record)?;
+            self.writes.extend(writes.into_iter().map(|write| (key.clone(), write)));
+            self.records.pop_front();
         }
-        if self.requests.is_empty() {
-            self.read_page(&backfill.0.client).await
+        if self.writes.is_empty() {
+            self.read_page(client, shared).await
         } else {
-            self.write_window(backfill).await
+            self.write_window(client, shared).await
         }
     }
 
-    async fn read_page(&mut self, client: &Client) -> Result<(), Error> {
-        let Some((scan, at)) = self.pieces.front_mut() else { return Ok(()) };
-        let mut rest = scan.clone();
-        let kind = match self.pass {
-            Pass::Commits => ScanKind::Commits(Timestamp::ZERO),
-            Pass::Declines => ScanKind::Records(Timestamp::ZERO),
-        };
-        match client.next_page(&mut rest, *at, kind, Via::RouteWithRetries).await? {
-            Some(Scanned::Commits(mut commits)) => {
-                commits.sort_by(|a, b| a.key.cmp(&b.key));
-                self.commits = commits.into();
-            }
-            Some(Scanned::Records(records)) => {
-                for (key, record) in records {
-                    let requests = backfill::requests_of_decline(&key, &record)?;
-                    self.requests.extend(requests.into_iter().map(|it| (key.clone(), it)));
-                }
-            }
-            _ => return Err(Error::Unintelligible),
-        }
-        *scan = rest;
-        self.pieces.pop_front_if(|(scan, _)| scan.is_done());
+    async fn read_page(&mut self, client: &Client, shared: &Shared) -> Result<(), Error> {
+        let Some(mut scan) = self.unread.clone() else { return Ok(()) };
+        let kind = ScanKind::Records(Timestamp::ZERO);
+        self.records =
+            match client.next_page(&mut scan, shared.through, kind, Via::RouteWithRetries).await? {
+                Some(Scanned::Records(records)) => sorted(records),
+                None => VecDeque::new(),
+                Some(_) => return Err(Error::Unintelligible),
+            };
+        shared.found.lock().records += self.records.len() as u64;
+        self.unread = Some(scan);
         Ok(())
     }
 
     /// Keeps only the writes that failed.
-    async fn write_window(&mut self, backfill: &Backfill) -> Result<(), Error> {
-        let mut window = mem::take(&mut self.requests);
-        let rest = window.split_off(window.len().min(WINDOW));
-        let calls = Vec::from_iter(window.iter().map(|(_, it)| backfill.call(it.clone())));
-        let mut result = Ok(());
-        for (request, answer) in window.into_iter().zip(join_all(calls).await) {
-            if let Err(failure) = answer {
-                self.requests.push(request);
-                result = Err(failure.into());
-            }
-        }
-        self.requests.extend(rest);
-        result
+    async fn write_window(&mut self, client: &Client, shared: &Shared) -> Result<(), Error> {
+        let count = self.writes.len().min(WINDOW);
+        let _room = shared.writes.acquire_many(count as u32).await;
+        let calls = Vec::from_iter(self.writes.range(..count).map(|(_, it)| write(client, it)));
+        let results = join_all(calls).await;
+        let mut is_made = results.iter().map(Result::is_ok);
+        self.writes.retain(|_| is_made.next() != Some(true));
+        results.into_iter().collect()
     }
+}
+
+async fn write(client: &Client, write: &Write) -> Result<(), Error> {
+    match write.sequel(&client.call(write.request.clone()).await?) {
+        Some(sequel) => client.call(sequel).await.map(drop),
+        None => Ok(()),
+    }
+}
+
+fn sorted(mut records: Vec<(Key, Record)>) -> VecDeque<(Key, Record)> {
+    records.sort_by(|a, b| a.0.cmp(&b.0));
+    records.into()
 }

@@ -1,48 +1,163 @@
-//! Reads how far the scan has got, as far as that can be believed.
-//!
-//! The row of progress is in one range, and what the scan wrote is in others. So progress that was stored in
-//! a [gap](tally_types::Gap) may speak of pointers and corrections that a recovery has lost.
+//! Reads and stores how far the backfill has got.
 
 use std::time::Duration;
 
-use tally_ledger::{Error, keys, pointer::backfill::Progress};
-use tally_types::{Position, Response, When};
+use tally_ledger::{
+    Error, MAX_ENTRIES, keys,
+    pointer::backfill::{Pass, Place, Progress, Scanning},
+};
+use tally_types::{Contents, DataRequest, Position, Response, Timestamp, When};
 
 use super::Backfill;
-use crate::{Cluster, Via};
+use crate::{Client, Cluster, Via};
 
-struct Stored {
-    progress: Option<Progress>,
-    is_from_gap: bool,
+/// The row of progress.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Stored {
+    pub progress: Progress,
+    written: Timestamp,
+    /// See [`Progress::is_true_of`].
+    pub is_true: bool,
+}
+
+impl Stored {
+    /// Where the scan goes on from, unless it is done.
+    pub fn next(&self) -> Option<Place> {
+        if self.is_true { self.progress.next() } else { Some(Pass::Debits.start()) }
+    }
+}
+
+/// How far the migration of books of format 9 has got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Migration {
+    /// All before this has been seen to.
+    pub next: Place,
+    /// About how many records it has read.
+    pub records: u64,
+}
+
+impl<C: Cluster> Client<C> {
+    /// The migration of the books, if it has begun and is unfinished.
+    pub async fn migration(&self, via: Via) -> Result<Option<Migration>, Error> {
+        let Some(stored) = self.read_backfill(When::Now, via).await? else { return Ok(None) };
+        let records = if let Progress::UnderWay(it) = &stored.progress { it.records } else { 0 };
+        Ok(stored.next().map(|next| Migration { next, records }))
+    }
+
+    async fn read_backfill(&self, when: When, via: Via) -> Result<Option<Stored>, Error> {
+        let response = self.cluster.call(Progress::request(when), via).await?;
+        let Response::Row { head, .. } = &response else { return Err(Error::Unintelligible) };
+        let written = head.written;
+        let Some(progress) = Progress::from_response(response)? else { return Ok(None) };
+        Ok(Some(self.judge_backfill(progress, written, via).await?))
+    }
+
+    async fn judge_backfill(
+        &self,
+        progress: Progress,
+        written: Timestamp,
+        via: Via,
+    ) -> Result<Stored, Error> {
+        let history = self.history_from(Position::of(keys::backfill()), via).await?;
+        Ok(Stored { is_true: progress.is_true_of(&history, written), progress, written })
+    }
 }
 
 impl Backfill {
-    /// Has the scan begin again if its progress is from a gap.
-    pub(super) async fn read_progress(&self) -> Result<Option<Progress>, Error> {
-        // Any other progress stays true, so a stale read may let requests pass. That needs no majority of the row's range.
-        let stale = self.read_stored(When::Within(Duration::MAX), Via::RouteBriefly).await;
-        if let Ok(Stored { progress: Some(progress), is_from_gap: false }) = stale
-            && progress.covers_all()
-            && !self.0.done.initialized()
-        {
-            return Ok(Some(progress));
-        }
-        let Stored { progress, is_from_gap } = self.read_stored(When::Now, Via::Route).await?;
-        if !is_from_gap {
-            return Ok(progress);
-        }
-        // If this is refused, another node has done the same.
-        let first = Progress::first();
-        self.call(first.replacing(progress.as_ref())).await?;
-        Ok(Some(first))
+    /// Reads the row, and opens the gate if that allows it.
+    pub(super) async fn read_progress(&self) -> Result<Option<Stored>, Error> {
+        let client = &self.0.client;
+        // What is done stays so, and a stale read needs no majority of the row's range.
+        let stored =
+            match client.read_backfill(When::Within(Duration::MAX), Via::RouteBriefly).await {
+                Ok(Some(stored)) if stored.next().is_none() => Some(stored),
+                _ => client.read_backfill(When::Now, Via::Route).await?,
+            };
+        Ok(stored.inspect(|stored| self.note(stored)))
     }
 
-    async fn read_stored(&self, when: When, via: Via) -> Result<Stored, Error> {
+    /// Stores `new` in place of `old`. Returns whether the row still had that.
+    pub(super) async fn store(
+        &self,
+        new: &Progress,
+        old: Option<&Progress>,
+    ) -> Result<bool, Error> {
         let client = &self.0.client;
-        let response = client.cluster.call(Progress::request(when), via).await?;
-        let Response::Row { head, .. } = &response else { return Err(Error::Unintelligible) };
-        let history = client.history_from(Position::of(keys::backfill()), via);
-        let is_from_gap = head.row.is_some() && history.await?.gap_at(head.written).is_some();
-        Ok(Stored { progress: Progress::from_response(response)?, is_from_gap })
+        match client.call(new.replacing(old)).await? {
+            Response::Written { timestamp, refusal: None } => {
+                self.note(&client.judge_backfill(new.clone(), timestamp, Via::Route).await?);
+                Ok(true)
+            }
+            Response::Written { .. } => self.read_progress().await.map(|_| false),
+            _ => Err(Error::Unintelligible),
+        }
+    }
+
+    fn note(&self, stored: &Stored) {
+        let is_done = stored.next().is_none();
+        if let Some(through) = stored.progress.through().or(is_done.then_some(Timestamp::ZERO)) {
+            _ = self.0.through.set(through);
+        }
+        if is_done {
+            _ = self.0.done.set(stored.written);
+        }
+        _ = self.0.has_begun.set(());
+    }
+
+    /// What to store in order to begin the scan, or to go on with one that an earlier release began. `None` while the books are
+    /// blank or being restored, since a write would spoil that.
+    pub(super) async fn first_progress(
+        &self,
+        stored: Option<&Stored>,
+    ) -> Result<Option<Scanning>, Error> {
+        let client = &self.0.client;
+        if stored.is_none() {
+            let ranges = client.peek_contents().await?;
+            if ranges.iter().all(|it| *it == Contents::Blank)
+                || ranges.iter().any(|it| it.is_shut())
+            {
+                return Ok(None);
+            }
+        }
+        let through = match stored.and_then(|it| it.progress.through()) {
+            Some(through) => through,
+            None => self.bound(stored).await?,
+        };
+        let next = stored.and_then(Stored::next).unwrap_or(Pass::Debits.start());
+        Ok(Some(Scanning { through, next, records: 0, heartbeat: 0 }))
+    }
+
+    /// A timestamp above all of format 9, whose nodes had stopped before the row was first written.
+    async fn bound(&self, stored: Option<&Stored>) -> Result<Timestamp, Error> {
+        let client = &self.0.client;
+        let clock = client.clock_at(Position::of(keys::backfill())).await?;
+        let first_written = match stored {
+            Some(stored) => self.first_written(stored.written).await?,
+            // A backup may be ahead of the clocks that it is restored under.
+            None => {
+                let history =
+                    client.history_from(Position::of(keys::backfill()), Via::Route).await?;
+                let opened = history.gaps.iter().map(|gap| gap.resumed);
+                opened.filter(|it| *it < Timestamp::MAX).fold(clock.latest, Timestamp::max)
+            }
+        };
+        // One of those nodes may have stamped ahead of true time by the width of a clock's interval.
+        Ok(first_written + (clock.latest - clock.earliest))
+    }
+
+    /// The timestamp of the row's oldest version, given that of any.
+    async fn first_written(&self, mut oldest: Timestamp) -> Result<Timestamp, Error> {
+        let mut next = Some(oldest);
+        while let Some(at) = next {
+            let (key, when) = (keys::backfill(), When::At(at));
+            let page = DataRequest::History { key, when, limit: MAX_ENTRIES }.into();
+            let Response::History { versions, next: older, .. } =
+                self.0.client.cluster.call(page, Via::RouteWithRetries).await?
+            else {
+                return Err(Error::Unintelligible);
+            };
+            (oldest, next) = (versions.last().map_or(oldest, |it| it.head.written), older);
+        }
+        Ok(oldest)
     }
 }

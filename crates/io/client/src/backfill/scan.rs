@@ -1,58 +1,50 @@
-//! The backfill's scan of all records: which node runs it, and how it stores its progress.
+//! The backfill's scan: which node runs it, and when it stores its progress.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use futures::future::join;
-use tally_ledger::{AccountId, Error, pointer::backfill::Progress};
-use tally_types::Response;
+use futures::{
+    FutureExt,
+    future::{Either, select},
+};
+use parking_lot::Mutex;
+use tally_ledger::{
+    Error,
+    pointer::backfill::{Progress, Scanning},
+};
+use tally_types::Timestamp;
 use tokio::{
-    sync::watch,
-    time::{Instant, sleep, timeout_at},
+    sync::Notify,
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
-    Backfill,
-    cursor::{Cursor, Place},
+    Backfill, POLL,
+    cursor::{Cursor, Reached},
+    progress::Stored,
 };
 
-/// How often a node looks whether there is a backfill to do.
-const POLL: Duration = Duration::from_millis(250);
+/// How often a node asks whether the books are still blank.
+const BLANK_POLL: Duration = Duration::from_millis(250);
 /// How often the node that is at work stores its progress.
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Another node takes over once that has not happened for this long.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Backfill {
-    /// Returns once every record has its pointers. Every node runs this, and one does the work. `on_error`
-    /// hears of each error in that work, which then goes on.
+    /// Returns once the backfill is done. Every node runs this, and one does the work. `on_error` hears of each error
+    /// in that work, which then goes on.
     pub async fn run(self, on_error: impl Fn(&Error)) {
         let mut worker = Worker { backfill: &self, stored: None, may_start: Instant::now() };
         let mut cursor = None;
-        while worker.stored != Some(Progress::Done) {
-            match self.read_progress().await {
-                Ok(progress) if progress != worker.stored => {
-                    self.note_progress(progress.clone());
-                    // A new cluster's first write stores this, though no node is at work yet.
-                    let is_first = progress == Some(Progress::first());
-                    let patience = if is_first { Duration::ZERO } else { TAKEOVER_TIMEOUT };
-                    (worker.stored, worker.may_start) = (progress, Instant::now() + patience);
-                }
-                // Books with no account stay unwritten, since only such books can be restored into.
-                Ok(_) if Instant::now() >= worker.may_start && self.has_an_account().await => {
-                    if let Err(error) = worker.run(&mut cursor).await {
-                        on_error(&error);
-                    }
-                }
-                _ => {}
+        while !self.0.done.initialized() {
+            if let Ok(stored) = self.read_progress().await
+                && !self.0.done.initialized()
+                && let Err(error) = worker.take_turn(stored, &mut cursor).await
+            {
+                on_error(&error);
             }
-            sleep(POLL).await;
+            sleep(if self.0.has_begun.initialized() { POLL } else { BLANK_POLL }).await;
         }
-    }
-
-    async fn has_an_account(&self) -> bool {
-        let client = &self.0.client;
-        let first = async { client.accounts(AccountId(0), client.clock().await?.latest, 1).await };
-        first.await.is_ok_and(|found| !found.is_empty())
     }
 }
 
@@ -66,57 +58,81 @@ struct Worker<'a> {
 }
 
 impl Worker<'_> {
-    /// Goes through the ranges in order, until it is done, a step fails, or another node has taken over.
-    /// `kept` is where this node's last try ended.
-    async fn run(&mut self, kept: &mut Option<Cursor>) -> Result<(), Error> {
-        let (backfill, client) = (self.backfill, &self.backfill.0.client);
-        let Some(next) = Progress::next(self.stored.as_ref()) else { return Ok(()) };
-        let cursor = match kept.take().filter(|cursor| cursor.has_reached(&next)) {
-            Some(cursor) => kept.insert(cursor),
-            None => kept.insert(Cursor::new(client, next).await),
-        };
-        cursor.read_clocks(client).await?;
-        // A node that cannot take a step stores no heartbeat, and so leaves the scan to the others.
-        cursor.step(backfill).await?;
-        let (reached, positions) = watch::channel(cursor.position());
-        let work = async move {
-            while cursor.position().is_some() && !reached.is_closed() {
-                cursor.step(backfill).await?;
-                reached.send_replace(cursor.position());
-            }
-            Ok(())
-        };
-        let (worked, stored) = join(work, self.keep_storing(positions)).await;
-        stored.and(worked)
-    }
-
-    /// Stores the latest position at each heartbeat, however long a step takes, and when the work has ended.
-    async fn keep_storing(
+    /// Works, unless another node does. `kept` is where this node's last turn ended.
+    async fn take_turn(
         &mut self,
-        mut positions: watch::Receiver<Option<Place>>,
+        stored: Option<Stored>,
+        kept: &mut Option<Cursor>,
     ) -> Result<(), Error> {
-        let mut has_ended = false;
-        loop {
-            let (next_beat, position) = (Instant::now() + HEARTBEAT, positions.borrow().clone());
-            let Some(next) = position else { return self.store(Progress::Done).await.map(drop) };
-            if !self.store(Progress::running(self.stored.as_ref(), next)).await? || has_ended {
+        let (backfill, client) = (self.backfill, &self.backfill.0.client);
+        let progress = stored.as_ref().map(|it| it.progress.clone());
+        if progress != self.stored {
+            (self.stored, self.may_start) = (progress, Instant::now() + TAKEOVER_TIMEOUT);
+        }
+        if let Some(Stored { progress: Progress::UnderWay(scanning), is_true: true, .. }) = &stored
+        {
+            if Instant::now() < self.may_start {
                 return Ok(());
             }
-            let end_of_work = async { while positions.changed().await.is_ok() {} };
-            has_ended = timeout_at(next_beat, end_of_work).await.is_ok();
+            let cursor = match kept.take().filter(|cursor| cursor.has_reached(&scanning.next)) {
+                Some(cursor) => kept.insert(cursor),
+                None => kept.insert(Cursor::new(client, scanning).await),
+            };
+            // A node that cannot take a step stores no heartbeat, and so leaves the scan to the others.
+            cursor.step(client).await?;
+            if self.store(scanning.through, cursor.reached()).await?
+                && !backfill.0.done.initialized()
+            {
+                self.work(cursor, scanning.through).await?;
+            }
+            return Ok(());
+        }
+        let first = match backfill.first_progress(stored.as_ref()).await {
+            Ok(Some(first)) => first,
+            Err(error) if stored.is_some() => return Err(error),
+            // A cluster that is still being founded cannot say whether it is blank.
+            Ok(None) | Err(_) => return Ok(()),
+        };
+        if self.store(first.through, Reached { next: Some(first.next.clone()), records: 0 }).await?
+        {
+            self.work(kept.insert(Cursor::new(client, &first).await), first.through).await?;
+        }
+        Ok(())
+    }
+
+    /// Goes on until the scan is done, all that is left has failed, or another node has taken over. It stores its
+    /// progress at each heartbeat, however long a step takes.
+    async fn work(&mut self, cursor: &mut Cursor, through: Timestamp) -> Result<(), Error> {
+        let (client, reached) = (&self.backfill.0.client, Mutex::new(cursor.reached()));
+        let has_ended = Notify::new();
+        let work = cursor.finish(client, &reached).inspect(|_| has_ended.notify_one());
+        let keep_storing = async {
+            loop {
+                let is_last = timeout(HEARTBEAT, has_ended.notified()).await.is_ok();
+                let latest = reached.lock().clone();
+                if !self.store(through, latest).await? || is_last {
+                    return Ok::<_, Error>(());
+                }
+            }
+        };
+        match select(pin!(work), pin!(keep_storing)).await {
+            Either::Left((worked, keep_storing)) => keep_storing.await.and(worked),
+            Either::Right((stored, _)) => stored,
         }
     }
 
     /// Returns whether the row was still as this node knew it.
-    async fn store(&mut self, new: Progress) -> Result<bool, Error> {
-        let swap = new.replacing(self.stored.as_ref());
-        let Response::Written { refusal, .. } = self.backfill.call(swap).await? else {
-            return Err(Error::Unintelligible);
+    async fn store(&mut self, through: Timestamp, reached: Reached) -> Result<bool, Error> {
+        let (Reached { next, records }, old) = (reached, self.stored.as_ref());
+        let heartbeat = if let Some(Progress::UnderWay(it)) = old { it.heartbeat + 1 } else { 0 };
+        let new = match next {
+            Some(next) => Progress::UnderWay(Scanning { through, next, records, heartbeat }),
+            None => Progress::Finished { through },
         };
-        if refusal.is_none() {
-            self.stored = Some(new);
-            self.backfill.note_progress(self.stored.clone());
+        let is_own = self.backfill.store(&new, old).await?;
+        if is_own {
+            (self.stored, self.may_start) = (Some(new), Instant::now());
         }
-        Ok(refusal.is_none())
+        Ok(is_own)
     }
 }

@@ -129,7 +129,22 @@ pub(super) async fn rows(
     }
 }
 
-async fn page(
+/// Whether a `span` of an index has any row, at `at` or later.
+pub(crate) async fn has_rows(
+    mut span: Span,
+    at: Timestamp,
+    way: (&impl Cluster, Via),
+) -> Result<bool, Failure> {
+    loop {
+        match page(&span, at, way).await? {
+            (rows, Some(next)) if rows.is_empty() => span.start = next,
+            (rows, _) => return Ok(!rows.is_empty()),
+        }
+    }
+}
+
+/// The first rows of a `span` of an index, at `at` or later, and where it goes on.
+pub(super) async fn page(
     span: &Span,
     at: Timestamp,
     (cluster, via): (&impl Cluster, Via),

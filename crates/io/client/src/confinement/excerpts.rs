@@ -2,16 +2,17 @@
 //!
 //! A scan finds those in the accounts' own histories, where each version names the record that caused it. Pointers
 //! alone would not do: a void, an adjustment and a capture with no id leave none, and those of format 9 came late. They
-//! lead only to the captures that take nothing from the tenant, and leave its hold in force.
+//! lead only to the captures that take nothing from the tenant, and leave its hold in force. For format 9, an index of
+//! [`OldCapture`]s leads to those.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_ledger::{excerpt, keys};
+use tally_ledger::{excerpt, keys, pointer::backfill::OldCapture};
 use tally_types::{
     Committed, CommittedBody, DataRequest, Failure, Follow, Head, Key, Outcome, Position, Record,
     Request, Response, ScanKind, Scanned, Set, Span, Timestamp, Value, Version, testhooks::reached,
 };
 
-use super::{Agent, FORBIDDEN, LOOKUP_WINDOW, commits};
+use super::{Agent, FORBIDDEN, INDEX_PAGE, LOOKUP_WINDOW, census, commits};
 use crate::Cluster;
 
 /// A page of a scan ends once the excerpts that it has read take this much.
@@ -19,6 +20,27 @@ const MAX_EXCERPT_BYTES: usize = 1 << 20;
 
 /// An excerpt, its record's key, and the version or the pointer that a scan found it by.
 type Found = (Position, Key, Record);
+
+/// An outsider's record that a scan has come across.
+struct Lead {
+    position: Position,
+    record: Key,
+    /// The key at which its excerpt must be [listed](excerpt::listed_at), to count here.
+    listed_at: Key,
+}
+
+impl Lead {
+    fn new(position: Position, record: Key) -> Self {
+        Self { listed_at: position.key.clone(), position, record }
+    }
+
+    /// A recovery can keep an old capture's row and lose its record, whose id may then be used again.
+    fn lists(&self, excerpt: &Record) -> bool {
+        let is_old_capture = self.listed_at != self.position.key;
+        (!is_old_capture || self.position.at == excerpt.timestamp)
+            && excerpt::listed_at(&self.record, &excerpt.memo).as_ref() == Some(&self.listed_at)
+    }
+}
 
 impl<C: Cluster> Agent<'_, C> {
     /// The record with this key, if it is of a commit.
@@ -94,9 +116,12 @@ impl<C: Cluster> Agent<'_, C> {
         let mut span = whole.clone();
         let mut result = self.scan_some(&mut span, at, kind).await?;
         if !matches!(result, Scanned::Periods(_)) {
+            let mut leads = self.old_captures(&mut span, (after, at)).await?;
             match self.scan_some(&mut span, at, ScanKind::Versions(after)).await? {
                 Scanned::Versions(versions) => {
-                    let leads = self.leads(&span, &result, &versions);
+                    leads.retain(|lead| span.contains(&lead.position));
+                    leads.extend(self.leads(&span, &result, &versions));
+                    leads.sort_by(|one, other| one.position.cmp(&other.position));
                     let found = self.excerpts_of(&mut span, leads).await?;
                     merge(&mut result, &span, found);
                 }
@@ -123,49 +148,80 @@ impl<C: Cluster> Agent<'_, C> {
         Ok(result)
     }
 
-    /// The outsiders' records that a span's `versions` and the pointers on its `page` lead to, in the order of the span.
-    fn leads(
+    /// The outsiders' captures of format 9 in a span and its time. If they are many, it cuts the span short.
+    async fn old_captures(
         &self,
-        span: &Span,
-        page: &Scanned,
-        versions: &[(Key, Version)],
-    ) -> Vec<(Position, Key)> {
-        let mut causes = Vec::new();
+        span: &mut Span,
+        time @ (after, at): (Timestamp, Timestamp),
+    ) -> Result<Vec<Lead>, Failure> {
+        let mut leads: Vec<Lead> = Vec::new();
+        let Some(mut unread) = OldCapture::rows_for(span, at).filter(|_| after < at) else {
+            return Ok(leads);
+        };
+        let Some(whole_at) = self.cluster.old_captures_at(after, self.via).await? else {
+            return Ok(leads);
+        };
+        while unread.start < unread.end {
+            let (rows, next) = census::page(&unread, whole_at, (self.cluster, self.via)).await?;
+            unread.start = next.unwrap_or(unread.end.clone());
+            for (key, head) in rows {
+                let capture = OldCapture::of_row(&key, &head).or(Err(Failure::Unavailable))?;
+                unread.start = unread.start.max(capture.skip(time));
+                let position = capture.position();
+                let is_wanted = after < capture.timestamp && capture.timestamp <= at;
+                if !is_wanted
+                    || !span.contains(&position)
+                    || !self.tenant.may_share(&capture.record)
+                {
+                    continue;
+                }
+                if leads.last().is_some_and(|it| it.position < position)
+                    && leads.len() >= INDEX_PAGE as usize
+                {
+                    span.end = position;
+                    return Ok(leads);
+                }
+                let listed_at = capture.pointer().ok_or(Failure::Unavailable)?;
+                leads.push(Lead { position, record: capture.record, listed_at });
+            }
+        }
+        Ok(leads)
+    }
+
+    /// The outsiders' records that a span's `versions` and the pointers on its `page` lead to.
+    fn leads(&self, span: &Span, page: &Scanned, versions: &[(Key, Version)]) -> Vec<Lead> {
+        let mut leads = Vec::new();
         for (key, version) in versions.iter().filter(|it| keys::parse_account(&it.0).is_some()) {
             let position = Position { key: key.clone(), at: version.head.written };
             let own = self.tenant.outside_causes(version).into_iter();
-            causes.extend(own.map(|cause| (position.clone(), cause)));
+            leads.extend(own.map(|cause| Lead::new(position.clone(), cause)));
         }
-        let by_versions = Set::from_iter(causes.iter().map(|(_, cause)| cause.clone()));
+        let by_versions = Set::from_iter(leads.iter().map(|lead| lead.record.clone()));
         for (key, memo) in commits_on(page).into_iter().filter(|it| span.contains_key(it.0)) {
             let target =
                 self.tenant.outside_target(key, memo).filter(|it| !by_versions.contains(it));
-            causes.extend(target.map(|target| (Position::of(key.clone()), target)));
+            leads.extend(target.map(|target| Lead::new(Position::of(key.clone()), target)));
         }
-        causes.sort_by(|one, other| one.0.cmp(&other.0));
-        causes
+        leads
     }
 
-    /// The excerpts that are listed at these `leads`. If it has to read much for them, it cuts the span short.
-    async fn excerpts_of(
-        &self,
-        span: &mut Span,
-        leads: Vec<(Position, Key)>,
-    ) -> Result<Vec<Found>, Failure> {
-        let lookups = leads.into_iter().map(|(position, cause)| async move {
-            Ok::<_, Failure>(self.excerpt(&cause).await?.map(|record| (position, cause, record)))
+    /// The excerpts that are listed at these `leads`, which are in the order of the span. If it has to read much for them,
+    /// it cuts the span short.
+    async fn excerpts_of(&self, span: &mut Span, leads: Vec<Lead>) -> Result<Vec<Found>, Failure> {
+        let lookups = leads.into_iter().map(|lead| async move {
+            Ok::<_, Failure>(self.excerpt(&lead.record).await?.map(|record| (lead, record)))
         });
         let mut lookups = stream::iter(lookups).buffered(LOOKUP_WINDOW);
         let (mut all, mut bytes, mut last) = (Vec::new(), 0, span.start.clone());
         while let Some(found) = lookups.try_next().await? {
-            let Some((position, cause, record)) = found else { continue };
-            if bytes >= MAX_EXCERPT_BYTES && last < position {
-                span.end = position;
+            let Some((lead, record)) = found else { continue };
+            if bytes >= MAX_EXCERPT_BYTES && last < lead.position {
+                span.end = lead.position;
                 break;
             }
-            (bytes, last) = (bytes + cause.len() + record.memo.len(), position.clone());
-            if excerpt::listed_at(&cause, &record.memo).as_ref() == Some(&position.key) {
-                all.push((position, cause, record));
+            (bytes, last) = (bytes + lead.record.len() + record.memo.len(), lead.position.clone());
+            if lead.lists(&record) {
+                all.push((lead.position, lead.record, record));
             }
         }
         Ok(all)

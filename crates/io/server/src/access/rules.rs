@@ -160,6 +160,8 @@ pub fn of_request(request: &Request) -> Permission {
             DataRequest::Commit(it) if tally_ledger::imported::is_imported(it) => Administer,
             DataRequest::Write(op) if op.key == tally_ledger::keys::origin() => Administer,
             DataRequest::Commit(_) | DataRequest::Write(_) => Write,
+            // `status` shows how far the migration has got.
+            DataRequest::Read { key, .. } if *key == tally_ledger::keys::backfill() => Observe,
             DataRequest::Read { .. }
             | DataRequest::History { .. }
             | DataRequest::HistoryAfter { .. }

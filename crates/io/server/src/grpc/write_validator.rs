@@ -41,7 +41,7 @@ impl WriteValidator {
         Self { gateway, room: Arc::new(Semaphore::new(MAX_LOOKUPS)), shut_for: Arc::default() }
     }
 
-    /// Takes the calls that have a [`Premise`], must be logged or lack pointers out of `admitted`. Each goes on to
+    /// Takes the calls that have a [`Premise`], must be logged or must wait for the backfill out of `admitted`. Each goes on to
     /// the node by itself once that is seen to, so that no other call waits for it. It never waits
     /// for its client, so its permits soon come back.
     pub fn divert(&self, admitted: &mut Vec<Call>, caller: &Caller, calls: &Calls) {
