@@ -287,6 +287,8 @@ impl Coordinator {
         };
         match vote {
             _ if round.ignores(vote_id.op) => {}
+            Ok(Vote::Crowded) if round.excuses(vote_id.op) => {}
+            Ok(Vote::Crowded) => self.abort(vote_id.open, Some(Rejection::Contended), context),
             Ok(_) if round.is_probe() => {
                 reached("probe ended");
                 self.open[vote_id.open].contention.note_probed();

@@ -632,6 +632,8 @@ pub enum Vote {
     },
     /// As `Unprepared`, because another attempt has the row to itself, or is [promoted](Patience::Promoted).
     Excluded,
+    /// As `Unprepared`, because the row served others for as long as the operation may wait. The client tries again.
+    Crowded,
 }
 
 /// How an attempt ended. Rows hear of a decision only once no failure can change it.

@@ -86,10 +86,9 @@ fn known_issue_429_a_sweep_whose_coordinator_keeps_moving_gets_its_turn() {
     scene.verify();
 }
 
-/// They would need over five seconds in all. Their coordinator is in the payer's range, and then in another.
+/// Bug 440. They would need over five seconds in all. Their coordinator is in the payer's range, and then in another.
 #[test]
-#[should_panic(expected = "the sweeps ended as")]
-fn known_issue_440_sweeps_that_find_no_turn_in_a_healthy_cluster_are_overloaded() {
+fn sweeps_that_find_no_turn_in_a_healthy_cluster_are_overloaded() {
     for is_apart in [false, true] {
         let mut scene = far_apart();
         if is_apart {

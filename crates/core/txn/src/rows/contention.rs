@@ -98,7 +98,7 @@ impl Rows {
     pub(super) fn wait(
         &mut self,
         now: Uptime,
-        write: Write,
+        mut write: Write,
         at: Timestamp,
         closing: Closing,
         out: &mut Outbox,
@@ -139,6 +139,7 @@ impl Rows {
         }
 
         reached("write waits on escrow");
+        write.queued_after = write.queued_after.or(row.head.as_ref().map(|head| head.written));
         self.contended.0.insert(write.op.key.clone(), now);
         if closure.is_none() {
             // Later arrivals are stamped above `at`, so the write waits only for the intents that
@@ -149,6 +150,22 @@ impl Rows {
         }
         if let Some(copy) = self.queues.join(attempt, write, closure) {
             copy.writer.reject(Rejection::Unavailable, out);
+        }
+    }
+
+    /// Ends a write that has waited too long. If its row has committed others meanwhile, the row is crowded, and not stuck.
+    #[cold]
+    pub(super) fn time_out(&mut self, write: Write, out: &mut Outbox) {
+        let Write { writer, op, queued_after, .. } = write;
+        let written = self.cache.get(&op.key).and_then(|row| Some(row.head.as_ref()?.written));
+        let has_served = queued_after.is_some() && written > queued_after;
+        if !has_served || self.in_doubt.contains(&op.key) {
+            return writer.reject(Rejection::Unavailable, out);
+        }
+        reached("write found no turn at a crowded row");
+        match writer {
+            Writer::Alone(_) => writer.reject(Rejection::Contended, out),
+            _ => writer.abort_attempt(Vote::Crowded, out),
         }
     }
 

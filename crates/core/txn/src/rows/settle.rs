@@ -318,8 +318,9 @@ impl Rows {
         }
         self.in_doubt = in_doubt;
         for write in self.queues.take_overdue(now, INTENT_WAIT_TIMEOUT) {
-            write.writer.reject(Rejection::Unavailable, out);
-            self.serve_closed_queue(guard, &write.op.key, out);
+            let key = write.op.key.clone();
+            self.time_out(write, out);
+            self.serve_closed_queue(guard, &key, out);
         }
     }
 }

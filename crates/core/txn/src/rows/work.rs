@@ -37,6 +37,8 @@ pub(super) struct Write {
     pub since: Uptime,
     /// Whether it has waited through a drain of its row, and got no answer. See `contention`.
     pub was_passed_over: bool,
+    /// The timestamp of its row's last version when it first joined the row's wait queue, if it has.
+    pub queued_after: Option<Timestamp>,
 }
 
 impl Work {

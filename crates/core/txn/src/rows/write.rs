@@ -27,6 +27,7 @@ struct Try {
     /// When the write arrived.
     since: Uptime,
     was_passed_over: bool,
+    queued_after: Option<Timestamp>,
     closing: Closing,
 }
 
@@ -42,13 +43,9 @@ impl Rows {
         if out.redo.is_full() {
             return writer.reject(Rejection::Overloaded(Overload::RangeLog), out);
         }
-        self.attempt(
-            guard,
-            writer,
-            op,
-            Try { since: guard.uptime, was_passed_over: false, closing: Closing::IfBusy },
-            out,
-        );
+        let (since, closing) = (guard.uptime, Closing::IfBusy);
+        let first = Try { since, was_passed_over: false, queued_after: None, closing };
+        self.attempt(guard, writer, op, first, out);
     }
 
     /// No intent settles behind one that is in doubt. Such rows must not use up the range's limits.
@@ -66,18 +63,20 @@ impl Rows {
     pub(super) fn retry(
         &mut self,
         guard: &mut LeaseGuard,
-        Write { writer, op, since, was_passed_over }: Write,
+        write: Write,
         closing: Closing,
         out: &mut Outbox,
     ) {
-        if guard.uptime - since >= INTENT_WAIT_TIMEOUT {
+        if guard.uptime - write.since >= INTENT_WAIT_TIMEOUT {
             // The write's attempt may be long over. Admitted one by one, such writes would each
             // block the row for nothing.
-            writer.reject(Rejection::Unavailable, out);
+            self.time_out(write, out);
         } else if out.redo.is_full() {
-            writer.reject(Rejection::Overloaded(Overload::RangeLog), out);
+            write.writer.reject(Rejection::Overloaded(Overload::RangeLog), out);
         } else {
-            self.attempt(guard, writer, &op, Try { since, was_passed_over, closing }, out);
+            let Write { writer, op, since, was_passed_over, queued_after } = write;
+            let again = Try { since, was_passed_over, queued_after, closing };
+            self.attempt(guard, writer, &op, again, out);
         }
     }
 
@@ -109,6 +108,7 @@ impl Rows {
             op: op.clone(),
             since: this.since,
             was_passed_over: this.was_passed_over,
+            queued_after: this.queued_after,
         };
         let row = self.cache.fetch(&op.key, out);
         if row.is_full() {
