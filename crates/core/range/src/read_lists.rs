@@ -21,7 +21,7 @@ pub struct StrongRead {
 impl StrongRead {
     /// Whom to answer.
     pub fn caller(&self) -> Caller {
-        Caller { origin: Origin::Client(self.client), id: self.id }
+        Caller::new(Origin::Client(self.client), self.id)
     }
 
     /// The read as any other call.
@@ -52,7 +52,7 @@ impl RowAnswer {
     fn from_effect(effect: Effect) -> Self {
         match effect {
             Effect::Reply(
-                Caller { origin: Origin::Client(client), id },
+                Caller { origin: Origin::Client(client), id, .. },
                 Ok(Response::Row { at, head }),
                 reveals,
             ) => Self { client, id, at, head, reveals },
@@ -62,7 +62,7 @@ impl RowAnswer {
 
     /// Whom it is for.
     pub fn caller(&self) -> Caller {
-        Caller { origin: Origin::Client(self.client), id: self.id }
+        Caller::new(Origin::Client(self.client), self.id)
     }
 
     /// What it reveals by itself.

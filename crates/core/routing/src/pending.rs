@@ -91,6 +91,8 @@ pub(crate) struct Pending<T> {
     pub copies: u32,
     /// The voters that have had their turn at a read of the past.
     pub followers_asked: Vec<NodeId>,
+    /// When the first copy was sent.
+    pub first_sent: Uptime,
     /// When the last copy was sent that had no earlier one in doubt.
     pub held_since: Uptime,
     /// The newest went through a relay.

@@ -363,6 +363,7 @@ impl<T> Router<T> {
             state: RequestState::Sleeping,
             copies: 0,
             followers_asked: Vec::new(),
+            first_sent: Uptime::ZERO,
             held_since: Uptime::ZERO,
             relayed: false,
             via: None,
@@ -414,6 +415,9 @@ impl<T> Router<T> {
         version: Option<RouteVersion>,
     ) {
         let Some(pending) = self.pending.get_mut(&serial) else { return };
+        if pending.copies == 0 {
+            pending.first_sent = now;
+        }
         if !pending.doubts.any() {
             pending.held_since = now;
         }
@@ -425,7 +429,10 @@ impl<T> Router<T> {
             pending.via.map_or((node, forward), |via| (via, Forward::To(node)));
         let id = CallId::new(serial, pending.copies);
         let id = if pending.is_call_in_doubt() { id.in_doubt() } else { id };
-        self.calls.push((first_hop, Call { id, request: pending.request.clone(), forward }));
+        let waited_millis =
+            u16::try_from((now - pending.first_sent).as_millis()).unwrap_or(u16::MAX);
+        let request = pending.request.clone();
+        self.calls.push((first_hop, Call { id, request, forward, waited_millis }));
         if pending.request.is_decision() {
             return self.finish(now, serial, Ok(Response::Done));
         }

@@ -211,7 +211,13 @@ impl Coordinator {
             {
                 out.reject(caller, Rejection::Overloaded(Overload::RangeWaiters))
             }
-            _ => open.waiting.push(Waiting { caller, want, since: guard.uptime }),
+            _ => {
+                if caller.waited_millis > 0 && matches!(want, Want::Commit(_)) {
+                    let waited = Duration::from_millis(caller.waited_millis.into());
+                    open.contention.note_earlier_copy(guard.clock.latest - waited);
+                }
+                open.waiting.push(Waiting { caller, want, since: guard.uptime });
+            }
         }
         if open.is_claimed {
             self.proceed(handle, context);

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use slab::Slab;
 use tally_types::{
-    Attempt, CallId, Failure, Key, NodeId, Position, ProtocolRequest, Record, Rejection, Request,
-    Response, ScanKind, SlabHandle, Span, Timestamp, Uptime, Vote, shrink_slab,
+    Attempt, Call, CallId, Failure, Key, NodeId, Position, ProtocolRequest, Record, Rejection,
+    Request, Response, ScanKind, SlabHandle, Span, Timestamp, Uptime, Vote, shrink_slab,
     testhooks::{Limit, limit},
 };
 
@@ -27,9 +27,21 @@ pub struct Caller {
     pub origin: Origin,
     /// The caller's number for the call.
     pub id: CallId,
+    /// See [`Call::waited_millis`].
+    pub waited_millis: u16,
 }
 
 impl Caller {
+    /// The caller of a call that has not waited anywhere else.
+    pub const fn new(origin: Origin, id: CallId) -> Self {
+        Self { origin, id, waited_millis: 0 }
+    }
+
+    /// The caller of a `call` that came from `origin`.
+    pub fn of(origin: Origin, call: &Call) -> Self {
+        Self { origin, id: call.id, waited_millis: call.waited_millis }
+    }
+
     /// Whether the call is the own of one of these nodes. A call that a node only relays has a tag.
     pub fn is_one_of(self, nodes: &[NodeId]) -> bool {
         let mut nodes = nodes.iter().take(limit(Limit::CellVoters, usize::MAX));

@@ -20,7 +20,7 @@ fn key(name: u8) -> Key {
 }
 
 fn call(number: u64, request: DataRequest) -> TenureInput {
-    TenureInput::Data(Caller { origin: Origin::Client(1), id: CallId(number) }, request)
+    TenureInput::Data(Caller::new(Origin::Client(1), CallId(number)), request)
 }
 
 fn read(number: u64, when: When) -> TenureInput {

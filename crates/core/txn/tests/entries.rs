@@ -28,7 +28,7 @@ fn credit(rows: u64) -> (usize, usize) {
     let zero = Timestamp::ZERO;
     let mut tenure = Tenure::new(guard, Span::of_prefix(1), zero, &Locks::default(), zero, 1);
     let key = |number: u64| Key::concat(&[&[1], &(number % rows).to_be_bytes()]);
-    let caller = |id| Caller { origin: Origin::Client(1), id: CallId(id) };
+    let caller = |id| Caller::new(Origin::Client(1), CallId(id));
 
     let prepare = |tenure: &mut Tenure, guard: &mut LeaseGuard, number| {
         let (id, attempt) = (key(number), Attempt { began: Timestamp(number + 1), incarnation: 7 });

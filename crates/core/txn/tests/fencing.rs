@@ -8,7 +8,7 @@ use tally_txn::{
 };
 use tally_types::*;
 
-const CALLER: Caller = Caller { origin: Origin::Client(1), id: CallId(1) };
+const CALLER: Caller = Caller::new(Origin::Client(1), CallId(1));
 const BEGAN: Timestamp = Timestamp(100_000);
 const NEXT_ENTRY: u64 = 5;
 

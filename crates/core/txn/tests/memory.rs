@@ -4,7 +4,7 @@ use tally_storage::Answer;
 use tally_txn::{Caller, Effect, LeaseGuard, Locks, Origin, Tenure, TimestampAllocator};
 use tally_types::*;
 
-const CALLER: Caller = Caller { origin: Origin::Client(1), id: CallId(1) };
+const CALLER: Caller = Caller::new(Origin::Client(1), CallId(1));
 const USERS_KEY: [u8; 2] = [COLLECTED_PREFIX, 1];
 
 /// A tenure of the keys with one prefix. In the engine, each of them has the value `stored`.

@@ -41,7 +41,7 @@ fn op(action: Action) -> Op {
 }
 
 fn caller(id: u64) -> Caller {
-    Caller { origin: Origin::Client(1), id: CallId(id) }
+    Caller::new(Origin::Client(1), CallId(id))
 }
 
 impl Participant {

@@ -6,7 +6,7 @@ use tally_storage::Answer;
 use tally_txn::{Caller, Effect, LeaseGuard, Locks, Origin, Tenure, TimestampAllocator};
 use tally_types::*;
 
-const CALLER: Caller = Caller { origin: Origin::Client(1), id: CallId(1) };
+const CALLER: Caller = Caller::new(Origin::Client(1), CallId(1));
 
 fn key() -> Key {
     Key::new(&[1])

@@ -23,6 +23,8 @@ pub struct Call {
     pub request: Request,
     /// Whether the receiver is to relay the call.
     pub forward: Forward,
+    /// How long ago the first copy of the request was sent. A commit's place in a row's queue goes by that.
+    pub waited_millis: u16,
 }
 
 /// Whether the receiver of a [`Call`] is to relay it to the leaseholder.
@@ -41,7 +43,7 @@ pub enum Forward {
 impl Call {
     /// A call for the node that it is sent to.
     pub fn new(id: CallId, request: Request) -> Self {
-        Self { id, request, forward: Forward::No }
+        Self { id, request, forward: Forward::No, waited_millis: 0 }
     }
 }
 

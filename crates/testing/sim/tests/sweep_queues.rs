@@ -42,10 +42,9 @@ fn reshape(scene: &mut Scene, position: &Position, change: Reshape) {
     scene.finish(async move { runtime.call(request, Via::RouteWithRetries).await }).unwrap();
 }
 
-/// Its id lies in a range of its own, whose lease moves more often than its payer's queue turns over.
+/// Bug 429. Its id lies in a range of its own, whose lease moves more often than its payer's queue turns over.
 #[test]
-#[should_panic(expected = "it found no turn")]
-fn known_issue_429_a_sweep_whose_coordinator_keeps_moving_gets_its_turn() {
+fn a_sweep_whose_coordinator_keeps_moving_gets_its_turn() {
     let mut scene = far_apart();
     let range = RangeId(1 << 31);
     let position = Position::of(keys::transfer(AccountId(CARD), &id("unlucky")));

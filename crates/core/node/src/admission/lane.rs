@@ -39,7 +39,7 @@ impl Applicant {
     }
 
     pub fn caller(&self) -> Caller {
-        Caller { origin: self.origin, id: self.call.id }
+        Caller::of(self.origin, &self.call)
     }
 
     /// Whether a refusal would not tell its client the outcome.

@@ -89,7 +89,8 @@ impl Node {
             return self.serve(caller, request);
         }
         let now = self.host.uptime;
-        let applicant = Applicant::new(caller.origin, Call::new(caller.id, request), now);
+        let call = Call { waited_millis: caller.waited_millis, ..Call::new(caller.id, request) };
+        let applicant = Applicant::new(caller.origin, call, now);
         if let Some(admitted) = self.admission.queue.offer_relayed(now, applicant) {
             self.serve(caller, admitted.call.request);
         }

@@ -117,8 +117,8 @@ fn sheddable_bytes(reply: &Reply) -> usize {
 
 impl Node {
     /// Takes a call from a client or another node, to serve it or to relay it.
-    pub(super) fn take_call(&mut self, origin: Origin, Call { id, request, forward }: Call) {
-        let caller = Caller { origin, id };
+    pub(super) fn take_call(&mut self, origin: Origin, call: Call) {
+        let (caller, Call { request, forward, .. }) = (Caller::of(origin, &call), call);
         match forward {
             Forward::No => self.serve(caller, request),
             Forward::Try(guess) => self.pass_on(caller, request, Some(guess)),

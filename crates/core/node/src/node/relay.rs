@@ -138,10 +138,8 @@ impl Node {
         if call.id.tag() == OWN_TAG {
             return self.take_call(origin, call);
         }
-        let (caller, taken) = (
-            Caller { origin, id: call.id },
-            self.relay.taken.entry((from, incarnation)).or_default(),
-        );
+        let (caller, taken) =
+            (Caller::of(origin, &call), self.relay.taken.entry((from, incarnation)).or_default());
         if call.request.is_decision() {
             self.take_call(origin, call);
         } else if !is_for_us || !taken.take(call.id) {
@@ -163,7 +161,7 @@ impl Node {
         }
         let caller = (id.since(self.relay.first).and_then(|index| self.relay.settle(index)))
             .or_else(|| self.relay.settle_slow_scans(|scan, _| scan == id).pop());
-        if let Some(Caller { origin, id }) = caller {
+        if let Some(Caller { origin, id, .. }) = caller {
             if let Err(Rejection::Redirect(routes)) = &result {
                 routes.iter().for_each(|route| self.router.learn(route.clone()));
             }
@@ -256,7 +254,12 @@ impl Node {
         }
         reached("call relayed");
         self.counters.relayed += 1;
-        self.outbox.to(to).calls.push(Call { id, request, forward });
+        self.outbox.to(to).calls.push(Call {
+            id,
+            request,
+            forward,
+            waited_millis: caller.waited_millis,
+        });
     }
 
     /// Lets go of the calls whose range has a leader again, or is not going to have one soon.

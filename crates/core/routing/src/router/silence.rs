@@ -23,7 +23,7 @@ impl<T> Router<T> {
         };
         let fresh = self.next_serial();
         let id = CallId::new(self.peers.indirect_ping(node, fresh), 0);
-        let ping = Call { id, request: Request::Ping, forward: Forward::To(node) };
+        let ping = Call { forward: Forward::To(node), ..Call::new(id, Request::Ping) };
         self.calls.extend(relays.into_iter().map(|relay| (relay, ping.clone())));
     }
 

@@ -193,7 +193,7 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, node: NodeId, Call { id, request, forward }: Call) {
+    fn deliver(&mut self, node: NodeId, Call { id, request, forward, .. }: Call) {
         let light = matches!(request, Request::Ping | Request::Range(RangeRequest::Describe(_)));
         let (delay, result) = match self.nodes[&node.0].mood.clone() {
             Mood::Frozen | Mood::Unreachable => return,

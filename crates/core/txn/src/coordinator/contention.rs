@@ -82,8 +82,8 @@ pub(super) struct Contention {
     exclusions: u8,
     /// The operation that was excluded last, until its row has been [probed](Plan::is_probe).
     excluded_op: Option<u32>,
-    /// When the first attempt began that was barred, since the last that aborted rather than wait.
-    barred_since: Option<Timestamp>,
+    /// When it joined a queue that it left through no fault of its own, since the last attempt that aborted rather than wait.
+    queued_since: Option<Timestamp>,
     /// How many attempts were barred, or passed a deadline.
     restamps: u8,
     /// How far ahead of the clock the attempt after such a one is stamped.
@@ -110,7 +110,7 @@ impl Contention {
         // A transfer keeps its age, or it could be turned away for ever. An attempt that may wait
         // with intents does not, since it is the younger that may wait, unless it is promoted.
         let since = self.since.filter(|_| is_promoted || never_waits_with_intents(ops));
-        let since = since.or(self.barred_since).unwrap_or(began);
+        let since = since.or(self.queued_since).unwrap_or(began);
         // An attempt that is stamped ahead is as old as if it were not, or it could close no queue until then.
         let since = since.min(began - self.ahead);
         let backdated_millis = u16::try_from((began - since).as_millis()).unwrap_or(u16::MAX);
@@ -124,7 +124,7 @@ impl Contention {
         if !self.keeps_first_op(blocked, ops) {
             self.first_op = Some(blocked.op);
         }
-        let began = self.barred_since.take().unwrap_or(blocked.attempt.began);
+        let began = self.queued_since.take().unwrap_or(blocked.attempt.began);
         self.since.get_or_insert(began);
         self.last_aborted = Some(blocked.attempt);
         self.aborts += 1;
@@ -142,7 +142,13 @@ impl Contention {
     /// Notes that a range has barred `attempt`. The next keeps its age, and so its place in its first row's queue. At the
     /// back it would wait as long again, and could be barred each time.
     pub fn note_bar(&mut self, attempt: Attempt) {
-        self.barred_since.get_or_insert(attempt.began);
+        self.queued_since.get_or_insert(attempt.began);
+    }
+
+    /// Notes that the client first `sent` the transaction then. Earlier copies may have queued under other tenures, so it
+    /// keeps its age as after a bar. It could otherwise lose its place whenever its coordinator's lease moves.
+    pub fn note_earlier_copy(&mut self, sent: Timestamp) {
+        self.queued_since = Some(self.queued_since.map_or(sent, |since| since.min(sent)));
     }
 
     /// Notes that a reservation lapsed between a sweep's measuring and its last vote, which was stamped this `late` after
