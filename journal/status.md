@@ -243,6 +243,9 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [421](bug-421-libraries-keep-a-cut-off-node.md) | The libraries stayed on a cut-off node |
 | [422](bug-422-libraries-refuse-large-batches.md) | The libraries refused large batches |
 | [428](bug-428-comparison-waits-in-turn.md) | `range verify` hashed a merged range once for each range that it had absorbed |
+| [429](bug-429-place-lost-with-the-coordinator.md) | A queued write lost its place whenever its coordinator's lease moved |
+| [440](bug-440-queue-is-unavailable.md) | A write that found no turn on a busy account was `unavailable` |
+| [443](bug-443-current-disk-on-an-old-machine.md) | A current disk counted as forgotten on its node's earlier machine |
 | [430](bug-430-go-passes-on-headers.md) | Go passed on the gRPC headers of its caller's context |
 | [435](bug-435-outage-behind-a-cache.md) | A test of the archive's outage could fail by chance |
 | [441](bug-441-apply-meets-its-own-lock.md) | `recover apply` could fail to lock a log that it had just closed |
