@@ -45,4 +45,6 @@ The feed has a pool of clients of its own, which the old gate did not cover. Bot
 
 ## The wait
 
-[docs/measurements/migration.md](../docs/measurements/migration.md) has the figures.
+[docs/measurements/migration.md](../docs/measurements/migration.md) has the figures: about a microsecond of CPU for each plain transfer, and about 25 for each pointer, on three replicas.
+The old scan took 18 s for 2 million transfers, on one busy node. It was not run beside the new one. What the side-by-side reads and the kept records gain, each by itself, was not measured.
+Books of 2fc6029d waited 0.3 s longer than after a plain restart, at a load average of 177. Where that time goes was not looked into.
