@@ -90,13 +90,16 @@ func (c *Client) keepStream() {
 		if failures++; failures < len(c.nodes) && refusal.isTransient() {
 			continue
 		}
-		// Callers get to know why, and try again themselves if that could help.
-		for waiting := len(c.queue); waiting > 0; waiting-- {
-			if a := <-c.queue; a.claimed.CompareAndSwap(false, true) {
-				a.done <- result{problem: refusal}
-			}
-		}
+		c.refuseQueued(refusal)
 		c.pause(c.life, reconnectPause)
+	}
+}
+
+// refuseQueued tells the waiting callers why no stream opened. They try again themselves if that could help.
+// It claims no attempt, since a caller whose time runs out just then would take its attempt for sent.
+func (c *Client) refuseQueued(refusal *Error) {
+	for waiting := len(c.queue); waiting > 0; waiting-- {
+		(<-c.queue).done <- result{problem: refusal}
 	}
 }
 
