@@ -37,7 +37,7 @@ At level 1 and in 64 parts it took 590 s, with much the same largest part, so it
 It took under four minutes of a nearly idle machine, and all Rust waited for it. Now it compiles beside Rust, and only links wait. The lints never compile it.
 A lower level of optimisation was not tried, since the same library ships.
 
-`make demo` has a profile of its own, at level 1 and without SQL, so it cannot replace the binary that `make build` left.
+`make demo` has a profile of its own, at level 1 and without SQL, so it cannot replace the binary that `make build` left. Its Rust takes 32 minutes of CPU.
 
 ## The gate
 
@@ -59,6 +59,7 @@ A lower level of optimisation was not tried, since the same library ships.
 
 The first whole run, at a load average of over 400, found a race in the Go library. With no node to be had, the goroutine that refused a queued request marked it as taken.
 A caller whose deadline passed just then reported `outcome_unknown` for a write that was never sent. A refusal now marks nothing, as `TestARefusalThatArrivesTooLateLeavesNoDoubt` checks.
+In that run `test-openapi` failed too: a lease took 10.55 s to move, and Schemathesis allows any answer ten. That limit was left as it is. The run was stopped with the Rust tests half done and none failed.
 
 Two wrong guesses were dropped after measuring. Merging the test programs would gain little: the 35 small ones take 118 s of CPU together, side by side. And no loop over seeds needs splitting, as the longest takes 93 s.
 
