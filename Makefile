@@ -13,7 +13,7 @@ LINTS := lint-rust lint-scripts lint-dependencies
 OUTSIDE := test-clients test-openapi test-console test-s3 test-monitoring
 TESTS := test-processes test-conformance test-simulated test-faults $(OUTSIDE) test-docs test-go
 
-.PHONY: build build-pgo demo test lint lint-text $(LINTS) $(TESTS) test-programs libraries test-tools lint-tools
+.PHONY: build build-pgo demo test lint lint-text $(LINTS) $(TESTS) test-programs test-runner libraries test-tools lint-tools
 .PHONY: specimens advisories faults conformance scenarios upgrade runbook large-models compare-postgres compare-queries setup
 
 ## Leaves target/release/tallydb. Built alone, it gets none of the simulator's planted bugs.
@@ -37,7 +37,7 @@ demo: setup
 ## Runs the lints and the tests. The first failure ends the lints and the build, but every test runs.
 test: lint-text
 	@$(MAKE) --no-print-directory test-tools
-	@PREPARED=yes scripts/stages.sh $(LINTS) libraries test-programs
+	@PREPARED=yes scripts/stages.sh $(LINTS) libraries test-programs test-runner
 	@PREPARED=yes scripts/stages.sh --keep-going $(TESTS)
 
 ## Checks the format, the documents, clippy's lints, rustdoc's links, the dependencies and the scripts.
@@ -79,6 +79,10 @@ lint-dependencies:
 # Lints and tests each client library, and installs it from its package.
 libraries:
 	clients/tests/install.sh
+
+# Compiles cargo-nextest, once for a machine.
+test-runner:
+	nice $(CARGO) nextest --version
 
 # It yields to the lints, so that their verdict comes early. The binary that it leaves has the simulator's
 # test hooks, all of them off. The nightly jobs test the one that ships.
