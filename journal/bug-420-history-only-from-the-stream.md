@@ -35,4 +35,4 @@ Both were real, and `clients/tests/strangers.py` stages them with stand-in nodes
 - **Only the start of an id.** A library now keeps that, sends it back, and replaces it only with an id that begins so. Its `history` gives the same text, since a stored start still holds a later run to the cluster, and nothing would not.
 - **A request that left before any history was known.** Each reply's history is now compared with the one that is held. A stream of another is closed before anything is sent on it. A unary answer of another counts as lost, so its retry has the header, and a write stays in doubt.
 
-One hole is left by design. If a client's addresses lead to two clusters, and its very first call is a batch too large for the stream, that batch can be applied in both. Closing it would make every client wait for a stream before its first unary call.
+One hole was left: a very first call that is a batch too large for the stream. That is [bug 485](bug-485-first-batch-in-two-clusters.md).

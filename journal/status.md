@@ -216,6 +216,7 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [413](bug-413-import-frees-an-old-declines-id.md) | An import freed the id of a decline of 0.1.0 |
 | [417](bug-417-lab-recover-waits-for-a-leaver.md) | `lab recover` waited for a decommissioned node |
 | [420](bug-420-history-only-from-the-stream.md) | The libraries learned their history only from the stream |
+| [485](bug-485-first-batch-in-two-clusters.md) | A library's first large batch could be paid in two clusters |
 | [423](bug-423-short-timeout-on-an-idle-feed.md) | A library with a short timeout got `unavailable` from an idle feed |
 | [438](bug-438-second-plan.md) | A second recovery plan preferred a disk with an abandoned plan, and opened without payments that kept disks held |
 | [436](bug-436-root-leaves-the-owners-token.md) | After a start as root, a rollback went unnoticed |

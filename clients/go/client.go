@@ -190,6 +190,9 @@ func (c *Client) sendLargeBatch(ctx context.Context, batch *pb.CreateTransfersRe
 	}
 	began := time.Now()
 	return c.retry(ctx, writes, func(ctx context.Context) (*pb.StreamAnswer, *Error) {
+		if c.History() == "" {
+			return nil, c.learnHistory(ctx)
+		}
 		node, results := c.unaryNode.Load(), &pb.CreateTransfersResponse{}
 		if problem := c.invoke(ctx, node, pb.Ledger_CreateTransfers_FullMethodName, batch, results, unbounded, began); problem != nil {
 			return nil, problem
@@ -200,6 +203,15 @@ func (c *Client) sendLargeBatch(ctx context.Context, batch *pb.CreateTransfersRe
 		}
 		return answer, nil
 	})
+}
+
+// learnHistory stands in for a try at a unary write, which with no history could commit in two clusters.
+func (c *Client) learnHistory(ctx context.Context) *Error {
+	request, answer := &pb.GetPeriodsRequest{}, &pb.Periods{}
+	if problem := c.invoke(ctx, c.unaryNode.Load(), pb.Ledger_GetPeriods_FullMethodName, request, answer, 0, time.Now()); problem != nil {
+		return problem.withoutDoubt()
+	}
+	return &Error{Code: ErrUnavailable.Code, Detail: "the history was not known yet"}
 }
 
 // unbounded is the work of a call that may take all the time that its caller has. Its node is probed.

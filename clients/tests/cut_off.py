@@ -11,7 +11,7 @@ from typing import Any
 
 import grpc
 from driver import Driver
-from ordered_tries import RECEIPT, field, large_transfers, outcome
+from ordered_tries import HEADERS, RECEIPT, field, large_transfers, outcome
 
 # The fields of a StreamRequest, and of a StreamAnswer.
 TAG, CREATE_TRANSFER, GET_ACCOUNT = 1, 2, 3
@@ -66,7 +66,7 @@ class Nodes:
 
     async def start(self, node: int) -> tuple[Any, str]:
         async def exchange(messages: AsyncIterator[bytes], context: Any) -> None:
-            await context.send_initial_metadata([("node", str(node))])
+            await context.send_initial_metadata(HEADERS)
             async for message in messages:
                 for _, encoded in fields(message):
                     request = dict(fields(encoded))
@@ -78,9 +78,10 @@ class Nodes:
                 await asyncio.Future()
             return field(1, outcome("unavailable" if self.is_faulty(node) else RECEIPT))
 
-        async def get_periods(_request: bytes, _context: Any) -> bytes:
+        async def get_periods(_request: bytes, context: Any) -> bytes:
             if node == self.faulty:
                 await asyncio.Future()
+            await context.send_initial_metadata(HEADERS)
             return b""
 
         unary = grpc.unary_unary_rpc_method_handler

@@ -17,6 +17,7 @@ Try = list[str] | str
 LOST, RECEIPT = "lost", "receipt"
 # Before a try's answer, the node sends heartbeats or answers probes for longer than the silence allowed.
 SLOW, SILENCE_MS = "slow", 10_000
+HEADERS = [("tallydb-history", "books@1")]
 # The answers to the tries, and what the library must make of them.
 CASES: list[tuple[list[Try], list[str]]] = [
     ([["invalid", "forbidden", RECEIPT]], ["invalid", "forbidden", RECEIPT]),
@@ -73,7 +74,7 @@ async def play(driver: Driver, tries: list[Try], transfers: list[dict[str, Any]]
     probes: asyncio.Queue[None] = asyncio.Queue()
 
     async def exchange(requests: AsyncIterator[bytes], context: Any) -> None:
-        await context.send_initial_metadata([("node", "1")])
+        await context.send_initial_metadata(HEADERS)
         async for request in requests:
             if tries[0] == SLOW:
                 del tries[0]
@@ -95,8 +96,11 @@ async def play(driver: Driver, tries: list[Try], transfers: list[dict[str, Any]]
             await context.abort(grpc.StatusCode.UNAVAILABLE, "", trailers)
         return b"".join(field(1, outcome(code)) for code in answer)
 
-    async def get_periods(_request: bytes, _context: Any) -> bytes:
-        probes.put_nowait(None)
+    async def get_periods(_request: bytes, context: Any) -> bytes:
+        await context.send_initial_metadata(HEADERS)
+        # Without that header it is no probe, but the read by which a library learns the history.
+        if "tallydb-history-seen" in dict(context.invocation_metadata()):
+            probes.put_nowait(None)
         return b""
 
     unary = grpc.unary_unary_rpc_method_handler

@@ -11,7 +11,7 @@ from typing import Any
 import grpc
 from cut_off import A_RECEIPT, CREATE_TRANSFER, TAG, fields, payment
 from driver import CallFailed, Driver
-from ordered_tries import field
+from ordered_tries import field, large_transfers
 
 # For each field of a StreamRequest that asks for a list, the field of the StreamAnswer.
 LISTS = {6: 7, 15: 12, 22: 21, 23: 12}
@@ -27,6 +27,7 @@ class Node:
         self.stream_history: str | None = None
         self.is_asked_to_stream, self.may_stream = asyncio.Event(), asyncio.Event()
         self.payments = 0
+        self.histories_of_batches: list[str | None] = []
 
     async def admit(self, history: str, context: Any) -> None:
         seen = dict(context.invocation_metadata()).get("tallydb-history-seen", "")
@@ -51,13 +52,21 @@ class Node:
         await self.admit(self.history, context)
         return b""
 
+    async def large_batch(self, request: bytes, context: Any) -> bytes:
+        self.histories_of_batches.append(dict(context.invocation_metadata()).get("tallydb-history-seen"))
+        return await self.unary(request, context)
+
 
 @asynccontextmanager
 async def connected(driver: Driver, node: Node) -> AsyncIterator[None]:
     unary = grpc.unary_unary_rpc_method_handler(node.unary)
     services = {
         "tallydb.v1.LedgerStream": {"Exchange": grpc.stream_stream_rpc_method_handler(node.exchange)},
-        "tallydb.v1.Ledger": {"RunAudit": unary},
+        "tallydb.v1.Ledger": {
+            "RunAudit": unary,
+            "GetPeriods": unary,
+            "CreateTransfers": grpc.unary_unary_rpc_method_handler(node.large_batch),
+        },
         "tallydb.v1.Changes": {"ListChanges": unary},
     }
     server = grpc.aio.server(handlers=[grpc.method_handlers_generic_handler(*it) for it in services.items()])
@@ -107,6 +116,13 @@ async def leaves_a_stream_that_was_opening(driver: Driver) -> None:
         assert node.payments == 0
 
 
+async def holds_a_large_first_batch_to_one_cluster(driver: Driver) -> None:
+    """Bug 485. No stream has named the history, and without one a retry could commit in another cluster."""
+    async with connected(driver, node := Node("old@1")):
+        await driver.call("transferInOrder", transfers=large_transfers(2))
+    assert node.histories_of_batches == ["old@1"], driver.name
+
+
 async def needs_cursors(driver: Driver) -> None:
     async with connected(driver, node := Node("old@1")):
         node.may_stream.set()
@@ -120,4 +136,5 @@ async def needs_cursors(driver: Driver) -> None:
 async def check(driver: Driver) -> None:
     await keeps_to_part_of_an_id(driver)
     await leaves_a_stream_that_was_opening(driver)
+    await holds_a_large_first_batch_to_one_cluster(driver)
     await needs_cursors(driver)

@@ -454,7 +454,9 @@ export class Client {
       results: pb.CreateTransfersResponse.decode(answer),
     });
     const tryOnce = (msLeft: number) =>
-      this.#connection.call(method, encoded, parse, msLeft, Infinity, timeoutMs - msLeft);
+      this.#connection.history
+        ? this.#connection.call(method, encoded, parse, msLeft, Infinity, timeoutMs - msLeft)
+        : this.#connection.learnHistory(msLeft);
     return withRetries("write", timeoutMs, tryOnce);
   }
 

@@ -158,6 +158,13 @@ export class Connection {
     });
   }
 
+  /** Stands in for a try at a unary write, which with no history could commit in two clusters. */
+  async learnHistory(timeoutMs: number): Promise<TallyError> {
+    const result = await this.call(PROBE_METHOD, PROBE, asIs, timeoutMs, 0, 0);
+    if (result instanceof TallyError) return withoutDoubt(result);
+    return new TallyError("unavailable", "the history was not known yet");
+  }
+
   /**
    * Learns the history from a reply, or refuses a reply of another one. Such a reply answers a request
    * that left before the history was known, so the next try settles the matter.
@@ -242,8 +249,7 @@ export class Connection {
     for (const attempt of stream.unanswered.values()) attempt.settle(unknown);
     stream.unanswered.clear();
     if (!stream.isOpen) {
-      this.refusal =
-        ending.code === "outcome_unknown" ? new TallyError("unavailable", ending.detail) : ending;
+      this.refusal = withoutDoubt(ending);
       if (!ending.isTransient) this.failWaiting(ending);
     }
     const next = (this.streamNode + 1) % this.nodes.length;
@@ -312,6 +318,11 @@ export class Connection {
     stopWatchdog(stream);
     if (stream.unanswered.size > 0) this.startWatchdog(stream);
   }
+}
+
+/** For a request that was never sent, or that changes nothing. */
+function withoutDoubt(error: TallyError): TallyError {
+  return error.code === "outcome_unknown" ? new TallyError("unavailable", error.detail) : error;
 }
 
 function saysNotNow(result: StreamAnswer | Buffer | TallyError): boolean {

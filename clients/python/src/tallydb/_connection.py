@@ -113,6 +113,8 @@ class Connection:
         with self._lock:
             if self._is_closed:
                 on_result(Closed("the client has been closed"))
+            elif call.method and call.is_write and self.history is None:
+                self._learn_history(timeout, on_result)
             elif call.method:
                 self._send_unary(call, timeout, on_result)
             else:
@@ -126,6 +128,16 @@ class Connection:
             if self._waiting.pop(call.tag, None) is None:
                 return OutcomeUnknown("no answer came in time")
             return copy.copy(self._refusal) or Unavailable("no node took the request in time")
+
+    def _learn_history(self, timeout: float, on_result: OnResult) -> None:
+        """Stands in for a try at a unary write, which with no history could commit in two clusters."""
+
+        def finish(result: Any) -> None:
+            if isinstance(result, OutcomeUnknown):
+                result = Unavailable(result.detail)
+            on_result(result if isinstance(result, Error) else Unavailable("the history was not known yet"))
+
+        self._send_unary(Call(0, b"", False, bytes, PROBE_METHOD, work_seconds=0), timeout, finish)
 
     def _send_unary(self, call: Call[Any], timeout: float, on_result: OnResult) -> None:
         node, began = self._unary_node, time.monotonic()

@@ -563,7 +563,10 @@ public final class Client implements AutoCloseable {
       Effect effect, String method, byte[] encoded, Function<byte[], T> parse, Duration work) {
     long nanos = timeout.toNanos();
     LongFunction<CompletableFuture<T>> tryOnce =
-        left -> connection.call(method, encoded, parse, left, work, nanos - left);
+        left ->
+            effect == WRITE && connection.history() == null
+                ? connection.learnHistory(left)
+                : connection.call(method, encoded, parse, left, work, nanos - left);
     return new Retries<>(effect, timeout, tryOnce).run();
   }
 

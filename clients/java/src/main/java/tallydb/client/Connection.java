@@ -147,6 +147,19 @@ final class Connection {
     return call.result;
   }
 
+  /** Stands in for a try at a unary write, which with no history could commit in two clusters. */
+  <T> CompletableFuture<T> learnHistory(long timeoutNanos) {
+    var result = new CompletableFuture<T>();
+    call(PROBE_METHOD, new byte[0], Function.identity(), timeoutNanos, Duration.ZERO, 0)
+        .whenComplete(
+            (answer, error) ->
+                result.completeExceptionally(
+                    error instanceof TallyException it
+                        ? withoutDoubt(it)
+                        : new TallyException(Code.UNAVAILABLE, "the history was not known yet")));
+    return result;
+  }
+
   /** For a request that was never sent, or that changes nothing. */
   static TallyException withoutDoubt(TallyException error) {
     boolean inDoubt = error.code() == Code.OUTCOME_UNKNOWN;
