@@ -23,6 +23,9 @@ Whatever had no `://` was a path, and nearly any text is one.
 
 `archive/src/place.rs` checks each place where it is typed: in flags, and in a node's settings. A place that was resolved or stored, as in a manifest, is not checked again. A colon in a time of day passes, since people name folders by date.
 
+A second tester (a model) found more forms that were "Saved" (bug 486). `10.0.0.12:80/books` passed for a time of day. The others were a mistyped colon or tilde, a placeholder such as `{{dir}}` or `<path>`,
+and the `=` of `--to =/mnt`. Those are refused too. `books/night-$day` is not, since it may be meant, and still lies in the intended folder.
+
 ## Cost
 
 A setting with such a name must be changed before the node starts. A mistake that leaves a plausible path, such as `s3/books`, cannot be told.

@@ -5,7 +5,7 @@
 //! `data_dir` for another folder would start empty. A name that is refused can still be had: `./` before it
 //! says that it is meant as it stands.
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 use crate::{Error, Result};
 
@@ -86,10 +86,12 @@ fn check_path(path: &str) -> Result<()> {
     let (first, rest) = path.split_once('/').unwrap_or((path, ""));
     let problem = match first {
         "" | "." | ".." => None,
-        _ if first.starts_with('~') => Some("has a `~` that no shell has expanded"),
+        _ if first.starts_with(['~', '～']) => Some("has a `~` that no shell has expanded"),
         _ if first.starts_with(QUOTES) => Some("has quotes that no shell has taken off"),
         _ if first.contains('\\') => Some("looks like a path of Windows"),
         _ if first.starts_with('%') => Some("has a variable that no shell has expanded"),
+        _ if first.starts_with(['{', '<']) => Some("has a placeholder that was not filled in"),
+        _ if first.starts_with('=') => Some("has the `=` of its flag"),
         _ if rest.starts_with('/') || has_scheme_or_host(first) => Some(
             "looks like a URL or another machine's path, but would be a folder in the current one",
         ),
@@ -124,12 +126,17 @@ fn unexpanded(name: &str) -> Option<&'static str> {
     has_variable.then_some("has a variable that no shell has expanded")
 }
 
-/// Whether it has a colon that is not in a time of day, such as `nightly-02:30`.
+/// Whether it has a colon that is not in a time of day, such as `nightly-02:30`, or ends in a mistyped one.
 fn has_scheme_or_host(name: &str) -> bool {
+    if name.ends_with([';', '：']) || name.parse::<SocketAddr>().is_ok() {
+        return true;
+    }
     let digits =
         |text: &mut dyn Iterator<Item = char>| text.take_while(char::is_ascii_digit).count();
     name.match_indices(':').any(|(at, _)| {
-        digits(&mut name[..at].chars().rev()) < 2 || digits(&mut name[at + 1..].chars()) != 2
+        let rest = &name[at + 1..];
+        let has_minutes = digits(&mut rest.chars()) == 2 && rest[..2] < *"60";
+        digits(&mut name[..at].chars().rev()) < 2 || !has_minutes
     })
 }
 
@@ -151,11 +158,12 @@ mod tests {
     use super::*;
 
     #[rustfmt::skip]
-    const NO_PATHS: [&str; 25] = [
+    const NO_PATHS: [&str; 34] = [
         "", " ", " /mnt/books", "/mnt/books\r", "./books ", "\u{feff}/mnt/books", "~", "~/books", "~alice/books",
         "$HOME/books", "${books}", "$books/a", "/mnt/$USER/books", "/mnt/books-$(date +%F)", "%TEMP%/books",
         "\"/mnt/books\"", "“books”", "s3:/books", "s3:books", "s3//books", "file:/mnt/books", "host:/mnt/books",
-        "10.0.0.12:9000/books", "C:\\books", "\\\\server\\books",
+        "10.0.0.12:9000/books", "C:\\books", "\\\\server\\books", "10.0.0.12:80/books", "10.0.0.12:22/books",
+        "minio01:80/books", "s3;/books", "s3：/books", "～/books", "{{ dir }}/books", "<path>", "=/mnt/books",
     ];
     #[rustfmt::skip]
     const PATHS: [&str; 13] = [
