@@ -32,7 +32,7 @@ pub struct Config {
     /// This node's zone, counted from 1.
     #[arg(long, env = "TALLYDB_ZONE", default_value_t = 1)]
     pub zone: u16,
-    /// The zones of each region, such as '[[1,2],[3,4],[5]]', or `one` if all are in one region. With three
+    /// The zones of each region, such as `[[1,2],[3,4],[5]]`, or `one` if all are in one region. With three
     /// regions or more, every commit is on disks in two. The same on every node, and required unless the
     /// cluster has one node.
     #[arg(long, env = "TALLYDB_REGIONS", value_name = "TABLE")]
