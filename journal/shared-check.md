@@ -53,6 +53,25 @@ On a machine that was starved by other work, with eight threads, so only CPU and
 
 So it takes 30% more CPU, for the first pass, the list of starts and the split legs. The lab's history had 23 bytes for an event, and 39 more were spilled.
 
+## What it gains
+
+On 32 cores with one disk, 71cbed04 against 2fc6029d. The first history is from each of [three runs](where-the-time-goes.md) at 150,000 a second. The second was made up by
+`crates/testing/checker/examples/long_history.rs`, with the standard mix's shape, and each check of it ran once.
+
+| History | Checked by | Seconds | CPU, s | Memory, MiB |
+|---|---|---|---|---|
+| 5 million transfers with their reads, on 5 million accounts; 745 MiB | 2fc6029d | 9.8, 9.2, 7.2 | 33, 32, 31 | 2,867, 2,861, 2,920 |
+| | Shards | 2.6, 2.6, 2.8 | 51, 50, 50 | 3,909, 3,337, 3,707 |
+| 100 million with their reads, on 60 million accounts; 16 GiB | 2fc6029d | Stopped after 200 | | |
+| | Shards | 66 | 953 | 7,510 |
+| | Four groups of 8 threads, joined by TCP | 84 | | 5,030 in all |
+
+Memory now goes with the number of threads, so on 32 cores a short history takes more than it did, and more CPU too. The four groups ran in the example, which has the system's allocator.
+
+Each group had 142 million events, where each of ten load machines would have 102 million after five minutes at 600,000 a second.
+But the merchant's shard would have 54 million credits, against 30 million here. So by extrapolation that check takes 60 s if the time goes with the events, and 150 s if all of it is the merchant's.
+The stages were not timed apart, and the groups shared one disk. Each machine would also send about 4 GB.
+
 ## What is left
 
 - The merchant's shard has 30% of all credits, and one core replays it. That core is the limit once there are many machines.
