@@ -112,17 +112,19 @@ async fn ranges_are_read_side_by_side_and_only_once() {
     assert_eq!((books.most_scans, books.records_read), (20, COMMITS + 1));
 }
 
-/// The node that takes over has not seen the declines that the first pass has gone by.
+/// The node that takes over has not seen the declines that the first pass has gone by. There are far more ranges than are read
+/// at once, so that some heartbeat falls between the end of the first and the end of the last.
 #[tokio::test(start_paused = true)]
 async fn a_takeover_misses_nothing_in_any_range() {
-    let mut books = old_books(40, 1000);
-    for payer in 1..=40 {
+    let mut books = old_books(400, 100);
+    for payer in 1..=400 {
         books.record(joint(&format!("-{payer}"), payer).request(), Timestamp(1), DECLINED);
     }
     let (books, nodes) = start(books);
     let has_moved = |next| next > (Pass::Debits, keys::start_of(AccountId(2)));
-    wait_until(&books, |books| books.progress().and_then(|it| it.next()).is_some_and(has_moved))
+    wait_until(&books, |books| books.progress().is_some_and(|it| it.next().is_none_or(has_moved)))
         .await;
+    assert!(!books.lock().is_done(), "the scan ended before its node could be stopped");
     nodes[books.lock().worker].task.abort();
     wait_until(&books, Books::is_done).await;
 }
