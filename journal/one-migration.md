@@ -17,7 +17,15 @@ An account's history has no declines, and no captures that took nothing from it.
 
 ## Which books wait
 
-Nothing says which format began the books. Ranges' states were converted in place, and a restore brings old books into a new cluster. So the scan gets a bound, above all that format 9 can have stored, and newer books have next to nothing below it.
+The books do not say which format began them. Ranges' states were converted in place, and a restore brings old books into a new cluster. But two facts together prove that they are newer:
+
+- **The cluster's id is the hash of its name.** Only `init` and `recover` give such an id, and format 9 had neither. Its clusters keep the time of their founding as their id, which lacks the hash's top bit.
+- **The history has no gap.** Every recovery and every restore leaves one, in formats 10 and 11 too. So `init` founded this cluster, and the books began in it.
+
+A node has both without a leader or the archive: the id is in its store, and any replica tells a final history. It opens its gate at once, and then stores `Unneeded`, so that `status` and later backups know too.
+The form of the name is no proof, since 0.1.0 allowed any name. Nor is the row's first version, which formats 10 and 11 wrote in the same way for old books.
+
+For all other books the scan gets a bound, above all that format 9 can have stored, and newer books have next to nothing below it.
 
 | The row of progress | The bound |
 |---|---|
@@ -30,7 +38,8 @@ The first design took the row's last version. But format 11 wrote the row again,
 
 Finding the books blank and storing so are two steps, and a whole restore can come between them. So that progress is believed only if no gap of the history had ended before it.
 
-**What newer books still pay.** Their first start on this release looks at their first moments, in every range of accounts. If the archive has those and is away, or such a range has no leader, payments wait.
+**What newer books still pay.** The first design had no such proof, and all newer books waited. Now only those wait that came by a restore or a recovery, since a gap says nothing of how its parent began.
+Their first start on this release looks at their first moments, in every range of accounts. If the archive has those and is away, or such a range has no leader, payments wait.
 Letting them pass in that case was weighed. For books of 0.1.0 it would bring bug 388 back, and the look is the only way to tell the two apart.
 
 ## The scan
@@ -47,4 +56,4 @@ The feed has a pool of clients of its own, which the old gate did not cover. Bot
 
 [docs/measurements/migration.md](../docs/measurements/migration.md) has the figures: about a microsecond of CPU for each plain transfer, and about 25 for each pointer, on three replicas.
 The old scan took 18 s for 2 million transfers, on one busy node. It was not run beside the new one. What the side-by-side reads and the kept records gain, each by itself, was not measured.
-Books of 2fc6029d waited 0.3 s longer than after a plain restart, at a load average of 177. Where that time goes was not looked into.
+Before the proof, books of 2fc6029d waited 0.3 s longer than after a plain restart, at a load average of 177. Where that time goes was not looked into.

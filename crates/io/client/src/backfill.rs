@@ -6,7 +6,7 @@ mod cursor;
 mod progress;
 mod scan;
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
 use tally_ledger::{
     Error, keys,
@@ -33,7 +33,9 @@ pub struct Backfill(Arc<State>);
 #[derive(Debug)]
 struct State {
     client: Client,
-    /// When it was stored as done. A look at this is all that a request costs from then on.
+    has_minted_name: HasMintedName,
+    /// When it was stored as done, or as anything if the books are newer. A look at this is all that a request costs
+    /// from then on.
     done: SetOnce<Timestamp>,
     /// Set once the books are known to have any progress, and so not to be blank.
     has_begun: SetOnce<()>,
@@ -44,12 +46,35 @@ struct State {
     has_old_captures: OnceCell<bool>,
 }
 
+struct HasMintedName(Box<dyn Fn() -> bool + Send + Sync>);
+
+impl fmt::Debug for HasMintedName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0().fmt(f)
+    }
+}
+
 impl Backfill {
-    /// `client` must be a node's own, since no other may write pointers.
-    pub fn new(client: Client) -> Self {
+    /// `client` must be a node's own, since no other may write pointers. `has_minted_name` says whether the node knows that `init`
+    /// or `recover` founded its cluster. Format 9 had neither command.
+    pub fn new(client: Client, has_minted_name: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        let has_minted_name = HasMintedName(Box::new(has_minted_name));
         let (done, has_begun, through, blank_at, has_old_captures) = Default::default();
         let client = client.ahead_of_backfill();
-        Self(Arc::new(State { client, done, has_begun, through, blank_at, has_old_captures }))
+        Self(Arc::new(State {
+            client,
+            has_minted_name,
+            done,
+            has_begun,
+            through,
+            blank_at,
+            has_old_captures,
+        }))
+    }
+
+    /// Whether the node knows of a migration that has begun and is unfinished.
+    pub fn is_under_way(&self) -> bool {
+        self.0.has_begun.initialized() && !self.0.done.initialized()
     }
 
     /// Whether `request` must [wait](Self::wait).

@@ -41,6 +41,7 @@ use crate::{
     health::Health,
     history::{self, KnownHistory},
     metrics::Metrics,
+    peer::Peers,
     proto::Problem,
     request_context::within_clients,
     slots::{Slot, Slots},
@@ -86,7 +87,7 @@ impl Api {
         tokio::spawn(slow_log::log_commits(health.inbox.clone(), config.slow_commit));
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
-        let backfill = start_backfill(for_feeds);
+        let backfill = start_backfill(for_feeds, health.peers.clone());
         [&gateway, for_feeds].into_iter().for_each(|pool| pool.wait_for(backfill.clone()));
         let tokens = authorizer.clone();
         gateway.mediate_by(Mediator::new(move || tokens.tenants()));
@@ -181,11 +182,12 @@ async fn look_for_tenants(gateway: Client) {
     }
 }
 
-fn start_backfill(client: &Client) -> Backfill {
+fn start_backfill(client: &Client, peers: Arc<Peers>) -> Backfill {
     let warn = |error: &Error| {
         tracing::warn!(%error, "the migration of the books has failed, and goes on; payments wait for it");
     };
-    let backfill = Backfill::new(client.clone());
+    let backfill = Backfill::new(client.clone(), move || peers.has_minted_name());
+    problem::BACKFILL.get_or_init(|| backfill.clone());
     tokio::spawn(backfill.clone().run(warn));
     backfill
 }

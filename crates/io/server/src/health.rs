@@ -23,7 +23,7 @@ use crate::{
 pub struct Health {
     pub node: NodeId,
     seeds: Vec<NodeId>,
-    peers: Arc<Peers>,
+    pub(crate) peers: Arc<Peers>,
     clock: Clock,
     pub inbox: Arc<Inbox>,
     sessions: Arc<Sessions>,

@@ -160,6 +160,12 @@ impl Peers {
         }
     }
 
+    /// Whether `init` or `recover` founded the node's cluster, as far as the node knows yet. Release 0.1.0 allowed any name, so only
+    /// the cluster's id can tell.
+    pub fn has_minted_name(&self) -> bool {
+        self.cluster_id.get() == Some(&ClusterId::of(&self.cluster))
+    }
+
     /// Whether peers refuse this node because it is decommissioned.
     pub fn is_decommissioned(&self) -> bool {
         self.refusals.is_decommissioned(Instant::now())

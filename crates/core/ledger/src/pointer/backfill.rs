@@ -8,8 +8,9 @@
 //! format 9 is migrated after its restore. Until the scan has ended, a missing pointer proves nothing. So every request
 //! that [needs](Need) one waits, and no answer depends on how far the scan has got.
 //!
-//! Newer books have nothing to wait for. Blank books say so at their first write. Formats 10 and 11 first wrote the row
-//! as soon as the books had an account, and nothing of format 9 is later than that, so the scan reads only that far.
+//! Newer books have nothing to wait for. Blank books say so at their first write. Books that began in a cluster that `init`
+//! founded are newer too, since format 9 had no `init`. A restore or a recovery leaves no such proof. But formats 10 and 11 first
+//! wrote the row as soon as the books had an account, and nothing of format 9 is later than that, so the scan reads only that far.
 
 mod captures;
 mod progress;

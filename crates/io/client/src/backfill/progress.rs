@@ -18,6 +18,8 @@ pub(super) struct Stored {
     written: Timestamp,
     /// See [`Progress::is_true_of`].
     pub is_true: bool,
+    /// The books began in this cluster: no restore or recovery brought them.
+    began_here: bool,
 }
 
 impl Stored {
@@ -59,7 +61,13 @@ impl<C: Cluster> Client<C> {
         via: Via,
     ) -> Result<Stored, Error> {
         let history = self.history_from(Position::of(keys::backfill()), via).await?;
-        Ok(Stored { is_true: progress.is_true_of(&history, written), progress, written })
+        let began_here = history.is_final() && history.gaps.is_empty();
+        Ok(Stored {
+            is_true: progress.is_true_of(&history, written),
+            began_here,
+            progress,
+            written,
+        })
     }
 }
 
@@ -68,11 +76,13 @@ impl Backfill {
     pub(super) async fn read_progress(&self) -> Result<Option<Stored>, Error> {
         let client = &self.0.client;
         // What is done stays so, and a stale read needs no majority of the row's range.
-        let stored =
-            match client.read_backfill(When::Within(Duration::MAX), Via::RouteBriefly).await {
-                Ok(Some(stored)) if stored.next().is_none() => Some(stored),
-                _ => client.read_backfill(When::Now, Via::Route).await?,
-            };
+        let stored = match client
+            .read_backfill(When::Within(Duration::MAX), Via::RouteBriefly)
+            .await
+        {
+            Ok(Some(stored)) if stored.next().is_none() || self.are_newer(&stored) => Some(stored),
+            _ => client.read_backfill(When::Now, Via::Route).await?,
+        };
         Ok(stored.inspect(|stored| self.note(stored)))
     }
 
@@ -93,8 +103,29 @@ impl Backfill {
         }
     }
 
+    /// Whether the books are proven to have nothing of format 9, however far its row says that the scan has got.
+    fn are_newer(&self, stored: &Stored) -> bool {
+        stored.began_here && self.0.has_minted_name.0()
+    }
+
+    /// Has the row say so if the books [are newer](Self::are_newer). The proof is the cluster's, and a backup has only the row.
+    pub(super) async fn record_proof(&self) -> Result<(), Error> {
+        while let Some(stored) = self.read_progress().await?
+            && stored.next().is_some()
+            && self.are_newer(&stored)
+        {
+            // That may have been a stale read.
+            let latest = self.0.client.read_backfill(When::Now, Via::Route).await?;
+            let Some(latest) = latest.filter(|it| it.next().is_some()) else { break };
+            if self.store(&Progress::Unneeded, Some(&latest.progress)).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn note(&self, stored: &Stored) {
-        let is_done = stored.next().is_none();
+        let is_done = stored.next().is_none() || self.are_newer(stored);
         if let Some(through) = stored.progress.through().or(is_done.then_some(Timestamp::ZERO)) {
             _ = self.0.through.set(through);
         }

@@ -45,6 +45,9 @@ impl Backfill {
             }
             sleep(if self.0.has_begun.initialized() { POLL } else { BLANK_POLL }).await;
         }
+        while self.record_proof().await.is_err() {
+            sleep(POLL).await;
+        }
     }
 }
 
@@ -94,6 +97,7 @@ impl Worker<'_> {
             Ok(None) | Err(_) => return Ok(()),
         };
         if self.store(first.through, Reached { next: Some(first.next.clone()), records: 0 }).await?
+            && !backfill.0.done.initialized()
         {
             self.work(kept.insert(Cursor::new(client, &first).await), first.through).await?;
         }

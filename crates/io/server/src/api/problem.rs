@@ -1,14 +1,22 @@
 //! Errors, as HTTP and gRPC show them.
 
+use std::sync::OnceLock;
+
 use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use tally_client::Backfill;
 use tally_ledger::{Error, Invalid};
 use tally_types::{Denial, Overload};
 use tonic::Code;
 
 use crate::{overloads, proto::Problem};
+
+/// That of the process's node. A request that waited for it fails as one that found no leaseholder does.
+pub(super) static BACKFILL: OnceLock<Backfill> = OnceLock::new();
+const MIGRATING: &str = "the request was not served before its deadline: the migration of the books is \
+    unfinished, and new payments wait for it; `tallydb status` shows its progress";
 
 impl Problem {
     fn new(status: StatusCode, code: &str, detail: impl ToString) -> Self {
@@ -106,6 +114,9 @@ impl From<Error> for Problem {
                 (StatusCode::GATEWAY_TIMEOUT, None)
             }
         };
+        if error == Error::Unavailable && BACKFILL.get().is_some_and(Backfill::is_under_way) {
+            return Self::new(status, error.code(), MIGRATING);
+        }
         Self { field, ..Self::new(status, error.code(), &error) }
     }
 }

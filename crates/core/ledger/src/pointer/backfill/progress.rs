@@ -27,7 +27,7 @@ pub enum Progress {
     UnderWay(Scanning),
     /// It has seen to all that format 9 stored, none of which is later than `through`.
     Finished { through: Timestamp },
-    /// The books were blank, and so need no backfill.
+    /// The books began after format 9, and so need no backfill.
     Unneeded,
 }
 

@@ -25,6 +25,7 @@ pub struct Books {
     pub now: Timestamp,
     pub contents: Contents,
     pub gaps: Vec<Gap>,
+    pub has_minted_name: bool,
     /// The accounts at which ranges begin.
     pub splits: Vec<u64>,
     pub page_size: usize,
@@ -50,6 +51,7 @@ impl Default for Books {
             now: UPGRADE,
             contents: Contents::Written,
             gaps,
+            has_minted_name: false,
             splits,
             page_size: 3000,
             periods,
@@ -230,11 +232,11 @@ pub struct Node {
 }
 
 pub fn start(books: Books) -> (Shared, Vec<Node>) {
-    let books = Arc::new(Mutex::new(books));
+    let (has_minted_name, books) = (books.has_minted_name, Arc::new(Mutex::new(books)));
     let nodes = (0..3).map(|node| {
         let settings = Settings { seeds: vec![NodeId(1)], ..Settings::default() };
         let gateway = Client::start(settings, |inbox| Link(node, books.clone(), inbox));
-        let backfill = Backfill::new(gateway.clone());
+        let backfill = Backfill::new(gateway.clone(), move || has_minted_name);
         gateway.wait_for(backfill.clone());
         Node { gateway, task: tokio::spawn(backfill.run(|_| ())) }
     });

@@ -153,6 +153,37 @@ async fn newer_books_are_not_read_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn books_that_began_after_an_init_are_never_scanned_and_come_to_say_so() {
+    let unfinished = Progress::Commits { next: keys::span().start, heartbeat: 1 };
+    for progress in
+        [None, Some(unfinished), Some(Progress::CommitsDone), Some(Progress::DeclinesDone)]
+    {
+        let mut books = Books { has_minted_name: true, ..Books::default() };
+        progress.inspect(|progress| books.store(progress));
+        let (books, nodes) = start(books);
+        assert_eq!(pay(&nodes[0].gateway, "new").await, Ok(Status::Committed));
+        for node in nodes {
+            node.task.await.unwrap();
+        }
+        let books = books.lock();
+        assert_eq!((books.progress(), books.most_scans), (Some(Progress::Unneeded), 0));
+    }
+}
+
+/// The gap is that of a restore or a recovery.
+#[tokio::test(start_paused = true)]
+async fn a_minted_name_proves_nothing_of_books_that_came_from_another_cluster() {
+    for progress in [None, Some(Progress::CommitsDone)] {
+        let gaps = vec![gap(Timestamp(5), Timestamp(6))];
+        let mut books = Books { has_minted_name: true, gaps, ..Books::default() };
+        books.record(joint("old", 0).request(), Timestamp(1), DECLINED);
+        progress.inspect(|progress| books.store(progress));
+        let (_books, nodes) = start(books);
+        assert_eq!(pay(&nodes[0].gateway, "old").await, TAKEN);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn blank_books_stay_unwritten_until_a_write_and_are_never_scanned() {
     let (books, nodes) = start(Books { contents: Contents::Blank, ..Books::default() });
     assert_eq!(find(&nodes[0].gateway, 1, "none").await, Ok(false));
