@@ -1,5 +1,7 @@
 //! A port for clients: how many may connect, their TLS, and how slow they may be.
 
+mod http2;
+
 use std::{
     convert::Infallible,
     io,
@@ -33,6 +35,7 @@ use tally_security::Identity;
 use tally_system::open_files::Share;
 use tally_types::Overload;
 use tokio::{
+    io::{AsyncBufReadExt, BufReader},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
     time::sleep,
@@ -41,6 +44,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, sync::CancellationToken};
 use tower::{ServiceExt, service_fn};
 
+use self::http2::{Http2, PREFACE};
 use crate::{
     Config,
     access::{Authorizer, layers::bearer, origins::OwnHosts, rules},
@@ -150,7 +154,7 @@ impl Port {
                     site.clone(),
                     gate.authorizer.clone(),
                     connection,
-                    connections.watcher(),
+                    (connections.watcher(), stop.clone()),
                 );
                 runtime.spawn(async move {
                     if let Err(error) = connection.await {
@@ -167,6 +171,7 @@ impl Port {
 }
 
 impl ConnectionSettings {
+    /// For all but the gRPC port's HTTP/2.
     fn protocol(&self, runtime: ConnectionRuntime) -> Builder<ConnectionRuntime> {
         let mut protocol = Builder::new(runtime);
         protocol
@@ -181,8 +186,7 @@ impl ConnectionSettings {
             .initial_stream_window_size(self.window_bytes)
             .initial_connection_window_size(self.window_bytes)
             .max_concurrent_streams(MAX_STREAMS)
-            // All of a connection's calls may time out while the node pauses. The default ends the
-            // connection at 20, and other callers' answers with it.
+            // As on the gRPC port, where `http2.rs` says why.
             .max_pending_accept_reset_streams(MAX_STREAMS as usize)
             .keep_alive_interval(self.timeout);
         protocol
@@ -195,32 +199,46 @@ impl ConnectionSettings {
         site: impl Site,
         authorizer: Authorizer,
         connection: Arc<Connection>,
-        watcher: Watcher,
+        (watcher, stop): (Watcher, CancellationToken),
     ) -> io::Result<()> {
         tune_for_latency(&socket, self.resend_after)?;
         // This is what drops a client whose machine takes nothing more, not even a response's head.
         SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT_FACTOR * self.timeout))?;
         let socket = connection.runtime.attach(socket);
-        let protocol = self.protocol(connection.runtime.clone());
+        let runtime = connection.runtime.clone();
         let has_asked = Arc::new(AtomicBool::new(false));
         let reader = connection.reader.clone();
-        let service = service_fn({
+        let answer = {
             let (has_asked, settings) = (has_asked.clone(), self.clone());
-            move |request: Request<_>| {
+            move |request: Request| {
                 has_asked.store(true, Relaxed);
-                let request = request.map(Body::new);
                 let room = settings.admit(&request, &connection, &authorizer);
                 let context = RequestContext::of(request.headers());
                 let answer = answer(site.clone(), request, from, connection.clone(), room);
-                context.serve(answer).map(Ok::<_, Infallible>)
+                context.serve(answer)
             }
-        });
+        };
         let serve = async {
             let stream = match self.identity.as_ref().map(|it| it.for_clients(&[self.alpn])) {
                 Some(tls) => Either::Right(Box::new(TlsAcceptor::from(tls).accept(socket).await?)),
                 None => Either::Left(socket),
             };
-            let service = TowerToHyperService::new(service);
+            let mut stream = BufReader::with_capacity(PREFACE.len(), stream);
+            if self.alpn == "h2" {
+                let Some(first) = stop.run_until_cancelled(stream.fill_buf()).await else {
+                    return Ok(());
+                };
+                if PREFACE.starts_with(first?) {
+                    let (window_bytes, ping_after) = (self.window_bytes, self.timeout);
+                    return Http2 { window_bytes, ping_after, runtime, stop }
+                        .serve(stream, answer)
+                        .await;
+                }
+            }
+            let service = TowerToHyperService::new(service_fn(move |request: Request<_>| {
+                answer(request.map(Body::new)).map(Ok::<_, Infallible>)
+            }));
+            let protocol = self.protocol(runtime);
             let connection = protocol.serve_connection(TokioIo::new(stream), service);
             watcher.watch(connection).await.map_err(io::Error::other)
         };

@@ -88,40 +88,73 @@ fn a_node_refuses_a_limit_on_open_files_that_is_too_low() {
     assert!(!output.status.success() && complaint.contains("open files is 256"), "{complaint}");
 }
 
-/// Bug 455. The frames are written by hand so that they arrive together, as they do after a pause.
-#[test]
-fn calls_that_are_cancelled_before_they_are_read_do_not_end_their_connection() {
-    const HEADERS: u8 = 1;
-    const RST_STREAM: u8 = 3;
-    const SETTINGS: u8 = 4;
-    const PING: u8 = 6;
-    const GOAWAY: u8 = 7;
-    const END_HEADERS: u8 = 4;
-    const POST_HTTP_ROOT: [u8; 3] = [0x83, 0x86, 0x84];
-    const CANCEL: [u8; 4] = [0, 0, 0, 8];
-    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
-        [&[0, 0, payload.len() as u8, kind, flags][..], &stream.to_be_bytes(), payload].concat()
-    };
-    let mut frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-    frames.extend(frame(SETTINGS, 0, 0, &[]));
-    for stream in (1..4000).step_by(2) {
-        frames.extend(frame(HEADERS, END_HEADERS, stream, &POST_HTTP_ROOT));
-        frames.extend(frame(RST_STREAM, 0, stream, &CANCEL));
-    }
-    frames.extend(frame(PING, 0, 0, b"still up"));
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const GOAWAY: u8 = 7;
+const WINDOW_UPDATE: u8 = 8;
+const ACK: u8 = 1;
+const END_HEADERS: u8 = 4;
 
-    let cluster = Cluster::start(1);
-    let mut socket = TcpStream::connect(cluster.node(1).grpc).unwrap();
-    socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
-    socket.write_all(&frames).unwrap();
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&[0, 0, payload.len() as u8, kind, flags][..], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Reads up to a frame of this `kind`, and fails if the node ends the connection.
+fn await_frame(socket: &mut TcpStream, kind: u8) {
     loop {
         let mut head = [0; 9];
         socket.read_exact(&mut head).unwrap();
         let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
         socket.read_exact(&mut payload).unwrap();
         assert_ne!(head[3], GOAWAY, "{}", String::from_utf8_lossy(&payload));
-        if head[3] == PING && payload == b"still up" {
+        if head[3] == kind {
             return;
         }
     }
+}
+
+/// Checks that a connection to the gRPC port outlives `frames`. They are written by hand so that they arrive together, as they do
+/// after a pause. The client has no room for answers.
+fn connection_outlives(frames: &[u8]) {
+    const NO_WINDOW: [u8; 6] = [0, 4, 0, 0, 0, 0];
+    let cluster = Cluster::start(1);
+    let mut socket = TcpStream::connect(cluster.node(1).grpc).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+    socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
+    socket.write_all(&frame(SETTINGS, 0, 0, &NO_WINDOW)).unwrap();
+    await_frame(&mut socket, WINDOW_UPDATE);
+    let (ack, ping) = (frame(SETTINGS, ACK, 0, &[]), frame(PING, 0, 0, b"still up"));
+    socket.write_all(&[&ack, frames, &ping].concat()).unwrap();
+    await_frame(&mut socket, PING);
+}
+
+/// Bug 455.
+#[test]
+fn calls_that_are_cancelled_before_they_are_read_do_not_end_their_connection() {
+    const POST_HTTP_ROOT: [u8; 3] = [0x83, 0x86, 0x84];
+    const CANCEL: [u8; 4] = [0, 0, 0, 8];
+    let mut frames = Vec::new();
+    for stream in (1..4000).step_by(2) {
+        frames.extend(frame(HEADERS, END_HEADERS, stream, &POST_HTTP_ROOT));
+        frames.extend(frame(RST_STREAM, 0, stream, &CANCEL));
+    }
+    connection_outlives(&frames);
+}
+
+/// Bug 456. The messages nearly fill the smallest window that a node has.
+#[test]
+fn a_stream_of_small_messages_whose_answers_are_not_read_keeps_its_connection() {
+    const POST_HTTP: &[u8] = &[0x83, 0x86];
+    /// A message with one read of account 2.
+    const READ: &[u8] = b"\0\0\0\0\x08\x0a\x06\x08\x01\x1a\x02\x08\x02";
+    let field = |name: &[u8], value: &str| [name, &[value.len() as u8], value.as_bytes()].concat();
+    let authority = field(&[0x01], "127.0.0.1");
+    let path = field(&[0x04], "/tallydb.v1.LedgerStream/Exchange");
+    let content_type = field(&[0x0f, 0x10], "application/grpc");
+    let head = [POST_HTTP, &authority, &path, &content_type].concat();
+    let messages = frame(DATA, 0, 1, READ).repeat(40_000);
+    connection_outlives(&[frame(HEADERS, END_HEADERS, 1, &head), messages].concat());
 }
