@@ -24,12 +24,12 @@ its bad runs, and the leader adds that time (`crates/core/storage/src/paged/over
 
 A table file that was lost took with it all knowledge of what it had, and so overlapped everything. The manifest now has each run's *extent*, its span of keys and of time (`crates/core/storage/src/paged/extent.rs`).
 
-## Still open
+## The limit that stays
 
 The damage of every two replicas may overlap in both keys and time, though each record is on some node. A table that was lost before any manifest had its extent still overlaps everything,
 and so does a lost index. Users' own keys are not divided by time, since a version and its tombstone must come from one replica.
 
-Nothing is given up then, and the replicas take turns to serve what they can read.
+Nothing is given up then, and the replicas take turns to serve what they can read. No repair is safe with what is stored, as [the last attempts](#tried-and-failed) show, so this is a stated limit.
 
 ## Test
 
@@ -38,7 +38,7 @@ Nothing is given up then, and the replicas take turns to serve what they can rea
 `replicas_whose_indexes_of_ids_are_all_damaged_are_repaired_from_the_archive` and `engines_whose_bad_pages_overlap_in_keys_but_not_in_time_repair_each_other`.
 `answers_stay_the_same_when_damaged_engines_fill_each_others_gaps` compares random repairs with the model.
 `an_engine_that_has_lost_an_old_table_makes_up_for_a_new_bad_page` and `engines_that_have_lost_tables_of_one_time_but_of_different_keys_repair_each_other` test the extents.
-`known_issue_106_engines_whose_damage_overlaps_in_both_keys_and_time_repair_each_other` is expected to fail.
+`engines_whose_damage_overlaps_in_both_keys_and_time_refuse_to_repair_each_other` tests the refusal.
 
 `a_range_whose_replicas_are_all_damaged_keeps_them_and_says_so` damaged a random page on each node, which is now often repaired. It now damages the same record on all.
 

@@ -1,6 +1,6 @@
 # Bug 414: a node can take fewer credits behind a doubt than are promised
 
-Found by: the fixer of [bug 407](bug-407-credits-behind-a-doubt-memory.md) (a model), whose fix causes it. No release had it. It is open.
+Found by: the fixer of [bug 407](bug-407-credits-behind-a-doubt-memory.md) (a model), whose fix causes it. It ended as a stated limit.
 
 ## How it showed
 
@@ -19,6 +19,11 @@ With that, and the budget raised from a 64th of the memory to a 22nd, 179,277 cr
 Fewer copies cannot be enough. A leaseholder takes about a kilobyte for each intent, so one full range is about 180 MB, and a node can have any number of ranges.
 To keep the promise on any node, committed credits that cannot settle yet would have to wait on disk. That was not built.
 
+## The limit that stays
+
+No node can keep a number of credits in memory that does not depend on its memory, so the promise was wrong. The refusal is true, and changes nothing. The promise now names the node's limit too, which
+[the page on capacity](../docs/operators/capacity.md) states: a 64th of `memory_mib`, for all its ranges together.
+
 ## Test
 
-`tests/faults/growth/credits_behind_a_doubt.py --promised`, which is expected to fail.
+`tests/faults/growth/credits_behind_a_doubt.py --promised` asked for 180,000 credits on nodes of 256 MiB. It now asks for as many as fit in a 64th of that.

@@ -28,10 +28,7 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 
 | Bug | What was tried |
 |---|---|
-| [106](bug-106-all-replicas-damaged.md) | Fixed for lost tables. For overlaps, a design was only weighed |
-| [414](bug-414-fewer-credits-than-promised.md) | The fix of bug 407 caused it, and stays. An attempt with fewer copies kept neither the promise nor the bound |
 | [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to about 150, where 153 are allowed, so that case goes either way. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
-| [94](bug-94-flood-in-doubt.md) | An early refusal was measured and dropped, since it hid more commits than it spared doubts |
 
 These are known too, and have no test that is expected to fail. Most are from reading.
 

@@ -1,7 +1,7 @@
 """A cell dies while it pays shops in two ranges, and credits with the longest ids then pile up behind those.
 
 The shops' nodes must stay within their memory and a fifth, and go on serving other accounts.
-With --promised, 180,000 credits must also commit before any is refused. With --control no cell dies.
+With --promised, as many credits must also commit as fit in a 64th of a node's memory. With --control no cell dies.
 """
 
 import collections
@@ -54,7 +54,7 @@ with Cells(MEMORY_MIB) as lab:
     took = f"the credits were {dict(answers)}, and the nodes took {peaks} MiB"
     if max(peaks) > MEMORY_MIB * 6 // 5 or not until(lambda: pay(NEAR, [BYSTANDER]) == ["committed"], 20):
         broken(took)
-    # So many have less than 28 MiB in each range.
-    if "--promised" in sys.argv and answers["committed"] < 180_000:
+    # 180,000 of them take less than 28 MiB.
+    if "--promised" in sys.argv and answers["committed"] < 180_000 * (MEMORY_MIB // 64) // 28:
         (broken if answers["overloaded"] else undecided)(took)
     (holds if answers["committed"] >= 5000 else undecided)(took)

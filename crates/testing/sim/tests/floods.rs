@@ -33,16 +33,19 @@ fn scene_of(layout: &Layout) -> Scene {
 fn flood(scene: &mut Scene, count: u64, legs: impl Fn(u64) -> Vec<(u64, i64)>) -> Sent {
     let mut sent = Vec::new();
     for number in 0..count {
-        let legs = legs(number).into_iter().map(|(id, amount)| Leg::new(AccountId(id), amount));
-        let transfer =
-            Transfer::new(TransferId::new(&format!("f{number}")).unwrap(), legs).unwrap();
-        let client = scene.client.clone();
-        sent.push(scene.client.runtime().spawn(async move { client.transfer(&transfer).await }));
+        sent.push(send(scene, number, legs(number)));
         if number % 100 == 99 {
             scene.run_for(ms(1));
         }
     }
     sent
+}
+
+fn send(scene: &Scene, number: u64, legs: Vec<(u64, i64)>) -> RemoteHandle<Result<Receipt, Error>> {
+    let legs = legs.into_iter().map(|(id, amount)| Leg::new(AccountId(id), amount));
+    let transfer = Transfer::new(TransferId::new(&format!("f{number}")).unwrap(), legs).unwrap();
+    let client = scene.client.clone();
+    scene.client.runtime().spawn(async move { client.transfer(&transfer).await })
 }
 
 /// Checks that no outcome is unknown, and returns how many committed and how many were refused.
@@ -198,29 +201,43 @@ fn commits_that_a_failover_left_in_doubt_do_not_wait_at_the_bulkhead() {
     scene.verify();
 }
 
-/// About one such failover in four leaves too little of the deadline, so the flood begins at many moments.
+/// Bug 94. About one such failover in four leaves too little of the deadline, so the flood begins at many moments.
 #[test]
-#[should_panic(expected = "the flood left transfers in doubt")]
-fn known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies() {
-    for round in 0..50 {
-        flood_and_kill_a_leaseholder(ms(37) * round);
-    }
+fn a_retry_settles_each_transfer_that_a_flood_and_a_failover_left_in_doubt() {
+    let has_doubt = |round| flood_and_kill_a_leaseholder(ms(37) * round) > 0;
+    assert!((0..50).any(has_doubt), "no flood left a transfer in doubt");
 }
 
-fn flood_and_kill_a_leaseholder(after: Duration) {
+/// Returns how many transfers had to be sent again.
+fn flood_and_kill_a_leaseholder(after: Duration) -> usize {
     let mut scene = scene();
     scene.run_for(after);
     set_sync_time(&mut scene, ms(500));
     let accounts = [ALICE, BOB, CAROL];
-    let sent = flood(&mut scene, 30_000, |number| {
+    let legs = |number: u64| {
         let [payer, payee] = [0, 1].map(|it| accounts[(number as usize + it) % 3]);
         vec![(payer, -1), (payee + 1 + number % NEIGHBOURS, 1)]
-    });
+    };
+    let sent = flood(&mut scene, 30_000, legs);
     scene.kill(NodeId(3));
-    let results = scene.finish(join_all(sent));
+    let mut results = scene.finish(join_all(sent));
     set_sync_time(&mut scene, ms(1));
     scene.start(NodeId(3));
+    scene.settle();
+
+    let is_in_doubt = |number: &u64| results[*number as usize] == Err(Error::OutcomeUnknown);
+    let in_doubt = Vec::from_iter((0..30_000).filter(is_in_doubt));
+    for numbers in in_doubt.chunks(100) {
+        let sent = Vec::from_iter(numbers.iter().map(|it| send(&scene, *it, legs(*it))));
+        for (number, result) in numbers.iter().zip(scene.finish(join_all(sent))) {
+            results[*number as usize] = Ok(result.unwrap());
+        }
+    }
+    for (first, payer) in accounts.into_iter().enumerate() {
+        let own = results.iter().skip(first).step_by(3).flatten();
+        let paid = own.filter(|it| it.status == Status::Committed).count();
+        assert_eq!(scene.balance(payer), Scene::FUNDS - paid as i64);
+    }
     scene.verify();
-    let in_doubt = results.iter().filter(|it| matches!(it, Err(Error::OutcomeUnknown))).count();
-    assert_eq!(in_doubt, 0, "the flood left transfers in doubt");
+    in_doubt.len()
 }

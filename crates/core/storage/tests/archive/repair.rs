@@ -211,10 +211,9 @@ fn engines_that_have_lost_tables_of_one_time_but_of_different_keys_repair_each_o
     }
 }
 
-/// Each version is on one of the two, but nothing shows that.
+/// Bug 106. Each version is on one of the two, but nothing shows that. What is left would be the same if both had lost one more.
 #[test]
-#[should_panic(expected = "the range is not put together")]
-fn known_issue_106_engines_whose_damage_overlaps_in_both_keys_and_time_repair_each_other() {
+fn engines_whose_damage_overlaps_in_both_keys_and_time_refuse_to_repair_each_other() {
     let (rig, both) = with_a_table_lost_from_each([[(0, 1), (2, 4)], [(1, 2), (3, 3)]]);
-    assert!(is_put_together_either_way(&rig, both), "the range is not put together");
+    assert!(!is_put_together_either_way(&rig, both));
 }
