@@ -505,7 +505,6 @@ Leads, not yet tried:
 
 - Two polls of the feed over archived history got 503 or 429 twelve times running, on a very busy machine. The polls went to changing nodes.
 - `range verify` took up to two minutes on 2 million transfers that were mostly archived.
-- By reading: past some 10,000 table files, RocksDB may replace its manifest at every append.
 - Not reached: a damaged level, cuts during a merge of levels or with several sealed epochs, XFS and S3.
 
 ### The Rust client, general transactions and streams

@@ -17,6 +17,13 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// no error at all, though it has no source.
 const LOCAL_REFERENCE: &str = "7F7F0101";
 
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// A leap second that is not smeared is a step, which no bound covers. So on the day of one there is no bound from this long before
+/// midnight, UTC. Every interval has then widened by over a second, and its node has stopped serving, even one that hears no server.
+const SILENCE_BEFORE_LEAP: Duration = Duration::from_secs(90 * 60);
+/// Chrony may still announce a leap second just after it.
+const SILENCE_AFTER_LEAP: Duration = Duration::from_secs(60);
+
 /// A `chronyd` on this machine, asked through `chronyc`.
 #[derive(Clone, Debug, Default)]
 pub struct Chrony {
@@ -39,8 +46,8 @@ impl Chrony {
         // Chrony speaks of the wall clock, which may have stepped on either side of its answer.
         let bound = |wall: Reference| tracking.interval(wall.boot + (sent - Uptime::ZERO));
         let interval = Interval {
-            earliest: bound(before.min(after)).earliest,
-            latest: bound(before.max(after)).latest,
+            earliest: bound(before.min(after))?.earliest,
+            latest: bound(before.max(after))?.latest,
         };
         Ok(Sample { sent: at, received: at, interval: Drift::USUAL.advance(interval, at - sent) })
     }
@@ -70,6 +77,8 @@ struct Tracking {
     correction_ns: i64,
     error: Duration,
     measured_at: Timestamp,
+    /// This day ends with a leap second.
+    has_leap: bool,
 }
 
 impl Tracking {
@@ -81,8 +90,8 @@ impl Tracking {
         else {
             return Err(unreadable());
         };
-        // An unsmeared leap second is a step that no drift bound covers.
-        if leap != "Normal" {
+        let has_leap = matches!(leap, "Insert second" | "Delete second");
+        if leap != "Normal" && !has_leap {
             return Err(io::Error::other(format!("chrony's status is \"{leap}\"")));
         }
         if reference == LOCAL_REFERENCE {
@@ -96,14 +105,21 @@ impl Tracking {
             correction_ns: (seconds(correction)? * 1e9) as i64,
             error: span(dispersion)? + span(delay)? / 2,
             measured_at: Timestamp::ZERO + span(measured_at)?,
+            has_leap,
         })
     }
 
     /// Where true time lies when the wall clock reads `wall`.
-    fn interval(&self, wall: Timestamp) -> Interval {
+    fn interval(&self, wall: Timestamp) -> io::Result<Interval> {
         let time = Timestamp(wall.0.saturating_add_signed(self.correction_ns));
+        let of_day = Duration::from_nanos(time.0 % DAY.as_nanos() as u64);
+        if self.has_leap && !(SILENCE_AFTER_LEAP..DAY - SILENCE_BEFORE_LEAP).contains(&of_day) {
+            return Err(io::Error::other(
+                "chrony announces a leap second at midnight, UTC; use sources that smear it",
+            ));
+        }
         let age = Duration::from_nanos(time.0.abs_diff(self.measured_at.0));
-        Interval::around(time, self.error + share(age, Drift::USUAL.max_ppm))
+        Ok(Interval::around(time, self.error + share(age, Drift::USUAL.max_ppm)))
     }
 }
 
@@ -117,7 +133,7 @@ mod tests {
     }
 
     fn interval_at(wall_ms: u64) -> Interval {
-        Tracking::parse(&report("7F000001", "Normal")).unwrap().interval(at_ms(wall_ms))
+        Tracking::parse(&report("7F000001", "Normal")).unwrap().interval(at_ms(wall_ms)).unwrap()
     }
 
     fn at_ms(ms: u64) -> Timestamp {
@@ -136,11 +152,33 @@ mod tests {
         assert_eq!(interval_at(1_100_250), expected);
     }
 
+    /// Bug 467.
+    #[test]
+    fn a_leap_second_takes_the_bound_away_only_around_its_midnight() {
+        assert!(share(SILENCE_BEFORE_LEAP, Drift::USUAL.max_ppm) > Duration::from_secs(1));
+        let (hour, day) = (3600, 86_400);
+        for (second, is_near) in [
+            (0, true),
+            (60, false),
+            (12 * hour, false),
+            (22 * hour + 1799, false),
+            (22 * hour + 1800, true),
+            (day - 1, true),
+        ] {
+            let wall = at_ms((20_999 * day + second) * 1000 + 250);
+            let bound =
+                |leap| Tracking::parse(&report("7F000001", leap)).unwrap().interval(wall).ok();
+            let usual = bound("Normal").unwrap();
+            for leap in ["Insert second", "Delete second"] {
+                assert_eq!(bound(leap), (!is_near).then_some(usual), "{leap} at {second}");
+            }
+        }
+    }
+
     #[test]
     fn only_a_synchronised_chrony_gives_a_bound() {
         for line in [
             report("7F000001", "Not synchronised"),
-            report("7F000001", "Insert second"),
             report("7F7F0101", "Normal"),
             "506 Cannot talk".into(),
         ] {

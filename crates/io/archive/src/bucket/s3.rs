@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{env, io};
+use std::{env, io, time::Duration};
 
 use async_trait::async_trait;
 use object_store::{
@@ -33,6 +33,10 @@ const PASSING_CODES: [&str; 6] = [
     "XAmzContentSHA256Mismatch",
 ];
 
+/// The limit on connecting includes the look-up of the store's name. The system's resolver asks up to three name servers, and
+/// waits 5 s for each that is silent, which is all that the library would allow.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// S3's settings: those of the `AWS_` variables, and our own defaults for the rest.
 pub fn from_env() -> AmazonS3Builder {
     use AmazonS3ConfigKey::{Client, Endpoint, S3Endpoint};
@@ -46,9 +50,13 @@ pub fn from_env() -> AmazonS3Builder {
     if !checksums.eq_ignore_ascii_case("when_required") {
         s3 = s3.with_checksum_algorithm(Checksum::SHA256);
     }
-    if env::var_os("AWS_TIMEOUT").is_none() {
-        let seconds = REQUEST_TIMEOUT.as_secs();
-        s3 = s3.with_config(Client(ClientConfigKey::Timeout), format!("{seconds}s"));
+    for (variable, key, default) in [
+        ("AWS_TIMEOUT", ClientConfigKey::Timeout, REQUEST_TIMEOUT),
+        ("AWS_CONNECT_TIMEOUT", ClientConfigKey::ConnectTimeout, CONNECT_TIMEOUT),
+    ] {
+        if env::var_os(variable).is_none() {
+            s3 = s3.with_config(Client(key), format!("{}s", default.as_secs()));
+        }
     }
     s3
 }
