@@ -24,7 +24,7 @@ Its only guard was that it had no default address. The runbook has operators exp
 ## Fix
 
 By address, `bench` asks what a restore asks: whether anything was ever written to any range. Only an admin may ask. If nothing was, it opens the marker, an empty account with a fixed id and name, before it writes anything else.
-Runs that start at once all open the same account, and one that finds the books written looks for the marker again. A tenant's names lie in a namespace of their own, so a tenant cannot forge it.
+Runs that start at once all open the same account, and one that finds the books written looks for the marker again. Looking once was not enough: seven of twenty runs of the test failed, presumably since a range counts as written before the commit shows. So it waits up to 15 s while the books have no account. A tenant's names lie in a namespace of their own, so a tenant cannot forge it.
 
 Four more ways to real books were closed:
 

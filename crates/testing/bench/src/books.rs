@@ -7,6 +7,8 @@
 //! The marker's metadata says how many accounts are the benchmark's. A run that needs more takes
 //! them only if none exists, in case the cluster has been put to real use since.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tally_client::{
@@ -17,7 +19,7 @@ use tally_lab::Manifest;
 use tally_server::ClusterArgs;
 use tally_types::Contents;
 
-use crate::workload::Scope;
+use crate::{baseline::present, workload::Scope};
 
 /// Just below the mints.
 const MARKER: AccountId = AccountId(crate::setup::FIRST_MINT - 1);
@@ -25,6 +27,7 @@ const MARKER: AccountId = AccountId(crate::setup::FIRST_MINT - 1);
 const MARKER_NAME: &str = "tallydb-bench/made-up-money";
 /// The marker's metadata is this, and a number.
 const CLAIM: &str = "These books are for `tallydb bench`, which owns accounts 1 to ";
+const MARKER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A cluster that the benchmark may write to.
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,12 +80,19 @@ async fn mark(client: &Client, scope: &Scope) -> anyhow::Result<()> {
     let contents = with_retries(|| client.range_contents()).await;
     let contents = contents.context("cannot see whether the books are blank, as an admin can")?;
     if contents.iter().any(|range| *range != Contents::Blank) {
-        // Another run may have marked them just now.
-        ensure!(
-            is_marked().await?,
-            refusal("its books are in use, and `bench` did not begin them")
-        );
-        return Ok(());
+        // Another run's marker may be on its way: a range counts as written before the commit shows.
+        // No account comes before the marker, so only books that have none are waited for.
+        let deadline = Instant::now() + MARKER_TIMEOUT;
+        loop {
+            let at = present(client).await?;
+            let is_empty = with_retries(|| client.accounts(AccountId(0), at, 1)).await?.is_empty();
+            if is_marked().await? {
+                return Ok(());
+            }
+            let is_pending = is_empty && Instant::now() < deadline;
+            ensure!(is_pending, refusal("its books are in use, and `bench` did not begin them"));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
     let marker = AccountSpec {
         id: Some(MARKER),
