@@ -65,7 +65,7 @@ enum Command {
     ///
     /// It prints the line `cluster = "NAME-..."`, which every node's file then needs. The other nodes
     /// start empty, and the cluster serves once every seed is up. It has one seed, and then never
-    /// grows, or else three or more.
+    /// grows, or else three or more. Run again on the same disk, it only prints the same line.
     Init(init::Args),
     /// Serve time, with an error bound, to nodes
     TimeServer(time_server::Args),

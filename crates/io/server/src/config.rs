@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tally_archive::place;
 use tally_directory::Policy;
 use tally_security::{Identity, Subject, TokenHash};
-use tally_system::address;
+use tally_system::{address, cgroup};
 use tally_types::{Member, NodeId};
 
 pub use self::{memory::Budgets, regions::RegionsSetting, setup::release};
@@ -117,11 +117,13 @@ pub struct Config {
     #[serde(with = "humantime_serde")]
     pub client_timeout: Duration,
 
-    /// The memory to aim for, in MiB.
-    #[arg(long, env = "TALLYDB_MEMORY_MIB", default_value_t = 4096)]
+    /// The memory to aim for, in MiB [default: 4096, or under a cgroup's limit, three quarters of what
+    /// SQL leaves of that].
+    #[arg(long, env = "TALLYDB_MEMORY_MIB", default_value_t = 4096, hide_default_value = true)]
     pub memory_mib: usize,
-    /// The memory that running SQL queries may hold together, in MiB, on top of that.
-    #[arg(long, env = "TALLYDB_SQL_MEMORY_MIB", default_value_t = 1024)]
+    /// The memory that running SQL queries may hold together, in MiB, on top of that [default: 1024, or
+    /// an eighth of a cgroup's limit if that is less].
+    #[arg(long, env = "TALLYDB_SQL_MEMORY_MIB", default_value_t = 1024, hide_default_value = true)]
     pub sql_memory_mib: usize,
     /// The disk that their sorts and groups may spill to together, in MiB, under the data directory.
     #[arg(long, env = "TALLYDB_SQL_SPILL_MIB", default_value_t = 8192)]
@@ -166,6 +168,15 @@ pub struct Config {
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub request_timeout: Duration,
+    /// After SIGTERM, go on serving for this long while `/readyz` fails, so that a load balancer can
+    /// turn away before the ports close. A second signal ends the wait.
+    // Gains stops that no client behind a load balancer notices. Off because every stop takes that much
+    // longer, and clients that have several addresses need no wait. Behind a load balancer, set it to the
+    // time that its checks take to fail. See journal/packages-and-pods.md.
+    #[arg(long, env = "TALLYDB_DRAIN_WAIT", default_value = "0s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub drain_wait: Duration,
     /// A transfer that takes longer than this is logged, with its request's id and the stages of its commit.
     #[arg(long, env = "TALLYDB_SLOW_COMMIT", default_value = "250ms")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -271,7 +282,8 @@ impl Config {
         let is_old_enough = self.archive_after >= Duration::from_secs(1);
         ensure!(is_old_enough, "`archive_after` must be at least 1s");
         self.check_places()?;
-        ensure!(self.memory_mib >= 64, "`memory_mib` must be at least 64");
+        let least = memory::MIN_MEMORY_MIB;
+        ensure!(self.memory_mib >= least, "`memory_mib` must be at least {least}");
         ensure!(self.lab || self.faults == Faults::default(), "`faults` needs `lab`");
         for server in &self.time_servers {
             address::check(server).context("`time_servers`")?;
@@ -437,17 +449,30 @@ impl ConfigArgs {
         }
         Ok(merged.try_into()?)
     }
+
+    /// The settings that are given, with defaults that suit a limit on memory, in bytes.
+    fn read(matches: &ArgMatches, memory_limit: Option<u64>) -> anyhow::Result<Config> {
+        let (mut config, mut in_file) = (Config::from_arg_matches(matches)?, toml::Table::new());
+        if let Some(path) = matches.get_one::<PathBuf>(FILE) {
+            let unusable = || format!("cannot use {}", path.display());
+            let file = fs::read_to_string(path).with_context(unusable)?;
+            config = Self::merge(&config, &file, matches).with_context(unusable)?;
+            (config.file, in_file) = (Some(path.clone()), file.parse()?);
+        }
+        if let Some(bytes) = memory_limit {
+            config.fit_within((bytes >> 20) as usize, |name| {
+                in_file.contains_key(name)
+                    || matches.value_source(name) != Some(ValueSource::DefaultValue)
+            });
+        }
+        Ok(config)
+    }
 }
 
 impl FromArgMatches for ConfigArgs {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let flags = Config::from_arg_matches(matches)?;
-        let Some(path) = matches.get_one::<PathBuf>(FILE) else { return Ok(Self(flags)) };
-        fs::read_to_string(path)
-            .map_err(anyhow::Error::from)
-            .and_then(|file| Self::merge(&flags, &file, matches))
-            .with_context(|| format!("cannot use {}", path.display()))
-            .map(|merged| Self(Config { file: Some(path.clone()), ..merged }))
+        Self::read(matches, cgroup::memory_limit())
+            .map(Self)
             .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}")))
     }
 
@@ -533,6 +558,27 @@ mod tests {
         assert_eq!(config.seeds, [Seed { id: NodeId(1), address: "one:7400".into() }]);
         assert_eq!((config.epsilon_limit, config.lab), (Duration::from_secs(1), true));
         assert_eq!(merged(&config.to_toml(), &[]).unwrap(), config);
+    }
+
+    #[test]
+    fn memory_that_is_not_set_follows_the_cgroups_limit() {
+        let sizes = |limit_mib: Option<u64>, file: &str, flags: &[&str]| {
+            let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+            fs::write(&path, file).unwrap();
+            let line = [&["start", "--config", path.to_str().unwrap()], flags].concat();
+            let matches = ConfigArgs::augment_args(Command::new("")).get_matches_from(line);
+            let config = ConfigArgs::read(&matches, limit_mib.map(|it| it << 20)).unwrap();
+            (config.memory_mib, config.sql_memory_mib)
+        };
+        let sql = "pg_listen = '127.0.0.1:5432'";
+        assert_eq!(sizes(None, sql, &[]), (4096, 1024));
+        assert_eq!(sizes(Some(1024), "", &[]), (768, 128));
+        assert_eq!(sizes(Some(1024), sql, &[]), (432, 128));
+        assert_eq!(sizes(Some(65_536), sql, &[]), (48_144, 1024));
+        assert_eq!(sizes(Some(4096), sql, &["--sql-memory-mib", "1024"]), (2064, 1024));
+        assert_eq!(sizes(Some(1024), "memory_mib = 4096", &[]).0, 4096);
+        assert_eq!(sizes(Some(1024), "", &["--memory-mib", "4096"]).0, 4096);
+        assert_eq!(sizes(Some(256), sql, &[]), (64, 32));
     }
 
     #[test]

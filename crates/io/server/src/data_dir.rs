@@ -17,6 +17,7 @@
 //! | `replaced` | Another process has taken this node's id, so the node does not start. |
 //! | `store/` | The log and the engine. |
 //! | `store/seal` | The copy guard. |
+//! | `store/founded`, `draft/` | What `init` was asked for, and where it works. See `data_dir/draft.rs`. |
 //! | `corrupt` | Says why release 0.1.0 did not trust the store, which is then never used again. |
 //! | `suspect` | Says what damage stopped the last process. |
 //! | `recovery` | Says that `tallydb recover` has begun or finished here. See `data_dir/recovery.rs`. |
@@ -39,6 +40,7 @@
 
 mod archive_folder;
 mod copies;
+mod draft;
 mod notes;
 mod recovery;
 
@@ -56,7 +58,7 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use tally_types::{Formats, STORED_FORMATS};
 
-pub(crate) use self::notes::recall;
+pub(crate) use self::{draft::Draft, notes::recall};
 use crate::store::check_formats;
 
 /// The copy guard lies inside the store, so that a store that is restored alone is detected too.

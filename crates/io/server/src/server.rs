@@ -25,7 +25,7 @@ use crate::{
     boot_token::TokenFile,
     connections::Connections,
     console,
-    data_dir::{DataDir, Seal},
+    data_dir::DataDir,
     drains::Drains,
     driver::Driver,
     gateway, grpc,
@@ -40,7 +40,7 @@ use crate::{
     process, replaced,
     session_threads::SessionThreads,
     sessions::Sessions,
-    store::{DiskHealth, Store},
+    store::DiskHealth,
     transit::Transit,
     unsent::AnswerBudget,
 };
@@ -51,44 +51,6 @@ const LEASE_TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 /// The node then stays this long, to vote for its successors and to redirect clients to them.
 const LINGER: Duration = Duration::from_millis(200);
-
-/// The most that an operator may choose of a name, which has 128 bytes at most.
-const MAX_LABEL_BYTES: usize = 64;
-
-/// Draws the name of a new cluster that its operator calls `label`.
-pub fn mint(label: &str) -> anyhow::Result<String> {
-    let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
-    ensure!(
-        (1..=MAX_LABEL_BYTES).contains(&label.len()) && label.chars().all(is_plain),
-        "a cluster's name needs 1 to {MAX_LABEL_BYTES} letters, digits, `-` or `_`"
-    );
-    Ok(tally_node::mint(label, rand::random()))
-}
-
-/// Founds a cluster on this node's empty data dir, with its `seeds` as voters, and returns the cluster's
-/// name. Every node, this one included, is then [`run`] with that as its `cluster`.
-pub fn init(label: &str, config: Config) -> anyhow::Result<String> {
-    ensure!(
-        config.cluster.is_empty(),
-        "`cluster` is set, so this node belongs to a cluster already, and should simply be started. \
-         To found a new one, take `cluster` out: `init` prints the new name"
-    );
-    let config = Config { cluster: mint(label)?, ..config };
-    config.validate_to_serve()?;
-    let (me, voters) = (NodeId(config.id), config.seed_ids());
-    ensure!(voters.contains(&me), "node {me} is not a seed, so it should simply be started");
-    ensure!(
-        DataDir::is_unused(&config.data_dir)?,
-        "{} belongs to a cluster already. If that has never served, empty the directory and run \
-         `init` again. Otherwise just start the node",
-        config.data_dir.display()
-    );
-    let dir = Arc::new(DataDir::open(&config.data_dir, &config.cluster, config.id)?);
-    let store = Store::open(dir.clone(), &config, DiskHealth::new(config.faults.disk))?;
-    tally_node::found(&config.cluster, &voters, &store, store.engine())?;
-    dir.renew_copy_guard(&Seal { synced: 0, address: Some(config.member().peer) })?;
-    Ok(config.cluster)
-}
 
 /// Runs a node. On an empty data dir the node joins the seeds' cluster.
 ///
@@ -146,7 +108,8 @@ impl Server {
             listen_for_sql(address, config.clone(), identity.clone())?;
         }
         let release = format!("{} {}", crate::release(), tally_types::describe_formats());
-        tracing::info!(cluster = config.cluster, member = ?config.member(), release, "listening");
+        let memory_mib = config.memory_mib;
+        tracing::info!(cluster = config.cluster, member = ?config.member(), release, memory_mib, "listening");
         Ok(Self { frame_runtime, peer, grpc, http, identity, clock, signals })
     }
 
@@ -233,7 +196,7 @@ impl Server {
         let mut ports = tokio::spawn(futures::future::join(http, grpc));
 
         tokio::spawn(logging::log_status_changes(inbox.clone()));
-        let (is_alone, data_dir) = (config.is_alone, dir.clone());
+        let (is_alone, drain_wait, data_dir) = (config.is_alone, config.drain_wait, dir.clone());
         let finishing = config.request_timeout + LINGER;
         let (clock, gateway) = (self.clock, (gateway, tokio::runtime::Handle::current()));
         Driver {
@@ -261,7 +224,7 @@ impl Server {
         }
         let leave = async {
             if !is_alone {
-                step_down(&api.health).await;
+                tokio::join!(step_down(&api.health), sleep(drain_wait));
             }
             stop.cancel();
             drop(timeout(finishing, ports).await);

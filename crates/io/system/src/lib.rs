@@ -4,10 +4,12 @@
 //! - [`resolver`] looks up hosts' names, and keeps each answer for when a name server is silent.
 //! - [`address`] checks the form of an address before it is needed.
 //! - [`open_files`] divides the limit on open files, so that clients cannot take the store's.
+//! - [`cgroup`] tells how much memory the process may take before the kernel ends it.
 //!
 //! Left out: disks and clocks, which have crates of their own.
 
 pub mod address;
+pub mod cgroup;
 pub mod open_files;
 pub mod resolver;
 pub mod stderr;

@@ -160,6 +160,26 @@ fn set_name(cluster: &Cluster, node: u16, line: &str) {
     std::fs::write(file_of(cluster, node), lines.join("\n")).unwrap();
 }
 
+#[test]
+fn init_repeated_on_its_own_disk_prints_the_same_name_and_founds_nothing() {
+    let cluster = Cluster::start(3);
+    let (file, name) =
+        (cluster.dir.path().join("unnamed.toml"), cluster.lab.manifest().unwrap().cluster);
+    let settings = std::fs::read_to_string(file_of(&cluster, 1)).unwrap();
+    std::fs::write(&file, settings.replace(name_in(&settings), "")).unwrap();
+    let again = |flags: &str| tallydb(&format!("init --config {} {flags}", file.display()));
+
+    let (code, said) = again("--name lab");
+    assert_eq!((code, name_in(&said)), (0, &*format!("cluster = {name:?}")));
+    for other in
+        ["--name other", "--name lab --seeds 1=a:1,2=b:1,4=c:1", "--name lab --peer-advertise a:1"]
+    {
+        let (code, said) = again(other);
+        assert!(code != 0 && said.contains("belongs to a cluster already"), "{said}");
+    }
+    assert_eq!(cluster.balance(2), "1000");
+}
+
 /// Bug 7.
 #[test]
 fn a_second_init_draws_another_name_whose_store_never_starts_in_the_first_cluster() {

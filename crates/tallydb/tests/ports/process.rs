@@ -12,7 +12,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use tally_lab::{DiskFaults, State};
+use tally_lab::{DiskFaults, Options, State};
 use tally_types::NodeId;
 
 use crate::{Cluster, eventually, send_once, transfer};
@@ -73,6 +73,28 @@ fn a_node_told_to_stop_transfers_its_lease_first() {
     let log = fs::read_to_string(cluster.lab.manifest().unwrap().log(NodeId(3))).unwrap();
     assert!(log.contains("stopped") && !log.contains("will run out"), "{log}");
     cluster.post("/v1/transfers", transfer("after", 2, 300, 1)).ok();
+}
+
+#[test]
+fn a_node_that_drains_is_not_ready_but_serves_until_a_second_signal() {
+    let cluster =
+        Cluster::empty(3, Options { flags: vec!["--drain-wait=1h".into()], ..Options::default() });
+    let node = cluster.node(1);
+    let terminate =
+        || kill_process(Pid::from_raw(node.process.pid.unwrap() as i32).unwrap(), Signal::TERM);
+    terminate().unwrap();
+    eventually(|| send_once(&node, "GET", "/readyz", "").text.contains("draining").then_some(()));
+    eventually(|| (node.metric("tallydb_leases").ok() == Some(0.0)).then_some(()));
+    // Without the wait, the ports would have closed by now.
+    std::thread::sleep(Duration::from_secs(1));
+    for id in [1, 2] {
+        cluster.post("/v1/accounts", json!({"id": id, "allow_negative": true})).ok();
+    }
+    cluster.post("/v1/transfers", transfer("meanwhile", 1, 2, 1)).ok();
+    terminate().unwrap();
+    cluster.await_death(1);
+    // The lab would wait for the others to drain.
+    [2, 3].into_iter().for_each(|id| cluster.lab.kill(NodeId(id)).unwrap());
 }
 
 #[test]

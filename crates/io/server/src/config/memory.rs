@@ -18,6 +18,9 @@ use super::Config;
 use crate::{budget::Budget, inbox::MAX_WAITING_CALLS};
 
 const MIB: usize = 1 << 20;
+pub(super) const MIN_MEMORY_MIB: usize = 64;
+/// About what the SQL process takes besides the memory of its queries.
+const SQL_PROCESS_MIB: usize = 320;
 /// About what an idle node takes, with its code.
 const IDLE_BYTES: usize = 64 * MIB;
 /// About what all the archive's threads take on a large node.
@@ -45,6 +48,18 @@ pub struct Budgets {
 }
 
 impl Config {
+    /// Has the sizes that the operator has not set fit a limit on the node and its SQL process together.
+    /// The quarter that stays free is for the fifth by which a node may go over.
+    pub(super) fn fit_within(&mut self, limit_mib: usize, is_set: impl Fn(&str) -> bool) {
+        if !is_set("sql_memory_mib") {
+            self.sql_memory_mib = self.sql_memory_mib.min(limit_mib / 8);
+        }
+        if !is_set("memory_mib") {
+            let sql = self.pg_listen.map_or(0, |_| self.sql_memory_mib + SQL_PROCESS_MIB);
+            self.memory_mib = (limit_mib.saturating_sub(sql) / 4 * 3).max(MIN_MEMORY_MIB);
+        }
+    }
+
     /// Whether the node's allocator must give up speed to stay within the memory. Huge pages and memory that is
     /// kept ready cost about 30 MiB for each of the archive's threads, which only a very large node can spare.
     pub fn keeps_nothing_spare(&self) -> bool {
