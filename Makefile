@@ -201,3 +201,5 @@ compare-postgres: build
 ## Installs whatever is missing.
 setup:
 	@scripts/setup.sh
+
+include deploy/packages.mk

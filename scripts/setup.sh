@@ -8,6 +8,8 @@
 #   sql       the clients that the SQL port and the tutorial are tested with, and the PostgreSQL that it is compared with
 #   faults    the system's tools that tests/faults stages faults with
 #   postgres  what the benchmark against PostgreSQL needs
+#   package   what scripts/package.sh needs
+#   installs  what the tests of the packages and of the containers need
 #   pgo       what scripts/pgo.sh needs
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -72,6 +74,12 @@ if wants pgo; then
 fi
 if wants faults; then
     for need in ip:iproute2 jq:jq mkfs.ext4:e2fsprogs nft:nftables; do
+        has "${need%:*}" || packages+=("${need#*:}")
+    done
+fi
+! wants package || has dh || packages+=(build-essential debhelper)
+if wants installs; then
+    for need in buildah:buildah bwrap:bubblewrap ip:iproute2 jq:jq lintian:lintian mmdebstrap:mmdebstrap psql:postgresql-client; do
         has "${need%:*}" || packages+=("${need#*:}")
     done
 fi

@@ -30,6 +30,8 @@ jobs:
           - { name: black box, share: 4/4, run: make scenarios SEED=$NIGHT }
           - { name: upgrade, run: make upgrade }
           - { name: runbook, run: make runbook }
+          - { name: packages, run: make test-package test-containers }
+          - { name: cargo install, run: make test-cargo-install }
           - { name: large models, run: make large-models }
           - { name: SQL against PostgreSQL, run: 'make compare-queries SEEDS="$((NIGHT * 10000)) 10000"' }
           # This is also the build without SQL.
@@ -54,4 +56,6 @@ jobs:
         with:
           path: ~/.cache/tallydb
           key: tallydb-
+      - if: matrix.name == 'packages'
+        uses: mamba-org/setup-micromamba@v2
       - run: ${{ matrix.run }}
