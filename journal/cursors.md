@@ -52,4 +52,4 @@ The two kinds of mark, the pager's hunt for them, the windows that ended at one,
 
 A restore to a page's last change takes that page's cursor only if the page was full. Otherwise the cursor lies a little later, and its consumer is told to undo nothing and go on.
 
-A restored cluster's action log also has what was done to that cluster while it was blank. A reader with a blank cursor gets those entries again, and one with the parent's cursor misses any that are older than it.
+A restored cluster's action log also has what was done to that cluster while it was blank. A reader with a blank cursor gets those entries again, and one with the parent's cursor [is sent back to them](bug-494-parents-cursor-skips-actions.md).

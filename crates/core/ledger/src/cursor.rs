@@ -9,13 +9,19 @@
 //! | An ancestor | Taken up to the last moment that the two share |
 //! | This cluster or an ancestor, while that was blank | Taken for the beginning, once a backup has been restored there |
 //! | Any other history | Refused |
+//!
+//! The entries of the action log that are about a cluster are in no backup, so two histories can differ in
+//! those even before their last shared moment. [`Cursor::check_cluster_actions`] covers that.
 
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{History, NameHash, Timestamp, stable_hash};
 
-use crate::{Error, Invalid};
+use crate::{
+    Error, Invalid,
+    actions::{LoggedAction, Operation},
+};
 
 /// Begins a cursor's text. Readers store cursors, so another layout needs another letter.
 const PREFIX: char = 'c';
@@ -110,11 +116,50 @@ impl Cursor {
         } else if self.is_blank && (is_own || as_ancestor.is_some()) {
             return Ok(None);
         }
-        Err(Error::HistoryChanged(Invalid::new("cursor", self.refusal(history))))
+        Err(refusal(history, &self.advice(history)))
     }
 
-    fn refusal(&self, history: &History) -> String {
-        let advice = match (self.listing, self.last_shared_moment(history)) {
+    /// Whether it is of another cluster's action log, which has a moment in common with that of `history`.
+    pub fn is_of_related_log(&self, history: &History) -> bool {
+        self.listing == Listing::Actions
+            && self.cluster != stable_hash(&history.cluster)
+            && self.last_shared_moment(history).is_some()
+    }
+
+    /// Refuses [such a cursor](Self::is_of_related_log) if going on from the shared moment would skip any of
+    /// `logged`, which are all of this log's actions about the cluster and its tokens.
+    pub fn check_cluster_actions(
+        &self,
+        history: &History,
+        logged: &[LoggedAction],
+    ) -> Result<(), Error> {
+        // A recovery keeps those actions, so an ancestor had them too, unless a restore has come since.
+        let is_restored_since = |parted| {
+            logged.iter().any(|it| match it.operation {
+                Operation::Restore(backup) => backup.max(it.timestamp) >= parted,
+                _ => false,
+            })
+        };
+        let as_ancestor = history.shared_with(self.cluster.into());
+        let first = logged.iter().map(|it| it.timestamp).min();
+        match first.zip(self.last_shared_moment(history)) {
+            Some((first, shared))
+                if first <= shared && as_ancestor.is_none_or(is_restored_since) =>
+            {
+                let back = first.previous();
+                let advice = format!(
+                    "Its reader was not given the earlier actions about this cluster and its tokens. \
+                     Undo the actions later than {back}, and go on from the cursor {}",
+                    Self::new(self.listing, history, back),
+                );
+                Err(refusal(history, &advice))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn advice(&self, history: &History) -> String {
+        match (self.listing, self.last_shared_moment(history)) {
             (Listing::Changes | Listing::Actions, Some(shared)) => format!(
                 "Its reader may have been given {} that these books lack. Undo those later than \
                  {shared}, and go on from the cursor {}",
@@ -127,8 +172,7 @@ impl Cursor {
                     .into()
             }
             _ => "Start again with no cursor".into(),
-        };
-        format!("is of another history than this cluster's, {}. {advice}", history.id())
+        }
     }
 
     /// A moment, not beyond the cursor, up to which its history and this one are known to agree.
@@ -141,6 +185,11 @@ impl Cursor {
         let shared = lineage.filter_map(|(cluster, until)| Some(until.min(with_present(cluster)?)));
         shared.max().filter(|_| self.began == history.began).map(|shared| shared.min(self.at))
     }
+}
+
+fn refusal(history: &History, advice: &str) -> Error {
+    let problem = format!("is of another history than this cluster's, {}. {advice}", history.id());
+    Error::HistoryChanged(Invalid::new("cursor", problem))
 }
 
 impl fmt::Display for Cursor {

@@ -1,8 +1,11 @@
 //! Which histories take a cursor, and what a reader that is refused is told.
 
 use proptest::prelude::*;
-use tally_ledger::{Cursor, Error, Listing};
-use tally_types::{Gap, History, NameHash, Timestamp};
+use tally_ledger::{
+    Cursor, Error, Listing,
+    actions::{Actor, LoggedAction, Operation},
+};
+use tally_types::{Gap, History, NameHash, NodeId, Timestamp};
 
 fn founded(cluster: &str, began: u64) -> History {
     History { cluster: cluster.into(), began: Timestamp(began), gaps: Vec::new(), is_blank: false }
@@ -53,6 +56,27 @@ fn an_ancestors_cursor_is_taken_up_to_the_shared_moment_and_not_a_nanosecond_fur
     assert_eq!(of(&first), [GoOn(10), GoBackTo(10), GoBackTo(10), GoBackTo(10), GoBackTo(10)]);
     assert_eq!(of(&second), [GoOn(10), GoOn(11), GoOn(50), GoBackTo(50), GoBackTo(50)]);
     assert_eq!(of(&third), [10, 11, 50, 51, 70].map(GoOn));
+}
+
+#[test]
+fn an_ancestors_reader_has_had_the_actions_about_the_cluster_unless_a_restore_has_come_since() {
+    // The cluster b was drained at 8, while it was blank, and restored at 12. Then c was recovered from it.
+    let first = founded("a", 1);
+    let second = restored("b", &first, 10);
+    let third = restored("c", &second, 50);
+    let logged = [(12, Operation::Restore(Timestamp(10))), (8, Operation::Drain(NodeId(1)))];
+    let logged = logged.map(|(at, operation)| LoggedAction {
+        timestamp: Timestamp(at),
+        actor: Actor { name: None, address: String::new() },
+        operation,
+    });
+    let is_taken = |history, at| {
+        let cursor = Cursor::new(Listing::Actions, history, Timestamp(at));
+        assert!(cursor.is_of_related_log(&third));
+        cursor.check_cluster_actions(&third, &logged).is_ok()
+    };
+    assert_eq!([7, 8, 10].map(|at| is_taken(&first, at)), [true, false, false]);
+    assert_eq!([7, 8, 50].map(|at| is_taken(&second, at)), [true; 3]);
 }
 
 #[test]

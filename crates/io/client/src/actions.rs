@@ -42,6 +42,13 @@ impl<C: Cluster> Client<C> {
         let position = account.map_or(keys::span().start, keys::start_of);
         loop {
             let history = self.history_from(position.clone(), Via::Route).await?;
+            // Only a reader of the whole log is given the actions about the cluster.
+            if let (None, None, Some(Start::Cursor(cursor))) =
+                (account, self.cluster.tenant(), start)
+                && cursor.is_of_related_log(&history)
+            {
+                cursor.check_cluster_actions(&history, &self.cluster_actions().await?)?;
+            }
             let after = self.place_of(start, Listing::Actions, &history)?.unwrap_or_default();
             let page = self.actions_after(&history, account, after, limit).await;
             let page = page.map_err(|it| it.blaming(start.map_or("since", |it| it.field())))?;
@@ -102,6 +109,24 @@ impl<C: Cluster> Client<C> {
             }
         }
         Ok(page)
+    }
+
+    /// Every action about the cluster or its tokens, in no order.
+    async fn cluster_actions(&self) -> Result<Vec<LoggedAction>, Error> {
+        let (now, kind) = (self.any_clock().await?.latest, ScanKind::Rows(MAX_ENTRIES));
+        let (mut scan, mut logged) = (Scan::new(actions::cluster_span()), Vec::new());
+        while let Some(page) = self
+            .next_page(&mut scan, now, kind, Via::Route)
+            .await
+            .map_err(Error::at_picked_timestamp)?
+        {
+            let Scanned::Rows(rows) = page else { return Err(Error::Unintelligible) };
+            for (_, head) in rows {
+                let row = head.row.as_ref().ok_or(Error::Unintelligible)?;
+                logged.push(LoggedAction::from_row(head.written, &row.value)?);
+            }
+        }
+        Ok(logged)
     }
 
     /// The newest action about the cluster or its tokens, if it is less than `age` old.

@@ -237,6 +237,30 @@ fn a_restore_is_logged_once_and_brings_only_the_actions_on_accounts() {
 }
 
 #[test]
+fn a_cursor_of_one_side_of_a_restore_skips_none_of_the_other_sides_own_actions() {
+    let (old, new) = (Cluster::start(1), Cluster::empty(1, Options::default()));
+    let cursor_of = |cluster: &Cluster| cluster.get("/v1/actions").ok()["cursor"].take();
+    let query = |cursor: &Value| format!("/v1/actions?cursor={}", cursor.as_str().unwrap());
+    for cluster in [&old, &new] {
+        cluster.post("/v1/admin/split", json!({"account": 2})).ok();
+    }
+    old.post("/v1/accounts/2/freeze", json!({"id": "a"})).ok();
+    let (before, archive) = (cursor_of(&old), old.dir.path().join("backups"));
+    old.run(&format!("backup --to {}", archive.display())).unwrap();
+    new.run(&format!("restore --from {}", archive.display())).unwrap();
+
+    for (cluster, cursor) in [(&new, &before), (&new, &cursor_of(&old)), (&old, &cursor_of(&new))] {
+        let refusal = cluster.get(&query(cursor)).expect(410);
+        let offered = refusal["detail"].as_str().unwrap().rsplit(' ').next().unwrap();
+        let rest = lines(&cluster.get(&query(&offered.into())).ok());
+        assert!(rest[0].starts_with("split"), "{rest:?}");
+        assert_eq!(rest, lines(&cluster.get("/v1/actions").ok())[1..]);
+    }
+    let of_account = new.get(&format!("{}&account=2", query(&before))).ok();
+    assert_eq!(of_account["actions"], json!([]));
+}
+
+#[test]
 fn an_action_that_cannot_be_logged_is_not_done() {
     let cluster = Cluster::start(3);
     let others = [2, 3].map(NodeId);
