@@ -28,4 +28,5 @@ A prompt import of such a file takes up to ten seconds longer.
 
 ## Since then
 
-[A later export is refused](sealed-export.md), so this wait and its tests are deleted. An import waits only if the new cluster's clock has yet to pass the export's last change.
+[A later export is refused](sealed-export.md), so this wait and its tests were deleted. That was wrong, since files of the user's own may still be many, and a tester showed the bug again with two of those.
+The wait is back for such a file, if it uses an account that it does not open and that has money held. `a_later_file_gets_the_money_of_a_hold_that_expires_some_seconds_late` is now the test with the hand-written file.

@@ -44,7 +44,7 @@ They are refused, and so are books whose keys have all been deleted, since the r
 ## Files of the user's own
 
 They may still be many, but a hold's lines must be in one. A file that repeats an earlier file's hold and goes on with it is refused before any write, if that hold has run out or was given less than 30 days. So the answer does not
-depend on how soon the second file comes. The look-up of other files' holds, their revival, the wait of bug 410 and the notice about plain feeds are deleted.
+depend on how soon the second file comes. The look-up of other files' holds, their revival and the notice about plain feeds are deleted. The wait of bug 410 was deleted too, and had to come back.
 
 ## Cost
 

@@ -66,12 +66,13 @@ impl Verb for Import {
         ensure!(!file.has_changed()?, FILE_CHANGED);
         if let Some(export) = export {
             if let Some(row) = sealed::begin(client, &export).await? {
-                clock.pass(survey.latest).await;
+                clock.pass(survey.not_before).await;
                 replay(client, &mut file, &survey).await?;
                 sealed::finish(client, &row).await.map_err(unfinished)?;
             }
         } else {
             sealed::refuse_while_unfinished(client).await?;
+            clock.pass(survey.not_before).await;
             replay(client, &mut file, &survey).await?;
         }
         let changes = survey.changes;

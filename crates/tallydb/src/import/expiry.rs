@@ -53,7 +53,7 @@ impl Clock {
         self.0 + self.1.elapsed()
     }
 
-    /// Waits until it has passed an export's last change, so that each hold which had expired by then does so at once.
+    /// Waits until it has passed a `moment` by which some holds will have expired.
     pub async fn pass(self, moment: Timestamp) {
         let left = Duration::from_nanos(moment.0.saturating_sub(self.now().0));
         // A moment far ahead is of a wrong clock, and no wait would help.

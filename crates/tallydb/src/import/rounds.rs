@@ -105,6 +105,11 @@ impl Rounds {
     }
 }
 
+/// The accounts that a line depends on. Some may come twice.
+pub fn accounts(line: &Line) -> impl Iterator<Item = AccountId> {
+    uses(line, Timestamp::ZERO).into_iter().map(|(account, _)| account)
+}
+
 fn uses(line: &Line, now: Timestamp) -> Vec<(AccountId, Use)> {
     let all = |legs: &[Leg], used| Vec::from_iter(legs.iter().map(|leg| (leg.account, used)));
     let mut uses = match &line.write {

@@ -8,17 +8,17 @@ use std::{
 use futures::future::try_join_all;
 use tally_client::{
     AccountId, AccountName, Capture, Change, Client, Error, Invalid, Reference, Timestamp,
-    Transfer, TransferId, TransferKey, with_retries,
+    Transfer, TransferId, TransferKey, When, with_retries,
 };
 use tally_ledger::keys;
 use tally_types::{Key, Map, Set};
 
 use super::{
-    expiry::{Clock, Expiry, Planner},
+    expiry::{Clock, Expiry, Planner, TOLERANCE},
     file::ChangeFile,
     holds::Holds,
     line::{Line, Write},
-    lives,
+    lives, rounds,
 };
 
 /// It stops at this many bad lines.
@@ -33,8 +33,9 @@ pub struct Survey {
     pub changes: u64,
     /// See [`Planner::finish`].
     pub expiries: Map<u64, Expiry>,
-    /// The latest timestamp of the old books.
-    pub latest: Timestamp,
+    /// The moment by which each hold that has expired in the old books has here too. For an export, that is its
+    /// last change. Another file may need the money of an earlier file's hold, whose expiry can be late.
+    pub not_before: Timestamp,
 }
 
 /// `is_export` says that the file is one, and that its seal is right.
@@ -48,6 +49,7 @@ pub async fn survey(
     let (mut earlier, mut planner) = (Earlier::default(), Planner::default());
     let (mut holds, mut of_holds, mut latest) = (Holds::default(), Vec::new(), Timestamp::ZERO);
     let follows_other_files = !is_export && !with_retries(|| client.history()).await?.is_blank;
+    let (began, mut opened_elsewhere) = (clock.now(), Set::default());
     while problems.len() < MAX_PROBLEMS
         && let Some(line) = file.next_line()?
     {
@@ -65,6 +67,10 @@ pub async fn survey(
             let fits_hold = holds.add(&mut line);
             planner.add(&line);
             earlier.add(&line, clock).and(fits_hold).map_err(|it| it.to_string())?;
+            if follows_other_files {
+                opened_elsewhere
+                    .extend(rounds::accounts(&line).filter(|it| !earlier.has_opened(*it)));
+            }
             let needs_hold = line.hold.is_some() && !matches!(line.write, Write::Hold(..));
             of_holds.extend((needs_hold && follows_other_files).then_some(line));
             Ok(())
@@ -93,7 +99,19 @@ pub async fn survey(
         let problem = format!("nothing was imported{}{more}", String::from_iter(lines));
         return Err(Invalid::new("the file has bad lines", problem).into());
     }
-    Ok(Survey { writes, changes, expiries: planner.finish(), latest })
+    let must_wait = has_any_held(client, &Vec::from_iter(opened_elsewhere)).await?;
+    let not_before = if must_wait { began + TOLERANCE.1 } else { latest };
+    Ok(Survey { writes, changes, expiries: planner.finish(), not_before })
+}
+
+async fn has_any_held(client: &Client, accounts: &[AccountId]) -> Result<bool, Error> {
+    for some in accounts.chunks(PARALLEL_LOOKUPS) {
+        let read = with_retries(|| client.balances(some, When::Now)).await?;
+        if read.value.iter().flatten().any(|it| it.available != it.balance) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn no_export() -> Invalid {
@@ -203,6 +221,10 @@ struct Earlier {
 impl Earlier {
     fn hash(&self, claim: &Claim) -> [u64; 2] {
         self.hashers.each_ref().map(|hasher| hasher.hash_one(claim))
+    }
+
+    fn has_opened(&self, account: AccountId) -> bool {
+        self.claims.contains_key(&self.hash(&Claim::Account(account)))
     }
 
     fn add(&mut self, line: &Line, clock: Clock) -> Result<(), Invalid> {

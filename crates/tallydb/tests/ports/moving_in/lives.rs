@@ -42,3 +42,12 @@ fn a_hold_waits_for_the_rest_of_its_file_and_then_gets_its_expiry() {
         assert!(cluster.expiry("h").abs_diff(wanted) < 150_000_000_000);
     }
 }
+
+#[test]
+fn a_later_file_gets_the_money_of_a_hold_that_expires_some_seconds_late() {
+    let cluster = Cluster::start(1);
+    cluster.post("/v1/holds", hold("late", &[(2, -1000), (1, 1000)], 8000)).ok();
+    let next = with(&placing("next", cluster.in_days(2)), transfer("next", 2, 1, 1000));
+    let (code, printed) = cluster.import(&[with(&next, json!({"payer": 2}))]);
+    assert_eq!(code, 0, "{printed}");
+}
