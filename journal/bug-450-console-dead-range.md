@@ -23,7 +23,7 @@ leaseholder's node was silent. `/v1/ranges` gave it with `fresh: false`, and SQL
 `RangeInfo::new` drops the leader and the load of a report that is not fresh, so no reader can show them. The console lists ranges by the call that `/v1/ranges` makes, and sums each node's leases and load from that list.
 Its table puts ranges with no leader first, and its events tell of them. The banner and `status` name them.
 
-`/v1/nodes` and `node list` still count a node's leases as the directory last heard of them.
+`/v1/nodes` and `node list` went on counting a node's leases as the directory last heard of them, which was [bug 495](bug-495-nodes-count-dead-leases.md).
 
 ## Test
 

@@ -291,9 +291,9 @@ impl Verb for Nodes {
             NodeCommand::Decommission(order) => order.give(client, Duty::Decommission).await?,
             NodeCommand::Recommission(order) => order.give(client, Duty::Serve).await?,
         }
-        let (text, json) = match client.nodes().await {
+        let (text, json) = match client.nodes_and_ranges().await {
             Err(error) if is_order => return done_but_unlisted("nodes", &error, output),
-            listed => describe_nodes(&listed?),
+            listed => describe_nodes(&listed?.0),
         };
         output.print(text, json!({ "nodes": json }))
     }
@@ -450,7 +450,9 @@ fn is_unverified(range: &RangeInfo) -> bool {
 fn summarise(nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Summary {
     let assessment = Assessment::of(nodes, ranges);
     let (well, free_lanes) = (assessment.is_well(), advice::free_lanes(nodes));
-    let (rows, nodes) = describe_nodes(nodes);
+    let mut nodes = nodes.to_vec();
+    RangeInfo::count_leases(ranges, &mut nodes);
+    let (rows, nodes) = describe_nodes(&nodes);
     let mut lines = vec![format!("{rows}\n"), assessment.census()];
     lines.extend(free_lanes.map(|free| format!("{free} lanes of timestamps are free.")));
     lines.extend(assessment.troubles());

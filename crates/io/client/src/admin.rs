@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::try_join, stream};
 use tally_ledger::{AccountId, Error, TransferId, keys};
 use tally_types::{
-    DirectoryRequest, Duty, NodeId, NodeStatus, Order, OrderId, Position, RangeId, RangeRequest,
-    RangeStatus, Request, Response, Span, Timestamp,
+    DirectoryRequest, Duty, Map, NodeId, NodeStatus, Order, OrderId, Position, RangeId,
+    RangeRequest, RangeStatus, Request, Response, Span, Timestamp,
 };
 
 use crate::{Client, Cluster, Via, cluster::WINDOW};
@@ -65,6 +65,20 @@ impl RangeInfo {
     pub fn span(&self) -> &Span {
         &self.status.route.descriptor.span
     }
+
+    /// Gives each of `nodes` the leases and the load that it has in this list of all `ranges`.
+    pub fn count_leases(ranges: &[Self], nodes: &mut [NodeStatus]) {
+        let mut led = Map::<NodeId, (u32, f64)>::default();
+        for Self { leader, status, .. } in ranges {
+            let Some(leader) = leader else { continue };
+            let (leases, load) = led.entry(*leader).or_default();
+            *leases += 1;
+            *load += status.load.as_ref().map_or(0.0, |it| it.rate);
+        }
+        for node in nodes {
+            (node.leases, node.load) = led.remove(&node.member.id).unwrap_or_default();
+        }
+    }
 }
 
 impl<C: Cluster> Client<C> {
@@ -118,7 +132,15 @@ impl<C: Cluster> Client<C> {
         Ok(reports.into_iter().map(|report| RangeInfo::new(report, false)).collect())
     }
 
-    /// Every node that the directory knows.
+    /// [`Self::nodes`] and [`Self::ranges`], with each node's leases and load counted from those ranges.
+    pub async fn nodes_and_ranges(&self) -> Result<(Vec<NodeStatus>, Vec<RangeInfo>), Error> {
+        let (mut nodes, ranges) = try_join(self.nodes(), self.ranges()).await?;
+        RangeInfo::count_leases(&ranges, &mut nodes);
+        Ok((nodes, ranges))
+    }
+
+    /// Every node that the directory knows. Its leases and load are as last reported, and so include those of
+    /// ranges that have since lost their leaseholder. To show them, use [`Self::nodes_and_ranges`].
     pub async fn nodes(&self) -> Result<Vec<NodeStatus>, Error> {
         match self.call(Request::Directory(DirectoryRequest::Nodes.into())).await? {
             Response::Nodes(nodes) => Ok(nodes),

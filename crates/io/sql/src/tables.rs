@@ -235,5 +235,5 @@ const NODES: Table<NodeStatus> = Table {
         ("http", Text(|it| &it.member.http)),
         ("grpc", Text(|it| &it.member.grpc)),
     ],
-    source: Source::Present(|client| async move { client.nodes().await }.boxed()),
+    source: Source::Present(|client| async move { Ok(client.nodes_and_ranges().await?.0) }.boxed()),
 };

@@ -10,7 +10,7 @@ use std::process::Output;
 use super::*;
 
 impl Cluster {
-    fn output_of(&self, words: &[&str]) -> Output {
+    pub fn output_of(&self, words: &[&str]) -> Output {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tallydb"));
         command.args(words).env("TALLYDB_DIR", self.dir.path()).output().unwrap()
     }

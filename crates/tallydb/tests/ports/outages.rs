@@ -102,8 +102,15 @@ fn a_range_that_lost_its_majority_is_explained_while_the_directory_is_well() {
         assert!(range["leader"].is_null() && range["load"].is_null(), "{range}");
     }
     assert!(says(&shown, "Range 2 has no leader."), "{shown}");
-    let nodes = shown["nodes"].as_array().unwrap().iter();
-    assert!(nodes.map(|node| node["leases"].as_u64().unwrap()).sum::<u64>() <= 1, "{shown}");
+    let printed = |command| {
+        serde_json::from_slice::<Value>(&cluster.output_of(&[command, "--json"]).stdout).unwrap()
+    };
+    for list in [shown, cluster.get("/v1/nodes").ok(), printed("node"), printed("status")] {
+        let nodes = list["nodes"].as_array().unwrap().iter();
+        assert!(nodes.map(|node| node["leases"].as_u64().unwrap()).sum::<u64>() <= 1, "{list}");
+    }
+    #[cfg(feature = "sql")]
+    assert_eq!(cluster.sql("SELECT sum(leases) <= 1 FROM nodes"), "t");
     #[cfg(feature = "sql")]
     assert_eq!(cluster.sql("SELECT leader IS NULL FROM ranges WHERE id = 2"), "t");
 }

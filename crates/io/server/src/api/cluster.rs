@@ -49,7 +49,8 @@ impl Api {
     }
 
     pub async fn list_nodes(&self, _: ListNodesRequest) -> Result<Nodes> {
-        Ok(Nodes { nodes: self.client().nodes().await?.into_iter().map(node).collect() })
+        let (nodes, _) = self.client().nodes_and_ranges().await?;
+        Ok(Nodes { nodes: nodes.into_iter().map(node).collect() })
     }
 
     pub async fn probe_nodes(&self, _: ProbeNodesRequest) -> Result<NodeProbes> {
@@ -72,9 +73,8 @@ impl Api {
         // Other callers share the answer, so it takes nothing from this request but its tenant.
         let client = self.gateway.with_deadline(Instant::now() + SURVEY_TIMEOUT.min(self.timeout));
         let client = client.confined_to(self.authorizer.tenant());
-        match tokio::try_join!(client.clock_at(Position::first()), client.nodes(), client.ranges())
-        {
-            Ok((now, nodes, ranges)) => Ok((now.middle(), nodes, ranges)),
+        match tokio::try_join!(client.clock_at(Position::first()), client.nodes_and_ranges()) {
+            Ok((now, (nodes, ranges))) => Ok((now.middle(), nodes, ranges)),
             Err(Error::Unavailable | Error::ClockUncertain) => {
                 let probes = self.probe_nodes(ProbeNodesRequest {}).await?;
                 Err(Problem::because(Error::Unavailable, &probes.advice))

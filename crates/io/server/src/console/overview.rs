@@ -7,8 +7,7 @@ use serde::Serialize;
 use tally_client::RangeInfo;
 use tally_ledger::{AccountId, Tenant, keys};
 use tally_types::{
-    Duty, Health, Histogram, Key, Map, NodeId, NodeStatus, Position, RangeId, Suitability,
-    Timestamp,
+    Duty, Health, Histogram, Key, NodeId, NodeStatus, Position, RangeId, Suitability, Timestamp,
 };
 
 use crate::assessment::{self, Assessment};
@@ -105,22 +104,12 @@ impl Overview {
     }
 
     pub fn of(at: Timestamp, nodes: &[NodeStatus], ranges: &[RangeInfo]) -> Self {
-        let mut led = Map::<NodeId, Led>::default();
-        for RangeInfo { leader, status, .. } in ranges {
-            let Some(leader) = leader else { continue };
-            let totals = led.entry(*leader).or_default();
-            totals.leases += 1;
-            totals.load += status.load.as_ref().map_or(0.0, |load| load.rate);
-        }
         let assessment = Assessment::of(nodes, ranges);
         let advice = || [vec![assessment.census()], assessment.troubles()].concat().join("\n");
         Self {
             at: millis(at - Timestamp::ZERO),
             bounds: Histogram::bounds().map(millis).collect(),
-            nodes: nodes
-                .iter()
-                .map(|it| node(it, led.remove(&it.member.id).unwrap_or_default()))
-                .collect(),
+            nodes: nodes.iter().map(node).collect(),
             ranges: ranges.iter().map(range).collect(),
             advice: (!assessment.is_well()).then(advice),
             ..Self::default()
@@ -128,23 +117,16 @@ impl Overview {
     }
 }
 
-/// The ranges that one node leads. The directory's own counts include the leases that have run out.
-#[derive(Default)]
-struct Led {
-    leases: u32,
-    load: f64,
-}
-
-fn node(node: &NodeStatus, Led { leases, load }: Led) -> Node {
+fn node(node: &NodeStatus) -> Node {
     Node {
         id: node.member.id,
         zone: node.member.zone,
         http: node.member.http.clone(),
         leaving: node.duty == Duty::Decommission,
         replicas: node.replicas,
-        leases,
+        leases: node.leases,
         bytes: node.bytes,
-        load: load.round(),
+        load: node.load.round(),
         down: down(node),
         report: node.health.clone().map(report),
     }
