@@ -80,13 +80,19 @@ impl RegionLimits {
         &self,
         voters: impl ExactSizeIterator<Item = Zone>,
     ) -> Option<(RegionId, usize)> {
+        let all = voters.len().min(VOTERS);
+        self.over_limit(voters).filter(|(_, votes)| 2 * votes > all)
+    }
+
+    /// The same, but also a region with just half. Only a fifth voter, and no move, mends that.
+    fn over_limit(&self, voters: impl ExactSizeIterator<Item = Zone>) -> Option<(RegionId, usize)> {
         if self.table.count() == 1 {
             return None;
         }
         let (all, mut votes) = (voters.len().min(VOTERS), BTreeMap::<RegionId, usize>::new());
         voters.filter_map(|zone| self.of(zone)).for_each(|it| *votes.entry(it).or_default() += 1);
         let fullest = votes.into_iter().max_by_key(|(_, votes)| *votes);
-        fullest.filter(|&(region, votes)| 2 * votes > all && votes > self.max_votes(region, all))
+        fullest.filter(|&(region, votes)| votes > self.max_votes(region, all))
     }
 
     /// Names a region for an operator.
@@ -96,22 +102,23 @@ impl RegionLimits {
         format!("the region of {noun} {}", zones.join(", "))
     }
 
-    /// What to tell an operator if a region dominates some range. It names the worst.
+    /// What to tell an operator if a region has too many votes of some range. It names the worst.
     pub(crate) fn advice(&self, nodes: &NodeTable, ranges: &RangeTable) -> Option<String> {
         let crowded = Vec::from_iter(ranges.iter().filter_map(|entry| {
             let (id, voters) = (entry.descriptor().id, &entry.descriptor().voters);
-            let (region, votes) = self.dominant(voters.iter().map(|it| nodes.zone_of(*it)))?;
+            let (region, votes) = self.over_limit(voters.iter().map(|it| nodes.zone_of(*it)))?;
             Some((id, region, votes, voters.len()))
         }));
         let &(id, region, votes, all) =
             crowded.iter().rev().min_by_key(|(.., votes, all)| all - votes)?;
         let consequence = match (self.table.commit_in_two(), votes == all) {
             (true, true) => "takes no writes",
+            (true, false) if 2 * votes == all => "stops if that region is lost",
             (true, false) => "stops if that region is lost, or if its other voters are",
             (false, _) => "has no replica in the other",
         };
         Some(format!(
-            "Range {id} has {votes} of its {all} votes in {}, and so {consequence}. Placement moves a vote \
+            "Range {id} has {votes} of its {all} votes in {}, and so {consequence}. Placement mends that \
              once another region has a node for it. Ranges with too many votes in one region: {}.",
             self.describe(region),
             crowded.len()

@@ -1,5 +1,7 @@
 //! No region gets more of a range's votes than the table of regions allows (bug 252).
 
+use std::collections::BTreeMap;
+
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
 use tally_directory::{Policy, row_of_decommissioned};
 use tally_types::{DirectoryRequest, Duty, NodeId, Order, RangeId, Rejection, Response};
@@ -113,6 +115,19 @@ fn a_region_with_a_majority_is_reported_until_placement_has_mended_that() {
     toy.settle();
     assert!(hazard(&mut toy).unwrap().contains("3 of its 5 votes in the region of zones 1, 2"));
     toy.join(5);
+    toy.settle();
+    assert_eq!((hazard(&mut toy), most_votes(&toy, &[1, 2])), (None, 2));
+}
+
+#[test]
+fn a_region_with_half_of_the_votes_is_reported_until_a_fifth_node_has_joined() {
+    let mut toy = Toy::new(Policy::default(), 4, 4);
+    toy.declare(&[&[1, 2], &[3], &[4]]);
+    toy.settle();
+    let expected =
+        "2 of its 4 votes in the region of zones 1, 2, and so stops if that region is lost.";
+    assert!(hazard(&mut toy).unwrap().contains(expected));
+    toy.join(3);
     toy.settle();
     assert_eq!((hazard(&mut toy), most_votes(&toy, &[1, 2])), (None, 2));
 }
@@ -236,55 +251,112 @@ fn any_seeds_come_to_have_no_majority_in_one_region() {
     }
 }
 
+/// The votes that each region has of each range.
+fn votes_by_region(toy: &Toy, regions: &[Vec<u16>]) -> BTreeMap<(RangeId, usize), usize> {
+    let mut votes = BTreeMap::new();
+    for range in toy.ranges.iter().map(|range| range.descriptor()) {
+        for zone in range.voters.iter().map(|node| toy.nodes[node].member.zone) {
+            let region = regions.iter().position(|zones| zones.contains(&zone)).unwrap();
+            *votes.entry((range.id, region)).or_default() += 1;
+        }
+    }
+    votes
+}
+
+/// Declares those of the `regions` that have zones.
+fn declare(toy: &mut Toy, regions: &[Vec<u16>]) {
+    toy.declare(&Vec::from_iter(regions.iter().map(Vec::as_slice).filter(|it| !it.is_empty())));
+}
+
+/// Makes one random change. `leavers` are the nodes that the directory is decommissioning.
+fn upset(
+    toy: &mut Toy,
+    rng: &mut impl RngExt,
+    regions: &mut [Vec<u16>],
+    leavers: &mut Vec<NodeId>,
+) {
+    let zones = regions.concat();
+    let (zone, to) = (zones[rng.random_range(0..zones.len())], rng.random_range(0..regions.len()));
+    let own = Vec::from_iter(toy.nodes.values().filter(|it| it.member.zone == zone));
+    let (nodes, is_up) = (Vec::from_iter(own.iter().map(|it| it.member.id)), own[0].up);
+    let has_room = 2 * (regions[to].len() + 1) <= zones.len();
+    let silent = toy.nodes.values().filter(|it| !it.up).count();
+    match rng.random_range(0..6) {
+        0 if has_room && !regions.contains(&vec![zone]) => {
+            regions.iter_mut().for_each(|zones| zones.retain(|it| *it != zone));
+            regions[to].push(zone);
+            declare(toy, regions);
+        }
+        1 if has_room => {
+            regions[to].push(zones.len() as u16 + 1);
+            declare(toy, regions);
+            (0..2).for_each(|_| toy.join(zones.len() as u16 + 1));
+        }
+        // A new directory knows only the nodes that have reported to it.
+        2 if is_up => {
+            for node in nodes.into_iter().take(rng.random_range(1..=2)) {
+                toy.order(Order::Assign(node, Duty::Decommission)).unwrap();
+                leavers.push(node);
+            }
+        }
+        // It knows only of the leavers that have left.
+        3 => {
+            leavers.retain(|leaver| toy.voters_on(|node| node == *leaver) == 0);
+            lose_directory(toy, leavers);
+        }
+        _ => set_zones(toy, &[zone], !is_up || silent >= 4),
+    }
+}
+
 /// Zones fail, return, join, leave and change regions, and the directory is replaced or lost. A zone takes its
 /// votes along, but no change of voters may add to a majority.
 #[test]
 fn no_upsets_lead_placement_to_give_a_region_a_majority() {
-    for seed in 0..24 {
+    let mut departures = 0;
+    for seed in 0..48 {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let mut regions = vec![vec![1, 2], vec![3, 4], vec![5, 6], vec![7]];
-        let declare = |toy: &mut Toy, regions: &[Vec<u16>]| {
-            toy.declare(&Vec::from_iter(regions.iter().map(Vec::as_slice)));
-        };
-        let mut toy = unstarted(14, 7, THREE_REGIONS);
+        let (zones, mut leavers) = (rng.random_range(5..=7), Vec::new());
+        let mut regions = [vec![1, 2], vec![3, 4], vec![5, 6], vec![7]];
+        regions.iter_mut().for_each(|region| region.retain(|zone| *zone <= zones));
+        let mut toy = unstarted(zones + rng.random_range(2..=zones), zones, THREE_REGIONS);
         declare(&mut toy, &regions);
-        for step in 0..12 {
-            let zones = regions.concat();
-            let (zone, to) = (zones[rng.random_range(0..zones.len())], rng.random_range(0..4));
-            let own = Vec::from_iter(toy.nodes.values().filter(|it| it.member.zone == zone));
-            let (node, is_up) = (own[0].member.id, own[0].up);
-            let has_room = 2 * (regions[to].len() + 1) <= zones.len();
-            let silent = toy.nodes.values().filter(|it| !it.up).count();
-            match rng.random_range(0..6) {
-                0 if has_room && !regions.contains(&vec![zone]) => {
-                    regions.iter_mut().for_each(|zones| zones.retain(|it| *it != zone));
-                    regions[to].push(zone);
-                    declare(&mut toy, &regions);
-                }
-                1 if has_room => {
-                    regions[to].push(zones.len() as u16 + 1);
-                    declare(&mut toy, &regions);
-                    (0..2).for_each(|_| toy.join(zones.len() as u16 + 1));
-                }
-                // A new directory knows only the nodes that have reported to it.
-                2 if is_up && step > 0 => {
-                    _ = toy.order(Order::Assign(node, Duty::Decommission)).unwrap()
-                }
-                3 => lose_directory(&mut toy, &[]),
-                _ => set_zones(&mut toy, &[zone], !is_up || silent >= 4),
+        for step in 0..=12 {
+            if step > 0 {
+                upset(&mut toy, &mut rng, &mut regions, &mut leavers);
             }
-            for _ in 0..90 {
-                let votes =
-                    |toy: &Toy| Vec::from_iter(regions.iter().map(|it| most_votes(toy, it)));
-                let before = votes(&toy);
+            let new_leader_at = rng.random_range(1..200);
+            for second in 0..90 {
+                if second == new_leader_at {
+                    toy.replace_directory_leader();
+                }
+                let before = votes_by_region(&toy, &regions);
                 toy.run(seconds(1));
-                let is_added = votes(&toy).iter().zip(before).any(|(now, was)| *now > was.max(2));
-                assert!(!is_added, "seed {seed}, step {step}: {regions:?}");
+                for (at, votes) in votes_by_region(&toy, &regions) {
+                    let is_added = before.get(&at).is_none_or(|before| votes > *before);
+                    assert!(
+                        votes <= 2 || !is_added,
+                        "seed {seed}, step {step}: {at:?}, {regions:?}"
+                    );
+                }
             }
         }
         toy.nodes.values_mut().for_each(|node| node.up = true);
+        // A region gets successors for its leavers only if it could not hold two votes without them.
+        for region in &regions {
+            let inside = toy.nodes.values().filter(|it| region.contains(&it.member.zone));
+            let (leaving, staying): (Vec<_>, Vec<_>) =
+                inside.map(|it| it.member.clone()).partition(|it| leavers.contains(&it.id));
+            let wanted = 2usize.saturating_sub(staying.len());
+            leaving.iter().take(wanted).for_each(|it| toy.join(it.zone));
+        }
+        toy.run(seconds(30));
+        // A zone that leaves with no successor gives up its votes only once it is lost.
+        leavers.iter().for_each(|node| toy.node(node.0).up = false);
         toy.run(seconds(120));
-        let most = regions.iter().map(|region| most_votes(&toy, region)).max();
+        let most = votes_by_region(&toy, &regions).into_values().max();
         assert_eq!((hazard(&mut toy), most), (None, Some(2)), "seed {seed}");
+        assert_eq!(toy.voters_on(|node| leavers.contains(&node)), 0, "seed {seed}");
+        departures += leavers.len();
     }
+    assert!(departures > 0);
 }
