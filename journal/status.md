@@ -28,6 +28,7 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 
 | Bug | What was tried |
 |---|---|
+| [496](bug-496-retry-during-import.md) | Sending an export's records first was weighed, and is unsafe for those of holds |
 | [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to about 150, where 153 are allowed, so that case goes either way. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
 
 These are known too, and have no test that is expected to fail. Most are from reading.
@@ -214,6 +215,9 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [417](bug-417-lab-recover-waits-for-a-leaver.md) | `lab recover` waited for a decommissioned node |
 | [420](bug-420-history-only-from-the-stream.md) | The libraries learned their history only from the stream |
 | [485](bug-485-first-batch-in-two-clusters.md) | A library's first large batch could be paid in two clusters |
+| [494](bug-494-parents-cursor-skips-actions.md) | A parent's cursor skipped what a restored cluster had logged while it was blank |
+| [495](bug-495-nodes-count-dead-leases.md) | The lists of nodes counted the lease and the load of a range with no leader |
+| [497](bug-497-half-of-the-votes.md) | `status` passed although one region had half of a range's votes |
 | [423](bug-423-short-timeout-on-an-idle-feed.md) | A library with a short timeout got `unavailable` from an idle feed |
 | [438](bug-438-second-plan.md) | A second recovery plan preferred a disk with an abandoned plan, and opened without payments that kept disks held |
 | [436](bug-436-root-leaves-the-owners-token.md) | After a start as root, a rollback went unnoticed |
