@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>tallydb</groupId>
   <artifactId>tallydb-client</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.2.0-SNAPSHOT</version>
   <description>A client of TallyDB, a ledger database</description>
   <licenses>
     <license><name>Apache-2.0</name></license>

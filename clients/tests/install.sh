@@ -50,7 +50,7 @@ install_go() {
     # A module proxy in a directory serves the library. Go caches a version for good, so the version
     # names the contents.
     module=$(cd "$library" && go list -m)
-    version=v0.1.0-h$(cd "$library" && find . -type f | sort | xargs cat | sha256sum | cut -c 1-12)
+    version=v0.2.0-h$(cd "$library" && find . -type f | sort | xargs cat | sha256sum | cut -c 1-12)
     mkdir -p ".proxy/$module/@v" ".zip/$module@$version"
     cp -r "$library/." ".zip/$module@$version"
     cp "$library/go.mod" ".proxy/$module/@v/$version.mod"

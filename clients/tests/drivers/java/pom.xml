@@ -13,7 +13,7 @@
     <dependency>
       <groupId>tallydb</groupId>
       <artifactId>tallydb-client</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <version>0.2.0-SNAPSHOT</version>
     </dependency>
     <dependency>
       <groupId>com.google.code.gson</groupId>
