@@ -65,9 +65,11 @@ lint-text: setup
 	ROCKSDB_LIB_DIR=none $(CARGO) test --locked --profile lint --package tally-tidy --no-fail-fast
 
 # With the examples, rustdoc gets the features that clippy had, and so shares its work on the dependencies.
+# The last line is the only one that sees the build without SQL, which the demo uses.
 lint-rust:
 	$(CARGO) clippy $(EVERYTHING) --profile lint --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' $(CARGO) doc $(EVERYTHING) --profile lint --no-deps --document-private-items --lib --bin tallydb --examples
+	$(CARGO) clippy --locked --package tallydb --profile lint -- -D warnings
 
 lint-scripts:
 	scripts/lint.sh

@@ -21,7 +21,7 @@ Pointers are not checked like that. One lies beside the row that its transfer de
 
 ## Test
 
-`a_backfill_that_ended_in_the_gap_is_done_again`, in `crates/tallydb/tests/lab/recover.rs`. Also `lost_backfill.py dates` and `lost_backfill.py ids`, among the fault cases.
+`a_backfill_that_ended_in_the_gap_is_done_again`, in `crates/tallydb/tests/fixtures/recovery.rs`. Also `lost_backfill.py dates` and `lost_backfill.py ids`, among the fault cases.
 `a_correction_of_a_date_does_not_outlive_its_transfer`, in `crates/testing/sim/tests/recoveries/torn.rs`, fails without the second fix.
 
 ## Cost

@@ -1,19 +1,14 @@
 //! `tallydb recover`, step by step and as `lab recover`. `tests/runbook/test.sh` follows the runbook's page.
 
 use std::{
-    cell::OnceCell,
     fs,
     path::{Path, PathBuf},
     process::{Command, Output},
 };
 
-use serde_json::{Value, json};
-use tally_client::{Cluster, Via, When};
-use tally_ledger::pointer::backfill::Progress;
-use tally_server::recover;
-use tally_types::Response;
+use serde_json::Value;
 
-use super::{Lab, eventually};
+use super::Lab;
 
 fn said(output: &Output) -> String {
     [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it)).concat()
@@ -237,34 +232,4 @@ fn an_inspection_finds_the_boot_token_in_any_environment_and_the_plan_names_stor
     let plan = lab.by_hand(0, "recover plan --out plan.json 1.json 2.json 3.json");
     assert!(plan.contains("Every range has all its commits"), "{plan}");
     assert!(plan.contains("the disks of nodes 3 are"), "{plan}");
-}
-
-/// Other ranges may have lost the pointers and corrections that the scan wrote in the gap.
-#[test]
-fn a_backfill_that_ended_in_the_gap_is_done_again() {
-    let lab = Lab::funded("--nodes 1");
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let done_at = || {
-        let response = runtime.block_on(async {
-            let client = lab.manifest().connect().await.ok()?;
-            client.cluster().call(Progress::request(When::Now), Via::Route).await.ok()
-        })?;
-        let Response::Row { head, .. } = &response else { panic!("{response:?}") };
-        let written = head.written;
-        (Progress::from_response(response).ok()??.is_done()).then_some(written)
-    };
-    let first = OnceCell::new();
-    eventually(|| done_at().is_some_and(|at| first.set(at).is_ok()));
-    let first = first.into_inner();
-    lab.kill_all();
-    let config =
-        toml::from_str(&fs::read_to_string(lab.path("config/node1.toml")).unwrap()).unwrap();
-    let inspected = recover::inspect(&config).unwrap();
-    let mut bound = recover::plan(&[inspected], &Default::default(), None).unwrap();
-    bound.plan.adoption.gaps[0].intact_through = first.unwrap().previous();
-    recover::apply(&config, &bound).unwrap();
-    fs::write(lab.path("name.json"), json!({"cluster": bound.plan.cluster}).to_string()).unwrap();
-    lab.start_as_planned("name.json");
-    lab.ask("recover verify");
-    eventually(|| done_at() > first);
 }
