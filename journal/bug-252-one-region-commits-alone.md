@@ -188,5 +188,5 @@ The directory's tests of slow zones, hubs, detours and doubts went with the infe
 - Every node needs the setting, and a table that is wrong is believed.
 - A range with a majority in one region waits for another at each commit, and stops if its voters there are all down.
 - Of two regions, the last vote in either stays with a lost node until the table changes.
-- While tables differ, a leaseholder whose own has fewer than three regions commits by a majority. `status` fails meanwhile.
+- While tables differ, a leaseholder whose own has fewer than three regions commits by a majority, once [its range has logged that](bug-493-recovery-knows-no-regions.md). `status` fails meanwhile.
 - The directory commits alone while all its voters share a region. It has the tokens, which no recovery keeps anyway.

@@ -220,6 +220,7 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [497](bug-497-half-of-the-votes.md) | `status` passed although one region had half of a range's votes |
 | [423](bug-423-short-timeout-on-an-idle-feed.md) | A library with a short timeout got `unavailable` from an idle feed |
 | [438](bug-438-second-plan.md) | A second recovery plan preferred a disk with an abandoned plan, and opened without payments that kept disks held |
+| [493](bug-493-recovery-knows-no-regions.md) | After the loss of a region with a majority, a recovery doubted commits that it had, and stayed shut |
 | [436](bug-436-root-leaves-the-owners-token.md) | After a start as root, a rollback went unnoticed |
 | [437](bug-437-image-from-before-an-emptied-disk.md) | After disks had been emptied twice, a rollback went unnoticed |
 | [424](bug-424-commit-under-two-tokens.md) | A `Commit` took effect twice under two kinds of token |

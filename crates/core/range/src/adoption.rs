@@ -107,6 +107,8 @@ impl RangeState {
         (self.applied, self.eras) = (adoption.start, Eras::beginning_at(adoption.start.index));
         (self.subsumed, self.offered) = (false, false);
         (self.end_since, self.refused) = (adoption.generation, 0);
+        // The new cluster's nodes may lie in other regions.
+        self.commit_rule = None;
         // No lease of the old cluster binds the new one.
         (self.opened, self.promised) = (None, Timestamp::ZERO);
         (self.high, self.ceiling) = (adoption.high, Timestamp::ZERO);
@@ -116,6 +118,7 @@ impl RangeState {
     pub(crate) fn outdate(&mut self, provenance: Option<Provenance>) {
         Arc::make_mut(&mut self.descriptor).standing = AdoptionStage::Outdated;
         (self.stores, self.provenance) = (StoreTable::default(), provenance.map(Box::new));
+        self.commit_rule = None;
     }
 
     /// Whether a recovery has outdated it. A revival of format 9 does that too, but leaves the stores.

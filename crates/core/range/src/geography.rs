@@ -12,6 +12,8 @@
 //! A voter that answers says its zone, so the second row means that nothing commits.
 //! The third row cannot be avoided, since the range must commit the move of a vote to another region. Until
 //! then the range is *confined*: it refuses writes, restores and merges. No move makes a range confined.
+//!
+//! A range that has logged its regions commits by those instead (see `commit_rule.rs`).
 
 use std::collections::BTreeSet;
 
@@ -46,6 +48,10 @@ impl Geography {
     /// A node's zone, if that is known.
     pub fn zone_of(&self, node: NodeId) -> Option<u16> {
         self.zones.get(&node).copied()
+    }
+
+    pub(crate) fn regions(&self) -> &Regions {
+        &self.regions
     }
 
     pub(crate) fn commits_in_two_regions(&self) -> bool {

@@ -62,6 +62,8 @@ pub(crate) struct Group {
     pub has_served: bool,
     /// See [`Self::is_confined`].
     is_confined: bool,
+    /// The last entry that was handed out to be applied. It may be a fragment of a command.
+    handed_out: u64,
     election: Election,
     early_appends: ReorderBuffer,
     unsynced: VecDeque<Unsynced>,
@@ -102,12 +104,13 @@ impl Group {
             era: state.eras.current(),
             has_served: false,
             is_confined: false,
+            handed_out: state.applied.index,
             election,
             early_appends: ReorderBuffer::default(),
             unsynced: VecDeque::new(),
             entry_bytes: host.incarnation.sizes.entry_bytes,
         };
-        group.review_regions(&state.descriptor, host);
+        group.review_regions(state, host);
         group
     }
 
@@ -289,6 +292,10 @@ impl Group {
             VoteCheck::Stands { term, number } => {
                 if (raft.term, raft.state) != (term, StateRole::Candidate) {
                     return;
+                }
+                // Those entries may have a commit rule. Only a lease transfer begins such a campaign.
+                if self.handed_out < self.committed() {
+                    return reached("candidate has committed entries to apply");
                 }
                 let own = (host.id, self.trust.vote_trust(self.disk));
                 let electorate = Electorate::new(descriptor, host);
@@ -476,7 +483,11 @@ impl Group {
         let committed = ready.take_committed_entries();
         self.node.advance_append_async(ready);
         self.synced(0, host);
-        if self.log().is_unreadable() { Vec::new() } else { committed }
+        if self.log().is_unreadable() {
+            return Vec::new();
+        }
+        self.handed_out = committed.last().map_or(self.handed_out, |entry| entry.index);
+        committed
     }
 
     /// Whether the replica waits for the log batch being filled.

@@ -36,7 +36,7 @@ use self::{
     ceiling::Ceiling, lease::Lease, merge::UndoneMerge, read_index::ReadIndex, traffic::Traffic,
 };
 use crate::{
-    Command, Event, Host, RangeEffect, RangeState, RowAnswers, TenureId,
+    Command, CommitRule, Event, Host, RangeEffect, RangeState, RowAnswers, TenureId,
     deferred::Deferred,
     group::Group,
     quorum::Electorate,
@@ -125,6 +125,8 @@ pub(crate) struct Leader {
     promotion_marks: BTreeMap<NodeId, u64>,
     /// The index of the last `Admit` that this leader logged.
     last_admission: u64,
+    /// The index of the last `CommitRule` that this leader logged.
+    last_commit_rule: u64,
     /// When this leader last logged a closed timestamp, or else was elected.
     closed_at: Uptime,
 }
@@ -154,6 +156,7 @@ impl Leader {
             learners_wanted: now,
             promotion_marks: BTreeMap::new(),
             last_admission: 0,
+            last_commit_rule: 0,
             closed_at: now,
         }
     }
@@ -383,6 +386,20 @@ impl Leader {
         if is_due && closed > ctx.state.closed && self.range != RangeId::DIRECTORY {
             self.closed_at = ctx.host.uptime;
             self.log_within_tenure(ctx, |group| _ = group.propose(&Command::Closed(closed)));
+        }
+    }
+
+    /// Logs the next step towards a commit rule that has this node's regions. A tenure must be running, so that
+    /// earlier leaders' rules have been applied.
+    pub fn log_commit_rule(&mut self, ctx: &mut LeaderContext) {
+        // A recovery keeps nothing of the directory.
+        if self.range == RangeId::DIRECTORY || ctx.state.applied.index < self.last_commit_rule {
+            return;
+        }
+        let rule = CommitRule::next(ctx.state, &ctx.host.geography).map(Box::new);
+        if rule != ctx.state.commit_rule {
+            let command = Command::CommitRule(rule);
+            self.last_commit_rule = self.log_within_tenure(ctx, |it| _ = it.propose(&command));
         }
     }
 

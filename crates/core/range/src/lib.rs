@@ -109,6 +109,7 @@
 
 mod adoption;
 mod archive;
+mod commit_rule;
 mod deferred;
 mod eras;
 mod farewell;
@@ -138,6 +139,7 @@ mod writes;
 
 pub use adoption::Adoption;
 pub use archive::{ArchiveState, ArchiveStep, ArchiveTask, FilePoll, PollResult, end_of_period};
+pub use commit_rule::CommitRule;
 pub use farewell::Farewell;
 pub use geography::Geography;
 pub use group::{Fetch, ReplicaTrust};

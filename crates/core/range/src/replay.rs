@@ -28,6 +28,7 @@ const READ_BYTES: usize = 1 << 20;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Replayed {
     /// Its state.
+    #[serde(with = "with_commit_rule")]
     pub state: RangeState,
     /// The last descriptors that are known to have committed, which together cover its span. If the
     /// state's own is known to have, that is the only one.
@@ -40,6 +41,22 @@ pub struct Replayed {
     pub term_ends: Vec<LogPoint>,
     /// A recovery of stored format 10 or 11 passed it over, and kept no provenance. So its proofs are only assumed.
     pub has_lost_proofs: bool,
+}
+
+/// A state by itself leaves out its commit rule, which the plan of a recovery needs.
+mod with_commit_rule {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::RangeState;
+
+    pub fn serialize<S: Serializer>(state: &RangeState, to: S) -> Result<S::Ok, S::Error> {
+        (state, &state.commit_rule).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<RangeState, D::Error> {
+        let (state, commit_rule) = Deserialize::deserialize(from)?;
+        Ok(RangeState { commit_rule, ..state })
+    }
 }
 
 /// How much of an outdated replica's state is known to have committed. The fields are those of [`Replayed`].

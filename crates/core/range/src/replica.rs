@@ -137,9 +137,9 @@ impl Replica {
         self.promises = Promises::assuming(host.promised);
     }
 
-    /// Follows a change of [`Host::geography`].
+    /// Follows a change of [`Host::geography`], of the members or of the commit rule.
     pub fn review_regions(&mut self, host: &Host) {
-        self.group.review_regions(&self.state.descriptor, host);
+        self.group.review_regions(&self.state, host);
     }
 
     /// Shuts the replica down. Sends every caller elsewhere, and returns the log as it will be once

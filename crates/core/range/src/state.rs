@@ -17,8 +17,9 @@ use tally_types::{
 
 use self::revival::Revival;
 use crate::{
-    Admission, ArchiveState, ArchiveStep, LaneChange, LaneTable, adoption::LEAP, eras::Eras,
-    message::node_id, replay::Provenance, store_table::StoreTable, timing::CEILING_AHEAD,
+    Admission, ArchiveState, ArchiveStep, CommitRule, LaneChange, LaneTable, adoption::LEAP,
+    eras::Eras, message::node_id, replay::Provenance, store_table::StoreTable,
+    timing::CEILING_AHEAD,
 };
 
 /// Where every range's log begins. A node that was not there gets the range as a snapshot.
@@ -86,6 +87,8 @@ pub enum Command {
     Resume(Timestamp),
     /// Only logs of format 9 have this.
     Revival(Revival),
+    /// The range commits by this rule, or else by its leader's own table of regions.
+    CommitRule(Option<Box<CommitRule>>),
 }
 
 impl Command {
@@ -185,6 +188,10 @@ pub struct RangeState {
     /// [saved](Self::encode) behind the rest.
     #[serde(skip)]
     pub(crate) provenance: Option<Box<Provenance>>,
+    /// The regions that it commits in. Formats 10 and 11 had no such field, so this too is saved behind the rest.
+    /// An outdated replica has none, and a merge needs none of the range that it absorbs.
+    #[serde(skip)]
+    pub commit_rule: Option<Box<CommitRule>>,
 }
 
 impl RangeState {
@@ -232,6 +239,7 @@ impl RangeState {
             eras: Eras::founding(),
             lanes: LaneTable::default(),
             provenance: None,
+            commit_rule: None,
         }
     }
 
@@ -240,6 +248,8 @@ impl RangeState {
         let mut bytes = versioned::encode(self);
         if let Some(provenance) = &self.provenance {
             wire::append(provenance, &mut bytes);
+        } else if let Some(rule) = &self.commit_rule {
+            wire::append(rule, &mut bytes);
         }
         bytes.into()
     }
@@ -247,9 +257,10 @@ impl RangeState {
     /// Reads a state that was saved or sent.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, wire::Malformed> {
         let mut state = versioned::take::<Self, format9::RangeState>(&mut bytes)?;
-        match state.was_passed_over() && !bytes.is_empty() {
-            true => state.provenance = Some(wire::decode(bytes)?),
-            false => wire::decode(bytes)?,
+        match bytes {
+            [] => {}
+            _ if state.was_passed_over() => state.provenance = Some(wire::decode(bytes)?),
+            _ => state.commit_rule = Some(wire::decode(bytes)?),
         }
         Arc::make_mut(&mut state.descriptor).forget_revivals();
         Ok(state)
@@ -390,6 +401,7 @@ impl RangeState {
             eras,
             lanes: LaneTable::default(),
             provenance: None,
+            commit_rule: self.commit_rule.clone(),
             ..*self
         }
     }
@@ -454,7 +466,14 @@ impl RangeState {
         descriptor.outgoing = nodes(&members.voters_outgoing);
         descriptor.learners = nodes(&members.learners);
         self.stores.keep_members(&self.descriptor);
+        self.commit_rule.iter_mut().for_each(|rule| rule.keep_members(&self.descriptor));
         self.promised = self.promised.max(promised);
+    }
+
+    pub(crate) fn set_commit_rule(&mut self, rule: Option<Box<CommitRule>>) {
+        self.commit_rule = rule;
+        // A member may have left since the rule was proposed.
+        self.commit_rule.iter_mut().for_each(|rule| rule.keep_members(&self.descriptor));
     }
 
     pub(crate) fn members(&self) -> ConfState {

@@ -17,6 +17,8 @@ pub(crate) enum Transition {
     Advanced,
     /// The store table may have changed.
     Admission,
+    /// The range has another commit rule.
+    CommitRule,
     /// The range has closed for a merge.
     Subsumed,
     /// The range has split, and this is the right half.
@@ -84,6 +86,10 @@ impl RangeState {
             Command::Admit(admission) => {
                 self.stores.admit(admission, &self.descriptor);
                 return Some(Transition::Admission);
+            }
+            Command::CommitRule(rule) => {
+                self.set_commit_rule(rule);
+                return Some(Transition::CommitRule);
             }
             Command::Subsume => {
                 self.subsumed = true;

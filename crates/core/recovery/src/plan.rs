@@ -10,7 +10,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tally_range::{Adoption, RangeState, Replayed, StoreId};
+use tally_range::{Adoption, CommitRule, RangeState, Replayed, StoreId};
 use tally_storage::Inheritance;
 use tally_types::{
     AdoptionStage, Descriptor, LogPoint, MAX_STAMPED_WAIT, MIN_VOTERS, NodeId, RangeId, Span,
@@ -321,7 +321,7 @@ impl<'a> Survivors<'a> {
         let stopped = |store: &Inspection| Some(store.stop_note.as_ref()?.store);
         if let Some(stop) = stop
             && *span == descriptor.span
-            && self.is_vouched_for(source, stopped)
+            && self.is_vouched_for(source, None, stopped)
         {
             complete_through = complete_through.max(stop);
         }
@@ -401,35 +401,38 @@ impl<'a> Survivors<'a> {
         (voters, holders)
     }
 
-    /// Whether the best log of a range has all that was ever committed for its span. It has if most
-    /// voters are here on stores that the range admitted, since each commit is on one of those.
+    /// Whether the best log of a range has all that was ever committed for its span. It has if each commit needed
+    /// a voter that is here, on a store that the range admitted.
     /// A store that has been through a reboot since may be an old snapshot, so it counts only in a cluster of one.
     fn has_every_commit(&self, best: &Replayed) -> bool {
         let is_alone = best.state.descriptor.voters.len() == 1;
-        self.is_vouched_for(best, |it| it.store.filter(|_| it.is_current || is_alone))
+        let rule = best.state.commit_rule.as_deref();
+        self.is_vouched_for(best, rule, |it| it.store.filter(|_| it.is_current || is_alone))
     }
 
-    /// Whether most voters are here on stores that the range admitted. `id_of` names those that count.
+    /// Whether most voters, or some that `rule` needs for any commit, are here on stores that the range admitted.
+    /// `id_of` names the stores that count.
     fn is_vouched_for(
         &self,
         best: &Replayed,
+        rule: Option<&CommitRule>,
         id_of: impl Fn(&Inspection) -> Option<StoreId>,
     ) -> bool {
         let Descriptor { id, voters, outgoing, standing, .. } = &*best.state.descriptor;
-        let remembers = |node: &&NodeId| {
+        let remembers = |node: NodeId| {
             self.by_range[id].iter().any(|(store, replica)| {
                 let is_admitted = |id| best.state.has_admitted(store.node, id);
-                store.node == **node
-                    && !replica.is_cut_short
-                    && id_of(store).is_some_and(is_admitted)
+                store.node == node && !replica.is_cut_short && id_of(store).is_some_and(is_admitted)
             })
         };
-        let has_majority =
-            |set: &&Vec<NodeId>| 2 * set.iter().filter(remembers).count() > set.len();
+        let meets_every_quorum = |set: &&Vec<NodeId>| {
+            2 * set.iter().filter(|node| remembers(**node)).count() > set.len()
+                || rule.is_some_and(|rule| rule.needs_one_of(set, remembers))
+        };
         // The neighbour that was to absorb a subsumed range may have done so, and served its keys.
         best.is_proven()
             && !best.state.subsumed
             && *standing != AdoptionStage::Outdated
-            && [voters, outgoing].iter().filter(|set| !set.is_empty()).all(has_majority)
+            && [voters, outgoing].iter().filter(|set| !set.is_empty()).all(meets_every_quorum)
     }
 }

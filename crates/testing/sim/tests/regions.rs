@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use tally_client::{AccountId, Cluster, NewAccount, Via};
+use tally_client::{AccountId, Cluster, NewAccount, Verification, Via};
+use tally_recovery::{Orders, Plan};
 use tally_sim::{BANK, Layout, Rng, Scene, World, ms};
 use tally_types::{NodeId, RangeId, Request, Reshape};
 
@@ -144,4 +145,69 @@ fn a_cluster_gains_regions_by_way_of_two_and_never_stops() {
         assert!(nodes(&[6, 7]).iter().all(|it| voters.contains(it)), "{voters:?}");
     }
     scene.verify();
+}
+
+const LARGE_REGION: &[&[u16]] = &[&[1, 2, 3], &[4], &[5]];
+const ONE_REGION: &[&[u16]] = &[&[1, 2, 3, 4, 5]];
+
+/// The layout has no regions, so that no invariant minds when a table gives them up.
+fn with_a_large_region() -> Scene {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 2)]);
+    scene.nodes().into_iter().for_each(|node| declare(&mut scene, node, LARGE_REGION));
+    scene
+}
+
+fn cut_off_the_large_region(scene: &mut Scene) {
+    scene.network.cut(&nodes(&[1, 2, 3]), &nodes(&[4, 5]));
+}
+
+fn plan_without(scene: &mut Scene, lost: &[u16]) -> Plan {
+    let lost = nodes(lost).into_iter().collect();
+    scene.plan_recovery(&Orders { lost, ..Orders::default() }).unwrap()
+}
+
+/// Bug 493.
+#[test]
+fn a_recovery_knows_that_it_has_every_commit_if_only_one_region_is_lost() {
+    let layout = Layout { spares: 1, ..Layout::plain(5) }.in_regions(LARGE_REGION);
+    let mut scene = Scene::new(&layout, &[(ALICE, 1), (BOB, 2)]);
+    let range = scene.range_of(BOB);
+    scene.ask(async move |client| client.raw.move_replica(range, NodeId(1), NodeId(6)).await);
+    scene.ask(async move |client| client.raw.split(AccountId(15)).await);
+    scene.run_for(ms(2000));
+    scene.kill(NodeId(4));
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+
+    assert!(plan_without(&mut scene, &[1, 2, 3, 5, 6]).lost_after().is_some());
+    let (plan, verification) = scene.recover(&[1, 2, 3, 6]).unwrap();
+    assert_eq!(plan.lost_after(), None);
+    assert!(matches!(verification, Verification::Open(..)), "{verification:?}");
+    scene.settle();
+    assert_eq!(scene.balance(BOB), Scene::FUNDS + 1);
+}
+
+/// Bug 493. The survivors cannot know of the new table, so it must not count.
+#[test]
+fn a_region_that_is_cut_off_commits_nothing_alone_whatever_its_table_says() {
+    let mut scene = with_a_large_region();
+    cut_off_the_large_region(&mut scene);
+    nodes(&[1, 2, 3]).into_iter().for_each(|node| declare(&mut scene, node, ONE_REGION));
+    scene.run_for(ms(10_000));
+    scene.pay(ALICE, BOB, 1).result.unwrap_err();
+    assert_eq!(plan_without(&mut scene, &[1, 2, 3]).lost_after(), None);
+}
+
+/// Bug 493. The survivors' own tables still have three regions.
+#[test]
+fn a_recovery_expects_a_loss_once_a_leaseholder_has_given_up_the_regions() {
+    let mut scene = with_a_large_region();
+    nodes(&[1, 2, 3]).into_iter().for_each(|node| declare(&mut scene, node, ONE_REGION));
+    for range in [BANK.0, ALICE, BOB].map(|account| scene.range_of(account)) {
+        scene.ask(async move |client| client.raw.move_lease(range, NodeId(1)).await);
+    }
+    scene.run_for(ms(2000));
+    cut_off_the_large_region(&mut scene);
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    let plan = plan_without(&mut scene, &[1, 2, 3]);
+    assert!(plan.ranges.iter().all(|range| range.lost_after.is_some()));
 }

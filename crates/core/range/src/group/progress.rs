@@ -7,10 +7,10 @@ use raft::{
     Progress,
     eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, MessageType},
 };
-use tally_types::{Descriptor, NodeId, Timestamp, wire};
+use tally_types::{NodeId, Timestamp, wire};
 
 use super::Group;
-use crate::Host;
+use crate::{Host, RangeState};
 
 /// How many appends may be in flight to one follower.
 pub(super) const MAX_IN_FLIGHT: usize = 128;
@@ -56,15 +56,24 @@ impl Group {
     }
 
     /// Tells Raft the members' regions (see `geography.rs`). Raft keeps them from term to term, but gives a new
-    /// member none. So call this when the group opens, and after any change of members or of their zones.
-    pub fn review_regions(&mut self, descriptor: &Descriptor, host: &Host) {
-        let geography = &host.geography;
-        if !geography.commits_in_two_regions() {
+    /// member none. So call this when the group opens, and after any change of members, of their zones or of the
+    /// commit rule.
+    pub fn review_regions(&mut self, state: &RangeState, Host { geography, .. }: &Host) {
+        let (descriptor, rule) = (&state.descriptor, state.commit_rule.as_deref());
+        self.is_confined = !geography.are_spread(descriptor.voters.iter().copied())
+            || rule.is_some_and(|rule| !rule.are_spread(&descriptor.voters));
+        let raft = &mut self.node.raft;
+        if rule.is_none() && !geography.commits_in_two_regions() {
+            if raft.group_commit() {
+                raft.enable_group_commit(false);
+            }
             return;
         }
-        self.is_confined = !geography.are_spread(descriptor.voters.iter().copied());
-        let group = |member: NodeId| Some((member.0.into(), geography.region_of(member)?.0.into()));
-        let raft = &mut self.node.raft;
+        let region_of = |member| match rule {
+            Some(rule) => rule.region_of(member),
+            None => geography.region_of(member),
+        };
+        let group = |member: NodeId| Some((member.0.into(), region_of(member)?.0.into()));
         raft.enable_group_commit(true);
         raft.clear_commit_group();
         raft.assign_commit_groups(&Vec::from_iter(descriptor.members().filter_map(group)));

@@ -304,6 +304,7 @@ impl Planner<'_> {
         // need the new voter. So the entries that are not yet committed count too.
         self.is_caught_up(node)
             && self.is_current(node)
+            && self.state.commit_rule.as_ref().is_none_or(|rule| rule.has_zone_of(node))
             && self.group.matched(node) + MAX_CAUGHT_UP_LAG >= self.group.last_index()
     }
 

@@ -37,7 +37,7 @@ impl Replica {
             if is_member_change {
                 let promised = wire::decode(&entry.context).expect(wire::ANOTHER_FORMAT);
                 self.state.set_members(&self.group.apply_member_change(&entry), promised);
-                self.group.review_regions(&self.state.descriptor, host);
+                self.review_regions(host);
                 if !self.descriptor().members().any(|member| member == host.id) {
                     self.group.sync_commit(host);
                     return ControlFlow::Break(Event::Obsolete);
@@ -109,6 +109,7 @@ impl Replica {
                     self.events.push(Event::Replaced(host.id, host.incarnation.store));
                 }
             }
+            Transition::CommitRule => self.review_regions(host),
             Transition::GaveUp(span) => host.give_up(span),
             Transition::Subsumed => self.subsumed_at = host.uptime,
             Transition::Split(state) => {

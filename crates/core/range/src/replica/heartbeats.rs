@@ -36,6 +36,7 @@ impl Replica {
         if safe.is_some() {
             let safe_time = self.safe_time();
             self.lead(host, Leader::log_ceiling_if_idle);
+            self.lead(host, Leader::log_commit_rule);
             self.lead(host, |leader, ctx| leader.log_closed_timestamp(safe_time, ctx));
         }
         if let Some(leader) = &mut self.leader {

@@ -40,6 +40,7 @@ impl From<format9::RangeState> for RangeState {
             // Timestamps named their node, so a roll call must bound every lane.
             lanes: LaneTable::default(),
             provenance: None,
+            commit_rule: None,
         }
     }
 }
