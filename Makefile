@@ -152,7 +152,8 @@ test-conformance:
 	tests/conformance/quick.sh $(TALLYDB)
 
 ## Stages every fault of tests/faults. Those that cut a disk's power need root.
-faults: build libraries $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51)
+faults: build libraries $(if $(TALLYDB_OLD),,target/release/tallydb-0.1.0) $(if $(TALLYDB_PREVIOUS),,target/release/tallydb-05fafd51) \
+		$(if $(TALLYDB_FORMAT_11),,target/release/tallydb-2fc6029d)
 	@scripts/setup.sh faults
 	cd crates/io/server/console/test && npm ci --silent
 	bash -ec '. scripts/toolchain.sh && PATH=$$PATH:$$tools:/usr/sbin tests/faults/run'

@@ -53,7 +53,24 @@ A wrong belief, above: a revoked token's span is stored, in the action log. But 
 Until the census is done, nothing shows whether a listed span is whole. A write that repeats a listed tenant's text from beyond its span is `unavailable` meanwhile, unless the tenant's own row decides it.
 The census has a new row, so those of format 11 are taken again. One that follows a restore or a recovery builds on the last, and looks up only the payments since the two histories parted.
 
-**What no fix can know:** books that come by a backup of 05fafd51, if nothing in them that has a name or a reference lies beyond the span that the operator then gives the tenant. That span is taken at the operator's word.
+### A short span, and no action log
+
+Found by a tester. 2fc6029d listed the narrow span, and the books came by its backup. Nothing in them lay beyond that span, so the list was believed, and an unconfined token paid the order again from an account that only the wide token had.
+
+After a restore or a recovery, the census now reads the list as of each namespace's oldest row that no finished census accounts for. If the list lacked the namespace then, its end is *in doubt*, and so unknown.
+Any token of that tenant settles the doubt, since no token outlasts a restore or a recovery. The census's row keeps both the doubts and what has settled them, and the next census inherits those that are left.
+A tenant that began under format 11 or later was listed before it wrote, and is never doubted. Neither is one whose books were upgraded in place, with the action log whole.
+
+| Rejected, on paper | Why |
+|---|---|
+| Compare a row's age with the list's last write | Each new tenant would put all earlier ones in doubt |
+| Take a doubted namespace off the list | Gateways' copies rely on a list that only grows, and the listed part of the span is certain |
+| Believe the action log after a recovery | It may have lost the very entry. A recovery needs new tokens anyway |
+
+This also doubts an old tenant whose books an earlier release restored or recovered, if the tenant has no token at the upgrade.
+The reads of the list's past may need the archive, and were not timed. There is one at most for each namespace on a page.
+
+**What no fix can know:** whether the token that the operator then makes has the whole span, if nothing with a name or a reference lies beyond it. That span is taken at the operator's word.
 
 ### A cluster without tokens
 
@@ -71,7 +88,8 @@ If both are empty, the node stops checking it (`Client::look_for_tenants`).
 So does `a_tenants_name_and_reference_stay_taken_in_a_cluster_without_tokens`, in `crates/tallydb/tests/ports/backup/tenants.rs`. The case is `tests/faults/backups/tenants_without_tokens.py`.
 For a tenant with no token, `old_tenant_without_token.py` and `old_tenant_of_large_books.py` in `tests/faults/upgrades` are broken without the fix.
 The simulator has `a_tenant_whose_span_is_unknown_keeps_its_names_and_references`.
-For a short span it has `a_span_that_was_listed_too_short_frees_no_reference` and `an_order_of_an_account_beyond_the_listed_span_is_not_paid_twice`. The case is `tests/faults/upgrades/old_tenant_with_short_span.py`.
+For a short span it has `a_span_that_was_listed_too_short_frees_no_reference` and `an_order_of_an_account_beyond_the_listed_span_is_not_paid_twice`. Without an action log it has `a_span_that_was_listed_after_its_rows_is_in_doubt_once_the_action_log_is_lost`.
+The case is `tests/faults/upgrades/old_tenant_with_short_span.py`.
 
 ## Cost
 

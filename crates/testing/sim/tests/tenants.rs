@@ -1,12 +1,12 @@
 //! A tenant and an unconfined caller race for a name or a reference.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use tally_client::{
     AccountId, AccountSpec, AtomicBatch, Cluster, Error, Hold, Leg, Mediator, NewAccount, Reason,
     Reference, Status, Tenant, Transfer, TransferId, Via,
 };
-use tally_ledger::{Opening, Sequence, Sequenced};
+use tally_ledger::{Census, Namespaces, Opening, Sequence, Sequenced};
 use tally_sim::{Layout, Scene, SimClient};
 use tally_types::{DataRequest, Failure, Gap, NameHash, Request, Response, Timestamp, Transaction};
 
@@ -260,15 +260,15 @@ fn an_order_of_an_account_beyond_the_listed_span_is_not_paid_twice() {
     }
 }
 
-/// Says that its books were recovered, and opened at this moment.
-struct Recovered(SimClient, Timestamp);
+/// Says that its books were recovered, and opened at this moment. They are whole up to then, or else anything may be lost.
+struct Recovered(SimClient, Timestamp, bool);
 
 impl Cluster for Recovered {
     async fn call(&self, request: Request, via: Via) -> Result<Response, Failure> {
         let mut response = self.0.call(request, via).await?;
         if let Response::Beginning(history) = &mut response {
-            let (intact_through, parent) = (history.began, NameHash::of("old"));
-            history.gaps.push(Gap { intact_through, resumed: self.1, parent });
+            let intact_through = if self.2 { self.1 } else { history.began };
+            history.gaps.push(Gap { intact_through, resumed: self.1, parent: NameHash::of("old") });
         }
         Ok(response)
     }
@@ -278,7 +278,7 @@ impl Cluster for Recovered {
 fn a_reference_stays_taken_if_a_recovery_keeps_the_census_and_loses_the_list() {
     let mut scene = scene();
     let pay = |scene: &mut Scene, opened, transfer: Transfer| {
-        let cluster = Recovered(scene.client.runtime().clone(), opened);
+        let cluster = Recovered(scene.client.runtime().clone(), opened, false);
         let (mediator, request) = (Mediator::new(Vec::new), transfer.request());
         let call = async move { mediator.call(None, &cluster, request, Via::Route).await };
         transfer.receipt(scene.finish(call).unwrap()).unwrap()
@@ -287,4 +287,80 @@ fn a_reference_stays_taken_if_a_recovery_keeps_the_census_and_loses_the_list() {
     commit_unlisted(&mut scene, payment("first", ALICE, "order").request());
     let opened = pay(&mut scene, Timestamp::ZERO, payment("after", ALICE, "after")).timestamp;
     assert_eq!(pay(&mut scene, opened, payment("again", ALICE, "order")).status, TAKEN);
+}
+
+fn stored_census(scene: &mut Scene) -> Census {
+    let cluster = scene.client.runtime().clone();
+    let read = async move { cluster.call(Census::request(), Via::Route).await };
+    Census::from_response(scene.finish(read).unwrap()).unwrap().unwrap()
+}
+
+/// Bug 364. The list has only Alice's account, and nothing in the books shows that the tenant had Bob's too.
+#[test]
+fn a_span_that_was_listed_after_its_rows_is_in_doubt_once_the_action_log_is_lost() {
+    let pay = |scene: &mut Scene, opened, mediator: &Rc<Mediator>, transfer: Transfer| {
+        let cluster = Recovered(scene.client.runtime().clone(), opened, true);
+        let (mediator, request) = (mediator.clone(), transfer.request());
+        let call = async move { mediator.call(None, &cluster, request, Via::Route).await };
+        transfer.receipt(scene.finish(call)?).map(|receipt| receipt.status)
+    };
+    let gateway = |span: &str| {
+        let holder = span.parse::<Tenant>().ok();
+        Rc::new(Mediator::new(move || Vec::from_iter(holder)))
+    };
+    let now = |scene: &mut Scene| {
+        let client = scene.client.clone();
+        scene.finish(async move { client.raw.clock().await }).unwrap().latest
+    };
+    // Whether the tenant was listed before it wrote, and whether a census was done before the loss.
+    for (was_listed, was_counted) in [(false, false), (true, false), (false, true)] {
+        let mut scene = scene();
+        let (client, till) = (scene.client.clone(), NewAccount::new(AccountId(ALICE + 1)));
+        scene.finish(async move { client.raw.open_account(till).await }).unwrap();
+        let list = |scene: &mut Scene| {
+            let cluster = scene.client.runtime().clone();
+            let request = Namespaces::default().adding(&["10-19".parse().unwrap()]);
+            scene.finish(async move { cluster.call(request, Via::Route).await }).unwrap();
+        };
+        let legs = [Leg::new(AccountId(ALICE), -1), Leg::new(AccountId(ALICE + 1), 1)];
+        let order = Transfer::new(TransferId::new("first").unwrap(), legs).unwrap();
+        let order = order.with_reference(Reference::new("order").unwrap()).request();
+        if was_listed {
+            list(&mut scene);
+            commit_unlisted(&mut scene, order);
+        } else {
+            commit_unlisted(&mut scene, order);
+            list(&mut scene);
+        }
+        if was_counted {
+            send_beside(&mut scene, "10-19", false, payment("any", BOB, "any").request()).unwrap();
+        }
+
+        let (opened, tokenless) = (now(&mut scene), gateway(""));
+        let again = || payment("again", BOB, "order");
+        let answer = pay(&mut scene, opened, &tokenless, again());
+        if was_listed || was_counted {
+            assert_eq!(answer, Ok(Status::Committed));
+            continue;
+        }
+        let is_refused = |answer| matches!(answer, Err(Error::Invalid(it)) if it.is_premature);
+        assert!(is_refused(answer));
+
+        // The doubt outlasts another loss, and another tenant's token.
+        let (opened, tokenless) = (now(&mut scene), gateway(""));
+        assert!(is_refused(pay(&mut scene, opened, &tokenless, again())));
+        assert!(is_refused(pay(&mut scene, opened, &gateway("50-59"), again())));
+
+        // The tenant's own settles it for good, also at a gateway that never sees that token.
+        let taken = |account| {
+            Ok(Status::Declined { account: AccountId(account), reason: Reason::ReferenceTaken })
+        };
+        assert_eq!(pay(&mut scene, opened, &gateway(SPAN), again()), taken(BOB));
+        let strangers = || payment("beyond", STRANGER, "order");
+        assert_eq!(pay(&mut scene, opened, &tokenless, strangers()), Ok(Status::Committed));
+        let opened = now(&mut scene);
+        assert_eq!(pay(&mut scene, opened, &gateway(""), strangers()), Ok(Status::Committed));
+        let census = stored_census(&mut scene);
+        assert!(census.is_done() && !census.has_doubts());
+    }
 }

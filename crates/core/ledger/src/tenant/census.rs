@@ -1,4 +1,4 @@
-//! Finds the namespaces that the books have, and how far their spans reach. The list of [`Namespaces`](super::Namespaces)
+//! Finds the namespaces that the books have, and how far their spans reach. The list of [`Namespaces`]
 //! may lack a namespace, or have too short a span for it.
 //!
 //! Format 10 kept no list, and a recovery can lose a part of it. So one scan goes over all names and references,
@@ -7,8 +7,11 @@
 //!
 //! A tenant's whole span is on the list before it writes in its namespace. So what the list lacks gains no rows,
 //! and a scan as of the census's timestamp, or any later one, has all of them.
+//!
+//! If a tenant wrote before it was listed, the action log may be the only sign of its span. So once a restore or a recovery
+//! has come before any census could read that log, the span's end is in doubt, until the tenant has a token again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
@@ -16,7 +19,7 @@ use tally_types::{
     Timestamp, Value, When, wire,
 };
 
-use super::Tenant;
+use super::{Namespaces, Tenant};
 use crate::{
     AccountId, Error, NameEntry,
     actions::{self, LoggedAction},
@@ -30,23 +33,36 @@ pub struct Census {
     at: Timestamp,
     /// An earlier census, or else the list, accounts for all that was written up to this moment.
     known_through: Timestamp,
+    /// When the last restore or recovery ended. The action log may lack what came before.
+    resumed: Timestamp,
     /// Where the scan goes on, unless it is done.
     next: Option<Position>,
     /// Each namespace, and the highest account that its tenant is seen to have had.
     pub(super) found: BTreeMap<AccountId, AccountId>,
+    /// The namespaces that have a row from before they were listed, and from a time that the action log may lack.
+    doubted: BTreeSet<AccountId>,
+    /// The namespaces whose tenants have had a token since `resumed`, as far as that may settle a doubt.
+    confirmed: BTreeSet<AccountId>,
 }
 
 impl Census {
     /// One that has yet to scan the books as of `at`. It builds on the `last` one, as far as this `history` shares that one's.
     pub fn new(at: Timestamp, last: Option<&Self>, history: &History) -> Self {
-        let next = Some(Span::of_prefix(keys::REFERENCE_PREFIX).start);
-        let Some(last) = last else {
-            return Self { at, known_through: Timestamp::ZERO, next, found: BTreeMap::new() };
+        let first = Self {
+            at,
+            known_through: Timestamp::ZERO,
+            resumed: history.gaps.iter().map(|gap| gap.resumed).max().unwrap_or_default(),
+            next: Some(Span::of_prefix(keys::REFERENCE_PREFIX).start),
+            found: BTreeMap::new(),
+            doubted: BTreeSet::new(),
+            confirmed: BTreeSet::new(),
         };
+        let Some(last) = last else { return first };
         let known = if last.is_done() { at } else { last.known_through };
         let later_gaps = history.gaps.iter().filter(|gap| gap.resumed > last.at);
         let known_through = later_gaps.map(|gap| gap.intact_through).fold(known, Timestamp::min);
-        Self { at, known_through, next, found: last.found.clone() }
+        let doubted = &last.doubted - &last.confirmed;
+        Self { known_through, found: last.found.clone(), doubted, ..first }
     }
 
     /// The request that reads it.
@@ -107,6 +123,53 @@ impl Census {
         let Ok(kind) = Kind::of_record(key, &record.memo) else { return };
         let legs = kind.referenced().map_or(&[][..], |transfer| transfer.legs());
         legs.iter().for_each(|leg| self.note(namespace, leg.account));
+    }
+
+    /// When each namespace got its oldest row on a page, among those that neither the action log nor an earlier census
+    /// accounts for.
+    pub fn oldest_on(&self, rows: &[(Key, Head)]) -> BTreeMap<AccountId, Timestamp> {
+        let mut oldest = BTreeMap::new();
+        for &(ref key, Head { written, .. }) in rows {
+            if keys::is_unique(key)
+                && let Some(namespace) = keys::namespace_of(key)
+                && self.known_through < written
+                && written < self.resumed
+                && !self.doubted.contains(&namespace)
+            {
+                let moment = oldest.entry(namespace).or_insert(written);
+                *moment = written.min(*moment);
+            }
+        }
+        oldest
+    }
+
+    /// Takes the `list` as of one of [those moments](Self::oldest_on).
+    pub fn count_list(&mut self, namespace: AccountId, list: &Namespaces) {
+        if !list.has(Tenant { first: namespace, last: namespace }) {
+            self.doubted.insert(namespace);
+        }
+    }
+
+    pub(super) fn doubts(&self, namespace: AccountId) -> bool {
+        self.doubted.contains(&namespace) && !self.confirmed.contains(&namespace)
+    }
+
+    /// Whether the end of any span is in doubt.
+    pub fn has_doubts(&self) -> bool {
+        !self.doubted.is_subset(&self.confirmed)
+    }
+
+    /// Whether this tenant's token would settle a doubt that it has, or may yet come to have.
+    pub fn awaits(&self, tenant: Tenant) -> bool {
+        let may_doubt = !self.is_done() && self.known_through < self.resumed;
+        !self.confirmed.contains(&tenant.first) && (may_doubt || self.doubts(tenant.first))
+    }
+
+    /// Takes the listed spans of these tenants for whole. No token outlasts a restore or a recovery, so theirs were made since.
+    pub fn confirming(&self, holders: &[Tenant]) -> Self {
+        let mut census = self.clone();
+        census.confirmed.extend(holders.iter().filter(|it| self.awaits(**it)).map(|it| it.first));
+        census
     }
 
     /// Takes a page of [`Self::unread`], after which that span goes on at `next`.

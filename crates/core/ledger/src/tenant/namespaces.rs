@@ -29,8 +29,8 @@ fn row() -> Key {
 
 impl Namespaces {
     /// The request that reads it.
-    pub fn request() -> Request {
-        DataRequest::Read { key: row(), when: When::Now }.into()
+    pub fn request(when: When) -> Request {
+        DataRequest::Read { key: row(), when }.into()
     }
 
     /// Reads the answer to [`Self::request`].
@@ -74,7 +74,12 @@ impl Namespaces {
 
     fn is_whole_through(&self, last: AccountId, census: &Census) -> bool {
         let mut found = census.found.range(..=last);
-        census.is_done() && found.all(|(&first, &last)| self.has(Tenant { first, last }))
+        census.is_done() && found.all(|(&first, &last)| self.covers(Tenant { first, last }, census))
+    }
+
+    /// Whether it has the accounts that a tenant is `seen` to have had, and there is no reason to doubt their listed end.
+    fn covers(&self, seen: Tenant, census: &Census) -> bool {
+        self.has(seen) && !census.doubts(seen.first)
     }
 
     /// The listed tenants that have one of the accounts that a name or a reference is `given` for.
@@ -103,16 +108,15 @@ impl Namespaces {
             let clash = |refusal| Some(Clash { key: key.clone(), refusal });
             let used = account_in(key, head).unwrap_or(first);
             let seen = census.found.get(&first).map_or(used, |highest| used.max(*highest));
+            let seen = Tenant { first, last: seen };
             match self.spans.get(&first) {
                 Some(&last) if concerns(last) => return None,
                 _ if concerns(used) => return clash(None),
                 _ if !concerns(AccountId(u64::MAX)) => {}
-                Some(&last) if seen <= last && census.is_done() => {}
+                _ if !self.covers(seen, census) => possible = clash(Some(unknown_span(key, seen))),
+                _ if census.is_done() => {}
                 // The census may yet find that this span is too short.
-                Some(&last) if seen <= last => {
-                    possible = possible.or(clash(Some(Failure::Unavailable)));
-                }
-                _ => possible = clash(Some(unknown_span(key, Tenant { first, last: seen }))),
+                _ => possible = possible.or(clash(Some(Failure::Unavailable))),
             }
         }
         possible

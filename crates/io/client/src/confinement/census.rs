@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tally_ledger::{Census, keys};
+use tally_ledger::{Census, Namespaces, Tenant, keys};
 use tally_types::{
     DataRequest, Failure, Head, Key, Position, RangeRequest, Response, ScanKind, Scanned, Span,
-    Timestamp,
+    Timestamp, When,
 };
 
 use super::{INDEX_PAGE, commits};
@@ -49,6 +49,24 @@ impl CensusCopy {
         let _turn = self.loading.try_lock()?;
         _ = advance(&*self.read(way).await.ok()?, way).await;
         self.read(way).await.ok().filter(|census| census.is_done())
+    }
+
+    /// Reads the census anew, and settles its doubts about these `holders` of tokens, whose spans must be on the list.
+    pub async fn confirm(
+        &self,
+        holders: &[Tenant],
+        way @ (cluster, via): (&impl Cluster, Via),
+    ) -> Result<Arc<Census>, Failure> {
+        for _ in 0..MAX_TRIES {
+            let stored = self.read(way).await?;
+            let confirmed = stored.confirming(holders);
+            if confirmed == *stored {
+                return Ok(stored);
+            }
+            // The next read tells how this went.
+            _ = cluster.call(confirmed.replacing(Some(&stored)), via).await;
+        }
+        Err(Failure::Unavailable)
     }
 
     /// Begins a census, if this history has none.
@@ -106,10 +124,31 @@ async fn step(census: &mut Census, way: (&impl Cluster, Via)) -> Result<(), Fail
         while let Some((namespace, record, key)) = records.try_next().await? {
             record.inspect(|record| census.count_payment(namespace, &key, record));
         }
+        doubt_unlisted(census, &rows, way).await?;
         census.count(&rows, next);
         if is_long {
             break;
         }
+    }
+    Ok(())
+}
+
+/// Has the `census` doubt the spans of the tenants that wrote one of these `rows` before they were listed.
+async fn doubt_unlisted(
+    census: &mut Census,
+    rows: &[(Key, Head)],
+    (cluster, via): (&impl Cluster, Via),
+) -> Result<(), Failure> {
+    let list_at = |(first, moment)| async move {
+        let response = cluster.call(Namespaces::request(When::At(moment)), via).await?;
+        Ok::<_, Failure>((
+            first,
+            Namespaces::from_response(response).or(Err(Failure::Unavailable))?,
+        ))
+    };
+    let mut lists = stream::iter(census.oldest_on(rows)).map(list_at).buffer_unordered(WINDOW);
+    while let Some((first, list)) = lists.try_next().await? {
+        census.count_list(first, &list);
     }
     Ok(())
 }

@@ -39,7 +39,7 @@ pub struct Mediator {
     copy: Mutex<Arc<Namespaces>>,
     census: CensusCopy,
     searches: Semaphore,
-    /// Held while adding to the list, so that a gateway's own requests do not race there.
+    /// Held while adding to the list or confirming a span, so that a gateway's own requests do not race there.
     adding: futures::lock::Mutex<()>,
     /// The tenants that have tokens. They may have given names before there was a list.
     holders: Box<dyn Fn() -> Vec<Tenant> + Send + Sync>,
@@ -93,15 +93,35 @@ impl Mediator {
         }
     }
 
-    /// Whether a tenant has a token, and is not known to be on the list.
+    /// Whether a tenant has a token, and the list or the census is not known to reflect that.
     pub(crate) fn lacks_a_holder(&self) -> bool {
+        let holders = (self.holders)();
         let list = self.copy.lock().clone();
-        (self.holders)().into_iter().any(|tenant| !list.has(tenant))
+        holders.iter().any(|tenant| !list.has(*tenant)) || self.is_awaited(&holders)
     }
 
-    /// Puts the tenants that have tokens on the list.
+    fn is_awaited(&self, holders: &[Tenant]) -> bool {
+        self.census.cached().is_some_and(|census| holders.iter().any(|it| census.awaits(*it)))
+    }
+
+    /// Puts the tenants that have tokens on the list, and settles the census's doubts about them.
     pub(crate) async fn list_holders(&self, cluster: &impl Cluster) -> Result<(), Failure> {
-        self.list_with(&(self.holders)(), (cluster, Via::Route)).await.map(drop)
+        self.list_with_holders((cluster, Via::Route)).await.map(drop)
+    }
+
+    async fn list_with_holders(
+        &self,
+        way: (&impl Cluster, Via),
+    ) -> Result<Arc<Namespaces>, Failure> {
+        let holders = (self.holders)();
+        let list = self.list_with(&holders, way).await?;
+        if self.is_awaited(&holders) {
+            let _turn = self.adding.lock().await;
+            if self.is_awaited(&holders) {
+                self.census.confirm(&holders, way).await?;
+            }
+        }
+        Ok(list)
     }
 
     /// Whether the books may have tenants.
@@ -132,14 +152,22 @@ impl Mediator {
         sent: &Transaction,
         way: (&impl Cluster, Via),
     ) -> Result<Response, Failure> {
-        let census = self.census.get(way).await?;
-        let result = self.commit_under(&census, sent, way).await;
+        let mut census = self.census.get(way).await?;
+        let mut result = self.commit_under(&census, sent, way).await;
         // It may have been refused only because the census is unfinished.
         if result == Err(Failure::Unavailable)
             && !census.is_done()
             && let Some(done) = self.census.hasten(way).await
         {
-            return self.commit_under(&done, sent, way).await;
+            result = self.commit_under(&done, sent, way).await;
+            census = done;
+        }
+        // Or for a doubt that a token has settled since.
+        if matches!(result, Err(Failure::Invalid(_))) && census.has_doubts() {
+            let newer = self.census.read(way).await?;
+            if newer != census {
+                return self.commit_under(&newer, sent, way).await;
+            }
         }
         result
     }
@@ -150,7 +178,7 @@ impl Mediator {
         sent: &Transaction,
         way: (&impl Cluster, Via),
     ) -> Result<Response, Failure> {
-        let (list, call) = (self.list_with(&(self.holders)(), way).await?, OneCall::new(way.0));
+        let (list, call) = (self.list_with_holders(way).await?, OneCall::new(way.0));
         self.commit_by(list, census, sent, (&call, way.1)).await.map_err(|it| call.failure(it))
     }
 
@@ -204,7 +232,8 @@ impl Mediator {
     }
 
     async fn read(&self, (cluster, via): (&impl Cluster, Via)) -> Result<Arc<Namespaces>, Failure> {
-        let list = Namespaces::from_response(cluster.call(Namespaces::request(), via).await?);
+        let list =
+            Namespaces::from_response(cluster.call(Namespaces::request(When::Now), via).await?);
         let list = Arc::new(list.or(Err(Failure::Unavailable))?);
         *self.copy.lock() = list.clone();
         Ok(list)
