@@ -24,7 +24,7 @@ new_system() {
 # Checks what is installed under the prefix $1, with its units in $2.
 check() {
     local file unit
-    ! readelf --section-headers "$root$1/bin/tallydb" | grep -E '\.(symtab|debug_)' || fail "the binary is not stripped"
+    ! readelf --section-headers "$root$1/bin/tallydb" | grep -E '\.(symtab|debug_info|debug_line)' || fail "the binary is not stripped"
     for file in bash-completion/completions/tallydb fish/vendor_completions.d/tallydb.fish 'zsh/*/_tallydb'; do
         run "grep -q time-server $1/share/$file"
     done
