@@ -1,7 +1,8 @@
 """docs/operators/regions.md: if the large region is lost, a recovery keeps every commit.
 
 Nodes 1 to 3 are one region of three, and hold every lease. Applications pay, and run transactions that read one key
-and write another. Those three nodes are lost under that load. The recovered cluster must open, with all that was acknowledged.
+and write another. Those three nodes are lost under that load. The recovered cluster must open, with all
+that was acknowledged.
 """
 
 import contextlib
