@@ -105,3 +105,18 @@ These are coincidences in time. No run left audits or flushes out.
 
 The machines mostly wait, so change how they coordinate first: time the parts of `replication`, and write fewer bytes, since 613 of them fill the disk at 209,000 transfers a second.
 Then give the node's thread less to do. It is the only one that is more than half busy. On forty machines it and the look-ups cost 85 µs, against 26 here.
+
+## After the move to h2
+
+By 51d17a29 the gRPC port used h2 directly, calls carried their waiting time, and the migration's gate had changed. It ran against 2fc6029d by the method above, in release, with `one_machine.py --seed N 100000 150000`. No request failed, and every run was verified.
+
+| Offered/s | Commit | Commit p50, ms | Commit p99, ms | CPU for a transfer, µs | Steal, cores |
+|---|---|---|---|---|---|
+| 100,000 | 2fc6029d | 14.2, 14.2, 14.3 | 31.2, 64.1, 30.3 | 96.7, 97.1, 96.8 | 0.01, 0.01, 0.02 |
+| | 51d17a29 | 14.2, 14.3, 14.1 | 52.4, 34.7, 24.0 | 93.4, 97.4, 96.0 | 0.01, 0.03, 0.01 |
+| 150,000 | 2fc6029d | 15.8, 14.7, 15.8 | 52.9, 30.2, 81.7 | 80.8, 78.2, 88.2 | 0.04, 0.01, 0.03 |
+| | 51d17a29 | 15.0, 16.2, 15.0 | 30.3, 91.8, 31.6 | 80.9, 82.5, 80.9 | 0.01, 0.03, 0.02 |
+
+**51d17a29 is not measurably slower.** The medians of CPU differ by under 1%, and the ranges of p99 overlap. Three runs cannot rule out a small cost, and no change was timed by itself.
+
+**Neither commit kept its p99 within 50 ms in all three runs at either rate,** though there was almost no steal. The cause was not looked for, and no lower rate was tried.
