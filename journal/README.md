@@ -25,6 +25,9 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [tenants.md](tenants.md): confining a token by the keys that its requests touch
 - [composed-payments.md](composed-payments.md): references, reversals, several captures, and one outcome for many ids
 - [ordered-batches.md](ordered-batches.md): a thousand timestamps for one transaction
+- [sealed-export.md](sealed-export.md): an export is one whole, and goes once into an empty cluster
+- [one-migration.md](one-migration.md): one scan of old books, behind one gate
+- [cursors.md](cursors.md): a cursor carries its history
 - [import.md](import.md): replaying a feed without using up an id
 - [one-id-for-each-account.md](one-id-for-each-account.md): pointers that take an id under every debited account, and their backfill
 - [histories.md](histories.md): gaps, and cursors that name their cluster, so that no reader mixes two histories
@@ -115,24 +118,28 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [counting-refusals.md](counting-refusals.md): one counter that no limit can miss
 - [slow-transfers.md](slow-transfers.md): request ids, deadlines, and the log of slow transfers
 - [health-judged-once.md](health-judged-once.md): one set of facts for `status`, `/readyz`, the console and the metrics
+- [packages-and-pods.md](packages-and-pods.md): one tree of files for every package, and nodes in pods
 - [watching.md](watching.md): metrics and the console, without slowing commits
 
 **Knowing that it is right**
 
 - [checking-histories.md](checking-histories.md): checking every answer of a long run
 - [checking-the-new-recovery.md](checking-the-new-recovery.md): black-box scenarios of reboots and recoveries, and which fail on 0.1.0
+- [shared-check.md](shared-check.md): sharing the check among the load machines
+- [build-and-gate.md](build-and-gate.md): keeping SQL out of LTO, and running the tests side by side
 - [simulator.md](simulator.md): seeds, faults and planted bugs
 - [checking-an-issuer.md](checking-an-issuer.md): black-box scenarios of cards, sweeps, names and dates, and what they found
 - [model-overlapping-leases.md](model-overlapping-leases.md): checking every schedule of a commit, whatever the clocks say
 - [lucky-scenarios.md](lucky-scenarios.md): scenarios that passed only by their seed
 - [replaced-tests.md](replaced-tests.md): a language model's reviews of the tests that the new recovery and the redesigned hot path replaced
 - [bugs.md](bugs.md): the bugs that tests found, with the tests that now guard against them
-- [status.md](status.md): the state of every known bug, admitted limit and lead
+- [status.md](status.md): the state of the work, and of every known bug, admitted limit and lead
 - `bug-NN-*.md`: one entry for each bug that an audit of commit 4ba760e found, or that turned up since. The open ones are [the known issues](../README.md#known-issues)
 
 **Records of runs**
 
 - [test-runs.md](test-runs.md): the black-box suite, sweeps of seeds and long chaos runs
+- [where-the-time-goes.md](where-the-time-goes.md): the main job against the hardware's limit
 - [benchmark-history.md](benchmark-history.md): five nodes, from the first commit that did the whole job
 - [forty-machines.md](forty-machines.md): what ten separate machines showed, and the questions left for forty
 - [scale-history.md](scale-history.md): up to 400 nodes, with the exact builds

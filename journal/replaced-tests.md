@@ -131,3 +131,104 @@ Verdicts come from reading. Long hunks of the checker and of the libraries' driv
 
 **The reviewer's own changes,** which another model read. The black-box suite's ways of calling moved to a shared file. *interface* refuses a leg with no amount in place of one of zero.
 [Two new scenarios were changed after they had failed](checking-an-issuer.md). The changes to *zone-away* had no second reader.
+
+## For release 0.2.0
+
+The authors' own lists follow. Language models that wrote none of these changes read them against 2fc6029d. They found the test of upsets in placement weaker, and the wait of bug 410 wrongly gone. Both are mended.
+A last reader found the nemesis weaker: [the status](status.md#where-020-stands) has that as a lead. It found the other late changes as strict, or weaker with a promise that was openly withdrawn.
+
+### Regions
+
+crates/core/directory/tests/scenarios/regions.rs
+- Kept, with a declared table in place of distances: no_outage_gives_a_region_a_majority_under_any_directory_leader, the_last_node_of_a_region_leaves_only_once_it_has_a_successor, an_operator_cannot_move_a_third_vote_into_a_region,
+  a_region_with_a_majority_is_reported_until_placement_has_mended_that, nine_zones_in_three_regions_come_to_rest_with_no_majority, a_lost_zone_is_rebuilt_elsewhere_if_there_are_no_regions_to_keep_apart, a_founder_that_never_reported_keeps_its_votes.
+- three_regions_stay_apart_when_one_comes_to_have_just_half_of_the_zones, a_new_directory_keeps_three_regions_apart_though_one_has_half_of_the_zones -> three_regions_stay_apart_when_one_comes_to_have_half_of_the_zones_under_any_directory.
+- no_moves_and_outages_of_zones_lead_placement_to_give_a_region_a_majority, upsets::no_upsets_lead_placement_to_give_a_region_a_majority -> no_upsets_lead_placement_to_give_a_region_a_majority (a move is a new table; no slow or broken links, since placement's regions see no round trips).
+- first_voters::* -> any_seeds_come_to_have_no_majority_in_one_region, and the simulator's regions::*. The directory no longer allows a first write.
+- Deleted with the inference (each varied only round trips): the tests of slow zones, hubs, detours, broken links, doubts, unmeasured zones, zones in two places, and known_issue_252_a_zone_that_is_slow_ever_since_a_recovery_stays_in_its_region.
+
+crates/testing/sim/tests
+- recoveries::regions::seeds_that_are_mostly_in_one_region_take_no_commit -> regions::a_region_with_a_majority_commits_nothing_alone_even_after_a_restart and regions::seeds_in_one_region_take_no_write_until_another_has_a_vote_though_two_of_them_die.
+  A majority in one region may now take writes, since each needs a second region.
+- slow_and_far::a_new_zone_is_measured_before_it_gets_a_vote -> a_new_zone_gives_its_region_no_third_vote (same body, with a table). The other tests of regions there and in recoveries/regions.rs only gained a table.
+
+tests/faults/recoveries
+- seeds_in_one_region.py now has all five seeds in one region, for the same reason; three_zones.py covers a majority.
+- regions_regrouped.py recover -> lost_zone_decommissioned.py recover. Its parts `split` and `detour` tested the regrouping, and are deleted.
+- one_region_commit.py, zone_rebuilt_elsewhere.py, lost_zone_decommissioned.py, three_zones.py only gained a table, and no longer wait for the log line "several regions".
+
+tests/upgrade/test.sh takes `regions` out of the file that it shows the old release, so that the refusal is still of the disk.
+
+### Commits and proofs
+
+| Old | New | Why |
+|---|---|---|
+| `an_id_is_shared_only_by_commits_that_write_only_one_tenants_keys` (its last step let a tenant commit what an unconfined token had been told was `duplicate`) | The same without that step, and `a_duplicate_stays_one_under_both_kinds_of_token` | That step asserted the bug |
+| `a_commit_gets_its_first_answer_under_the_other_kind_of_token`, `access/commit_with_a_wide_scan.py`, `access/fresh_tenant.py`, `upgrades/commit_of_the_last_release.py` (listed all keys as scanned) | The same names. They list `scanned` or the prefix | A wide list is now `forbidden`, which `a_scan_beyond_a_tenants_keys_commits_unless_its_own_have_changed` and `commit_with_a_wide_scan.py` assert |
+| `a_split_that_never_committed_is_not_proven_by_an_earlier_plan` (proofs from the basis) | The same name, with proofs from the encoded state | The basis has no proofs now |
+| `known_issue_429_…`, `known_issue_440_…` in `sweep_queues.rs` | The same bodies, without the prefix and `should_panic` | Fixed |
+
+### The sealed export
+
+| Old | New | Why |
+|---|---|---|
+| a_feed_is_imported_whole_however_often_and_from_wherever_it_was_cut | an_export_is_imported_whole_however_often_and_however_it_was_saved; an_import_that_has_stopped_lets_in_only_its_own_export | A cut feed is refused now |
+| an_import_says_if_a_feed_lacks_its_declines | a_file_of_other_books_is_refused_unless_it_is_one_whole_export | The notice is a refusal |
+| a_later_export_brings_a_holds_new_expiry_once | a_later_export_is_refused_whatever_its_holds_and_a_backups_layer_brings_the_capture | Withdrawn |
+| a_file_that_is_refused_for_an_expired_hold_extends_no_other | a_file_that_goes_on_with_an_earlier_files_hold_is_refused_whether_or_not_that_has_run_out | One file for a hold |
+| a_file_that_only_captures_leaves_the_expiry_of_an_earlier_one_even_if_it_is_resumed | a_hold_waits_for_the_rest_of_its_file_and_then_gets_its_expiry | The same |
+| a_later_file_gets_the_money_of_a_hold_that_expires_some_seconds_late, a_line_with_no_timestamp_gets_the_money_of_such_a_hold_too, faults imports/late_expiry_declines.py (410) | none | The wait went with later exports |
+| lines.rs: a_line_is_not_done_if_its_id_has_another_files_record, a_capture_with_no_legs_moves_nothing, a_capture_of_more_than_is_left_refuses_the_file; faults import_leftovers.py nothing, import_late_check.py | same names | The hold's line is in the capture's file |
+| lines.rs: a_malformed_line_of_any_kind_... lost its `timestamp` row | a_file_of_other_books_... | Any timestamp refuses the file |
+| three tests in moving_in that imported `feed --once` into used books; faults carrying.py, import_atomic_batch.py's control; conformance `importElsewhere`; benchmarks/moving_in.py | same names | They use `export` and an empty cluster |
+| fixtures/backfill.rs an_old_decline_keeps_its_id_..._through_an_import | same name, in fixtures/import.rs | The fixture has users' keys, so the test writes the export from the stored records. The export's side is in faults upgrades/old_decline_after_import.py, whose first import is now a long history |
+| faults retry_after_import.py (8 rows) | 4 rows | Each requires the plain feed's refusal, and then the first outcome after an export |
+| faults import_last_export_after_expiry.py, import_refuses_expired_hold.py | import_last_export_after_expiry.py | A later export is withdrawn |
+
+### Cursors
+
+- types/history.rs: `a_mark_is_the_same…` renamed `a_names_hash_is_the_same…`. The tests of rounding and doubting, and `known_issue_394_…` -> `ledger/tests/cursors.rs` and gaps.rs `outside_a_gap_the_feed_starts_at_any_nanosecond`: marks are deleted.
+- ledger/tests/feed.rs: `every_cursor_in_a_gap…`, `a_page_that_finds_no_mark…`, `a_page_amid…`, two `…has_a_mark_though…`, `known_issue_279_…` -> `a_full_page_ends_with_its_last_change_though_the_next_is_a_nanosecond_later`, and `ledger/tests/cursors.rs`.
+- ports/backup/gaps.rs: `whoever_read_a_blank_cluster_is_refused_once_it_is_restored` -> `once_a_blank_cluster_is_restored_its_cursors_mean_the_beginning_and_its_other_readers_are_refused` (decided behaviour). The rows with a time as a list's `cursor` -> `every_list_refuses_a_cursor_of_the_parent…`. `a_full_pages_cursor…` compares `changes` and `through`, since the cursors differ by design.
+- ports/moments.rs: a time as a statement's `cursor` -> changes.rs `a_timestamp_in_place_of_a_cursor_is_refused_with_what_to_do`. ports/archive.rs: `cursor={middle}` -> `through={middle}`.
+- conformance feed: `TestAPageRunsOnInAGapForAMillisecondAtMost` and "a page that runs on in a gap" are deleted with the checker's allowance (stricter). After a recovery, its readers go on once with `since` and the named history, as they did with `after`.
+- clients/typescript/test.js: the unknown option of `changes` is `from`, since `since` exists now.
+- All other uses of `after` became `cursor` (if from a page) or `since` (if a time).
+
+### The migration
+
+| Old | New | Why |
+|---|---|---|
+| client: known_issue_388_no_transfer_takes_an_old_declines_id_before_the_second_pass | backfill::gate::no_transfer_takes_an_old_declines_id_before_the_second_pass | Fixed. It now sends the rival, a look-up and a tenant's scan through each node, and then expects the conflict |
+| client: the other four tests of backfill.rs | same names | The stand-in books are general now (backfill/books.rs), since both passes read records. Same sizes, failures and bounds; one has a further case |
+| fixtures: an_old_id_charges_nobody_again_while_the_scan_is_stuck | same name | As the design says: while the archive's file is away, each request is refused or has its final answer, a balance is served and `status` fails. All the old answers are then required once the file is back |
+| fixtures: an_old_decline_takes_its_id_under_its_second_debited_account | same name | Stricter: it no longer waits for the scan |
+| lab: a_backfill_that_ended_in_the_gap_is_done_again | same name | Only `== Done` became `is_done()` |
+
+### SQL
+
+- `every_interface_tells_the_same_of_random_writes` (agreement/compare.py): the oracle now expects null `currency`, `amount` and `captured` for several currencies, and also compares `business_date`. That is the new rule.
+- `the_information_schema_has_postgres_names_for_types`: the list of types gains `date`.
+- `logins.py`: `SET TIME ZONE INTERVAL '-05:00'` and `search_path = pg_catalog` moved from "may be refused" to "must be obeyed"; `'-05:30'` took the first's place.
+- `moving_in/exports.rs`: its helper `refuses` is now `refuses_text`; it clashed with sql.rs's in a build with SQL.
+
+### Stated limits
+
+| Old | New | Why |
+|---|---|---|
+| storage: known_issue_106_engines_whose_damage_overlaps_in_both_keys_and_time_repair_each_other | engines_whose_damage_overlaps_in_both_keys_and_time_refuse_to_repair_each_other | A stated limit: it asserts the refusal |
+| sim: known_issue_94_a_flood_gets_certain_answers_though_a_leaseholder_dies | a_retry_settles_each_transfer_that_a_flood_and_a_failover_left_in_doubt | A stated limit. Same floods; every retry must settle, and balances must match all answers |
+| credits_behind_a_doubt.py --promised (open, 180,000) | same (fixed, 25,714) | The promise now follows memory: a 64th of 256 MiB, at 28 MiB for 180,000 |
+| client: a_takeover_misses_nothing_in_any_range | same name | It failed 5 runs of 16 by chance: the scan ended before the test saw its moment. 400 ranges in place of 40; 80 of 80 pass |
+| ports: calls_that_are_cancelled_before_they_are_read_do_not_end_their_connection | same name | Same frames, through a shared helper that first finishes the handshake |
+
+### After the reviews
+
+- a_line_with_no_timestamp_gets_the_money_of_such_a_hold_too is back, as a_later_file_gets_the_money_of_a_hold_that_expires_some_seconds_late (no line of such a file has a timestamp now).
+- no_upsets_lead_placement_to_give_a_region_a_majority: same name, stricter (each range, new leaders, leavers, 5 to 7 zones).
+
+### The gate
+
+`no_type_has_too_many_methods` now sees generic types, and exempts `Client` by name.
+The black-box suite's staging (`leaseToVoter`) picks its voter inside the retry; no check changed.
+The quick fault cases, scenarios and outside tests now run on the binary with SQL and inert test hooks, not on a second one without both.

@@ -1,24 +1,58 @@
-# Status: every known bug, admitted limit and lead
+# Status: the work, and every known bug, admitted limit and lead
 
 The bugs are those of release 05fafd51 and later. All testers, fixers and reviewers named here are language models.
 [The known issues](../README.md#known-issues) list what is open, and [tests/faults](../tests/faults/README.md) has the cases.
 
+## Where 0.2.0 stands
+
+[The changelog](../CHANGELOG.md#020) has what is built. Format 13 is not released, so its types may still change.
+
+**The number.** [The first table](where-the-time-goes.md) has it, for five nodes on one machine. The commit p99 was within 50 ms in five runs of six at 100,000 transfers a second, and in three of six at 150,000. So no rate is shown to hold. No work on speed has been done since 2fc6029d.
+
+**Not built yet,** in the order planned:
+
+1. Speed: the log, entries, the merchant's account, relays and cold rows. Beside it, one active format for rolling upgrades, decoding a write once, and closing the books.
+2. Scale: records, packed calls and placement, on separate machines. Beside it, full disks, blackouts, statements, limits, tokens that expire, and the manual.
+3. The standby, and events.
+
+**Built, and not shown to work:**
+
+- The times of `make build`, `make demo` and the gate on a new machine. `make build` [may miss its ten minutes](build-and-gate.md#keeping-sql-out-of-lto), and its new linker's effect on transfers is not measured.
+- The nightly workflow has never run. Nor have Docker, a real kubelet, systemd, Grafana, the Dockerfile's stage that compiles, or an optimised `cargo install`. [The packages' entry](packages-and-pods.md) says what stood in for them.
+- The check of a billion answers in two minutes is extrapolated from [a smaller one](shared-check.md).
+- Several new Rust tests were never seen to fail without their fixes, among them those of bugs 451 to 465, 493 and the rest of 364. Scripts on real processes showed those bugs, and no longer do.
+
+**Leads,** all from reading:
+
+- A candidate counts no votes while it has committed entries to apply (493). That could slow a lease transfer, and no test stages it.
+- A range in the middle of a split, a merge or a move has no proof for a recovery, nor has a rebooted survivor. [The regions' page](../docs/operators/regions.md#lose-the-large-region) says so.
+- A census after a restore may wait for an archive that is away. A narrow token that is made after the restore is taken at the operator's word (364).
+- A read of the archive waits only 2 s, which is too short while the first name server is silent (454).
+- Boot tokens that 2fc6029d left can still bring back bug 443, until the machine reboots.
+- A cursor knows an ancestor's history only by a hash of six digits.
+- A leaseholder whose `regions` is `"one"` takes the rule of two regions from its ranges. `status` fails meanwhile.
+- A client of the routing port can claim to have waited, and so move up a queue (429). The mark on `bench`'s own books can be forged (444).
+- `node list` now asks each range (495), which may be too slow for the black-box suite's time-out of a second.
+- A rollout of the chart does not wait for a pod that was already down, and every pod mounts all five keys.
+- Where all seeds share a region, the simulator's nemesis decommissions no other node. It should spare only the last one outside, and the cause of the run that led to this is not confirmed.
+- `Client` is exempt from the limit on a type's methods.
+- Two checkouts that run the fixtures' tests at once delete each other's boot tokens, since their lock is a file of the checkout. That is the likely cause of one failure of the test of damaged small files.
+
 ## The latest checks
 
-The code was last changed in 54d457ca. These ran side by side, at a load average of up to 290 on 32 cores.
+The product's code was last changed in 3e64783f. These ran side by side, at a load average of up to 250 on 32 cores.
 
 | Check | Result |
 |---|---|
-| `.ci/run`, with the fixtures of both released formats | Passed, in 39 minutes, with the dependencies built already |
-| `make demo` | Passed |
-| `make faults` | **Failed.** 320 cases passed, 14 failed as expected, and 3 did not do what they should |
-| The black-box suite, with seed 20270110 | **158 of 160 scenarios passed,** with 489 faults and 35.0 million operations |
-| 6,100 new seeds, from 65010000, in all 128 mixes of flags | All passed. There was no time for 50,000 |
-| Clients' records against the promises, 84,550 calls through 31 faults | No promise was broken, and 41 of 41 planted errors were caught. But its rolling upgrade lacked a binary, so it exited with "could not tell", and counts 219 promises as held only in part. Three more held in the project's own cases, and two were not checked |
+| `.ci/run`, on e52feb30 | **Failed,** in 16 minutes with the dependencies built. 2,190 of 2,191 Rust tests passed, and so did every other stage |
+| Clients' records against the new promises, on real processes | 19 of 19 cases held |
+| 900 new seeds, in three mixes of flags | All passed. 2,820 had run on earlier commits. There was no time for 50,000 |
+| All of `make faults`, the whole black-box suite, and the upgrade test | **Not run** |
 
-None of those failures showed a loss or a wrong answer, and none was run again to make it pass. [Their causes](build-and-gate.md#five-failures-of-the-longer-suites) are known.
+The test that failed is `every_way_in_gives_right_answers`: no node answered its client within 3 s. An earlier run, at a load of up to 365, had failed it with a stall of 30 s.
+**The cause is not confirmed, so a hang in the product is not ruled out.** The guess is starvation, since Linux's autogroups give each lab's node as much processor as the whole gate. The test now starts last, and is otherwise unchanged.
 
-[The earlier runs](test-runs.md#after-release-05fafd51) include failures.
+[The earlier runs](test-runs.md#release-2fc6029d) include failures.
 
 ## Bugs
 
@@ -29,6 +63,8 @@ None of those failures showed a loss or a wrong answer, and none was run again t
 | Bug | What was tried |
 |---|---|
 | [496](bug-496-retry-during-import.md) | Sending an export's records first was weighed, and is unsafe for those of holds |
+| [498](bug-498-wrong-table-binds.md) | Nothing yet. Its entry has a design |
+| 453, 468, 469 | Nothing yet |
 | [54](bug-54-unread-answers.md) | Smaller limits took the peak under sustained reads from 192 MiB to about 150, where 153 are allowed, so that case goes either way. Floods of the largest `Get` still exceed it. A fix that encodes values as they arrive was built, but came too late for any check |
 
 These are known too, and have no test that is expected to fail. Most are from reading.
@@ -247,6 +283,27 @@ Each entry has the cause, the fix and its test. A bug that is also listed above 
 | [435](bug-435-outage-behind-a-cache.md) | A test of the archive's outage could fail by chance |
 | [441](bug-441-apply-meets-its-own-lock.md) | `recover apply` could fail to lock a log that it had just closed |
 | [444](bug-444-bench-on-real-books.md) | `bench` moved customers' money |
+| [445, 486](bug-445-mistyped-place.md) | A backup to a mistyped place was saved under the current folder |
+| [446](bug-446-read-committed.md) | Under `READ COMMITTED`, a later query missed an acknowledged transfer |
+| [447](bug-447-business-date-in-sql.md) | The manual's SQL for a business date gave another total than the API |
+| [448](bug-448-conversions-in-sql.md) | Like conversions showed in SQL as dollars or euros at random |
+| [449](bug-449-console-hot-accounts.md) | The console showed a tenant other tenants' hot accounts |
+| [450](bug-450-console-dead-range.md) | The console showed a range with no majority as led and busy |
+| [451](bug-451-log-reader-stalls.md) | A node hangs if nothing reads its standard error |
+| [452](bug-452-idle-connections-take-all-files.md) | Idle connections end a node as if its disk had failed |
+| [454](bug-454-silent-name-server.md) | One silent name server keeps a restarted node out |
+| [455](bug-455-cancelled-calls.md) | A burst of time-outs closes a gRPC connection |
+| [456](bug-456-small-messages.md) | A slow reader of a stream lost its connection |
+| [457](bug-457-vanished-sql-clients.md) | 100 vanished SQL clients locked everyone out |
+| [458, 463](bug-458-expired-certificate.md) | Certificates were read only at a start |
+| [460](bug-460-verify-takes-overload-for-an-answer.md) | `range verify` failed on a healthy cluster of small nodes with an archive |
+| [461](bug-461-addresses-with-spaces.md) | Spaces in a list of addresses turn failover off |
+| [462, 464, 465](bug-462-pem-files.md) | Certificates that are taken now, and fail later |
+| [466](bug-466-encoded-prefix.md) | An S3 prefix with `ü` or `~` was stored under another name |
+| [467](bug-467-leap-second-and-manifest.md) | A leap second's announcement, and RocksDB's manifest |
+| [470](bug-470-jdbc-metadata.md) | Some of JDBC's metadata calls failed |
+| [471](bug-471-fdw-and-sequelize.md) | `postgres_fdw` and Sequelize could not connect |
+| [472](bug-472-console-lesser-faults.md) | The console's lesser faults |
 
 ## Existing tests that were changed
 
@@ -388,7 +445,7 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K2 | Seeds 41024454, 41027643, 41042089 and 41053277 ended in "the history is wrong". 11 of 61,000 failed in all | Bug 241 is fixed, and bug 274 is fixed |
 | K3 | A range whose replicas are all damaged is never repaired if the damage of every two overlaps. A lost table file overlaps everything | Bug 106 is fixed for lost tables |
 | K4 | A write in doubt gives up at its first `overloaded` | Bug 240 is fixed |
-| K5 | A flood ends in `outcome_unknown` and not `overloaded`, if a failover, split or lease transfer uses up the deadline. Reads have no bulkhead | Bug 94 is open |
+| K5 | A flood ends in `outcome_unknown` and not `overloaded`, if a failover, split or lease transfer uses up the deadline. Reads have no bulkhead | Stays a limit (94): a retry settles each such write |
 | K6 | Reads of the largest values take a node of under 256 MiB beyond its memory (209 MiB for 128) | Bug 54 is open |
 | K7 | Seven minutes at 350,000/s stalled for seconds, and 2.5% of transfers failed. Blamed on the disk. No rate is shown to be sustained | Stays a limit |
 | K8 | Under overload on three cores, commits fell by two thirds for seconds, in two runs of three. Cause not found | Not yet tried |
@@ -402,7 +459,7 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K16 | The founder's image from before its first start, beside empty disks on all other voters, founds the cluster again | Not yet tried |
 | K17 | A boot token remembers one earlier store. An older image, or one of an earlier boot, passes as rebooted | For an older image, bug 437 is fixed |
 | K18 | A replaced machine that starts while its replacement is down takes the id back, and the replacement is refused | Not yet tried |
-| K19 | If the old cluster ran on past a restore or recovery (as nodes named lost but only cut off do), or its clock lied, one timestamp has two answers. A full page's cursor, one of 0.1.0, or one of a sibling restore is accepted | Bug 279 is fixed in part, and bug 379 is fixed |
+| K19 | If the old cluster ran on past a restore or recovery (as nodes named lost but only cut off do), or its clock lied, one timestamp has two answers. A full page's cursor, one of 0.1.0, or one of a sibling restore is accepted | Bugs 279 and 379 are fixed |
 | K20 | A recovery loses commits and action log entries that only lost disks held. The log does not mark the place. A torn cluster goes back to its cut, which can be 225 s earlier | Stays a limit |
 | K21 | A recovery or a plain move that lost nothing stays shut, if transactions read users' keys shortly before (4 runs of 8) | Bug 253 is fixed |
 | K22 | With a damaged page on the best survivor, `recover verify` exits 4 for ever, and blames the directory | Bug 311 is fixed |
@@ -411,7 +468,7 @@ A tester has since tried many of the rows. Its finds have numbers, but its notes
 | K25 | A replaced process that still runs could share a timestamp with its lane's next holder | Not yet tried |
 | K26 | `audit --at`, `statement` and `Client::audit` may span a recovery. A feed's check needs a replacement to take over a second. A connected command follows its address to another `dev` | Not yet tried |
 | K27 | `import` voids an expired hold on a frozen account; stops if a hold expires while it runs; frees the ids of declines and of empty sweeps; uses up the id of a declined hold, capture or reversal; splits atomic batches; drops tenants' namespaces | Bugs 273, 375, 376 and 378 |
-| K28 | A decline of 0.1.0 keeps its id only under its payer. .NET ticks as `effective_at` are booked in 1990. Legs with no `currency` are declined for good on a euro account | For the decline, bug 388 is fixed in part |
+| K28 | A decline of 0.1.0 keeps its id only under its payer. .NET ticks as `effective_at` are booked in 1990. Legs with no `currency` are declined for good on a euro account | For the decline, bug 388 is fixed |
 | K29 | An order takes effect twice: with no id after ten minutes, or on ranges and drains at any time; after 256 or 1,024 later orders; after a restore; or if the directory's leader dies before it records the id | Not yet tried |
 | K30 | Once nodes have dropped history, the archive's file is the only copy. Missing and inherited files are never uploaded again | Stays a limit |
 | K31 | A node's backup task follows a symbolic link that is made between its check and its use | Bug 374 is fixed |

@@ -219,9 +219,24 @@ No scenario writes enough to make a level of ids.
 - `make demo`, the README's commands and `make test` passed on a bare Debian 12, run by an ordinary user with `sudo`, on 3b8425e.
 - With holds and changes to accounts, on 3e9eea6: seeds 4,000 to 6,999 passed, and so did three minutes of chaos with 25 faults and 22,025 such steps.
 
+## Release 2fc6029d
+
+The code was last changed in 54d457ca. These ran side by side, at a load average of up to 290 on 32 cores.
+
+| Check | Result |
+|---|---|
+| `.ci/run`, with the fixtures of both released formats | Passed, in 39 minutes, with the dependencies built already |
+| `make demo` | Passed |
+| `make faults` | **Failed.** 320 cases passed, 14 failed as expected, and 3 did not do what they should |
+| The black-box suite, with seed 20270110 | **158 of 160 scenarios passed,** with 489 faults and 35.0 million operations |
+| 6,100 new seeds, from 65010000, in all 128 mixes of flags | All passed. There was no time for 50,000 |
+| Clients' records against the promises, 84,550 calls through 31 faults | No promise was broken, and 41 of 41 planted errors were caught. But its rolling upgrade lacked a binary, so it exited with "could not tell", and counts 219 promises as held only in part. Three more held in the project's own cases, and two were not checked |
+
+None of those failures showed a loss or a wrong answer, and none was run again to make it pass. [Their causes](build-and-gate.md#five-failures-of-the-longer-suites) are known.
+
 ## After release 05fafd51
 
-[The status](status.md#the-latest-checks) has the latest checks. The machine was busy for all of these.
+The machine was busy for all of these.
 
 `.ci/run` passed on 5085c377. On 0fd4b683 one test failed, by [bug 441](bug-441-apply-meets-its-own-lock.md), and 3,220 new seeds passed. Before those:
 

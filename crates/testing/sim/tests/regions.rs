@@ -211,3 +211,20 @@ fn a_recovery_expects_a_loss_once_a_leaseholder_has_given_up_the_regions() {
     let plan = plan_without(&mut scene, &[1, 2, 3]);
     assert!(plan.ranges.iter().all(|range| range.lost_after.is_some()));
 }
+
+/// Bug 498. Nodes 1 to 3 are a majority, in two regions by the true table.
+#[test]
+#[should_panic(expected = "the mended table did not help")]
+fn known_issue_498_a_wrong_table_can_be_mended_while_two_nodes_are_down() {
+    const TRUE_TABLE: &[&[u16]] = &[&[1, 2], &[3, 4], &[5]];
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 2)]);
+    scene.nodes().into_iter().for_each(|node| declare(&mut scene, node, TRUE_TABLE));
+    nodes(&[4, 5]).into_iter().for_each(|node| scene.kill(node));
+    scene.run_for(ms(10_000));
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    for table in [LARGE_REGION, TRUE_TABLE] {
+        nodes(&[1, 2, 3]).into_iter().for_each(|node| declare(&mut scene, node, table));
+        scene.run_for(ms(10_000));
+    }
+    scene.pay(ALICE, BOB, 1).result.expect("the mended table did not help");
+}
