@@ -44,9 +44,10 @@ The product's code was last changed in 3e64783f. These ran side by side, at a lo
 
 | Check | Result |
 |---|---|
+| `.ci/run`, on a clean clone of ca38ea16 | Passed, in 911 s with the dependencies built. That just misses the aim of 15 minutes |
 | `.ci/run`, on e52feb30 | **Failed,** in 16 minutes with the dependencies built. 2,190 of 2,191 Rust tests passed, and so did every other stage |
 | Clients' records against the new promises, on real processes | 19 of 19 cases held |
-| 900 new seeds, in three mixes of flags | All passed. 2,820 had run on earlier commits. There was no time for 50,000 |
+| 1,200 new seeds, in four mixes of flags | All passed. 2,820 had run on earlier commits. There was no time for 50,000 |
 | All of `make faults`, the whole black-box suite, and the upgrade test | **Not run** |
 
 The test that failed is `every_way_in_gives_right_answers`: no node answered its client within 3 s. An earlier run, at a load of up to 365, had failed it with a stall of 30 s.
