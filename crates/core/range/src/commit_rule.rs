@@ -5,6 +5,9 @@
 //! members' zones, and once a range has one, every leader commits by it. A leaseholder with another table logs
 //! another rule, or none, and that entry commits by the old one.
 //!
+//! Until then the leader commits only what its own table allows too (see `group/regions.rs`). So a table by which
+//! the live voters can commit nothing is never logged, and can be taken back.
+//!
 //! A leader goes by the rule that it has applied, and a replica can have an entry without knowing that it has
 //! committed. So a new rule is logged three times, each once the last has been applied:
 //!

@@ -12,6 +12,7 @@ mod election;
 mod fetch;
 mod log;
 mod progress;
+mod regions;
 mod reorder;
 mod trust;
 
@@ -30,7 +31,7 @@ use tally_types::{
 };
 
 pub(crate) use self::progress::MemberChange;
-use self::{election::Election, log::RangeLog, reorder::ReorderBuffer};
+use self::{election::Election, log::RangeLog, regions::CommitGroups, reorder::ReorderBuffer};
 pub use self::{fetch::Fetch, trust::ReplicaTrust};
 use crate::{
     Command, Disk, Fitness, Heartbeat, Host, RaftMessage, RangeState,
@@ -62,6 +63,8 @@ pub(crate) struct Group {
     pub has_served: bool,
     /// See [`Self::is_confined`].
     is_confined: bool,
+    /// The members' regions by the commit rule and by this node's table, while those differ.
+    rival_groups: Option<[CommitGroups; 2]>,
     /// The last entry that was handed out to be applied. It may be a fragment of a command.
     handed_out: u64,
     election: Election,
@@ -104,6 +107,7 @@ impl Group {
             era: state.eras.current(),
             has_served: false,
             is_confined: false,
+            rival_groups: None,
             handed_out: state.applied.index,
             election,
             early_appends: ReorderBuffer::default(),
@@ -293,7 +297,8 @@ impl Group {
                 if (raft.term, raft.state) != (term, StateRole::Candidate) {
                     return;
                 }
-                // Those entries may have a commit rule. Only a lease transfer begins such a campaign.
+                // Those entries may have a commit rule. A lease transfer can begin a campaign before they are
+                // applied, and a refused vote can raise the commit index during one.
                 if self.handed_out < self.committed() {
                     return reached("candidate has committed entries to apply");
                 }
@@ -353,6 +358,7 @@ impl Group {
         }
         // Raft refuses only responses from nodes that have left the group.
         let _ = self.node.step(message);
+        self.commit_by_rivals();
         if self.term() > before.0 && self.leader().is_none() {
             self.election.begin_term();
         }
@@ -498,6 +504,7 @@ impl Group {
     pub fn synced(&mut self, batch: u64, host: &mut Host) {
         while let Some(done) = self.unsynced.pop_front_if(|next| next.batch <= batch) {
             self.node.on_persist_ready(done.ready);
+            self.commit_by_rivals();
             let asks = |sent: &Message| {
                 (sent.msg_type, sent.term) == (MessageType::MsgRequestVote, self.term())
             };

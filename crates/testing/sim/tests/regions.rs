@@ -148,6 +148,7 @@ fn a_cluster_gains_regions_by_way_of_two_and_never_stops() {
 }
 
 const LARGE_REGION: &[&[u16]] = &[&[1, 2, 3], &[4], &[5]];
+const SMALL_REGIONS: &[&[u16]] = &[&[1, 2], &[3, 4], &[5]];
 const ONE_REGION: &[&[u16]] = &[&[1, 2, 3, 4, 5]];
 
 /// The layout has no regions, so that no invariant minds when a table gives them up.
@@ -214,17 +215,34 @@ fn a_recovery_expects_a_loss_once_a_leaseholder_has_given_up_the_regions() {
 
 /// Bug 498. Nodes 1 to 3 are a majority, in two regions by the true table.
 #[test]
-#[should_panic(expected = "the mended table did not help")]
-fn known_issue_498_a_wrong_table_can_be_mended_while_two_nodes_are_down() {
-    const TRUE_TABLE: &[&[u16]] = &[&[1, 2], &[3, 4], &[5]];
+fn a_wrong_table_can_be_mended_while_two_nodes_are_down() {
     let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 2)]);
-    scene.nodes().into_iter().for_each(|node| declare(&mut scene, node, TRUE_TABLE));
+    scene.nodes().into_iter().for_each(|node| declare(&mut scene, node, SMALL_REGIONS));
     nodes(&[4, 5]).into_iter().for_each(|node| scene.kill(node));
     scene.run_for(ms(10_000));
     scene.pay(ALICE, BOB, 1).result.unwrap();
-    for table in [LARGE_REGION, TRUE_TABLE] {
+    for table in [LARGE_REGION, SMALL_REGIONS] {
         nodes(&[1, 2, 3]).into_iter().for_each(|node| declare(&mut scene, node, table));
         scene.run_for(ms(10_000));
     }
     scene.pay(ALICE, BOB, 1).result.expect("the mended table did not help");
+}
+
+/// Bug 498. The logged rule would let nodes 1 to 3 commit, but the new table may be the true one.
+#[test]
+fn nothing_commits_in_one_region_of_a_table_that_is_yet_to_be_logged() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, 1), (BOB, 2)]);
+    scene.nodes().into_iter().for_each(|node| declare(&mut scene, node, SMALL_REGIONS));
+    nodes(&[4, 5]).into_iter().for_each(|node| scene.kill(node));
+    nodes(&[1, 2, 3]).into_iter().for_each(|node| declare(&mut scene, node, LARGE_REGION));
+    scene.run_for(ms(10_000));
+    // A tenure begins with an entry.
+    assert!([ALICE, BOB].iter().all(|account| scene.serving(*account).is_none()));
+    scene.pay(ALICE, BOB, 1).result.unwrap_err();
+
+    scene.start(NodeId(4));
+    scene.run_for(ms(15_000));
+    scene.pay(ALICE, BOB, 1).result.unwrap();
+    scene.start(NodeId(5));
+    scene.verify();
 }

@@ -10,7 +10,7 @@ use raft::{
 use tally_types::{NodeId, Timestamp, wire};
 
 use super::Group;
-use crate::{Host, RangeState};
+use crate::Host;
 
 /// How many appends may be in flight to one follower.
 pub(super) const MAX_IN_FLIGHT: usize = 128;
@@ -53,42 +53,6 @@ impl Group {
 
     pub fn committed(&self) -> u64 {
         self.node.raft.raft_log.committed
-    }
-
-    /// Tells Raft the members' regions (see `geography.rs`). Raft keeps them from term to term, but gives a new
-    /// member none. So call this when the group opens, and after any change of members, of their zones or of the
-    /// commit rule.
-    pub fn review_regions(&mut self, state: &RangeState, Host { geography, .. }: &Host) {
-        let (descriptor, rule) = (&state.descriptor, state.commit_rule.as_deref());
-        self.is_confined = !geography.are_spread(descriptor.voters.iter().copied())
-            || rule.is_some_and(|rule| !rule.are_spread(&descriptor.voters));
-        let raft = &mut self.node.raft;
-        if rule.is_none() && !geography.commits_in_two_regions() {
-            if raft.group_commit() {
-                raft.enable_group_commit(false);
-            }
-            return;
-        }
-        let region_of = |member| match rule {
-            Some(rule) => rule.region_of(member),
-            None => geography.region_of(member),
-        };
-        let group = |member: NodeId| Some((member.0.into(), region_of(member)?.0.into()));
-        raft.enable_group_commit(true);
-        raft.clear_commit_group();
-        raft.assign_commit_groups(&Vec::from_iter(descriptor.members().filter_map(group)));
-    }
-
-    /// Whether a commit needs two regions, and the voters are not known to be in two.
-    pub fn is_confined(&self) -> bool {
-        self.is_confined
-    }
-
-    /// How much of the log a majority of the present voters is known to hold, in as many regions as a commit
-    /// needs. Just after a learner's promotion that can be far less than is committed, since the old voters
-    /// committed without it.
-    pub fn held_by_majority(&mut self) -> u64 {
-        self.node.raft.mut_prs().maximal_committed_index().0
     }
 
     /// Whether a member's next entry has been truncated from the log.
