@@ -35,7 +35,7 @@ It then writes one row by compare-and-swap (`ledger/src/imported/origin.rs`), wh
 The import's last write marks the row as finished. Until then the books give no export, which would pass a part off as a whole, and take no file of the user's, which could spend what later lines need.
 Afterwards the same export writes nothing, unless the mark lies in a recovery's gap.
 
-Clients are not shut out meanwhile. That would need a state in every range, as a restore has. The manual tells operators to keep clients away, and a line whose id a client has taken stops the import.
+At first clients were not shut out meanwhile, since that seemed to need a state in every range. It does not: [the same row does it](bug-496-retry-during-import.md).
 
 ## Users' keys
 

@@ -77,7 +77,11 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match error.downcast_ref() {
         Some(Error::Invalid(_) | Error::IdConflict(_)) => 2,
         Some(
-            Error::Overloaded | Error::Unavailable | Error::ClockUncertain | Error::Archive(_),
+            Error::Overloaded
+            | Error::Unavailable
+            | Error::ClockUncertain
+            | Error::Archive(_)
+            | Error::Importing,
         ) => 4,
         Some(Error::OutcomeUnknown | Error::ReasonArchived(_) | Error::Unintelligible) => 5,
         Some(Error::HistoryChanged(_)) => 3,

@@ -1,7 +1,7 @@
 //! `tallydb import`: replays an export, or a file that was written by hand in the change feed's form.
 //!
 //! The whole file is checked first, so a bad line changes nothing. An export must also be [`sealed`], and the
-//! books must be empty or have that very export. Then the file is sent, a window at a time, in the [`rounds`] that
+//! books must be empty or have that very export, and the nodes shut all other clients out until it is in. Then the file is sent, a window at a time, in the [`rounds`] that
 //! its accounts allow. Every line is an idempotent write, so after an interruption the command is run again.
 
 mod expiry;
@@ -52,15 +52,27 @@ const FILE_CHANGED: &str = "the file has changed since it was checked; run the c
 pub struct Import {
     /// What `tallydb export` printed, or JSON lines of your own, or - for standard input
     file: PathBuf,
+    #[arg(skip)]
+    addresses: Vec<String>,
 }
 
 impl Verb for Import {
+    fn take_addresses(&mut self, addresses: Vec<String>) {
+        self.addresses = addresses;
+    }
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let cannot_read = || format!("cannot read {}", self.file.display());
         let path = if self.file == *"-" { "/dev/stdin".as_ref() } else { &*self.file };
         let mut file = ChangeFile::new(open_input(path)?).with_context(cannot_read)?;
         let export = sealed::verify(&mut file)?;
         file.rewind()?;
+        let client = &if export.is_some() {
+            client.connect_to_import(self.addresses).await?
+        } else {
+            sealed::refuse_while_unfinished(client).await?;
+            client.clone()
+        };
         let clock = Clock::read(client).await?;
         let survey = survey(client, clock, &mut file, export.is_some()).await?;
         ensure!(!file.has_changed()?, FILE_CHANGED);
@@ -71,7 +83,6 @@ impl Verb for Import {
                 sealed::finish(client, &row).await.map_err(unfinished)?;
             }
         } else {
-            sealed::refuse_while_unfinished(client).await?;
             clock.pass(survey.not_before).await;
             replay(client, &mut file, &survey).await?;
         }

@@ -14,6 +14,11 @@ from steps import CONTROL
 ONE_NODE = "--nodes", 1, "--zones", 1, "--memory-mib", 512
 DECLINED = "/v1/transfers", transfer("declined", 2, 3, 50)
 
+
+def is_funded(lab: Lab) -> bool:
+    return any(change.get("id") == "fund" for change in lab.ok("/v1/changes?limit=10")["changes"])
+
+
 with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
     old.open([1], allow_negative=True)
     old.open([2, 3, 4])
@@ -31,7 +36,8 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
         try:
             if CONTROL:
                 importer.wait()
-            if not until(lambda: new.call("/v1/accounts/1/transfers/fund")[0] == 200, 120):
+            # Look-ups are refused meanwhile, but the feed shows how far the import has got.
+            if not until(lambda: is_funded(new), 120):
                 undecided("the import did not begin")
             importer.send_signal(signal.SIGSTOP)
             status, _ = new.call(*DECLINED)
@@ -39,4 +45,8 @@ with Lab(*ONE_NODE) as old, Lab(*ONE_NODE) as new:
             importer.kill()
     if status == 200:
         broken("a transfer that the old cluster had declined was paid")
-    holds(f"the retry was answered with {status}")
+    if (resumed := new.cli("import", export)).returncode:
+        broken(f"the import could not be finished: {resumed.stderr.strip()[-200:]}")
+    if (last := new.call(*DECLINED)[0]) != 422:
+        broken(f"once the import was finished, the retry was answered with {last}")
+    holds(f"the retry was answered with {status}, and then declined")

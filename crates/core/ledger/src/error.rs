@@ -106,6 +106,12 @@ pub enum Error {
     /// It needs history that has moved to the archive, which has failed.
     #[error(transparent)]
     Archive(ArchiveFault),
+    /// The books have only a part of an export, and clients are shut out until they have all of it.
+    #[error(
+        "an import into the books is unfinished, and nothing was done; send the request again once \
+         `tallydb import` has succeeded"
+    )]
+    Importing,
     /// The operation may have taken effect, or may yet.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,
@@ -130,7 +136,7 @@ impl Error {
             Self::Denied(Denial::Unauthenticated) => "unauthenticated",
             Self::Denied(Denial::Forbidden) => "forbidden",
             Self::Overloaded => "overloaded",
-            Self::Unavailable | Self::Archive(_) => "unavailable",
+            Self::Unavailable | Self::Archive(_) | Self::Importing => "unavailable",
             Self::ClockUncertain => "clock_uncertain",
             Self::OutcomeUnknown | Self::ReasonArchived(_) | Self::Unintelligible => {
                 "outcome_unknown"
@@ -147,6 +153,7 @@ impl Error {
                 | Unavailable
                 | ClockUncertain
                 | Archive(_)
+                | Importing
                 | OutcomeUnknown
                 | ReasonArchived(_)
         )
@@ -211,6 +218,7 @@ impl From<Failure> for Error {
             }
             Failure::Denied(denial) => denial.into(),
             Failure::Archive(fault) => Self::Archive(fault),
+            Failure::Importing => Self::Importing,
             Failure::OtherCluster => {
                 let problem = "the cluster was replaced, restored or recovered, and another has its addresses";
                 Self::HistoryChanged(Invalid::new("history", problem))

@@ -21,7 +21,7 @@ use tally_types::{
     Transaction, Value,
 };
 
-pub use self::origin::Origin;
+pub use self::origin::{Origin, Source};
 use crate::{
     AccountId, Adjustment, Error, HoldEnding, Invalid, Placed, Transfer, batch,
     cross_check::ledger_ops,

@@ -30,7 +30,7 @@
 //! 0c                                            the spans of the tenants' namespaces
 //! 0d                                            the census of namespaces of format 11, which nothing reads
 //! 0d | 00                                       the census of namespaces and their spans
-//! 0d | 01                                       the export that the books came from
+//! 0d | 01                                       whether the books came from an export, and which
 //! 0d | 02 | account | age | hash                a capture of format 9 that took nothing from this account of its hold
 //! ```
 //!
@@ -40,9 +40,9 @@
 
 use std::ops::RangeInclusive;
 
-use tally_types::{Key, Position, Span};
+use tally_types::{DIRECTORY_PREFIX, Key, Position, Span};
 
-use crate::{AccountId, AccountName, Reference, TransferId};
+use crate::{AccountId, AccountName, Reference, TransferId, actions};
 
 /// The first byte of the keys of accounts and records.
 pub const PREFIX: u8 = 1;
@@ -209,7 +209,16 @@ pub fn old_captures() -> Span {
     Span { start, end }
 }
 
-/// The key of the [`Origin`](crate::imported::Origin).
+/// Whether clients' requests make this row or record. The others are what the nodes note about the cluster and the books.
+pub fn is_of_clients(key: &[u8]) -> bool {
+    !matches!(
+        key,
+        [] | [REFERENCE_PREFIX]
+            | [DIRECTORY_PREFIX | actions::PREFIX | NAMESPACES_PREFIX | PROVENANCE_PREFIX, ..]
+    )
+}
+
+/// The key of the books' [`Source`](crate::imported::Source).
 pub fn origin() -> Key {
     Key::new(&[PROVENANCE_PREFIX, 1])
 }

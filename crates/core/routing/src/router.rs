@@ -489,6 +489,7 @@ impl<T> Router<T> {
             && (now + (now - at) >= pending.deadline || pending.is_too_late_to_repeat(now));
         match rejection {
             Rejection::Invalid(reason) => self.finish(now, serial, Err(Failure::Invalid(reason))),
+            Rejection::Importing => self.finish(now, serial, Err(Failure::Importing)),
             Rejection::TooFarAhead => self.finish(now, serial, Err(Failure::TooFarAhead)),
             Rejection::Archive(fault) => self.finish(now, serial, Err(Failure::Archive(fault))),
             Rejection::Denied(denial) => self.deny(now, serial, Failure::Denied(denial)),

@@ -567,6 +567,8 @@ pub enum Rejection {
     OtherCluster,
     /// Several attempts at this commit aborted rather than wait for rivals. Try again after a pause.
     Contended,
+    /// The books have only a part of an export, and clients are shut out until they have all of it.
+    Importing,
 }
 
 /// Why the archive was of no use. The log of the node that found out has the details.
@@ -624,6 +626,9 @@ pub enum Failure {
     /// It changed nothing, and never will.
     #[error("another cluster has taken over these addresses")]
     OtherCluster,
+    /// It changed nothing, and never will.
+    #[error("an import into the books is unfinished")]
+    Importing,
     /// It may have taken effect, or may yet. Send it again unchanged.
     #[error("the outcome is unknown; send the request again unchanged")]
     OutcomeUnknown,

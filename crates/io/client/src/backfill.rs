@@ -60,7 +60,7 @@ impl Backfill {
     pub fn new(client: Client, has_minted_name: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         let has_minted_name = HasMintedName(Box::new(has_minted_name));
         let (done, has_begun, through, blank_at, has_old_captures) = Default::default();
-        let client = client.ahead_of_backfill();
+        let client = client.ahead_of_gates();
         Self(Arc::new(State {
             client,
             has_minted_name,

@@ -56,6 +56,18 @@ pub fn check_format(headers: &MetadataMap) -> Result<(), Status> {
         .map_err(|error| Status::failed_precondition(error.to_string()))
 }
 
+/// Marks a routing session as that of an import.
+const IMPORT_HEADER: &str = "tallydb-import";
+
+pub(crate) fn state_import(headers: &mut MetadataMap) {
+    headers.insert(IMPORT_HEADER, 1.into());
+}
+
+/// Whether a routing session says that it [imports an export](crate::Client::connect_to_import).
+pub fn states_import(headers: &MetadataMap) -> bool {
+    headers.contains_key(IMPORT_HEADER)
+}
+
 /// Names the node that answers a routing session.
 const NODE_HEADER: &str = "tallydb-node";
 /// Names that node's cluster.

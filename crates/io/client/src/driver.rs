@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Backfill, Credentials, Mediator, NameCache, Settings, SharedIndexes, Via};
+use crate::{Backfill, Credentials, ImportGate, Mediator, NameCache, Settings, SharedIndexes, Via};
 
 const TICK: Duration = Duration::from_millis(10);
 /// A request has left the processor's cache by the time of its reply, so this many are fetched together.
@@ -168,6 +168,7 @@ struct Shared {
     on_overload: fn(),
     history: OnceLock<Arc<History>>,
     backfill: OnceLock<Backfill>,
+    import_gate: OnceLock<ImportGate>,
     mediator: OnceLock<Mediator>,
     names: OnceLock<NameCache>,
     max_name_bytes: usize,
@@ -234,6 +235,10 @@ impl Lane {
 
     pub fn backfill(&self) -> &OnceLock<Backfill> {
         &self.shared.backfill
+    }
+
+    pub fn import_gate(&self) -> &OnceLock<ImportGate> {
+        &self.shared.import_gate
     }
 
     pub fn mediator(&self) -> &OnceLock<Mediator> {
@@ -319,6 +324,7 @@ pub(crate) fn start<T: Transport>(settings: Settings, transport: impl FnOnce(Inb
         max_name_bytes: settings.max_name_bytes,
         indexes: SharedIndexes::new(settings.max_untaken_bytes),
         backfill: OnceLock::new(),
+        import_gate: OnceLock::new(),
         mediator: OnceLock::new(),
         runtime: Handle::current(),
         credentials,

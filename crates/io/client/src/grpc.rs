@@ -29,16 +29,18 @@ use tokio::{
     task::JoinSet,
     time::{Instant, error::Elapsed, sleep, timeout},
 };
-use tonic::{Code, Status, Streaming, metadata::MetadataMap};
+use tonic::{Code, Request, Status, Streaming, metadata::MetadataMap};
 
 use self::proto::{Batch, MembersRequest, routing_client::RoutingClient};
 pub use crate::channel::{
     Bearer, Channel, QUICK_RESEND, channel, check_address, check_format, state_format, state_node,
-    tune_for_latency,
+    states_import, tune_for_latency,
 };
 use crate::{
     Client, Credentials, Inbox, Settings, Tenant, Transport,
-    channel::{CONNECT_TIMEOUT, Trouble, look_up, speaks_tls, stated_cluster, stated_node},
+    channel::{
+        CONNECT_TIMEOUT, Trouble, look_up, speaks_tls, state_import, stated_cluster, stated_node,
+    },
 };
 
 /// The messages, client and server trait generated from `routing.proto`.
@@ -129,12 +131,27 @@ impl Client {
         addresses: Vec<String>,
         settings: Settings,
     ) -> Result<Self, ConnectError> {
+        Self::connect_for(addresses, settings, false).await
+    }
+
+    /// A client like this one, on connections of its own, with which `tallydb import` sends an export. The nodes let
+    /// it into books whose import is unfinished, if its token is an admin's.
+    pub async fn connect_to_import(&self, addresses: Vec<String>) -> Result<Self, ConnectError> {
+        let settings = Settings { credentials: self.credentials().cloned(), ..Settings::default() };
+        Ok(self.in_pool_of(Self::connect_for(addresses, settings, true).await?))
+    }
+
+    async fn connect_for(
+        addresses: Vec<String>,
+        settings: Settings,
+        is_import: bool,
+    ) -> Result<Self, ConnectError> {
         let credentials = settings.credentials.clone();
         let addresses: Vec<_> = addresses.iter().map(|it| it.trim().to_owned()).collect();
         if let Err(error) = addresses.iter().try_for_each(|it| check_address(it)) {
             return Err(ConnectError { addresses, source: error.into() });
         }
-        let book = Arc::new(Book { given: addresses, credentials, ..Book::default() });
+        let book = Arc::new(Book { given: addresses, credentials, is_import, ..Book::default() });
         let seeds = match book.refresh().await {
             Ok(seeds) => seeds,
             Err(trouble) => return Err(book.explain(trouble).await),
@@ -155,6 +172,7 @@ impl Client {
 struct Book {
     given: Vec<String>,
     credentials: Option<Credentials>,
+    is_import: bool,
     addresses: Mutex<BTreeMap<NodeId, String>>,
     zones: Mutex<BTreeMap<NodeId, u16>>,
     /// Addresses that have led to more than one node, as a load balancer's does.
@@ -351,8 +369,11 @@ impl Link {
         let mut client = self.book.dial(&address).await?;
         let (sender, mut batches) = mpsc::channel(1);
         // Nothing is sent until the node has taken the token, so a refusal leaves no call in doubt.
-        let session = client.session(stream::poll_fn(move |context| batches.poll_recv(context)));
-        let replies = match session.await {
+        let mut request = Request::new(stream::poll_fn(move |context| batches.poll_recv(context)));
+        if self.book.is_import {
+            state_import(request.metadata_mut());
+        }
+        let replies = match client.session(request).await {
             Ok(replies) => replies,
             Err(status) => return Ok(Some(Err(status))),
         };

@@ -1,6 +1,7 @@
 //! The client of real programs: a handle on a router that a tokio task drives.
 
 mod expectation;
+mod gates;
 
 use std::{
     pin::Pin,
@@ -19,10 +20,10 @@ use tally_routing::Counters;
 use tally_types::{Failure, History, NodeId, Request, Response, Timestamp, When};
 use tokio::{sync::Semaphore, time::Instant};
 
-use self::expectation::Expectation;
+use self::{expectation::Expectation, gates::Pass};
 use crate::{
-    Backfill, Client, Cluster, Credentials, Expected, Inbox, Mediator, NameCache, SharedIndexes,
-    Transport, Via,
+    Client, Cluster, Credentials, Expected, Inbox, Mediator, NameCache, SharedIndexes, Transport,
+    Via,
     confinement::census,
     driver::{self, Completion, Lane, Submission},
     feed::Detach,
@@ -83,8 +84,7 @@ pub struct Session {
     tenant: Option<Tenant>,
     /// Whether it keeps tenants and their names apart itself, as a gateway must. Otherwise the nodes do.
     is_enforcing: bool,
-    /// Whether it is the backfill's own, and so does not wait for that.
-    is_ahead_of_backfill: bool,
+    pass: Pass,
 }
 
 impl Session {
@@ -96,7 +96,7 @@ impl Session {
             expected: None,
             tenant: None,
             is_enforcing: false,
-            is_ahead_of_backfill: false,
+            pass: Pass::None,
         }
     }
 
@@ -107,12 +107,10 @@ impl Session {
         if self.is_enforcing && self.access(&request) != Access::Direct {
             return self.mediate(request, via, completion);
         }
-        match self.lane.backfill().get() {
-            Some(backfill) if backfill.holds_back(&request) && !self.is_ahead_of_backfill => {
-                self.submit_after(backfill.clone(), request, via, completion);
-            }
-            _ => self.submit_at_once(request, via, completion),
+        if self.is_held_back(&request) {
+            return self.submit_after_gates(request, via, completion);
         }
+        self.submit_at_once(request, via, completion);
     }
 
     fn access(&self, request: &Request) -> Access {
@@ -148,11 +146,11 @@ impl Session {
     }
 
     #[cold]
-    fn submit_after(&self, backfill: Backfill, request: Request, via: Via, completion: Completion) {
+    fn submit_after_gates(&self, request: Request, via: Via, completion: Completion) {
         let deadline = self.deadline_by(via);
         let session = Self { deadline: Some(deadline), ..self.clone() };
         self.lane.runtime().spawn(async move {
-            match backfill.wait(&request, deadline).await {
+            match session.pass_gates(&request, deadline).await {
                 Ok(()) => session.submit_at_once(request, via, completion),
                 Err(failure) => completion.complete(Err(failure), None),
             }
@@ -307,6 +305,11 @@ impl Client {
         Self::over(Session { lane, ..self.cluster.clone() })
     }
 
+    /// A clone that has the connections and the routes of `other`.
+    pub(crate) fn in_pool_of(&self, other: Self) -> Self {
+        Self::over(Session { lane: other.cluster.lane, ..self.cluster.clone() })
+    }
+
     /// A clone that gives each of its requests this long, in place of [`Via::timeout`].
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self::over(Session { timeout: Some(timeout), ..self.cluster.clone() })
@@ -333,22 +336,6 @@ impl Client {
     pub(crate) fn of_tenant(mut self, tenant: Option<Tenant>) -> Self {
         self.cluster.tenant = tenant;
         self
-    }
-
-    /// The same client, whose requests do not [wait](Self::wait_for) for the backfill.
-    pub(crate) fn ahead_of_backfill(mut self) -> Self {
-        self.cluster.is_ahead_of_backfill = true;
-        self
-    }
-
-    /// Has the whole pool's requests wait for the `backfill`, if they rest on it. This is for a node's gateway:
-    /// other clients' requests wait at the node that they are sent to.
-    ///
-    /// # Panics
-    ///
-    /// If the pool has a backfill already.
-    pub fn wait_for(&self, backfill: Backfill) {
-        assert!(self.cluster.lane.backfill().set(backfill).is_ok());
     }
 
     /// Has the whole pool hold unconfined callers to tenants' names and references, once a client is
@@ -405,11 +392,6 @@ impl Client {
                 tokio::time::sleep(TAKEOVER_TIMEOUT).await;
             }
         }
-    }
-
-    /// The backfill that its requests [wait for](Self::wait_for).
-    pub fn backfill(&self) -> Option<&Backfill> {
-        self.cluster.lane.backfill().get()
     }
 
     /// What it connected with.

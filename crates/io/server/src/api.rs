@@ -25,7 +25,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_client::{Backfill, Client, Error, Mediator};
+use tally_client::{Backfill, Client, Error, ImportGate, Mediator};
 use tally_types::Overload;
 use tokio_util::sync::CancellationToken;
 
@@ -88,7 +88,12 @@ impl Api {
         let timeout = config.request_timeout;
         let gateway = gateway.with_timeout(timeout);
         let backfill = start_backfill(for_feeds, health.peers.clone());
-        [&gateway, for_feeds].into_iter().for_each(|pool| pool.wait_for(backfill.clone()));
+        let import_gate = ImportGate::new(for_feeds.clone());
+        tokio::spawn(import_gate.clone().run());
+        for pool in [&gateway, for_feeds] {
+            pool.wait_for(backfill.clone());
+            pool.guard_imports_by(import_gate.clone());
+        }
         let tokens = authorizer.clone();
         gateway.mediate_by(Mediator::new(move || tokens.tenants()));
         tokio::spawn(take_census(gateway.clone()));

@@ -1,7 +1,10 @@
 //! What an export and an import must know of the books before they begin.
 
 use tally_client::{AsOf, Client, Cluster, Error, Timestamp, Via, When};
-use tally_ledger::{imported::Origin, keys, user_keys};
+use tally_ledger::{
+    imported::{Origin, Source},
+    keys, user_keys,
+};
 use tally_types::{Scan, ScanKind, Scanned, Span};
 
 const ANY_ROW: ScanKind = ScanKind::Rows(1);
@@ -21,8 +24,13 @@ pub async fn has_users_keys(client: &Client, at: Timestamp) -> Result<bool, Erro
         || has_any(client, records, at, ANY_RECORD).await?)
 }
 
+/// The export that the books came from, if any.
 pub async fn origin(client: &Client, when: When) -> Result<Option<AsOf<Origin>>, Error> {
-    Origin::from_response(client.cluster().call(Origin::request(when), Via::Route).await?)
+    let response = client.cluster().call(Source::request(when), Via::Route).await?;
+    Ok(match Source::from_response(response)? {
+        Some(Source::Export(stored)) => Some(stored),
+        Some(Source::Clients) | None => None,
+    })
 }
 
 /// Whether the books have only a part of an export.

@@ -63,7 +63,7 @@ pub async fn begin(client: &Client, export: &Origin) -> anyhow::Result<Option<Or
             return Ok((!Origin::is_whole(&stored, &history)).then_some(stored.value));
         }
         Some(stored) => format!("it has taken another export, of {}", stored.value.history),
-        None => "it has books of its own".into(),
+        None => "it has books of its own, or a client has tried to write to it".into(),
     };
     let advice = "Nothing was imported. Import one whole export into an empty cluster. To bring \
                   later changes over, use the layers of `tallydb backup`";
@@ -77,7 +77,7 @@ pub async fn finish(client: &Client, row: &Origin) -> Result<(), Error> {
         .map(drop)
 }
 
-/// Keeps another file from taking the ids or the money that the rest of an export needs.
+/// Refuses another file at once, where the nodes would refuse each of its lines for as long as it was sent again.
 pub async fn refuse_while_unfinished(client: &Client) -> anyhow::Result<()> {
     // A tenant is not shown the row.
     if client.cluster().tenant().is_none()

@@ -4,6 +4,7 @@ mod exports;
 mod lines;
 mod lives;
 mod retries;
+mod shut_out;
 
 use std::process::Output;
 

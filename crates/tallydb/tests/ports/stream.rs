@@ -53,6 +53,12 @@ impl Exchange {
         }
     }
 
+    /// Sends no more, and returns the replies by tag.
+    pub async fn hang_up(mut self) -> BTreeMap<u64, Reply> {
+        self.sender.close_channel();
+        self.finish().await.0
+    }
+
     /// Reads to the end: the replies by tag, and the last status.
     async fn finish(&mut self) -> (BTreeMap<u64, Reply>, Code) {
         let mut replies = BTreeMap::new();

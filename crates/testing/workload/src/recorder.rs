@@ -170,6 +170,7 @@ pub fn failure(error: &Error) -> Failure {
         | Error::Overloaded
         | Error::Unavailable
         | Error::Archive(_)
+        | Error::Importing
         | Error::ClockUncertain => Failure::Refused,
     }
 }

@@ -1,11 +1,46 @@
-//! The row that says which export the books came from. It is an import's first write, and its last.
+//! The row that says whether the books came from an export, and which. It is an import's first write, and its last.
+//! A node writes it too, before the first write of any client.
 //!
-//! Both are compare-and-swaps, so of two imports that find the same books empty only one export gets in.
+//! All these are compare-and-swaps, so of the imports and clients that find the same books empty only one side gets in.
 
 use serde::{Deserialize, Serialize};
 use tally_types::{Action, DataRequest, Expect, History, Op, Request, Response, Value, When, wire};
 
 use crate::{AsOf, Error, keys};
+
+/// Who first wrote to the books.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// Clients did, so the books will take no export. The row is empty.
+    Clients,
+    /// An import did. This also says when it last wrote the row.
+    Export(AsOf<Origin>),
+}
+
+impl Source {
+    /// The request that reads it.
+    pub fn request(when: When) -> Request {
+        DataRequest::Read { key: keys::origin(), when }.into()
+    }
+
+    /// Reads the answer to [`Self::request`].
+    pub fn from_response(response: Response) -> Result<Option<Self>, Error> {
+        let Response::Row { head, .. } = response else { return Err(Error::Unintelligible) };
+        let Some(row) = head.row else { return Ok(None) };
+        if row.value.is_empty() {
+            return Ok(Some(Self::Clients));
+        }
+        let value = wire::decode(&row.value).or(Err(Error::Unintelligible))?;
+        Ok(Some(Self::Export(AsOf { timestamp: head.written, value })))
+    }
+
+    /// The write that stores [`Self::Clients`], in books that have no such row.
+    pub fn give_to_clients() -> Request {
+        let action = Action::Put { value: Value::default(), minimum: 0 };
+        DataRequest::Write(Box::new(Op { key: keys::origin(), expect: Expect::Absent, action }))
+            .into()
+    }
+}
 
 /// The export that some books were filled from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,19 +54,6 @@ pub struct Origin {
 }
 
 impl Origin {
-    /// The request that reads it.
-    pub fn request(when: When) -> Request {
-        DataRequest::Read { key: keys::origin(), when }.into()
-    }
-
-    /// Reads the answer to [`Self::request`], and says when the row was written.
-    pub fn from_response(response: Response) -> Result<Option<AsOf<Self>>, Error> {
-        let Response::Row { head, .. } = response else { return Err(Error::Unintelligible) };
-        let Some(row) = head.row else { return Ok(None) };
-        let value = wire::decode(&row.value).or(Err(Error::Unintelligible))?;
-        Ok(Some(AsOf { timestamp: head.written, value }))
-    }
-
     /// Whether books with this row and this history have all of the export. A recovery may have kept a
     /// row that was written in its gap, and lost lines.
     pub fn is_whole(stored: &AsOf<Self>, history: &History) -> bool {
@@ -83,6 +105,8 @@ mod tests {
         assert!(admit(origin(1).op(true, Expect::Value(origin(1).encode()))));
         assert!(!admit(origin(2).op(true, Expect::Value(origin(1).encode()))));
         assert!(!admit(origin(2).op(false, Expect::Anything)));
+        assert!(!admit(origin(2).op(true, Expect::Value(Value::default()))));
+        assert!(crate::admit(&Source::give_to_clients()).is_err());
         assert!(!admit(Op { action: Action::Delete, ..origin(1).op(false, Expect::Anything) }));
     }
 

@@ -107,7 +107,7 @@ impl From<Error> for Problem {
             Error::Denied(Denial::Unauthenticated) => (StatusCode::UNAUTHORIZED, None),
             Error::Denied(Denial::Forbidden) => (StatusCode::FORBIDDEN, None),
             Error::Overloaded => (StatusCode::TOO_MANY_REQUESTS, None),
-            Error::Unavailable | Error::ClockUncertain | Error::Archive(_) => {
+            Error::Unavailable | Error::ClockUncertain | Error::Archive(_) | Error::Importing => {
                 (StatusCode::SERVICE_UNAVAILABLE, None)
             }
             Error::OutcomeUnknown | Error::ReasonArchived(_) | Error::Unintelligible => {

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use tally_client::grpc::proto::{
     Batch, MemberAddress, MembersRequest, MembersResponse, routing_server,
 };
-use tally_client::grpc::{check_format, state_format, state_node};
+use tally_client::grpc::{check_format, state_format, state_node, states_import};
 use tally_ledger::Access;
 use tally_security::Permission;
 use tally_types::{
@@ -64,10 +64,13 @@ impl routing_server::Routing for Routing {
         let (calls, replies) = self.sessions.open_for(Some((owner, &connection)));
         // Calls are received on a task of their own, so that a client that stops reading cannot
         // stall the receiver at the inbox.
-        let (stop, validator) = (self.stop.clone(), self.validator.clone());
-        let (_, mut extensions, _) = request.into_parts();
+        let (stop, mut validator) = (self.stop.clone(), self.validator.clone());
+        let (headers, mut extensions, _) = request.into_parts();
         let batches = SessionBody::of(&extensions);
         let caller = Caller::of(&extensions);
+        if states_import(&headers) && caller.role.may(Permission::Administer) {
+            validator = validator.for_import();
+        }
         let (grant, from) =
             (extensions.remove::<Grant>(), extensions.remove::<ConnectInfo<SocketAddr>>());
         let span =

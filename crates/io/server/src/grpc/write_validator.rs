@@ -2,13 +2,13 @@
 //!
 //! A routing client builds its own transactions, and some of them quote a stored hold, account or
 //! transfer. The client is not trusted, so the server looks up what was quoted (the write's [`Premise`])
-//! and compares. Calls that go into the action log, or that wait for the [`Backfill`], take the same detour.
+//! and compares. Calls that go into the action log, or that are [held back](tally_client::Session::is_held_back), take the same detour.
 //! So do those that the gateway must [make itself](tally_client::Mediator), on account of tenants.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tally_client::{Backfill, Client, Cluster, Error, Via};
+use tally_client::{Client, Cluster, Error, Via};
 use tally_ledger::{Access, Premise, actions::Operation};
 use tally_types::{
     Call, Contents, DataRequest, Failure, MAX_BACKUP_LEAD, Overload, RangeRequest, Rejection,
@@ -25,8 +25,8 @@ use crate::{access::Caller, sessions::Calls};
 const MAX_LOOKUPS: usize = 16_384;
 /// A page of an index that is read for a tenant counts as this many.
 const LOOKUPS_PER_PAGE: usize = 64;
-/// A call that has waited this long for the backfill gives up its room, and its router sends it again.
-const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A call that has waited this long at the gates gives up its room, and its router sends it again.
+const GATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct WriteValidator {
@@ -41,13 +41,18 @@ impl WriteValidator {
         Self { gateway, room: Arc::new(Semaphore::new(MAX_LOOKUPS)), shut_for: Arc::default() }
     }
 
-    /// Takes the calls that have a [`Premise`], must be logged or must wait for the backfill out of `admitted`. Each goes on to
+    /// The same, for the session of an import.
+    pub fn for_import(self) -> Self {
+        Self { gateway: self.gateway.for_import(), ..self }
+    }
+
+    /// Takes the calls that have a [`Premise`], must be logged or are held back out of `admitted`. Each goes on to
     /// the node by itself once that is seen to, so that no other call waits for it. It never waits
     /// for its client, so its permits soon come back.
     pub fn divert(&self, admitted: &mut Vec<Call>, caller: &Caller, calls: &Calls) {
         admitted.retain(|call| {
             let premises = Premise::of(&call.request);
-            let is_ready = self.awaited_backfill(&call.request).is_none();
+            let is_ready = !self.gateway.cluster().is_held_back(&call.request);
             let is_mediated = self.gateway.cluster().may_concern_tenants(&call.request)
                 && caller.access(&call.request) != Access::Direct;
             if is_ready
@@ -87,22 +92,14 @@ impl WriteValidator {
         });
     }
 
-    fn awaited_backfill(&self, request: &Request) -> Option<&Backfill> {
-        self.gateway.backfill().filter(|backfill| backfill.holds_back(request))
-    }
-
     async fn check(
         &self,
         premises: &[Premise],
         call: &mut Call,
         caller: &Caller,
     ) -> Result<(), Rejection> {
-        if let Some(backfill) = self.awaited_backfill(&call.request) {
-            backfill
-                .wait(&call.request, Instant::now() + BACKFILL_TIMEOUT)
-                .await
-                .map_err(rejection)?;
-        }
+        let deadline = Instant::now() + GATE_TIMEOUT;
+        self.gateway.cluster().pass_gates(&call.request, deadline).await.map_err(rejection)?;
         try_join_all(premises.iter().map(|premise| self.confirm(premise))).await?;
         let is_repeat = call.id.is_repeat();
         caller.account_for(&mut call.request, is_repeat, &self.gateway).await.map_err(rejection)?;
@@ -179,6 +176,7 @@ fn rejection(failure: Failure) -> Rejection {
         Failure::ClockUncertain => Rejection::ClockUncertain,
         Failure::Denied(denial) => Rejection::Denied(denial),
         Failure::Archive(fault) => Rejection::Archive(fault),
+        Failure::Importing => Rejection::Importing,
         _ => Rejection::Unavailable,
     }
 }

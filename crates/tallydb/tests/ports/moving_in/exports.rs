@@ -2,7 +2,7 @@
 
 use sha2::{Digest, Sha256};
 use tally_client::{
-    AccountId, Client, Leg, TransactionBuilder, Transfer, TransferId, with_retries,
+    AccountId, Client, Leg, NewAccount, TransactionBuilder, Transfer, TransferId, with_retries,
 };
 
 use super::{lines::DAY_MS, *};
@@ -26,6 +26,28 @@ impl Cluster {
             [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
         assert!(output.status.code() == Some(2) && complaint.contains(cause), "{complaint}");
         assert!(!printed.contains("\"end\""));
+    }
+
+    /// Imports `export` without the opening of account 2, so that it stops at the first payment. Returns that file.
+    pub(super) fn stops_in(&self, export: &str) -> String {
+        let mut lines = Vec::from_iter(export.lines());
+        lines.pop();
+        lines.retain(|line| !(line.contains("account_opened") && line.contains("\"2\"")));
+        let stopping = sealed(&lines);
+        let (code, printed) = self.run_on(&["import"], stopping.as_bytes());
+        assert!(code == 2 && printed.contains("stopped at line"), "{printed}");
+        stopping
+    }
+
+    /// Opens the account that a file [lacks](Self::stops_in), as only an import can, and imports the file again.
+    pub(super) fn finishes(&self, stopping: &str) {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let addresses = vec![self.node(1).grpc.to_string()];
+            let client = Client::connect(addresses.clone()).await.unwrap();
+            let importer = client.connect_to_import(addresses).await.unwrap();
+            with_retries(|| importer.open_account(NewAccount::new(AccountId(2)))).await.unwrap();
+        });
+        self.takes(stopping);
     }
 
     /// Writes a user's key or deletes it, and pays 5 in the same transaction if it `pays`.
@@ -165,23 +187,15 @@ fn books_with_users_keys_are_not_exported_even_if_only_their_outcomes_are_left()
 
 #[test]
 fn an_import_that_has_stopped_lets_in_only_its_own_export() {
-    let (old, new) = (frozen_after("checked"), Cluster::blank());
-    let whole = old.export();
-    let mut lines = Vec::from_iter(whole.lines());
-    lines.pop();
-    // With no payee, it stops at the payment.
-    lines.retain(|line| !(line.contains("account_opened") && line.contains("\"2\"")));
-    let stopping = sealed(&lines);
-    let (code, printed) = new.run_on(&["import"], stopping.as_bytes());
-    assert!(code == 2 && printed.contains("stopped at line"), "{printed}");
+    let (whole, new) = (frozen_after("checked").export(), Cluster::blank());
+    let stopping = new.stops_in(&whole);
 
     new.refuses_to_export("unfinished");
     new.refuses_text(&whole, "another export");
     let by_hand = "{\"kind\": \"account_opened\", \"account\": 7}";
     new.refuses_text(by_hand, "a part of an export");
 
-    new.post("/v1/accounts", json!({"id": 2})).ok();
-    new.takes(&stopping);
+    new.finishes(&stopping);
     assert_eq!(new.balance(2), "1000");
     new.takes(by_hand);
     assert!(new.export().contains("\"record\""));

@@ -1,0 +1,150 @@
+//! The gate that shuts clients out of books that have only a part of an export.
+//!
+//! One row gives the books [either to an export or to clients](Source), and whoever writes it first has them. A node
+//! lets no client's write through until it has read that they are the clients', or that the import is finished. Neither
+//! is ever undone, so no write can be on its way when an import begins, and a node need never ask again.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tally_ledger::{
+    Error,
+    imported::{Origin, Source},
+    keys,
+};
+use tally_types::{DataRequest, Failure, Position, Request, Response, When};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use crate::{Client, Cluster, Via};
+
+/// How often a node reads the row, until its gate is open.
+const POLL: Duration = Duration::from_millis(250);
+/// A read waits this long at most for the row, and then goes by what the node last knew.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a node has learned from the row. It only ever moves down this list.
+#[derive(Clone, Copy)]
+enum Known {
+    Nothing,
+    Unclaimed,
+    Importing,
+    Open,
+}
+
+/// One node's gate. Clones share their state.
+#[derive(Clone, Debug)]
+pub struct ImportGate(Arc<State>);
+
+#[derive(Debug)]
+struct State {
+    client: Client,
+    known: AtomicU8,
+    /// When the last look at the row began. Held while looking, so that one request does so for all.
+    looked_at: Mutex<Option<Instant>>,
+}
+
+impl ImportGate {
+    /// `client` must be a node's own, since no other may give the books to clients.
+    pub fn new(client: Client) -> Self {
+        let (client, known) = (client.ahead_of_gates(), AtomicU8::new(Known::Nothing as u8));
+        Self(Arc::new(State { client, known, looked_at: Mutex::default() }))
+    }
+
+    /// Follows the row, and returns once the gate is open.
+    pub async fn run(self) {
+        while !self.knows(Known::Open) {
+            _ = self.look().await;
+            sleep(POLL).await;
+        }
+    }
+
+    /// Whether `request` must [wait](Self::wait). Scans never do, so a part of an export can be audited and backed up.
+    #[inline]
+    pub(crate) fn holds_back(&self, request: &Request) -> bool {
+        if self.knows(Known::Open) {
+            return false;
+        }
+        match request {
+            Request::Data(DataRequest::Scan { .. }) => false,
+            Request::Data(data) if keys::is_of_clients(request.target().0) => {
+                data.is_write() || !self.knows(Known::Unclaimed)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns once `request` may be sent, or else refuses it.
+    pub(crate) async fn wait(&self, request: &Request, deadline: Instant) -> Result<(), Failure> {
+        let failure = if request.may_write() {
+            match timeout_at(deadline, self.catch_up(true)).await {
+                _ if self.knows(Known::Open) => return Ok(()),
+                Ok(Err(Error::Overloaded)) => Some(Failure::Overloaded),
+                Ok(Err(Error::ClockUncertain)) => Some(Failure::ClockUncertain),
+                _ => Some(Failure::Unavailable),
+            }
+        } else {
+            let left = deadline.saturating_duration_since(Instant::now());
+            _ = timeout(READ_TIMEOUT.min(left / 2), self.catch_up(false)).await;
+            None
+        };
+        if self.knows(Known::Importing) {
+            return Err(Failure::Importing);
+        }
+        failure.map_or(Ok(()), Err)
+    }
+
+    /// Learns what the row has said since this was called. If it `claims` them, books that have no row go to clients.
+    async fn catch_up(&self, claims: bool) -> Result<(), Error> {
+        let asked = Instant::now();
+        let mut looked_at = self.0.looked_at.lock().await;
+        if !self.knows(Known::Open) && looked_at.is_none_or(|at| at < asked) {
+            let now = Instant::now();
+            self.look().await?;
+            *looked_at = Some(now);
+        }
+        if claims && self.knows(Known::Unclaimed) {
+            match self.0.client.call(Source::give_to_clients()).await? {
+                Response::Written { refusal: None, .. } => self.learn(Known::Open),
+                _ => self.look().await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn look(&self) -> Result<(), Error> {
+        // What is open stays so, and a stale read needs no majority of the row's range.
+        _ = self.read(When::Within(Duration::MAX), Via::RouteBriefly).await;
+        if self.knows(Known::Open) { Ok(()) } else { self.read(When::Now, Via::Route).await }
+    }
+
+    async fn read(&self, when: When, via: Via) -> Result<(), Error> {
+        let client = &self.0.client;
+        let response = client.cluster.call(Source::request(when), via).await?;
+        self.learn(match Source::from_response(response)? {
+            None => Known::Unclaimed,
+            Some(Source::Clients) => Known::Open,
+            Some(Source::Export(stored)) => {
+                let history = client.history_from(Position::of(keys::origin()), via).await?;
+                if Origin::is_whole(&stored, &history) { Known::Open } else { Known::Importing }
+            }
+        });
+        Ok(())
+    }
+
+    #[inline]
+    fn knows(&self, what: Known) -> bool {
+        self.0.known.load(Relaxed) == what as u8
+    }
+
+    fn learn(&self, what: Known) {
+        self.0.known.fetch_max(what as u8, Relaxed);
+    }
+}
