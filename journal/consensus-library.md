@@ -2,7 +2,7 @@
 
 **Decision.** Use raft-rs for elections, replication and joint consensus, and raft-engine for the log. Heartbeats, leases and snapshots are our own.
 
-**Status.** In use. Chosen by reading, not by measurement.
+**Status.** In use. Chosen by reading, not by measurement. The steady state has since got [a path of its own](cheap-entries.md).
 
 **Prior art.** Ongaro and Ousterhout, "In Search of an Understandable Consensus Algorithm" (2014); Multi-Raft in TiKV.
 

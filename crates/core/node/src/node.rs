@@ -24,8 +24,8 @@ use std::{mem, sync::Arc, time::Duration};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tally_directory::DirectoryLeader;
 use tally_range::{
-    Actions, Fitness, Geography, Host, Incarnation, RaftMessage, Replica, ReplicaTrust, Sender,
-    TenureId, timing,
+    Actions, Fitness, Geography, Host, Incarnation, RaftBlock, RaftMessage, Replica, ReplicaTrust,
+    Sender, TenureId, timing,
 };
 use tally_routing::Router;
 use tally_storage::{Engine, Log};
@@ -171,7 +171,7 @@ impl Node {
             guard: StoreGuard::new(identity, &mut host, now.uptime),
             replicas: ReplicaTable::default(),
             stopped: StoppedReplicas::new(logs),
-            outbox: Outbox::new(id, seeds[0], config.send_every, sizes.frame_bytes),
+            outbox: Outbox::new(id, seeds[0], config.send_every, sizes),
             heartbeat_codec: HeartbeatCodec::new(seeds[1]),
             rounds: HeartbeatRounds::default(),
             renewals: Renewals::default(),
@@ -236,9 +236,10 @@ impl Node {
             Input::SessionClosed(client) => self.admission.sessions.close(client),
             Input::Logged(batch) => {
                 self.guard.logged(batch, &mut self.host);
-                for range in self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log) {
-                    self.with(range, |replica, host| replica.synced(batch, host));
-                }
+                let ranges = self.log.done(batch, now.uptime, &mut self.stopwatch.timings.log);
+                self.take_by_range(ranges, Clone::clone, |node, range| {
+                    node.replicas.touch_if(range, |it| it.synced(batch, &mut node.host));
+                });
                 self.open_installed();
             }
             Input::Damaged(positions) => self.found_damage(positions),
@@ -247,7 +248,7 @@ impl Node {
             Input::Answers(mut answers) => {
                 self.take_in_groups(
                     &mut answers,
-                    Self::prefetch_answers,
+                    |node, answers| node.queries.prefetch(answers),
                     |node, (number, answer)| {
                         node.answered(number, answer);
                     },
@@ -356,7 +357,7 @@ impl Node {
         let (logged, now) = (self.log.last_done, self.host.uptime);
         let mut send = |peer, message| {
             if let Some(message) = self.catch_up.pass(peer, message, now) {
-                self.outbox.raft(peer, message);
+                self.outbox.raft(peer, &message);
             }
         };
         while let Some((peer, message)) = self.guard.blocks.release(logged) {
@@ -464,7 +465,7 @@ impl Node {
                 self.router.learn_from_leader(self.host.uptime, route);
             }
             let sender = self.guard.identity.sender(from, &credentials);
-            self.take_raft(sender, frame.raft);
+            frame.raft.into_iter().for_each(|block| self.take_raft(sender, block));
             frame
                 .heartbeats
                 .into_iter()
@@ -515,18 +516,23 @@ impl Node {
         }
     }
 
-    fn take_raft(&mut self, from: Sender, messages: Vec<RaftMessage>) {
+    fn take_raft(&mut self, from: Sender, block: RaftBlock) {
         let backed_up = self.engine.is_backlog_over(BACKLOG_STOPS_ENTRIES);
-        for message in messages.into_iter().filter(|it| !(backed_up && it.has_entries())) {
-            if self.replicas.get(message.range).is_none() {
+        let messages = block.into_messages().filter(|it| !(backed_up && it.has_entries()));
+        let take = |node: &mut Self, message: RaftMessage| {
+            if node.replicas.get(message.range).is_none() {
                 // A new range's first campaign comes in the same frame as the commit of its split.
-                self.advance_replicas();
+                node.advance_replicas();
             }
-            match self.stopped.get(message.range) {
-                Some(log) => self.outbox.to(from.node).raft.extend(message.farewell(log)),
-                None => _ = self.with(message.range, |r, host| r.receive(from, message, host)),
+            let Some(log) = node.stopped.get(message.range) else {
+                node.with(message.range, |replica, host| replica.receive(from, message, host));
+                return;
+            };
+            if let Some(farewell) = message.farewell(log) {
+                node.outbox.raft(from.node, &farewell);
             }
-        }
+        };
+        self.take_by_range(messages.collect(), |message| message.range, take);
     }
 
     /// Returns whether it ticked.
@@ -563,7 +569,8 @@ impl Node {
     }
 
     fn tick(&mut self) {
-        self.with_each(Replica::tick);
+        let awake = self.replicas.awake(self.host.uptime);
+        self.take_by_range(awake, Clone::clone, |node, range| _ = node.with(range, Replica::tick));
         self.router.tick(self.host.uptime);
         self.reassembly.tick(self.host.uptime);
         self.tick_relay();
@@ -594,9 +601,8 @@ impl Node {
     }
 
     fn with_each(&mut self, mut call: impl FnMut(&mut Replica, &mut Host)) {
-        for range in self.replicas.ids() {
-            self.with(range, &mut call);
-        }
+        let ranges = self.replicas.ids();
+        self.take_by_range(ranges, Clone::clone, |node, range| _ = node.with(range, &mut call));
     }
 
     /// Advances the replicas, and carries out their effects. A few passes see most local exchanges
@@ -614,35 +620,39 @@ impl Node {
     /// Has the ranges propose their work, if that is due. Returns whether any did.
     fn propose(&mut self) -> bool {
         let ranges = self.proposals.take(&self.cadence, self.outbox.pacer.next_round());
-        for range in &ranges {
-            self.with(*range, |replica, host| replica.propose(host));
-        }
-        !ranges.is_empty()
+        let is_any_due = !ranges.is_empty();
+        self.take_by_range(ranges, Clone::clone, |node, range| {
+            node.with(range, |replica, host| replica.propose(host));
+        });
+        is_any_due
     }
 
     fn advance_replicas(&mut self) {
         for range in self.replicas.take_touched() {
-            let Some((replica, layout)) = self.replicas.untouch(range) else { continue };
-            let stopped = &self.stopped;
-            let more = replica.advance(&mut self.host, |state| {
-                let right = &state.descriptor;
-                let mut here = layout.overlapping(right).chain(stopped.installing_in(&right.span));
-                here.all(|here| here.generation <= right.generation)
-            });
+            let (stopped, host) = (&self.stopped, &mut self.host);
+            let Some(replica) = self.replicas.advance(range, |replica, layout| {
+                replica.advance(host, |state| {
+                    let right = &state.descriptor;
+                    let mut here =
+                        layout.overlapping(right).chain(stopped.installing_in(&right.span));
+                    here.all(|here| here.generation <= right.generation)
+                })
+            }) else {
+                continue;
+            };
             if replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo()) {
                 self.proposals.add(range);
             }
             if replica.trust() != ReplicaTrust::Doubted {
-                self.guard.identity.note_vouching(&mut self.host.out.log);
+                self.guard.identity.note_vouching(&mut host.out.log);
             }
-            if replica.awaits(self.host.out.log.number) {
+            if replica.awaits(host.out.log.number) {
                 self.log.wait(range, replica.leads());
             }
             let events = replica.take_events();
-            if more {
-                self.replicas.touch(range);
+            if !events.is_empty() {
+                self.handle_events(range, events);
             }
-            self.handle_events(range, events);
             self.drain_effects();
         }
     }

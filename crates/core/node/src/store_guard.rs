@@ -214,8 +214,8 @@ impl StoreGuard {
         replicas: &ReplicaTable,
         host: &Host,
     ) -> Vec<Successor> {
-        let votes = frame.raft.iter().filter(|message| message.is_vote());
-        let replicas = votes.filter_map(|vote| replicas.replica(vote.range));
+        let votes = frame.raft.iter().flat_map(|block| block.votes());
+        let replicas = votes.filter_map(|range| replicas.replica(*range));
         let members = BTreeSet::from_iter(replicas.flat_map(|it| it.descriptor().members()));
         let others = members.into_iter().filter(|it| ![host.id, candidate].contains(it));
         others.filter_map(|member| self.identity.newest_of(member)).collect()

@@ -21,6 +21,10 @@ pub(crate) struct Deferred {
 }
 
 impl Deferred {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn push(&mut self, entry: LogPoint, effect: RangeEffect) {
         let spare = || self.spare.pop().unwrap_or_default();
         let effects = self.waiting.entry((entry.term, entry.index)).or_insert_with(spare);

@@ -64,6 +64,10 @@ impl Eras {
         Self(vec![Era { name: self.current().name, ..Era::default() }])
     }
 
+    pub fn prefetch(&self) {
+        self.0.last().into_iter().for_each(tally_types::prefetch);
+    }
+
     pub fn current(&self) -> Era {
         *self.0.last().expect("there is at least one")
     }

@@ -7,13 +7,18 @@
 //! The wrapper never ticks the `RawNode`. `election` decides when to campaign, and the node's own
 //! heartbeats are turned into Raft's ([`Group::follow`]). Votes reach Raft only once they form a
 //! safe quorum (see `quorum.rs`).
+//!
+//! Nor does it ask for a `Ready`: `durability` takes Raft's output where it lies. And `steady` takes plain appends
+//! and acknowledgements past the library's `step`.
 
+mod durability;
 mod election;
 mod fetch;
 mod log;
 mod progress;
 mod regions;
 mod reorder;
+mod steady;
 mod trust;
 
 use std::{collections::VecDeque, time::Duration};
@@ -26,12 +31,14 @@ use raft::{
 };
 use tally_storage::{Entry, LogPoint, StoredLog};
 use tally_types::{
-    AdoptionStage, Descriptor, NodeId, RangeId, Uptime,
-    testhooks::{Bug, planted, reached},
+    AdoptionStage, Descriptor, NodeId, RangeId, Uptime, prefetch, testhooks::reached,
 };
 
 pub(crate) use self::progress::MemberChange;
-use self::{election::Election, log::RangeLog, regions::CommitGroups, reorder::ReorderBuffer};
+use self::{
+    durability::Unsynced, election::Election, log::RangeLog, regions::CommitGroups,
+    reorder::ReorderBuffer, steady::Pending,
+};
 pub use self::{fetch::Fetch, trust::ReplicaTrust};
 use crate::{
     Command, Disk, Fitness, Heartbeat, Host, RaftMessage, RangeState,
@@ -43,13 +50,6 @@ use crate::{
 
 /// Marks an answer to a candidate on its way through Raft. See [`Group::answer_candidate`].
 const YIELDED: Bytes = Bytes::from_static(b"yielded");
-
-/// The messages of one Raft `Ready`, which must not be sent until its log batch is synced.
-struct Unsynced {
-    batch: u64,
-    ready: u64,
-    messages: Vec<Message>,
-}
 
 pub(crate) struct Group {
     range: RangeId,
@@ -69,7 +69,12 @@ pub(crate) struct Group {
     handed_out: u64,
     election: Election,
     early_appends: ReorderBuffer,
+    pending: Pending,
+    /// The [hard state](Self::hard_state) as of the last advance.
+    written: [u64; 3],
     unsynced: VecDeque<Unsynced>,
+    /// The last log batch that anything waits for, or zero.
+    awaited_batch: u64,
     entry_bytes: usize,
 }
 
@@ -90,7 +95,6 @@ impl Group {
             skip_bcast_commit: true,
             max_size_per_msg: host.incarnation.sizes.append_bytes() as u64,
             max_inflight_msgs: progress::MAX_IN_FLIGHT,
-            max_committed_size_per_ready: 1 << 20,
             ..raft::Config::default()
         };
         let log = RangeLog::open(state, stored, host);
@@ -111,9 +115,13 @@ impl Group {
             handed_out: state.applied.index,
             election,
             early_appends: ReorderBuffer::default(),
+            pending: Pending::default(),
+            written: [0; 3],
             unsynced: VecDeque::new(),
+            awaited_batch: 0,
             entry_bytes: host.incarnation.sizes.entry_bytes,
         };
+        group.written = group.hard_state();
         group.review_regions(state, host);
         group
     }
@@ -299,7 +307,7 @@ impl Group {
                 }
                 // Those entries may have a commit rule. A lease transfer can begin a campaign before they are
                 // applied, and a refused vote can raise the commit index during one.
-                if self.handed_out < self.committed() {
+                if self.handed_out < self.committed() || self.log().is_unreadable() {
                     return reached("candidate has committed entries to apply");
                 }
                 let own = (host.id, self.trust.vote_trust(self.disk));
@@ -337,9 +345,12 @@ impl Group {
         self.trust.heard_heartbeat(heartbeat);
         let commit =
             if self.trust.is_vouched() { heartbeat.commit.min(self.last_index()) } else { 0 };
-        let heartbeat =
-            Message { commit, ..self.message(MessageType::MsgHeartbeat, from, heartbeat.term) };
-        self.step(heartbeat, host);
+        if self.follows(from, heartbeat.term) {
+            self.node.raft.raft_log.commit_to(commit);
+        } else {
+            let message = self.message(MessageType::MsgHeartbeat, from, heartbeat.term);
+            self.step(Message { commit, ..message }, host);
+        }
         self.election.heard_leader(lease_duration, host.uptime);
         true
     }
@@ -385,11 +396,26 @@ impl Group {
         } else if host.fitness == Fitness::Unable || !self.may_campaign(descriptor, host) {
             self.election.hold_timer(host.uptime);
         } else if self.election.is_due(descriptor, host) {
-            let settled = self.unsynced.is_empty() && !self.node.has_ready();
+            let settled = self.unsynced.is_empty() && !self.has_work();
             if settled && self.node.raft.promotable() {
                 self.node.campaign().expect("a voter can campaign");
                 self.changed_role(host);
             }
+        }
+    }
+
+    /// Until when ticks would do nothing, if no input comes. `None` unless the replica follows a leader.
+    pub fn rests_until(&self) -> Option<Uptime> {
+        let is_led = !self.is_leader() && self.leader().is_some();
+        (is_led && self.early_appends.is_empty()).then(|| self.election.earliest_campaign())
+    }
+
+    /// Prefetches what the group points to. The group itself should be in the cache by now.
+    pub fn prefetch_parts(&self) {
+        self.log().prefetch_ends();
+        self.unsynced.front().into_iter().for_each(prefetch);
+        if self.is_leader() {
+            self.node.raft.prs().iter().for_each(|(_, progress)| prefetch(progress));
         }
     }
 
@@ -424,9 +450,7 @@ impl Group {
     /// Appends a command to the log, in as many entries as it takes, and returns the index of the
     /// last entry. The replica must be the leader, with no lease transfer under way.
     pub fn propose(&mut self, command: &Command) -> u64 {
-        fragment::cut(command.encode(), self.entry_bytes, |data| {
-            self.node.propose(Vec::new(), data).expect("a leader can propose");
-        });
+        fragment::cut(command.encode(), self.entry_bytes, |data| self.propose_entry(data));
         self.last_index()
     }
 
@@ -443,14 +467,6 @@ impl Group {
         }
     }
 
-    /// Makes the commit index survive a crash. A group that forgot a committed membership change
-    /// could need the vote of a member that has left.
-    pub fn sync_commit(&mut self, host: &mut Host) {
-        let hard_state = self.node.raft.hard_state();
-        self.log_mut().set_hard_state(hard_state, host);
-        host.out.log.sync = true;
-    }
-
     /// Passes on the reads of the log that Raft has asked for.
     pub fn start_fetches(&mut self, host: &mut Host) {
         host.out.fetches.extend(self.log_mut().fetches.take_unsent());
@@ -462,70 +478,6 @@ impl Group {
             self.node.on_entries_fetched(context);
         }
         self.log_mut().fetches.forget();
-    }
-
-    pub fn has_work(&self) -> bool {
-        self.node.has_ready()
-    }
-
-    /// Handles one Raft `Ready`: passes its writes and messages to the host, and returns the
-    /// committed entries to apply.
-    pub fn advance(&mut self, host: &mut Host) -> Vec<Entry> {
-        let mut ready = self.node.ready();
-        self.send(ready.take_messages(), host);
-        self.log_mut().append(ready.take_entries(), host);
-        // The hard state is written even if only its commit index changed. A restart then applies a
-        // split again before it finds any entry that the split's right half acknowledged.
-        if let Some(hard_state) = ready.hs() {
-            self.log_mut().set_hard_state(hard_state.clone(), host);
-        }
-        host.out.log.sync |= ready.must_sync();
-        let batch = match self.unsynced.back() {
-            _ if ready.must_sync() && !planted(Bug::AckBeforeSync) => host.out.log.number,
-            earlier => earlier.map_or(0, |earlier| earlier.batch),
-        };
-        let messages = ready.take_persisted_messages();
-        self.unsynced.push_back(Unsynced { batch, ready: ready.number(), messages });
-        let committed = ready.take_committed_entries();
-        self.node.advance_append_async(ready);
-        self.synced(0, host);
-        if self.log().is_unreadable() {
-            return Vec::new();
-        }
-        self.handed_out = committed.last().map_or(self.handed_out, |entry| entry.index);
-        committed
-    }
-
-    /// Whether the replica waits for the log batch being filled.
-    pub fn awaits(&self, batch: u64) -> bool {
-        self.unsynced.back().is_some_and(|last| last.batch == batch)
-    }
-
-    pub fn synced(&mut self, batch: u64, host: &mut Host) {
-        while let Some(done) = self.unsynced.pop_front_if(|next| next.batch <= batch) {
-            self.node.on_persist_ready(done.ready);
-            self.commit_by_rivals();
-            let asks = |sent: &Message| {
-                (sent.msg_type, sent.term) == (MessageType::MsgRequestVote, self.term())
-            };
-            if done.messages.iter().any(asks) {
-                self.election.vote_requests_sent(host);
-            }
-            self.send(done.messages, host);
-        }
-    }
-
-    fn send(&self, messages: Vec<Message>, host: &mut Host) {
-        let vote_trust = self.trust.vote_trust(self.disk);
-        let pack = |mut message: Message| {
-            if message.msg_type == MessageType::MsgRequestPreVoteResponse {
-                let log = &self.node.raft.raft_log;
-                (message.log_term, message.index) = (log.last_term(), log.last_index());
-            }
-            let trust = if message.context == YIELDED { VoteTrust::YIELDED } else { vote_trust };
-            RaftMessage::pack(self.range, message, trust, self.era)
-        };
-        host.out.messages.extend(messages.into_iter().filter_map(pack));
     }
 
     pub fn apply_member_change(&mut self, entry: &Entry) -> ConfState {

@@ -151,7 +151,7 @@ pub use lane_table::{LaneChange, LaneTable};
 pub use leader::{Batch, MergeFailure, RunningTenure};
 pub use leader_checks::{LeaderCheck, LeaderChecks};
 pub use meetings::{Meetings, Process};
-pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftMessage, Renewal};
+pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftBlock, RaftMessage, Renewal};
 pub use node_ceiling::NodeCeiling;
 pub use quorum::Disk;
 pub use read_lists::{RowAnswer, RowAnswers, StrongRead};

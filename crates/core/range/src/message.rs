@@ -1,13 +1,17 @@
 //! The messages between the replicas of a range: heartbeats, their responses, and Raft's messages.
 
-use std::time::Duration;
+mod block;
+
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tally_storage::StoredLog;
 use tally_types::{LogPoint, NodeId, RangeId, Timestamp, Uptime};
 
+pub use self::block::RaftBlock;
 use crate::{Admission, Disk, eras::Era, quorum::VoteTrust, safe_time::SafePoint};
 
 /// A leader's request to extend its leases, common to all the heartbeats in one frame.
@@ -57,7 +61,7 @@ impl Heartbeat {
     /// Takes out the safe time, which is all that changes from one heartbeat of an idle range to
     /// the next. It leaves zero, which asserts nothing.
     pub fn take_safe_time(&mut self) -> Timestamp {
-        std::mem::take(&mut self.safe.time)
+        mem::take(&mut self.safe.time)
     }
 
     /// Puts the safe time back.
@@ -132,21 +136,22 @@ impl FollowerStatus {
     }
 }
 
-/// A Raft message in our own encoding, which can say only what we use.
+/// A Raft message in our own encoding, which can say only what we use. It travels in a [`RaftBlock`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftMessage {
     /// The range.
     pub range: RangeId,
     kind: Kind,
-    term: u64,
+    pub(crate) term: u64,
     log_term: u64,
     index: u64,
-    commit: u64,
+    pub(crate) commit: u64,
     commit_term: u64,
     reject: Option<u64>,
-    entries: Vec<WireEntry>,
+    #[serde(skip)]
+    entries: SmallVec<[WireEntry; 1]>,
     /// The sender's era, in the messages of an election.
-    pub(crate) era: Option<Era>,
+    pub(crate) era: Option<Box<Era>>,
     pub(crate) vote_trust: VoteTrust,
 }
 
@@ -184,53 +189,26 @@ const KINDS: [(Kind, MessageType); 7] = [
     (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
 ];
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 struct WireEntry {
     term: u64,
     data: Bytes,
     /// Only a membership change has a context.
-    context: Option<Bytes>,
+    context: Option<Box<Bytes>>,
+}
+
+impl From<&Entry> for WireEntry {
+    fn from(entry: &Entry) -> Self {
+        let is_member_change = entry.entry_type == EntryType::EntryConfChangeV2;
+        let context = is_member_change.then(|| entry.context.clone().into());
+        Self { term: entry.term, data: entry.data.clone(), context }
+    }
 }
 
 impl RaftMessage {
-    /// Returns `None` for Raft's own heartbeats and their responses, which [`Heartbeat`] replaces.
-    pub(crate) fn pack(
-        range: RangeId,
-        message: Message,
-        vote_trust: VoteTrust,
-        era: Era,
-    ) -> Option<(NodeId, Self)> {
-        let (kind, _) = KINDS.into_iter().find(|(_, raft)| *raft == message.msg_type)?;
-        let Message { to, term, log_term, index, commit, commit_term, .. } = message;
-        let reject = message.reject.then_some(message.reject_hint);
-        let entries = message.entries.into_iter().map(|entry| WireEntry {
-            term: entry.term,
-            context: (entry.entry_type == EntryType::EntryConfChangeV2).then_some(entry.context),
-            data: entry.data,
-        });
-        let entries = entries.collect();
-        let packed = Self {
-            range,
-            kind,
-            term,
-            log_term,
-            index,
-            commit,
-            commit_term,
-            reject,
-            entries,
-            era: (!matches!(kind, Kind::Append | Kind::AppendResponse)).then_some(era),
-            vote_trust,
-        };
-        Some((node_id(to), packed))
-    }
-
-    pub(crate) fn of_vote_check(range: RangeId, check: VoteCheck, vote_trust: VoteTrust) -> Self {
-        let (kind, term, index) = match check {
-            VoteCheck::Ask { term, number } => (Kind::CheckVote, term, number),
-            VoteCheck::Stands { term, number } => (Kind::VoteStands, term, number),
-        };
-        let (log_term, commit, commit_term, reject, entries) = Default::default();
+    /// A message that says nothing more.
+    fn new(range: RangeId, kind: Kind, term: u64, vote_trust: VoteTrust) -> Self {
+        let (log_term, index, commit, commit_term, reject, entries, era) = Default::default();
         Self {
             range,
             kind,
@@ -241,9 +219,62 @@ impl RaftMessage {
             commit_term,
             reject,
             entries,
-            era: None,
+            era,
             vote_trust,
         }
+    }
+
+    /// An append of the `entries` that follow `previous`. Nothing rests on its sender's trust.
+    pub(crate) fn append(
+        range: RangeId,
+        term: u64,
+        previous: LogPoint,
+        commit: u64,
+        entries: &[Entry],
+    ) -> Self {
+        let mut append = Self::new(range, Kind::Append, term, VoteTrust::YIELDED);
+        (append.index, append.log_term, append.commit) = (previous.index, previous.term, commit);
+        append.entries.extend(entries.iter().map(WireEntry::from));
+        append
+    }
+
+    pub(crate) fn acknowledgement(range: RangeId, term: u64, index: u64, trust: VoteTrust) -> Self {
+        Self { index, ..Self::new(range, Kind::AppendResponse, term, trust) }
+    }
+
+    /// Returns `None` for Raft's own heartbeats and their responses, which [`Heartbeat`] replaces.
+    pub(crate) fn pack(
+        range: RangeId,
+        message: Message,
+        vote_trust: VoteTrust,
+        era: Era,
+    ) -> Option<(NodeId, Self)> {
+        let (kind, _) = KINDS.into_iter().find(|(_, raft)| *raft == message.msg_type)?;
+        let Message { to, term, log_term, index, commit, commit_term, .. } = message;
+        let reject = message.reject.then_some(message.reject_hint);
+        let entries = message.entries.iter().map(WireEntry::from).collect();
+        let packed = Self {
+            range,
+            kind,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            entries,
+            era: (!matches!(kind, Kind::Append | Kind::AppendResponse)).then(|| era.into()),
+            vote_trust,
+        };
+        Some((node_id(to), packed))
+    }
+
+    pub(crate) fn of_vote_check(range: RangeId, check: VoteCheck, vote_trust: VoteTrust) -> Self {
+        let (kind, term, index) = match check {
+            VoteCheck::Ask { term, number } => (Kind::CheckVote, term, number),
+            VoteCheck::Stands { term, number } => (Kind::VoteStands, term, number),
+        };
+        Self { index, ..Self::new(range, kind, term, vote_trust) }
     }
 
     pub(crate) fn vote_check(&self) -> Option<VoteCheck> {
@@ -255,20 +286,29 @@ impl RaftMessage {
         }
     }
 
-    /// Converts to Raft's type. The message must not be a [`VoteCheck`].
-    pub(crate) fn unpack(self, from: NodeId, to: NodeId) -> Message {
-        let Self { term, log_term, index, commit, commit_term, .. } = self;
-        let entries = self.entries.into_iter().zip(1..).map(|(entry, offset)| Entry {
+    /// The entry before an append's. In an acknowledgement, the index is the last that is acknowledged.
+    pub(crate) fn previous(&self) -> LogPoint {
+        LogPoint { index: self.index, term: self.log_term }
+    }
+
+    pub(crate) fn take_entries(&mut self) -> impl ExactSizeIterator<Item = Entry> {
+        let previous = self.index;
+        self.entries.drain(..).enumerate().map(move |(place, entry)| Entry {
             entry_type: match entry.context {
                 Some(_) => EntryType::EntryConfChangeV2,
                 None => EntryType::EntryNormal,
             },
             term: entry.term,
-            index: index.saturating_add(offset),
+            index: previous.saturating_add(place as u64 + 1),
             data: entry.data,
-            context: entry.context.unwrap_or_default(),
+            context: entry.context.map(|context| *context).unwrap_or_default(),
             ..Entry::default()
-        });
+        })
+    }
+
+    /// Converts to Raft's type. The message must not be a [`VoteCheck`].
+    pub(crate) fn unpack(mut self, from: NodeId, to: NodeId) -> Message {
+        let Self { term, log_term, index, commit, commit_term, .. } = self;
         Message {
             msg_type: KINDS[self.kind as usize].1,
             from: from.0.into(),
@@ -280,7 +320,7 @@ impl RaftMessage {
             commit_term,
             reject: self.reject.is_some(),
             reject_hint: self.reject.unwrap_or_default(),
-            entries: entries.collect(),
+            entries: self.take_entries().collect(),
             ..Message::default()
         }
     }
@@ -318,6 +358,10 @@ impl RaftMessage {
 
     pub(crate) fn is_acknowledgement(&self) -> bool {
         self.kind == Kind::AppendResponse
+    }
+
+    pub(crate) fn is_rejection(&self) -> bool {
+        self.reject.is_some()
     }
 
     /// Whether it has entries, all of which are committed already.

@@ -16,7 +16,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tally_storage::{Entry, LogPoint, StoredLog, Write};
 use tally_txn::WarmRows;
 use tally_types::{
-    Descriptor, NodeId, RangeStatus, Route, Size, Timestamp, Uptime, testhooks::reached, wire,
+    Descriptor, NodeId, RangeStatus, Route, Size, Timestamp, Uptime, prefetch, testhooks::reached,
+    wire,
 };
 
 pub(crate) use self::divergence::Comparison;
@@ -289,20 +290,27 @@ impl Replica {
         if self.is_from_other_history(from, &message) {
             return reached("vote across two histories dropped");
         }
-        if let Some(disk) = self.state.stores.objection_to(from) {
+        // An append counts for no more or less for its sender's store.
+        if !message.is_append()
+            && let Some(disk) = self.state.stores.objection_to(from)
+        {
             // A newcomer knows that it is one. This process has been replaced as it ran.
             if message.is_acknowledgement() && message.vote_trust == VoteTrust::Trusted {
                 return reached("acknowledgement of a replaced store dropped");
             }
             message.vote_trust = message.vote_trust.at_most(disk);
         }
-        self.group.receive(from.node, message, &self.state.descriptor, host);
-        self.follow_role(host);
+        if !self.group.receive_steady(from.node, &mut message) {
+            self.group.receive(from.node, message, &self.state.descriptor, host);
+            self.follow_role(host);
+        }
     }
 
-    /// Notes that the log has synced up to this batch.
-    pub fn synced(&mut self, batch: u64, host: &mut Host) {
+    /// Notes that the log has synced up to this batch. It leaves no events, and returns whether the replica must be
+    /// advanced.
+    pub fn synced(&mut self, batch: u64, host: &mut Host) -> bool {
         self.group.synced(batch, host);
+        self.group.has_work()
     }
 
     /// Takes the result of a read of the replica's log.
@@ -310,7 +318,26 @@ impl Replica {
         self.group.fetched(fetch, entries);
     }
 
-    /// Call every [`TICK`](crate::timing::TICK).
+    /// A time before which the replica needs no tick, unless it is called meanwhile. It must just have been advanced.
+    /// Only a follower ever rests.
+    pub fn rests_until(&self) -> Uptime {
+        let has_timers = self.has_queues() || !self.deferred.is_empty();
+        self.group.rests_until().filter(|_| !has_timers).unwrap_or(Uptime::ZERO)
+    }
+
+    /// Prefetches what the replica points to, as far as every entry touches it. The replica itself should be in the
+    /// cache by now.
+    pub fn prefetch_parts(&self) {
+        self.group.prefetch_parts();
+        prefetch(&self.state.descriptor.generation);
+        self.state.eras.prefetch();
+        self.state.locks.prefetch();
+        if let Some(leader) = &self.leader {
+            prefetch(&**leader);
+        }
+    }
+
+    /// Call every [`TICK`](crate::timing::TICK), unless the replica [rests](Self::rests_until).
     pub fn tick(&mut self, host: &mut Host) {
         self.stall.observe(self.group.committed(), self.group.last_index(), host.uptime);
         if let Some(leader) = &self.leader
@@ -406,6 +433,7 @@ impl Replica {
         self.advance_strong_reads(host);
         self.retry_queue(false, host);
         self.group.start_fetches(host);
+        self.stall.observe(self.group.committed(), self.group.last_index(), host.uptime);
         self.group.has_work()
     }
 

@@ -118,6 +118,11 @@ impl LockTable {
 pub struct Locks(VecDeque<Bytes>);
 
 impl Locks {
+    /// Prefetches what the next redo will touch.
+    pub fn prefetch(&self) {
+        self.0.front().into_iter().chain(self.0.back()).for_each(tally_types::prefetch);
+    }
+
     /// Keeps only the last `kept` segments, and adds `segment` unless it is empty.
     pub(crate) fn extend(&mut self, kept: usize, segment: Bytes) {
         self.0.drain(..self.0.len().saturating_sub(kept));

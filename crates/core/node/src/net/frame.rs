@@ -4,7 +4,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_range::{Heartbeat, HeartbeatResponse, LeaderCheck, RaftMessage, Renewal};
+use tally_range::{Heartbeat, HeartbeatResponse, LeaderCheck, RaftBlock, Renewal};
 use tally_storage::LogPoint;
 use tally_storage::SnapshotPart;
 use tally_types::{
@@ -34,7 +34,7 @@ pub struct Frame {
     pub(crate) detour: Option<Detour>,
     /// See [`Frame::busy`].
     pub(crate) is_busy: bool,
-    pub(crate) raft: Vec<RaftMessage>,
+    pub(crate) raft: Vec<RaftBlock>,
     pub(crate) checks: Vec<LeaderCheck>,
     pub(crate) heartbeats: Vec<CoalescedHeartbeat>,
     pub(crate) heartbeat_responses: Vec<CoalescedHeartbeatResponse>,
@@ -181,7 +181,7 @@ impl Frame {
     }
 
     /// Its Raft messages, calls and replies, for the simulator to count.
-    pub fn contents(&self) -> (&[RaftMessage], &[Call], &[Reply]) {
+    pub fn contents(&self) -> (&[RaftBlock], &[Call], &[Reply]) {
         (&self.raft, &self.calls, &self.replies)
     }
 

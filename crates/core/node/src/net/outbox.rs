@@ -5,9 +5,11 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use tally_range::{RaftMessage, RowAnswers};
+use tally_range::{RaftBlock, RaftMessage, RowAnswers};
 use tally_txn::Origin;
-use tally_types::{Call, Map, NodeId, Overload, OverloadCounts, Reply, Uptime, prefetch_spare};
+use tally_types::{
+    Call, Map, NodeId, Overload, OverloadCounts, Reply, Uptime, limits::Sizes, prefetch_spare,
+};
 
 use crate::{ClientId, ClientReplies, Frame, net::pacing::Pacer};
 
@@ -48,7 +50,8 @@ impl ListRoom {
 
 #[derive(Debug, Default)]
 struct Rooms {
-    raft: ListRoom,
+    /// The bytes that a block of Raft messages has lately had.
+    block_bytes: usize,
     calls: ListRoom,
     peers_replies: ListRoom,
     clients_replies: ListRoom,
@@ -69,17 +72,15 @@ pub(crate) struct Outbox {
     pub pacer: Pacer,
     /// Large replies beyond this, in one frame, are shed. Entries and votes would wait behind them.
     max_read_bytes: usize,
+    /// A block of Raft messages is about as large as an append at most, since each of its entries keeps all of it
+    /// in the receiver's memory.
+    max_block_bytes: usize,
     /// The refusals since the node was last polled.
     pub overloads: OverloadCounts,
 }
 
 impl Outbox {
-    pub fn new(
-        from: NodeId,
-        incarnation: u64,
-        send_every: Duration,
-        max_read_bytes: usize,
-    ) -> Self {
+    pub fn new(from: NodeId, incarnation: u64, send_every: Duration, sizes: Sizes) -> Self {
         let (incarnations, frames, replies, overloads) = Default::default();
         Self {
             from,
@@ -90,7 +91,8 @@ impl Outbox {
             rows: Vec::new(),
             rooms: Rooms::default(),
             pacer: Pacer::new(send_every),
-            max_read_bytes,
+            max_read_bytes: sizes.frame_bytes,
+            max_block_bytes: sizes.append_bytes(),
             overloads,
         }
     }
@@ -106,9 +108,14 @@ impl Outbox {
         (self.frames.entry(peer).or_insert_with(frame), &self.rooms)
     }
 
-    pub fn raft(&mut self, to: NodeId, message: RaftMessage) {
+    pub fn raft(&mut self, to: NodeId, message: &RaftMessage) {
+        let max_bytes = self.max_block_bytes;
         let (frame, rooms) = self.frame_and_rooms(to);
-        rooms.raft.push(&mut frame.raft, message);
+        let has_room = |last: &RaftBlock| last.size() + message.entry_bytes() < max_bytes;
+        if !frame.raft.last().is_some_and(has_room) {
+            frame.raft.push(RaftBlock::with_capacity(rooms.block_bytes));
+        }
+        frame.raft.last_mut().expect("there is one by now").push(message);
     }
 
     pub fn call(&mut self, to: NodeId, call: Call) {
@@ -186,7 +193,9 @@ impl Outbox {
             return Outgoing::default();
         }
         self.pacer.begin_round(now, horizon);
-        self.rooms.raft.learn(self.frames.values().map(|frame| frame.raft.len()));
+        let blocks = self.frames.values().flat_map(|frame| &frame.raft);
+        let largest = blocks.map(|block| block.size() * 5 / 4).max().unwrap_or(0);
+        self.rooms.block_bytes = largest.max(self.rooms.block_bytes * 15 / 16);
         self.rooms.calls.learn(self.frames.values().map(|frame| frame.calls.len()));
         self.rooms.peers_replies.learn(self.frames.values().map(|frame| frame.replies.len()));
         self.rooms.clients_replies.learn(self.replies.values().map(|(replies, _)| replies.len()));
@@ -220,7 +229,12 @@ mod tests {
     const READ_BYTES: usize = 10_000;
 
     fn outbox_of(node: NodeId, incarnation: u64) -> Outbox {
-        Outbox::new(node, incarnation, Duration::ZERO, READ_BYTES)
+        Outbox::new(
+            node,
+            incarnation,
+            Duration::ZERO,
+            Sizes { frame_bytes: READ_BYTES, ..Sizes::USUAL },
+        )
     }
 
     /// The call may have been the commit itself, so "overloaded" could be a lie.

@@ -196,7 +196,7 @@ impl Node {
     }
 
     pub(super) fn count_open_commits(&mut self) {
-        let tenures = self.replicas.iter().filter_map(|replica| replica.tenure());
+        let tenures = self.replicas.leaders().filter_map(|replica| replica.tenure());
         self.admission.open_commits = tenures.map(|(_, tenure)| tenure.open_commits()).sum();
     }
 }

@@ -531,7 +531,9 @@ impl Node {
                 self.with(id.range, |replica, host| replica.hear(id, tag, result, host));
             }
             RequestPurpose::CatchUp(peer) if result.is_ok() => {
-                self.outbox.to(peer).raft.extend(self.catch_up.drained(peer, self.host.uptime));
+                for message in self.catch_up.drained(peer, self.host.uptime) {
+                    self.outbox.raft(peer, &message);
+                }
             }
             RequestPurpose::CatchUp(peer) => self.catch_up.give_up_on(peer),
             RequestPurpose::Archive(purpose) => self.archive(|it| it.hear(purpose, result)),

@@ -211,8 +211,7 @@ impl Node {
         self.host.stores.written = self.host.stores.written.max(batch);
         self.engine.written(batch);
         self.queries.written(batch);
-        let opening =
-            self.replicas.iter().filter(|replica| replica.leads() && replica.tenure().is_none());
+        let opening = self.replicas.leaders().filter(|replica| replica.tenure().is_none());
         for range in opening.map(|replica| replica.descriptor().id).collect::<Vec<_>>() {
             self.replicas.touch(range);
         }

@@ -181,13 +181,15 @@ impl Node {
         let mut heartbeats = BTreeMap::<NodeId, Vec<Heartbeat>>::new();
         let mut successors = Vec::new();
         for range in ranges {
-            let Some(replica) = self.replicas.touch(*range) else { continue };
+            let Some(replica) = self.replicas.replica(*range) else { continue };
             for member in replica.descriptor().members().filter(|member| *member != self.host.id) {
                 heartbeats.entry(member).or_default();
             }
-            if replica.leads() {
-                successors.extend(self.guard.identity.successors_in(replica, self.host.id));
+            if !replica.leads() {
+                continue;
             }
+            let replica = self.replicas.touch(*range).expect("it was just found");
+            successors.extend(self.guard.identity.successors_in(replica, self.host.id));
             if self.host.fitness != Fitness::Unable {
                 let round_after_meeting = |peer| self.rounds.after_meeting(peer);
                 replica.heartbeat(
@@ -232,18 +234,17 @@ impl Node {
         if !heartbeats.is_empty() {
             self.raise_node_ceiling(renewal.ceiling);
         }
-        let responses = heartbeats.iter().map(|heartbeat| {
-            let response = self.with(heartbeat.range, |replica, host| {
-                replica.answer_heartbeat(from, heartbeat, renewal, host)
+        let mut responses = Vec::with_capacity(heartbeats.len());
+        let answer = |node: &mut Self, heartbeat: Heartbeat| {
+            let response = node.with(heartbeat.range, |replica, host| {
+                replica.answer_heartbeat(from, &heartbeat, renewal, host)
             });
-            response.unwrap_or_else(|| {
-                if heartbeat.to_voter {
-                    self.guard.recovery.missed(heartbeat.range, self.host.uptime);
-                }
-                HeartbeatResponse::missing(heartbeat)
-            })
-        });
-        let responses = responses.collect();
+            if response.is_none() && heartbeat.to_voter {
+                node.guard.recovery.missed(heartbeat.range, node.host.uptime);
+            }
+            responses.push(response.unwrap_or_else(|| HeartbeatResponse::missing(&heartbeat)));
+        };
+        self.take_by_range(heartbeats, |heartbeat| heartbeat.range, answer);
         let coalesced = CoalescedHeartbeatResponse {
             renewal: Renewal { ceiling: self.host.ceiling.synced(), ..renewal },
             has_noted,
@@ -267,9 +268,9 @@ impl Node {
         if !self.monitor.may_count_on(from) {
             return;
         }
-        for response in responses {
-            let holds_entries = self.catch_up.holds(from, response.range);
-            self.with(response.range, |replica, host| {
+        let take = |node: &mut Self, response: HeartbeatResponse| {
+            let holds_entries = node.catch_up.holds(from, response.range);
+            node.with(response.range, |replica, host| {
                 replica.heartbeat_answered(
                     sender,
                     (renewal, has_noted),
@@ -278,7 +279,8 @@ impl Node {
                     host,
                 )
             });
-        }
+        };
+        self.take_by_range(responses, |response| response.range, take);
     }
 
     fn health_sample(&self) -> HealthSample {

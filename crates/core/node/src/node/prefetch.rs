@@ -1,8 +1,7 @@
 //! Taking calls and answers in groups, with their memory prefetched. This changes only the speed.
 
-use tally_storage::Answer;
 use tally_txn::PREFETCH_GROUP;
-use tally_types::{Call, Reply, prefetch, prefetch_requests};
+use tally_types::{Call, RangeId, Reply, prefetch, prefetch_requests};
 
 use super::Node;
 
@@ -21,6 +20,17 @@ impl Node {
         }
     }
 
+    /// Gives each item to `take`, in order, with the replica of its `range` prefetched.
+    pub(super) fn take_by_range<T>(
+        &mut self,
+        mut items: Vec<T>,
+        range: impl Fn(&T) -> RangeId,
+        take: impl FnMut(&mut Self, T),
+    ) {
+        let prefetch = |node: &Self, group: &[T]| node.replicas.prefetch(group.iter().map(&range));
+        self.take_in_groups(&mut items, prefetch, take);
+    }
+
     pub(super) fn prefetch_calls(&self, calls: &[Call]) {
         // Another thread decoded the calls, so even they are not in this core's cache.
         prefetch(calls);
@@ -30,10 +40,5 @@ impl Node {
     pub(super) fn prefetch_replies(&self, replies: &[Reply]) {
         prefetch(replies);
         self.router.prefetch(replies);
-    }
-
-    pub(super) fn prefetch_answers(&self, answers: &[(u64, Answer)]) {
-        prefetch(answers);
-        answers.iter().for_each(|(number, _)| prefetch(self.queries.job(*number)));
     }
 }

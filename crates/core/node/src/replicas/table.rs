@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tally_range::Replica;
-use tally_types::{Descriptor, Map, RangeId, Route, Span, Timestamp, Uptime, count_through, rank};
+use tally_types::{
+    Descriptor, Map, RangeId, Route, Span, Timestamp, Uptime, count_through, prefetch, rank,
+};
 
 /// A replica, and the node's notes on it.
 pub(crate) struct Hosted {
@@ -12,7 +14,23 @@ pub(crate) struct Hosted {
     serial: u64,
     /// When its size was last asked for, and how much it had applied then.
     pub measured: (Uptime, u64),
+}
+
+/// What a pass over all replicas needs to know of one, without loading any of its memory.
+struct Slot {
+    hosted: Box<Hosted>,
     touched: bool,
+    /// [`Replica::rests_until`] as of its last advance, or zero if it has been touched since.
+    rests_until: Uptime,
+}
+
+impl Slot {
+    fn touch(&mut self, range: RangeId, touched: &mut Vec<RangeId>) {
+        self.rests_until = Uptime::ZERO;
+        if !std::mem::replace(&mut self.touched, true) {
+            touched.push(range);
+        }
+    }
 }
 
 /// Names a replica together with its bounds at some moment. As long as the shape still matches, the
@@ -86,7 +104,7 @@ impl Layout {
 
 #[derive(Default)]
 pub(crate) struct ReplicaTable {
-    hosted: Map<RangeId, Hosted>,
+    hosted: Map<RangeId, Slot>,
     layout: Arc<Layout>,
     is_layout_new: bool,
     /// The replicas that may have something to do.
@@ -113,16 +131,43 @@ impl ReplicaTable {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Replica> {
-        self.hosted.values().map(|hosted| &hosted.replica)
+        self.hosted.values().map(|slot| &slot.hosted.replica)
+    }
+
+    /// The replicas that lead.
+    pub fn leaders(&self) -> impl Iterator<Item = &Replica> {
+        let awake = self.hosted.values().filter(|slot| slot.rests_until == Uptime::ZERO);
+        awake.map(|slot| &slot.hosted.replica).filter(|replica| replica.leads())
+    }
+
+    /// The replicas that need a tick at this time.
+    pub fn awake(&self, now: Uptime) -> Vec<RangeId> {
+        self.hosted.iter().filter(|(_, it)| it.rests_until <= now).map(|(id, _)| *id).collect()
+    }
+
+    /// Prefetches these replicas, and then what they point to.
+    pub fn prefetch(&self, ranges: impl Iterator<Item = RangeId> + Clone) {
+        let replicas = ranges.filter_map(|range| self.replica(range));
+        replicas.clone().for_each(prefetch);
+        replicas.for_each(Replica::prefetch_parts);
     }
 
     /// For calls that give a replica nothing further to do.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Hosted> {
-        self.hosted.values_mut()
+        self.hosted.values_mut().map(|slot| &mut *slot.hosted)
+    }
+
+    /// The same for the `chosen` ranges.
+    pub fn chosen_mut(
+        &mut self,
+        chosen: impl Fn(RangeId) -> bool,
+    ) -> impl Iterator<Item = &mut Replica> {
+        let slots = self.hosted.iter_mut().filter(move |(range, _)| chosen(**range));
+        slots.map(|(_, slot)| &mut slot.hosted.replica)
     }
 
     pub fn get(&self, range: RangeId) -> Option<&Hosted> {
-        self.hosted.get(&range)
+        self.hosted.get(&range).map(|slot| &*slot.hosted)
     }
 
     pub fn replica(&self, range: RangeId) -> Option<&Replica> {
@@ -153,11 +198,18 @@ impl ReplicaTable {
 
     /// A replica, which will be advanced before the node next sleeps.
     pub fn touch(&mut self, range: RangeId) -> Option<&mut Replica> {
-        let hosted = self.hosted.get_mut(&range)?;
-        if !std::mem::replace(&mut hosted.touched, true) {
-            self.touched.push(range);
+        let slot = self.hosted.get_mut(&range)?;
+        slot.touch(range, &mut self.touched);
+        Some(&mut slot.hosted.replica)
+    }
+
+    /// Calls a replica, and touches it if that returns true.
+    pub fn touch_if(&mut self, range: RangeId, call: impl FnOnce(&mut Replica) -> bool) {
+        if let Some(slot) = self.hosted.get_mut(&range)
+            && call(&mut slot.hosted.replica)
+        {
+            slot.touch(range, &mut self.touched);
         }
-        Some(&mut hosted.replica)
     }
 
     pub fn any_touched(&self) -> bool {
@@ -168,25 +220,35 @@ impl ReplicaTable {
         std::mem::take(&mut self.touched)
     }
 
-    /// One of the replicas from [`Self::take_touched`], if it is still here.
-    pub fn untouch(&mut self, range: RangeId) -> Option<(&mut Replica, &Layout)> {
-        let hosted = self.hosted.get_mut(&range)?;
-        hosted.touched = false;
-        Some((&mut hosted.replica, &self.layout))
+    /// Has `advance` advance one of the replicas from [`Self::take_touched`], and returns it, if it is still here.
+    /// It stays touched if `advance` returns true.
+    pub fn advance(
+        &mut self,
+        range: RangeId,
+        advance: impl FnOnce(&mut Replica, &Layout) -> bool,
+    ) -> Option<&mut Replica> {
+        let slot = self.hosted.get_mut(&range)?;
+        slot.touched = false;
+        if advance(&mut slot.hosted.replica, &self.layout) {
+            slot.touch(range, &mut self.touched);
+        } else {
+            slot.rests_until = slot.hosted.replica.rests_until();
+        }
+        Some(&mut slot.hosted.replica)
     }
 
     /// Adds a replica. Call [`Self::lay_out`] after this, or after a removal or a change of shape.
     pub fn insert(&mut self, replica: Replica) {
         let range = replica.descriptor().id;
         self.serials += 1;
-        let hosted =
-            Hosted { replica, serial: self.serials, measured: Default::default(), touched: false };
-        assert!(self.hosted.insert(range, hosted).is_none(), "two replicas of range {range}");
+        let hosted = Hosted { replica, serial: self.serials, measured: Default::default() }.into();
+        let slot = Slot { hosted, touched: false, rests_until: Uptime::ZERO };
+        assert!(self.hosted.insert(range, slot).is_none(), "two replicas of range {range}");
         self.touch(range);
     }
 
     pub fn remove(&mut self, range: RangeId) -> Option<Replica> {
-        self.hosted.remove(&range).map(|hosted| hosted.replica)
+        self.hosted.remove(&range).map(|slot| slot.hosted.replica)
     }
 
     /// Rebuilds the [`Layout`].

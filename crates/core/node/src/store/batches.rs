@@ -236,8 +236,7 @@ impl EngineQueue {
         host: &mut Host,
     ) {
         let (mut writes, goes) = host.out.engine.take(is_due);
-        let replicas = replicas.iter_mut().map(|hosted| &mut hosted.replica);
-        let going = replicas.filter(|it| it.is_unsaved() && goes(it.descriptor().id));
+        let going = replicas.chosen_mut(goes);
         writes.extend(going.filter_map(|replica| replica.save(self.filling(), host)));
         self.cut(writes, self.wants_flush(host.stores.flushed, host.uptime), host.uptime);
     }

@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use tally_types::{RangeId, Uptime};
+use tally_types::{RangeId, Set, Uptime};
 
 use crate::cadence::Cadence;
 
@@ -13,11 +13,12 @@ use crate::cadence::Cadence;
 pub(crate) struct Proposals {
     next: Uptime,
     ranges: Vec<RangeId>,
+    listed: Set<RangeId>,
 }
 
 impl Proposals {
     pub fn add(&mut self, range: RangeId) {
-        if !self.ranges.contains(&range) {
+        if self.listed.insert(range) {
             self.ranges.push(range);
         }
     }
@@ -36,6 +37,7 @@ impl Proposals {
             return Vec::new();
         }
         self.next = cadence.next_proposals();
+        self.listed.clear();
         mem::take(&mut self.ranges)
     }
 }

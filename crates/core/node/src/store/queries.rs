@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use slab::Slab;
 use tally_range::TenureId;
-use tally_storage::{Handle, Query};
-use tally_types::{DIRECTORY_PREFIX, Key, NodeId, ScanKind, Set};
+use tally_storage::{Answer, Handle, Query};
+use tally_types::{DIRECTORY_PREFIX, Key, NodeId, ScanKind, Set, prefetch};
 
 use crate::{
     archiver::ArchiveJob,
@@ -83,8 +83,10 @@ impl Queries {
         }
     }
 
-    pub fn job(&self, number: u64) -> &Job {
-        &self.jobs[number as usize].0
+    /// Prefetches these answers, and their jobs.
+    pub fn prefetch(&self, answers: &[(u64, Answer)]) {
+        prefetch(answers);
+        answers.iter().for_each(|(number, _)| prefetch(&self.jobs[*number as usize].0));
     }
 
     pub fn job_mut(&mut self, number: u64) -> &mut Job {
@@ -94,7 +96,7 @@ impl Queries {
     /// Notes that a query has gone on to the archive, so that its delay says nothing of the engine.
     pub fn waits_for_archive(&mut self, number: u64) {
         self.jobs[number as usize].1 = None;
-        if !matches!(self.job(number), Job::Read(_)) {
+        if !matches!(self.job_mut(number), Job::Read(_)) {
             self.at_archive.insert(number);
         }
     }

@@ -144,6 +144,11 @@ impl Election {
         }
     }
 
+    /// Before this, a campaign [is not due](Self::is_due), and the timer has not expired.
+    pub fn earliest_campaign(&self) -> Uptime {
+        if self.eager_until > Uptime::ZERO { Uptime::ZERO } else { self.timer.0 + self.timer.1 }
+    }
+
     pub fn is_due(&self, descriptor: &Descriptor, host: &Host) -> bool {
         if host.uptime < self.abstain_until {
             return false;

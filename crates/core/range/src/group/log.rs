@@ -8,7 +8,7 @@ use raft::{
     eraftpb::{ConfState, Snapshot},
 };
 use tally_storage::{Entry, Error, HardState, Log, LogPoint, LogWrite, StoredLog};
-use tally_types::{RangeId, testhooks::reached};
+use tally_types::{RangeId, prefetch, testhooks::reached};
 
 use super::fetch::{Fetch, Fetches};
 use crate::{Host, RangeState};
@@ -18,6 +18,9 @@ const ENTRY_OVERHEAD: u64 = 256;
 /// The size of a stored log is judged by one entry in this many.
 const ENTRIES_PER_SAMPLE: u64 = 16;
 const MAX_SAMPLES: u64 = 128;
+/// So much is prefetched of so many entries. The processor follows a longer read by itself.
+const PREFETCHED_BYTES: usize = 256;
+const PREFETCHED_ENTRIES: usize = 3;
 
 pub(crate) struct RangeLog {
     range: RangeId,
@@ -187,6 +190,22 @@ impl RangeLog {
         let term = |index| self.stored.term_at(index).expect("the log has it");
         let blank = |index| Entry { index, term: term(index), ..Entry::default() };
         (from..to).take(4096).map(blank).collect()
+    }
+
+    /// Prefetches what the next append and the next application will touch.
+    pub fn prefetch_ends(&self) {
+        self.stored.terms.last().into_iter().for_each(prefetch);
+        self.recent.iter().take(PREFETCHED_ENTRIES).for_each(prefetch);
+    }
+
+    /// Prefetches the data of the first entries from `from` through `last`, if they are in memory.
+    pub fn prefetch_entries(&self, from: u64, last: u64) {
+        let first = self.stored.last_index + 1 - self.recent.len() as u64;
+        for index in (from.max(first)..=last).take(PREFETCHED_ENTRIES) {
+            if let Some(Entry { data, .. }) = self.recent.get((index - first) as usize) {
+                prefetch(&data[..data.len().min(PREFETCHED_BYTES)]);
+            }
+        }
     }
 
     /// Drops applied entries up to `index` from memory.

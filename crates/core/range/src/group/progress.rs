@@ -96,7 +96,10 @@ impl Group {
             self.node.report_unreachable(member.0.into());
         }
         self.node.raft.adjust_max_inflight_msgs(member.0.into(), window);
-        self.step(self.message(MessageType::MsgHeartbeatResponse, member, self.term()), host);
+        if self.progress(member).is_some_and(|it| it.is_paused() || it.matched < self.last_index())
+        {
+            self.step(self.message(MessageType::MsgHeartbeatResponse, member, self.term()), host);
+        }
     }
 
     /// The index above which entries should stay in memory, because they may soon be sent again.

@@ -17,6 +17,10 @@ use crate::{Host, timing::TICK};
 pub(super) struct ReorderBuffer(BTreeMap<u64, (Message, Uptime)>);
 
 impl ReorderBuffer {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns `append` if Raft should see it now, and otherwise holds it. An append with no committed
     /// entry is held only if a rejection's round trip could take longer than the hold. Otherwise an
     /// ordinary commit would wait longer for one that was lost.

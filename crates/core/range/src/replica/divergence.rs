@@ -35,13 +35,13 @@ impl Replica {
     pub(super) fn is_from_other_history(&self, from: Sender, message: &RaftMessage) -> bool {
         let applied = self.state.applied.index;
         // If the range has been idle, a copy's log only seems to go on from this one.
-        let is_ahead = message.era.is_some_and(|era| era.begins_after(applied));
+        let is_ahead = message.era.as_ref().is_some_and(|era| era.begins_after(applied));
         if from.knows_another_past && is_ahead && message.is_request_for_vote() {
             reached("candidate knows another past");
             return true;
         }
         let judge = |era| self.state.eras.judge(applied, era);
-        match message.era.map(judge) {
+        match message.era.as_deref().copied().map(judge) {
             None | Some(Relation::Shared) => false,
             Some(Relation::Unknown) => message.is_request_for_vote(),
             Some(Relation::Diverged) => true,

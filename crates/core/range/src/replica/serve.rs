@@ -247,6 +247,11 @@ impl Replica {
         }
     }
 
+    /// Whether calls wait, or have left room that is still to be freed.
+    pub(super) fn has_queues(&self) -> bool {
+        [&self.queue, &self.probes].iter().any(|it| !it.is_empty() || it.capacity() > KEPT_ROOM)
+    }
+
     pub(super) fn expire_queue(&mut self, host: &mut Host) {
         let (range, now) = (self.state.descriptor.id, host.uptime);
         while let Some(call) = self.queue.pop_front_if(|it| now - it.since > LEASE_WAIT_TIMEOUT) {

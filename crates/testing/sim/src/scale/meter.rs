@@ -43,7 +43,7 @@ impl Meter {
         for (to, frame) in output.frames.iter().filter(|(to, _)| is_up(*to)) {
             let (raft, calls, replies) = frame.contents();
             self.frames += 1;
-            self.raft += raft.len() as u64;
+            self.raft += raft.iter().flat_map(|block| block.clone().into_messages()).count() as u64;
             self.node_calls += calls.len() as u64;
             self.calls(*to, calls);
             self.replies(replies);

@@ -108,7 +108,7 @@ impl Merges {
                     .replica(id.range)
                     .is_some_and(|it| it.is_subsumed_at(id.generation))
         });
-        let subsumed = context.replicas.iter().filter(|it| it.leads() && it.state().subsumed);
+        let subsumed = context.replicas.leaders().filter(|it| it.state().subsumed);
         let subsumed: Vec<_> = subsumed.map(|replica| replica.state().clone()).collect();
         let mut requests = Vec::new();
         for state in subsumed {
