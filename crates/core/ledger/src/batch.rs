@@ -283,45 +283,46 @@ pub(crate) fn join_own(transfer: &Transfer) -> impl Iterator<Item = (Op, usize)>
 
 /// Makes one operation of all those on a row, in which each is a step.
 fn join(parts: &[Part], ids: &[Key]) -> Result<Op, Invalid> {
+    use Action::*;
     let last = parts.last().expect("a row comes up through a part");
     let invalid =
         |field, problem| Invalid::new(format!("transfers[{}].{field}", last.place.0), problem);
     let deltas = parts.iter().map(|part| i128::from(part.op.action.delta()));
     let additions = parts.iter().map(|it| (it.op.action.delta(), ids[it.place.0].clone()));
+    let moves_too_much = i64::try_from(deltas.sum::<i128>()).is_err();
+    #[rustfmt::skip]
     let action = match last.op.action {
-        Action::Add(_) if parts.iter().any(|part| part.op.expect != last.op.expect) => {
+        Add(_) if parts.iter().any(|part| part.op.expect != last.op.expect) => {
             return Err(invalid("legs", "have an account that the batch gives two currencies"));
         }
-        Action::Add(_) | Action::Tally { .. }
-            if i64::try_from(deltas.clone().sum::<i128>()).is_err() =>
-        {
-            return Err(invalid(
-                "legs",
-                "have an account that the batch moves by more than 64 bits",
-            ));
+        Add(_) | Tally { .. } if moves_too_much => {
+            let problem = "have an account that the batch moves by more than 64 bits";
+            return Err(invalid("legs", problem));
         }
-        Action::Add(_) => Action::AddEach(additions.collect()),
-        Action::Tally { ref value, .. } => {
-            Action::Tally { value: value.clone(), additions: additions.collect() }
-        }
-        Action::CheckBefore(deadline) => Action::CheckBefore(deadline),
-        Action::Spend { allowance, .. } => {
+        Add(_) => AddEach(additions.collect()),
+        Tally { ref value, .. } => Tally { value: value.clone(), additions: additions.collect() },
+        CheckBefore(deadline) => CheckBefore(deadline),
+        Spend { allowance, .. } => {
             let amounts = parts.iter().map(|part| part.op.action.delta().unsigned_abs()).collect();
-            Action::SpendEach { amounts, allowance }
+            SpendEach { amounts, allowance }
         }
-        _ if parts.len() > 1 => return Err(invalid("reference", "is in the batch twice")),
-        ref action => action.clone(),
+        Put { .. } if parts.len() > 1 => return Err(invalid("reference", "is in the batch twice")),
+        Put { .. } => last.op.action.clone(),
+        Check | AddBefore { .. } | AddEach(_) | Force(_) | InTurn(_) | Sweep { .. }
+        | SpendEach { .. } | Reserve { .. } | ReserveAllowance { .. } | Revise(_) | Release { .. }
+        | Take { .. } | Overrun { .. } | Delete | Relabel { .. } | Limit(_) | ClaimId(_) => {
+            unreachable!("a transfer has no such operation of its own")
+        }
     };
     // These actions name no causes, and a decline must be able to tell the earliest transfer at fault.
-    let expect = match action {
-        Action::CheckBefore(_) | Action::SpendEach { .. } if ids.len() > 1 => {
-            let condition = |part: &Part| StepCondition {
-                place: part.place.0 as u32,
-                below: part.op.expect.bound().map(Value::new),
-            };
-            Expect::Steps(parts.iter().map(condition).collect())
-        }
-        _ => last.op.expect.clone(),
+    let expect = if ids.len() > 1 && matches!(action, CheckBefore(_) | SpendEach { .. }) {
+        let condition = |part: &Part| StepCondition {
+            place: part.place.0 as u32,
+            below: part.op.expect.bound().map(Value::new),
+        };
+        Expect::Steps(parts.iter().map(condition).collect())
+    } else {
+        last.op.expect.clone()
     };
     Ok(Op { key: last.op.key.clone(), expect, action })
 }

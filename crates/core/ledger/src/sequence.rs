@@ -135,9 +135,9 @@ impl<'a> Member<'a> {
         transfer.fitness().ok().filter(|()| transfer.reverses().is_none())?;
         let Transaction { id, memo, mut ops, .. } = transfer.transaction();
         ops.push(Op { key: id.clone(), expect: Expect::Anything, action: Action::ClaimId(memo) });
-        let ops = ops.into_iter().map(|Op { key, expect, action }| match action {
-            Action::Check | Action::CheckBefore(Timestamp::MAX) => Some((key, expect, None)),
-            action => Some((key, expect, Some(TurnAction::of(action)?))),
+        let ops = ops.into_iter().map(|Op { key, expect, action }| {
+            let is_check = matches!(action, Action::Check | Action::CheckBefore(Timestamp::MAX));
+            Some((key, expect, if is_check { None } else { Some(action.into_turn()?) }))
         });
         Some(Self { transfer, id, ops: ops.collect::<Option<_>>()? })
     }

@@ -88,28 +88,30 @@ fn reserves(action: &Action) -> bool {
 
 /// An intent's share of `worst` and of `best`. A reservation's effect depends on whether it has
 /// lapsed, so its bounds stay wide until it has settled into the row.
+#[rustfmt::skip]
 fn bounds(action: &Action, committed: bool) -> (i128, i128) {
+    use Action::*;
     let delta = i128::from(action.delta());
+    let unless_committed = |bounds| if committed { (delta, delta) } else { bounds };
     match action {
-        Action::Reserve { amount, .. } | Action::ReserveAllowance { amount, .. } => {
-            (-i128::from(*amount), 0)
-        }
-        Action::Release { reservation, .. } | Action::Overrun { reservation, .. } => {
+        Reserve { amount, .. } | ReserveAllowance { amount, .. } => (-i128::from(*amount), 0),
+        Release { reservation, .. } | Overrun { reservation, .. } => {
             (delta, reservation.amount.into())
         }
-        Action::Revise(it) => (-i128::from(it.amount), it.reservation.amount.into()),
-        Action::Take { .. } => (delta, 0),
+        Revise(it) => (-i128::from(it.amount), it.reservation.amount.into()),
+        Take { .. } => (delta, 0),
         // Any number of the turns may be in the row already.
-        Action::InTurn(turns) => {
+        InTurn(turns) => {
             let additions = turns.iter().filter_map(|turn| turn.action.addition()).map(i128::from);
             additions.fold((0, 0), |(down, up), delta| (down + delta.min(0), up + delta.max(0)))
         }
-        _ if committed => (delta, delta),
         // Another intent may commit first, and must leave room for every one of these.
-        Action::AddEach(additions) | Action::Force(additions) | Action::Tally { additions, .. } => {
+        AddEach(additions) | Force(additions) | Tally { additions, .. } => {
             let Swing { lowest, highest } = Swing::of(additions);
-            (lowest, highest)
+            unless_committed((lowest, highest))
         }
-        _ => (delta.min(0), delta.max(0)),
+        Check | CheckBefore(_) | Add(_) | AddBefore { .. } | Sweep { .. } | Spend { .. }
+        | SpendEach { .. } | Put { .. } | Delete | Relabel { .. } | Limit(_)
+        | ClaimId(_) => unless_committed((delta.min(0), delta.max(0))),
     }
 }

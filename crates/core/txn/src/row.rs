@@ -165,7 +165,7 @@ fn judge_given(
     match (&op.action, row) {
         (_, Some(row)) if !is_expected => Judgement::Refuse(mismatch(row)),
         _ if !is_expected => Judgement::Refuse(Refusal::Absent),
-        (action, None) if only_credits(action) => {
+        (action, None) if action.only_credits() => {
             judge_rise(action.delta().into(), &Row::new(Value::default(), 0, 0), escrow)
         }
         (Action::Add(delta) | Action::AddBefore { delta, .. }, Some(row)) => {
@@ -241,15 +241,6 @@ fn judge_given(
         | (_, Some(_)) => Judgement::Admit,
         (action @ Action::InTurn(_), None) if action.is_exclusive() => Judgement::Admit,
         (_, None) => Judgement::Refuse(Refusal::Absent),
-    }
-}
-
-fn only_credits(action: &Action) -> bool {
-    match action {
-        Action::Add(delta) | Action::AddBefore { delta, .. } => *delta > 0,
-        Action::AddEach(additions) => additions.iter().all(|(delta, _)| *delta > 0),
-        Action::InTurn(turns) => turns.iter().all(|turn| turn.action.addition() > Some(0)),
-        _ => false,
     }
 }
 

@@ -44,6 +44,7 @@
 //!
 //! [spanner]: https://research.google/pubs/pub39966/
 
+mod action;
 mod bytes;
 mod call_id;
 mod cluster;
@@ -74,6 +75,7 @@ mod turn;
 pub mod versioned;
 pub mod wire;
 
+pub use action::*;
 pub use bytes::{SmallBytes, rank};
 pub use call_id::*;
 pub use cluster::*;

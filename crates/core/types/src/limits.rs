@@ -14,9 +14,7 @@
 
 use std::time::Duration;
 
-use crate::{
-    Action, Call, DataRequest, Op, RangeRequest, Request, Restore, ScanKind, Transaction, wire,
-};
+use crate::{Call, DataRequest, RangeRequest, Request, Restore, ScanKind, Transaction, wire};
 
 /// The largest message that a node reads from a peer, or a client from a node.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -98,7 +96,7 @@ impl Transaction {
         // The legs of a transfer come before any operation with a value, so a payroll is weighed as
         // quickly as a plain transfer.
         let after_legs = self.ops.iter().rev().take_while(|op| op.action.delta() == 0);
-        self.memo.len() + after_legs.map(value_bytes).sum::<usize>()
+        self.memo.len() + after_legs.map(|op| op.action.value_bytes()).sum::<usize>()
     }
 }
 
@@ -110,7 +108,7 @@ impl Request {
         let page = |items: u32| items.min(MAX_WEIGHED_ITEMS) as usize * ITEM_BYTES;
         let bytes = match self {
             Self::Data(DataRequest::Commit(transaction)) => return transaction.weight(),
-            Self::Data(DataRequest::Write(op)) => value_bytes(op),
+            Self::Data(DataRequest::Write(op)) => op.action.value_bytes(),
             Self::Data(
                 DataRequest::History { limit, .. } | DataRequest::HistoryAfter { limit, .. },
             ) => page(*limit),
@@ -137,13 +135,4 @@ impl Request {
 /// The [weight](Request::weight) of these calls together.
 pub fn weight_of(calls: &[Call]) -> usize {
     calls.iter().map(|call| call.request.weight()).sum()
-}
-
-fn value_bytes(op: &Op) -> usize {
-    match &op.action {
-        Action::Put { value, .. } | Action::Relabel { value, .. } | Action::ClaimId(value) => {
-            value.len()
-        }
-        action => action.turns().first().map_or(0, |turn| turn.action.value().len()),
-    }
 }

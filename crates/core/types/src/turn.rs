@@ -61,21 +61,6 @@ pub enum TurnAction {
 }
 
 impl TurnAction {
-    /// The same action for a turn, if a turn can have it.
-    pub fn of(action: Action) -> Option<Self> {
-        match action {
-            Action::Add(delta) | Action::AddBefore { delta, deadline: Timestamp::MAX } => {
-                Some(Self::Add(delta))
-            }
-            Action::Put { value, minimum: 0 } => Some(Self::Put(value)),
-            Action::ClaimId(memo) => Some(Self::ClaimId(memo)),
-            Action::Tally { value, additions } if additions.len() == 1 => {
-                Some(Self::Tally(additions[0].0, value))
-            }
-            _ => None,
-        }
-    }
-
     /// What it adds to the counter, if it is an addition.
     pub fn addition(&self) -> Option<i64> {
         match self {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Action, Op, Uptime, is_collected};
+use tally_types::{Op, Uptime, is_collected};
 
 /// The size of the bucket, as the time that it takes to refill.
 const BURST: Duration = Duration::from_millis(250);
@@ -28,10 +28,7 @@ impl Quota {
     /// Charges for the users' rows among `ops`. False if the quota is used up.
     pub fn spend(&mut self, ops: &[Op], now: Uptime) -> bool {
         let users = ops.iter().filter(|op| is_collected(&op.key));
-        let sizes = users.map(|op| match &op.action {
-            Action::Put { value, .. } => op.key.len() + value.len(),
-            _ => op.key.len(),
-        });
+        let sizes = users.map(|op| op.key.len() + op.action.value_bytes());
         match sizes.sum::<usize>() as u64 {
             0 => true,
             bytes

@@ -25,7 +25,7 @@ use std::{
     mem,
 };
 
-use tally_types::{Action, Expect, Key, Lead, Map, Op, Refusal, Timestamp, Transaction};
+use tally_types::{Expect, Key, Lead, Map, Op, Refusal, Timestamp, Transaction};
 
 use super::contention::is_precondition;
 
@@ -267,13 +267,7 @@ pub(super) fn first_steps(op: &Op, count: usize) -> Op {
     if let Expect::Steps(steps) = &mut op.expect {
         *steps = steps[..count].into();
     }
-    match &mut op.action {
-        Action::AddEach(all) | Action::Force(all) | Action::Tally { additions: all, .. } => {
-            *all = all[..count].into()
-        }
-        Action::SpendEach { amounts, .. } => *amounts = amounts[..count].into(),
-        _ => {}
-    }
+    op.action.keep_steps(count);
     op
 }
 
