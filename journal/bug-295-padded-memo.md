@@ -20,7 +20,7 @@ The first version left empty extras behind, so such a hold was unequal to its ca
 
 ## Test
 
-`a_memo_with_what_no_request_can_give_is_refused_in_every_kind_of_write` and `a_padded_memo_is_read_without_its_padding`, in `crates/core/ledger/src/extras.rs`.
+`a_memo_with_what_no_request_can_give_is_refused_in_every_kind_of_write` and `a_padded_memo_is_read_without_its_padding`, in `crates/core/ledger/src/transfer/extras.rs`.
 
 ## Cost
 

@@ -29,7 +29,7 @@ That also finds a capture that has no leg in the span at all, and so writes none
 Format 9 stored no pointers, and their backfill has later timestamps, which no scan of the capture's own time meets. So such a capture that 0.1.0 made, before there were tenants, was still only in look-ups. Its id also stayed free under the tenant's account.
 Following the late pointers was rejected: whether the feed had the capture would depend on where its windows ended. Scanning the outsiders' records, or all later pointers, for each window would read other tenants' history, or the same pointers, over and over. None of these was built.
 
-The [migration](one-migration.md) now gives such a capture its pointers, and a row under each account that its hold debits and that it takes nothing from (`ledger/src/pointer/backfill/captures.rs`).
+The [migration](one-migration.md) now gives such a capture its pointers, and a row under each account that its hold debits and that it takes nothing from (`ledger/src/backfill/captures.rs`).
 A tenant's scan of that time waits for the migration, and merges those rows in. The rows are keyed by account and then by age, and a scan lists each where a version of the account would lie.
 So a page can end among them, and a window of the feed skips the rows of other times. A key by id would have each window read all rows again.
 A capture of format 10 can lie within the migration's bound too. It gets no row, since the answer to its pointer's write shows that it has had that pointer all along.

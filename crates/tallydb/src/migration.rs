@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tally_client::{Client, Migration, Via};
-use tally_ledger::{keys, pointer::backfill::Pass};
+use tally_ledger::{backfill::Pass, keys};
 
 /// Newer books are only looked over, so `status` waits this long for that to end.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(2);

@@ -2,22 +2,11 @@
 
 use std::{fmt, str::FromStr};
 
-use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Op, Refusal, Request, Response, Row, Timestamp, Value, When,
 };
 
-use crate::{Difference, Error, Invalid, keys};
-
-/// Names an account. The client chooses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct AccountId(pub u64);
-
-impl fmt::Display for AccountId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
+use crate::{AccountId, Difference, Error, Invalid, keys};
 
 /// A code of three to eight capital letters or digits that starts with a letter, such as `USD` or
 /// `USDC`.

@@ -24,14 +24,12 @@ use tally_types::{
 };
 
 use crate::{
-    AccountId, Change, Day, Error, Opening, PeriodClosing, Tenant, feed::Kind, keys, memo,
+    AccountId, Change, Day, Error, PeriodClosing, Transfer, keys, memo::TransferMemo, write::Write,
 };
 
 /// The first byte of the keys of actions on accounts.
-pub(crate) const PREFIX: u8 = 5;
+pub(crate) const PREFIX: u8 = keys::ACTION_PREFIX;
 const CLUSTER_PREFIX: [u8; 2] = [DIRECTORY_PREFIX, b'u'];
-/// Stands between a token's role and its span.
-const OF_ACCOUNTS: &str = " of accounts ";
 
 /// The rows of all actions on accounts.
 pub(crate) fn span_of_accounts() -> Span {
@@ -74,7 +72,7 @@ pub enum Operation {
     Restore(Timestamp),
     /// Opening the ranges that a restore had shut.
     CallOffRestore,
-    /// An [`Opening`] that grants this much credit, or else credit without limit.
+    /// An [`Opening`](crate::Opening) that grants this much credit, or else credit without limit.
     Open { account: AccountId, credit_limit: Option<i64> },
     /// A forced transfer or capture.
     Force { payer: AccountId, id: String },
@@ -91,12 +89,10 @@ impl Operation {
             Request::Data(DataRequest::Commit(transaction)) => {
                 Self::of_record(&transaction.id, &transaction.memo)
             }
-            Request::Data(DataRequest::Write(op)) => match op.action {
-                Action::Put { minimum: ..0, .. } => {
-                    keys::parse_account(&op.key).map(Self::OpenUnlimited)
-                }
-                _ => None,
-            },
+            Request::Data(DataRequest::Write(op)) => {
+                let Action::Put { minimum: ..0, .. } = op.action else { return None };
+                keys::parse_account(&op.key).map(Self::OpenUnlimited)
+            }
             Request::Directory(request) => match &**request {
                 // It takes effect only within a restore, which has its entry.
                 DirectoryRequest::Order(Order::Presplit(_), _) => None,
@@ -111,25 +107,43 @@ impl Operation {
     /// The operation that a transaction with this id and this memo belongs to, if the log records it.
     #[inline]
     pub(crate) fn of_record(key: &[u8], memo: &[u8]) -> Option<Self> {
-        let is_plain = !memo::is_special(memo) && !memo::has_options(memo);
+        let is_plain = TransferMemo::of(memo).is_some_and(|memo| !memo.has_options());
         if is_plain { None } else { Self::of_other_record(key, memo) }
     }
 
     fn of_other_record(key: &[u8], memo: &[u8]) -> Option<Self> {
-        match Kind::of_record(key, memo).ok()? {
-            Kind::Opening(_) => Opening::of(key, memo)?.operation(),
-            Kind::Period(PeriodClosing { id, through }) => {
+        match Write::of(key, memo).ok()? {
+            Write::Transfer(transfer) => Self::of_transfer(&transfer),
+            Write::Ending(ending) => Self::of_transfer(&ending.transfer()?),
+            Write::Amendment(amendment) => {
+                let mut change = amendment.change().clone();
+                if let Change::Metadata(text) = &mut change {
+                    text.clear();
+                }
+                Some(Self::Change {
+                    account: amendment.account(),
+                    id: amendment.id().to_string(),
+                    change,
+                })
+            }
+            // An opening is logged only if it lets the account go below zero.
+            Write::Opening { opening, .. } => {
+                let credit_limit = (!opening.allow_negative).then_some(opening.credit_limit);
+                (credit_limit != Some(0))
+                    .then_some(Self::Open { account: opening.id, credit_limit })
+            }
+            Write::Period(PeriodClosing { id, through }) => {
                 Some(Self::ClosePeriod { id: id.into(), through })
             }
-            Kind::Amendment(amendment) => Some(amendment.operation()),
-            Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => {
-                let (payer, id) = (transfer.payer(), transfer.id().to_string());
-                match transfer.closing_change() {
-                    Some(change) => Some(Self::Change { account: payer, id, change }),
-                    None => transfer.is_forced().then_some(Self::Force { payer, id }),
-                }
-            }
-            _ => None,
+            Write::Hold(_) | Write::Adjustment(_) | Write::Pointer(_) | Write::Claimed => None,
+        }
+    }
+
+    fn of_transfer(transfer: &Transfer) -> Option<Self> {
+        let (payer, id) = (transfer.payer(), transfer.id().to_string());
+        match transfer.closing_change() {
+            Some(change) => Some(Self::Change { account: payer, id, change }),
+            None => transfer.is_forced().then_some(Self::Force { payer, id }),
         }
     }
 
@@ -185,18 +199,6 @@ impl Operation {
             | Self::OpenUnlimited(account) => Some(*account),
             _ => None,
         }
-    }
-
-    /// The making of a token with this `role`, which may be confined to a `tenant`.
-    pub fn create_token(name: String, role: &str, tenant: Option<Tenant>) -> Self {
-        let scope = tenant.map(|tenant| format!("{OF_ACCOUNTS}{tenant}")).unwrap_or_default();
-        Self::CreateToken { name, role: format!("{role}{scope}") }
-    }
-
-    /// The tenant of the token that it makes, if any.
-    pub(crate) fn tenant(&self) -> Option<Tenant> {
-        let Self::CreateToken { role, .. } = self else { return None };
-        role.split_once(OF_ACCOUNTS)?.1.parse().ok()
     }
 
     /// The name that the interfaces give it, and its arguments in words.

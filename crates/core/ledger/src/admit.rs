@@ -7,13 +7,13 @@ use tally_types::{
 };
 
 use crate::{
-    Adjustment, Amendment, AtomicBatch, Hold, HoldEnding, Invalid, MAX_ENTRIES, MAX_ID_BYTES,
-    NewAccount, Opening, PeriodClosing, Sequence, Transfer, TransferId, actions, batch,
-    imported::Origin,
+    AtomicBatch, Invalid, MAX_ENTRIES, MAX_ID_BYTES, NewAccount, Sequence, Transfer, TransferId,
+    actions, batch,
+    imported::{self, Origin},
     keys,
-    memo::{self, Special},
+    memo::TransferMemo,
     metadata, parse_row_value,
-    pointer::backfill::Pointer,
+    write::Write,
 };
 
 /// The most rows or routes that one request may ask for.
@@ -55,8 +55,8 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
         DataRequest::Commit(transaction) if transaction.scanned.is_some() => {
             Err(Invalid::new("scanned", "is not for the ledger"))
         }
-        DataRequest::Commit(transaction) if crate::imported::has_other_ops(transaction) => {
-            crate::imported::admit(transaction)
+        DataRequest::Commit(transaction) if imported::has_other_ops(transaction) => {
+            imported::admit(transaction, admit)
         }
         DataRequest::Commit(transaction) if transaction.first_lead().is_some() => {
             Sequence::admit(transaction)
@@ -66,10 +66,10 @@ fn admit_data(request: &DataRequest) -> Result<(), Invalid> {
             honest.transfers().iter().try_for_each(Transfer::check_sent)?;
             require(honest.transaction() == &**transaction, "ops", "are not what the memos say")
         }
-        DataRequest::Commit(transaction) if memo::is_special(&transaction.memo) => {
-            admit_special(transaction)
-        }
-        DataRequest::Commit(transaction) => admit_transfer(transaction),
+        DataRequest::Commit(transaction) => match TransferMemo::of(&transaction.memo) {
+            Some(memo) => admit_transfer(transaction, memo),
+            None => admit_other(transaction),
+        },
         DataRequest::Write(op) if op.key == keys::origin() => {
             require(Origin::admits(op), "op", "neither begins nor finishes an import")
         }
@@ -138,10 +138,11 @@ fn nodes_only() -> Invalid {
     Invalid::new("request", "only nodes may send this")
 }
 
-fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
+/// As [`admit_other`], but for a plain transfer it builds no second transaction to compare with.
+fn admit_transfer(transaction: &Transaction, memo: TransferMemo) -> Result<(), Invalid> {
     let (payer, id) = keys::parse_transfer(&transaction.id)
         .ok_or_else(|| Invalid::new("id", "does not name a transfer"))?;
-    let transfer = Transfer::from_memo(id, &transaction.memo)?;
+    let transfer = Transfer::read(id, memo)?;
     transfer.check_sent()?;
     let (legs, ops) = (transfer.legs(), &transaction.ops);
     require(transfer.payer() == payer, "id", "does not name the payer")?;
@@ -155,46 +156,20 @@ fn admit_transfer(transaction: &Transaction) -> Result<(), Invalid> {
     require(same, "ops", "are not the legs in the memo")
 }
 
-/// Validates a hold, a capture, a void or an amendment. Whether the transaction quotes its hold or
-/// its account correctly is left to its [`Premise`](crate::Premise).
-fn admit_special(transaction: &Transaction) -> Result<(), Invalid> {
-    let Transaction { id, memo, .. } = transaction;
-    let (account, id, _) =
-        keys::parse_record(id).ok_or_else(|| Invalid::new("id", "does not name a record"))?;
-    let honest = match Special::decode(memo).ok_or_else(memo::malformed)? {
-        memo @ (Special::Hold { .. } | Special::ImportedHold { .. }) => {
-            let hold = Hold::of(id, memo)?;
-            hold.transfer().check_sent()?;
-            hold.transaction()
-        }
-        ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
-            let ending = HoldEnding::of(id, ending)?;
-            ending.hold().transfer().check_whole()?;
-            ending.transaction()
-        }
-        Special::Period(through) => PeriodClosing { id, through }.transaction(),
-        memo @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. }) => {
-            let adjustment = Adjustment::of(memo)?;
-            adjustment.before().hold().transfer().check_whole()?;
-            adjustment.transaction()
-        }
-        Special::Change { .. } => {
-            let amendment = Amendment::from_memo(account, id, memo)?;
-            metadata::check(amendment.new_metadata())?;
-            amendment.transaction()
-        }
-        Special::Opening(opening) => {
-            let opening = Opening::from_memo(account, opening)?;
-            metadata::check(&opening.metadata)?;
-            opening.transaction(&id)
-        }
-        Special::Pointer { .. } => {
-            let honest = Pointer::of(&transaction.id, memo).ok_or_else(nodes_only)?.request();
-            let sent = DataRequest::Commit(transaction.clone().into()).into();
-            return require(honest == sent, "ops", "are not what the memo says");
-        }
-    };
-    require(honest == *transaction, "ops", "are not what the memo says")
+/// Validates any write. Whether it quotes its hold or its account correctly is left to its [`Premise`](crate::Premise).
+fn admit_other(transaction: &Transaction) -> Result<(), Invalid> {
+    let write = Write::of(&transaction.id, &transaction.memo)?;
+    match &write {
+        Write::Transfer(transfer) => transfer.check_sent()?,
+        Write::Hold(hold) => hold.transfer().check_sent()?,
+        Write::Ending(ending) => ending.hold().transfer().check_whole()?,
+        Write::Adjustment(adjustment) => adjustment.before().hold().transfer().check_whole()?,
+        Write::Amendment(amendment) => metadata::check(amendment.new_metadata())?,
+        Write::Opening { opening, .. } => metadata::check(&opening.metadata)?,
+        Write::Period(_) | Write::Pointer(_) => {}
+        Write::Claimed => return Err(nodes_only()),
+    }
+    require(write.transaction().as_ref() == Some(transaction), "ops", "are not what the memo says")
 }
 
 fn is_opening(op: &Op) -> bool {

@@ -10,15 +10,15 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
 use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Outcome, Record, Request, Response, StepCondition,
-    Transaction, Value, limits, wire,
+    Action, DataRequest, Expect, Key, Op, Outcome, Record, Request, Response, Transaction, limits,
+    wire,
 };
 
 use crate::{
-    Difference, Error, Invalid, Leg, MAX_ID_BYTES, MAX_LEGS, Reason, Receipt, Status, Transfer,
-    keys, memo, tag,
+    Difference, Error, Invalid, MAX_ID_BYTES, MAX_LEGS, Receipt, Status, Tagged, Transfer, keys,
+    memo::{self, Membership, TransferMemo},
+    transfer::rows::{Part, by_row, join},
 };
 
 /// The most transfers in an atomic batch. Together they may have [`MAX_LEGS`] legs.
@@ -40,37 +40,6 @@ pub const MAX_BATCH_TRANSACTION_BYTES: usize = {
 };
 const _: () = assert!(MAX_BATCH_TRANSACTION_BYTES <= limits::MAX_REQUEST_BYTES);
 
-/// What a transfer's record says of its batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Membership {
-    /// Of the identities of all its transfers, in order. This tells a retry from another batch.
-    digest: [u8; 16],
-    pub place: u32,
-    /// Where each of the transfer's own operations went: into which of the batch's, and as which step.
-    steps: Vec<(u32, u32)>,
-}
-
-impl Membership {
-    /// What an [excerpt](crate::excerpt) has of it.
-    pub fn without_others(self) -> Self {
-        Self { digest: [0; 16], place: self.place, steps: Vec::new() }
-    }
-
-    /// The transfer's receipt. One transfer gets the reason for a decline.
-    pub fn receipt(&self, transfer: &Transfer, record: &Record) -> Result<Receipt, Error> {
-        let (payer, timestamp) = (transfer.payer(), record.timestamp);
-        let Outcome::Refused { op, why } = &record.outcome else {
-            return Ok(Receipt::new(payer, timestamp, Status::Committed));
-        };
-        let (step, why) = why.step();
-        let status = match self.steps.iter().position(|own| *own == (*op, step)) {
-            Some(own) => transfer.blames().nth(own).ok_or(Error::Unintelligible)?.decline(why)?,
-            None => Status::Declined { account: payer, reason: Reason::BatchDeclined },
-        };
-        Ok(Receipt::new(payer, timestamp, status))
-    }
-}
-
 /// Transfers that all commit or are all declined. It is idempotent, as a whole and in each transfer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AtomicBatch {
@@ -80,13 +49,6 @@ pub struct AtomicBatch {
     /// Set if two of its transfers have one id, and share a debited account but not their payer, or if one
     /// is unfit to be new. Such a batch cannot run. It can only be the retry of one that is stored.
     obstacle: Option<Invalid>,
-}
-
-/// One of a transfer's own operations.
-struct Part {
-    op: Op,
-    /// The transfer's place in the batch, and the operation's in the transfer.
-    place: (usize, u32),
 }
 
 impl AtomicBatch {
@@ -104,7 +66,7 @@ impl AtomicBatch {
                 steps[*transfer].insert(*own, (number, step));
             }
         }
-        ops.extend(tag::batch_tagging(&transfers, &ids));
+        ops.extend(tagging(&transfers, &ids));
         let memos = transfers.iter().zip(steps).zip(0..).map(|((it, steps), place)| {
             it.memo_in(Some(Membership { digest, place, steps: steps.into_values().collect() }))
         });
@@ -174,7 +136,8 @@ impl AtomicBatch {
     }
 
     fn check_owns(&self, record: &Record) -> Result<(), Error> {
-        let extras = memo::take_extras(&mut &record.memo[..]).or(Err(Error::Unintelligible))?;
+        let memo = TransferMemo::of(&record.memo).ok_or(Error::IdConflict(Difference::Batch))?;
+        let (extras, _) = memo.split_extras().or(Err(Error::Unintelligible))?;
         match extras.and_then(|it| it.batch) {
             Some(it) if it.digest == self.digest => Ok(()),
             _ => Err(Error::IdConflict(Difference::Batch)),
@@ -184,9 +147,9 @@ impl AtomicBatch {
 
 /// The key and the memo of a transaction's own record, and of each transfer that it claims.
 pub(crate) fn records(transaction: &Transaction) -> impl Iterator<Item = (&Key, &[u8])> {
-    let claims = transaction.ops.iter().filter_map(|op| match &op.action {
-        Action::ClaimId(memo) if !memo::is_special(memo) => Some((&op.key, &memo[..])),
-        _ => None,
+    let claims = transaction.ops.iter().filter_map(|op| {
+        let Action::ClaimId(memo) = &op.action else { return None };
+        TransferMemo::of(memo).map(|_| (&op.key, &memo[..]))
     });
     std::iter::once((&transaction.id, &transaction.memo[..])).chain(claims)
 }
@@ -249,82 +212,22 @@ fn clash(transfers: &[Transfer]) -> Option<Invalid> {
 fn identities(transfers: &[Transfer]) -> Vec<u8> {
     let identities = transfers
         .iter()
-        .map(|it| (it.key(), memo::encode(it.legs(), ""), it.reference(), it.reverses()));
+        .map(|it| (it.key(), memo::encode_plain(it.legs(), ""), it.reference(), it.reverses()));
     wire::encode(&identities.collect::<Vec<_>>())
 }
 
-/// The transfers' operations, gathered by row. The rows are in the order in which they come up.
-fn by_row(transfers: &[Transfer]) -> Vec<Vec<Part>> {
-    let (mut rows, mut numbers) = (Vec::<Vec<Part>>::new(), BTreeMap::new());
-    for (place, transfer) in transfers.iter().enumerate() {
-        for (op, own) in transfer.ops(Leg::op).into_iter().zip(0..) {
-            let number = *numbers.entry(op.key.clone()).or_insert(rows.len());
-            if number == rows.len() {
-                rows.push(Vec::new());
-            }
-            rows[number].push(Part { op, place: (place, own) });
-        }
+/// One operation for each tag of these transfers, which have these `ids`.
+fn tagging(transfers: &[Transfer], ids: &[Key]) -> Vec<Op> {
+    let mut uses = BTreeMap::<_, Vec<_>>::new();
+    for (transfer, id) in transfers.iter().zip(ids) {
+        transfer.tags().iter().for_each(|tag| uses.entry(tag).or_default().push((1, id.clone())));
     }
-    // A transfer's credits to an account come before its debits.
-    for row in &mut rows {
-        row.sort_by_key(|part| (part.place.0, part.op.action.delta() < 0));
-    }
-    rows
-}
-
-/// One operation for each row of a single transfer, with the number of one of its own operations there.
-pub(crate) fn join_own(transfer: &Transfer) -> impl Iterator<Item = (Op, usize)> {
-    let ids = [keys::transfer(transfer.payer(), transfer.id())];
-    let rows = by_row(std::slice::from_ref(transfer)).into_iter();
-    rows.map(move |parts| {
-        (join(&parts, &ids).expect("its legs were checked"), parts[0].place.1 as usize)
-    })
-}
-
-/// Makes one operation of all those on a row, in which each is a step.
-fn join(parts: &[Part], ids: &[Key]) -> Result<Op, Invalid> {
-    use Action::*;
-    let last = parts.last().expect("a row comes up through a part");
-    let invalid =
-        |field, problem| Invalid::new(format!("transfers[{}].{field}", last.place.0), problem);
-    let deltas = parts.iter().map(|part| i128::from(part.op.action.delta()));
-    let additions = parts.iter().map(|it| (it.op.action.delta(), ids[it.place.0].clone()));
-    let moves_too_much = i64::try_from(deltas.sum::<i128>()).is_err();
-    #[rustfmt::skip]
-    let action = match last.op.action {
-        Add(_) if parts.iter().any(|part| part.op.expect != last.op.expect) => {
-            return Err(invalid("legs", "have an account that the batch gives two currencies"));
-        }
-        Add(_) | Tally { .. } if moves_too_much => {
-            let problem = "have an account that the batch moves by more than 64 bits";
-            return Err(invalid("legs", problem));
-        }
-        Add(_) => AddEach(additions.collect()),
-        Tally { ref value, .. } => Tally { value: value.clone(), additions: additions.collect() },
-        CheckBefore(deadline) => CheckBefore(deadline),
-        Spend { allowance, .. } => {
-            let amounts = parts.iter().map(|part| part.op.action.delta().unsigned_abs()).collect();
-            SpendEach { amounts, allowance }
-        }
-        Put { .. } if parts.len() > 1 => return Err(invalid("reference", "is in the batch twice")),
-        Put { .. } => last.op.action.clone(),
-        Check | AddBefore { .. } | AddEach(_) | Force(_) | InTurn(_) | Sweep { .. }
-        | SpendEach { .. } | Reserve { .. } | ReserveAllowance { .. } | Revise(_) | Release { .. }
-        | Take { .. } | Overrun { .. } | Delete | Relabel { .. } | Limit(_) | ClaimId(_) => {
-            unreachable!("a transfer has no such operation of its own")
-        }
-    };
-    // These actions name no causes, and a decline must be able to tell the earliest transfer at fault.
-    let expect = if ids.len() > 1 && matches!(action, CheckBefore(_) | SpendEach { .. }) {
-        let condition = |part: &Part| StepCondition {
-            place: part.place.0 as u32,
-            below: part.op.expect.bound().map(Value::new),
-        };
-        Expect::Steps(parts.iter().map(condition).collect())
-    } else {
-        last.op.expect.clone()
-    };
-    Ok(Op { key: last.op.key.clone(), expect, action })
+    let ops = uses.into_iter().map(|(tag, additions)| Op {
+        key: tag.key(Tagged::Transfers),
+        expect: Expect::Anything,
+        action: Action::AddEach(additions.into()),
+    });
+    ops.collect()
 }
 
 #[cfg(test)]
@@ -332,7 +235,7 @@ mod tests {
     use tally_types::{Attempt, Timestamp};
 
     use super::*;
-    use crate::{AccountId, TransferId};
+    use crate::{AccountId, Leg, TransferId};
 
     #[test]
     fn a_batch_whose_ids_clash_never_runs_but_keeps_an_outcome_of_format_9() {

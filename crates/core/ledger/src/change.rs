@@ -6,40 +6,17 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Op, Outcome, Refusal, Request, Response, Transaction, Value, When,
 };
 
 use crate::{
-    Account, AccountId, AsOf, Currency, Difference, Error, Invalid, Receipt, State, Status,
-    Transfer, TransferId,
-    actions::Operation,
-    check_metadata, hold,
+    Account, AccountId, AsOf, Change, Currency, Difference, Error, Invalid, Receipt, State, Status,
+    Transfer, TransferId, check_metadata,
     keys::{self, Step},
-    memo::{self, Special},
-    metadata, retry, row_value,
+    memo::Memo,
+    metadata, receipt, retry, row_value,
 };
-
-/// What to do to an account. Nothing can be done to a closed account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Change {
-    /// Have every transfer, hold and capture that touches it declined. Its holds can still be
-    /// voided, and still expire.
-    Freeze,
-    /// Undo a freeze.
-    Unfreeze,
-    /// Close it for good, if it is not frozen, its balance is zero, and it has nothing held.
-    Close,
-    /// Let what is available fall this far below zero. A limit may be set below what is owed
-    /// already: the account then pays nothing new, but its holds can still be captured.
-    CreditLimit(i64),
-    /// Replace its metadata.
-    Metadata(String),
-    /// Move its balance to this account and close it, as one. It must not be frozen, below zero, or have
-    /// anything held. The money moves in a [sweep](Transfer::up_to) that has the change's id.
-    CloseInto(AccountId),
-}
 
 /// A change to one account, made at most once for each id.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,25 +75,14 @@ impl Amendment {
         Some(self.sweep_into(to).expect("it was checked"))
     }
 
-    pub(crate) fn from_memo(
+    /// Reads what its memo says. The account and the id are in the record's key.
+    pub(crate) fn read(
         account: AccountId,
         id: TransferId,
-        memo: &[u8],
+        currency: &str,
+        change: Change,
     ) -> Result<Self, Invalid> {
-        let Some(Special::Change { currency, change }) = Special::decode(memo) else {
-            return Err(memo::malformed());
-        };
-        let currency = currency.parse()?;
-        Self { account, currency, id, change }.checked()
-    }
-
-    /// What the action log keeps of it.
-    pub(crate) fn operation(&self) -> Operation {
-        let change = match &self.change {
-            Change::Metadata(_) => Change::Metadata(String::new()),
-            other => other.clone(),
-        };
-        Operation::Change { account: self.account, id: self.id.as_str().into(), change }
+        Self { account, currency: currency.parse()?, id, change }.checked()
     }
 
     /// The row's value after the change and before it, if the change is one of state.
@@ -152,7 +118,7 @@ impl Amendment {
             (_, None) => unreachable!("the others change the state"),
         };
         let memo =
-            Special::Change { currency: self.currency.to_string(), change: self.change.clone() };
+            Memo::Change { currency: self.currency.to_string(), change: self.change.clone() };
         Transaction {
             id: keys::step(self.account, &self.id, Step::Change),
             memo: memo.encode(),
@@ -176,8 +142,11 @@ impl Amendment {
             return self.receipt_of_sweep(&sweep, response);
         }
         retry::refuse_if_new(&response, || metadata::check(self.new_metadata()))?;
-        let record = hold::record(response)?.ok_or(Error::Unintelligible)?;
-        let first = Self::from_memo(self.account, self.id.clone(), &record.memo);
+        let record = receipt::record(response)?.ok_or(Error::Unintelligible)?;
+        let Ok(Memo::Change { currency, change }) = Memo::parse(&record.memo) else {
+            return Err(Error::Unintelligible);
+        };
+        let first = Self::read(self.account, self.id.clone(), &currency, change);
         match (&record.outcome, self.states()) {
             _ if first.or(Err(Error::Unintelligible))? != *self => {
                 Err(Error::IdConflict(Difference::Change))

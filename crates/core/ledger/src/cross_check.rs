@@ -28,11 +28,8 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 pub use self::unlisted::Exposure;
 use self::unlisted::Traces;
 use crate::{
-    Adjustment, Amendment, CommitIds, Error, Hold, HoldEnding, Invalid, Opening, PeriodClosing,
-    Transfer, actions, batch, keys,
-    memo::{self, Special},
-    pointer, sweep,
-    user_keys::{self, KeysWritten},
+    CommitIds, Error, Transfer, actions, batch, keys, memo::general::KeysWritten, pointer,
+    user_keys, write::Write,
 };
 
 /// How many torn transactions are named. The rest are only counted.
@@ -186,10 +183,10 @@ impl CrossCheck {
 
     /// Takes a record. Each must come once in its window.
     pub fn add_record(&mut self, key: &Key, record: &Record) -> Result<(), Error> {
-        if pointer::backfill::is_backfilled(&record.memo) {
+        if pointer::is_backfilled(&record.memo) {
             return Ok(());
         }
-        if pointer::target(&record.memo).is_some() || sweep::is_claimed_closing(&record.memo) {
+        if Write::is_companion(&record.memo) {
             let found = pointer_hash(key, &record.memo);
             self.change(record.timestamp, |parts| {
                 parts.id.get_or_insert_with(|| key.clone());
@@ -213,7 +210,7 @@ impl CrossCheck {
         }
         let written = user_keys::keys_written(key, record);
         let is_change = actions::Operation::of_record(key, &record.memo).is_some();
-        let (ops, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
+        let (ops, batched) = ledger_ops(key, &record.memo)?;
         self.change(record.timestamp, |parts| {
             parts.difference =
                 ops.iter().map(hash_of_writes).fold(parts.difference, u128::wrapping_add);
@@ -232,7 +229,7 @@ impl CrossCheck {
     /// A decline writes no row, but it has its pointers, and that of an atomic batch has a record for each
     /// transfer.
     fn add_decline(&mut self, key: &Key, record: &Record) -> Result<(), Error> {
-        let (ops, batched) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
+        let (ops, batched) = ledger_ops(key, &record.memo)?;
         if batched.is_some() || ops.iter().any(|op| op.action.is_claim()) {
             self.change(record.timestamp, |parts| {
                 parts.id.get_or_insert_with(|| key.clone());
@@ -346,30 +343,10 @@ fn pointer_hash(key: &[u8], memo: &[u8]) -> u128 {
 
 /// The operations on the ledger's rows and pointers that a record stands for, and its transfer if that is one of a
 /// batch.
-pub(crate) fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), Invalid> {
+fn ledger_ops(key: &[u8], memo: &[u8]) -> Result<(Vec<Op>, Option<Transfer>), Error> {
     if key.first() == Some(&user_keys::keys::RECORD_PREFIX) {
         return Ok((Vec::new(), None));
     }
-    let (account, id, _) = keys::parse_record(key).ok_or_else(memo::malformed)?;
-    if !memo::is_special(memo) {
-        let transfer = Transfer::from_memo(id, memo)?;
-        let ops = transfer.transaction().ops;
-        return Ok((ops, Some(transfer).filter(|it| it.place_in_batch().is_some())));
-    }
-    let transaction = match Special::decode(memo).ok_or_else(memo::malformed)? {
-        memo @ (Special::Hold { .. } | Special::ImportedHold { .. }) => {
-            Hold::of(id, memo)?.transaction()
-        }
-        ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
-            HoldEnding::of(id, ending)?.transaction()
-        }
-        Special::Period(through) => PeriodClosing { id, through }.transaction(),
-        memo @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. }) => {
-            Adjustment::of(memo)?.transaction()
-        }
-        Special::Change { .. } => Amendment::from_memo(account, id, memo)?.transaction(),
-        Special::Opening(opening) => Opening::from_memo(account, opening)?.transaction(&id),
-        Special::Pointer { .. } => return Err(memo::malformed()),
-    };
-    Ok((transaction.ops, None))
+    let write = Write::of(key, memo).or(Err(Error::Unintelligible))?;
+    Ok((write.ops(), write.into_batched()))
 }

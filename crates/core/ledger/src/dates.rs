@@ -11,9 +11,9 @@
 //! ```
 //!
 //! A tally's versions are the list of its entries. Format 9 kept no tallies. Its dated entries get a
-//! [`Correction`] each, from the [backfill](crate::pointer::backfill).
+//! [`Correction`] each, from the [backfill](crate::backfill).
 
-use std::{fmt, ops::RangeInclusive, str::FromStr};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
@@ -23,76 +23,14 @@ use tally_types::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    AccountId, Currency, Error, Leg, Transfer,
+    AccountId, Currency, Day, Error, Leg, Transfer,
     keys::{self, CORRECTION_PREFIX, TALLY_PREFIX},
-    period,
-    receipt::Blame,
 };
-
-const NANOS_PER_DAY: u64 = 24 * 3600 * 1_000_000_000;
-
-/// A day in UTC, from 1970 to 2262.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Day(u32);
-
-impl Day {
-    /// The last that a business date can be in.
-    pub const LAST: Self = Self((i64::MAX as u64 / NANOS_PER_DAY) as u32);
-
-    /// The day that `moment` is in.
-    pub fn of(moment: Timestamp) -> Self {
-        Self((moment.0 / NANOS_PER_DAY) as u32).min(Self::LAST)
-    }
-
-    /// Its last nanosecond.
-    pub fn end(self) -> Timestamp {
-        Timestamp((u64::from(self.0) + 1).saturating_mul(NANOS_PER_DAY) - 1)
-    }
-
-    /// How many days came before it, since 1970 began.
-    pub fn number(self) -> u32 {
-        self.0
-    }
-
-    /// These sort as the days do.
-    pub(crate) fn to_bytes(self) -> [u8; 4] {
-        self.0.to_be_bytes()
-    }
-
-    /// The day that `bytes` end with, and the rest of them.
-    pub(crate) fn ending(bytes: &[u8]) -> Result<(&[u8], Self), Error> {
-        let (rest, day) = bytes.split_last_chunk().ok_or(Error::Unintelligible)?;
-        Ok((rest, Self(u32::from_be_bytes(*day))))
-    }
-}
-
-impl FromStr for Day {
-    type Err = &'static str;
-
-    /// Reads a day such as `2026-12-31`. A later one than the last stands for the last.
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let date = text.parse::<chrono::NaiveDate>().ok().filter(|date| date.to_string() == text);
-        let number = date.and_then(|date| u32::try_from(date.to_epoch_days()).ok());
-        number
-            .map(|number| Self(number).min(Self::LAST))
-            .ok_or("must be a day such as 2026-12-31, from 1970 on")
-    }
-}
-
-impl fmt::Display for Day {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let date = chrono::NaiveDate::from_epoch_days(self.0.min(Self::LAST.0) as i32);
-        date.expect("the last day is in the calendar").fmt(f)
-    }
-}
-
-fn key(prefix: u8, account: AccountId, day: Day) -> Key {
-    Key::concat(&[&[prefix], &account.0.to_be_bytes(), &day.to_bytes()])
-}
 
 /// An account's keys with this prefix, from the day `first` on.
 fn span(prefix: u8, account: AccountId, first: Day) -> Span {
-    let [start, end] = [first, Day(u32::MAX)].map(|day| Position::of(key(prefix, account, day)));
+    let [start, end] =
+        [first, Day(u32::MAX)].map(|day| Position::of(keys::of_day(prefix, account, day)));
     Span { start, end }
 }
 
@@ -125,30 +63,6 @@ pub fn of_sum(sum: &Sum) -> Result<(Currency, Day), Error> {
     Ok((Currency::from_bytes(currency).ok_or(Error::Unintelligible)?, day))
 }
 
-impl Transfer {
-    /// If it is dated, the operations that check its period and tally its legs. `cause` is its record's key.
-    pub(crate) fn dating(&self, cause: impl FnOnce() -> Key) -> Vec<(Op, Blame)> {
-        let Some(day) = self.effective_at().filter(|_| self.is_tallied()).map(Day::of) else {
-            return Vec::new();
-        };
-        let cause = cause();
-        let tallies = self.legs().iter().map(|&Leg { account, amount, currency }| {
-            let value = Value::concat(&[currency.as_bytes(), &day.to_bytes()]);
-            let action = Action::Tally { value, additions: [(amount, cause.clone())].into() };
-            (
-                Op { key: key(TALLY_PREFIX, account, day), expect: Expect::Anything, action },
-                account.into(),
-            )
-        });
-        std::iter::once(period::check_open(day, self.payer())).chain(tallies).collect()
-    }
-
-    /// False if it was stored by format 9, whatever its date.
-    pub(crate) fn is_tallied(&self) -> bool {
-        self.extras.as_ref().is_some_and(|extras| extras.options.is_tallied)
-    }
-}
-
 /// An entry of format 9 that was dated on another day than that of its commit.
 ///
 /// It is an index entry that was written later than what it tells of. So it is always read as it is now, and
@@ -175,7 +89,7 @@ impl Correction {
             DataRequest::Write(op.into()).into()
         };
         let writes = transfer.legs().iter().flat_map(|&Leg { account, amount, .. }| {
-            let stem = key(CORRECTION_PREFIX, account, day.max(Day::of(timestamp)));
+            let stem = keys::of_day(CORRECTION_PREFIX, account, day.max(Day::of(timestamp)));
             let key =
                 Key::concat(&[&stem, &timestamp.0.to_be_bytes(), &xxh3_64(cause).to_be_bytes()]);
             let value =
@@ -217,7 +131,7 @@ impl Correction {
         let (stem, timestamp) = rest.split_last_chunk()?;
         let is_past = u64::from_be_bytes(*timestamp) > times.end().0;
         let day = Day(Day::ending(stem).ok()?.1.0 + u32::from(is_past));
-        let stem = self::key(CORRECTION_PREFIX, account, day.max(Day::of(*times.start())));
+        let stem = keys::of_day(CORRECTION_PREFIX, account, day.max(Day::of(*times.start())));
         Some(Position::of(Key::concat(&[&stem, &times.start().0.to_be_bytes()])))
     }
 
@@ -243,26 +157,13 @@ impl Correction {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_day_is_read_in_one_form_only() {
-        let day: Day = "2026-12-31".parse().unwrap();
-        assert_eq!(
-            (day.to_string(), day.end().next()),
-            ("2026-12-31".into(), Timestamp(1_798_761_600_000_000_000))
-        );
-        assert_eq!("9999-12-31".parse(), Ok(Day::LAST));
-        for text in ["20261231", "2026-2-3", "2026-02-30", "1969-12-31", "2026-12-31T00:00:00Z", ""]
-        {
-            assert!(text.parse::<Day>().is_err(), "{text}");
-        }
-    }
+    use crate::day::NANOS_PER_DAY;
 
     #[test]
     fn a_scan_of_corrections_skips_to_the_next_one_of_its_times() {
         let at = |day: u64, nanos: u64| Timestamp(day * NANOS_PER_DAY + nanos);
         let position = |day, at: Timestamp, hash: &[u8]| {
-            let stem = key(CORRECTION_PREFIX, AccountId(7), Day(day));
+            let stem = keys::of_day(CORRECTION_PREFIX, AccountId(7), Day(day));
             Position::of(Key::concat(&[&stem, &at.0.to_be_bytes(), hash]))
         };
         let times = at(5, 100)..=at(6, 100);

@@ -2,33 +2,11 @@
 
 use tally_types::{ArchiveFault, Denial, Failure};
 
-use crate::AccountId;
+use crate::{AccountId, Invalid};
 
 /// How the [refusal](crate::Clash::refusal) of a gateway ends. It travels as text, and is [premature](Invalid::is_premature).
 pub(crate) const UNKNOWN_SPAN: &str = ", and the books do not say where they end. To record that, \
     make a token for that span. Then send this again";
-
-/// Input that cannot be accepted.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{field}: {problem}")]
-pub struct Invalid {
-    /// The path of the field at fault, such as `legs[1].amount`.
-    pub field: String,
-    /// What is wrong with it.
-    pub problem: String,
-    /// Whether the field is a timestamp that a node found [too far ahead](Failure::TooFarAhead).
-    pub is_too_far_ahead: bool,
-    /// Whether the field names something that may yet come to be, so that a later copy of the request is accepted.
-    pub is_premature: bool,
-}
-
-impl Invalid {
-    /// Blames `field`.
-    pub fn new(field: impl Into<String>, problem: impl Into<String>) -> Self {
-        let (field, problem) = (field.into(), problem.into());
-        Self { field, problem, is_too_far_ahead: false, is_premature: false }
-    }
-}
 
 /// How a request differs from the first one with its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

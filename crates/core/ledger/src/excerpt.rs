@@ -4,28 +4,16 @@
 //! the same kind that has only the tenant's own legs. So an excerpt reads as any other transfer or hold does,
 //! but its legs need not sum to zero, and its payer is in none of them. It is never stored, and no write may have one.
 
-use serde::{Deserialize, Serialize};
 use tally_types::{Key, Value, Version, wire};
 
 use crate::{
-    AccountId, Currency, Invalid, Leg, Legs, Tenant, Transfer, TransferId,
-    extras::{Extras, Options},
+    Tenant, Transfer, TransferId,
     feed::Kind,
-    hold::{Adjusted, NewTerms},
+    hold::NewTerms,
     keys,
-    memo::{self, EndingMemo, IS_EXCERPT, Special},
+    memo::{self, Adjusted, EndingMemo, Extras, Membership, Memo, Options, Reversal},
     pointer,
 };
-
-/// The memo of a transfer's excerpt, after its first byte.
-#[derive(Debug, Serialize, Deserialize)]
-struct ExcerptMemo {
-    payer: AccountId,
-    legs: Vec<(AccountId, i64, String)>,
-    metadata: String,
-    extras: Extras,
-    options: Options,
-}
 
 /// The excerpt of one transfer, and which of the transfer's legs it has.
 struct Cut {
@@ -38,24 +26,24 @@ impl Cut {
     fn of(tenant: Tenant, id: TransferId, memo: &[u8]) -> Option<Self> {
         let whole = Transfer::from_memo(id, memo).ok()?;
         whole.debits().iter().find(|leg| tenant.has(leg.account))?;
-        let Extras { reference, reversal, effective_at, batch, options, .. } =
+        let Extras { reference, reversal, effective_at, batch, hold: _, outside_payer: _, options } =
             whole.extras.as_deref().cloned().unwrap_or_default();
-        let own = whole.legs().iter().filter(|leg| tenant.has(leg.account));
-        let excerpt = ExcerptMemo {
-            payer: whole.payer(),
-            legs: own.map(|leg| (leg.account, leg.amount, leg.currency.to_string())).collect(),
-            metadata: whole.metadata().into(),
-            extras: Extras {
-                reference,
-                reversal: reversal.map(|it| it.without_amounts()),
-                effective_at,
-                batch: batch.map(|it| it.without_others()),
-                ..Extras::default()
-            },
+        let extras = Extras {
+            reference,
+            reversal: reversal.map(|it| Reversal { original: it.original, allowances: Vec::new() }),
+            effective_at,
+            batch: batch.map(|it| Membership {
+                digest: [0; 16],
+                place: it.place,
+                steps: Vec::new(),
+            }),
             options: Options { two_sided: Vec::new(), ..options },
+            ..Extras::default()
         };
+        let own = whole.legs().iter().filter(|leg| tenant.has(leg.account));
+        let memo = memo::encode_excerpt(whole.payer(), own, whole.metadata(), extras);
         let is_kept = whole.legs().iter().map(|leg| tenant.has(leg.account)).collect();
-        Some(Self { memo: Value::concat(&[&[IS_EXCERPT], &wire::encode(&excerpt)]), is_kept })
+        Some(Self { memo, is_kept })
     }
 
     /// Cuts a list that has an item for each leg.
@@ -82,44 +70,37 @@ impl Tenant {
     /// step of a hold that debits one of the tenant's accounts.
     pub fn excerpt(self, key: &[u8], memo: &[u8]) -> Option<Value> {
         let (_, id, _) = keys::parse_record(key)?;
-        if !memo::is_special(memo) {
-            return Some(Cut::of(self, id, memo)?.memo);
-        }
-        let replace =
-            |held: &mut Value| Cut::of(self, id, held).inspect(|it| *held = it.memo.clone());
-        let mut special = Special::decode(memo)?;
-        match &mut special {
-            Special::Hold { transfer, .. } | Special::ImportedHold { transfer, .. } => {
-                drop(replace(transfer)?)
-            }
-            Special::Ending(ending) => replace(&mut ending.transfer)?.apply_to_ending(ending),
-            Special::EndingWith(ending, adjusted, options) => {
+        let replace = |held: &mut Value| {
+            Cut::of(self, id.clone(), held).inspect(|it| *held = it.memo.clone())
+        };
+        let mut parsed = Memo::parse(memo).ok()?;
+        match &mut parsed {
+            Memo::Transfer(_) => return Some(Cut::of(self, id, memo)?.memo),
+            Memo::Hold(hold) => drop(replace(&mut hold.transfer)?),
+            Memo::Ending(ending, adjusted, options) => {
                 let cut = replace(&mut ending.transfer)?;
                 cut.apply_to_ending(ending);
                 cut.apply_to_terms(adjusted);
                 options.over &= !ending.is_rest;
             }
-            Special::Adjustment(adjustment)
-            | Special::ImportedAdjustment { memo: adjustment, .. } => {
+            Memo::Adjustment(adjustment, _) => {
                 let cut = replace(&mut adjustment.transfer)?;
                 cut.apply_to_terms(&mut adjustment.adjusted);
                 cut.apply(&mut adjustment.captured);
                 adjustment.amounts.iter_mut().for_each(|amounts| cut.apply(amounts));
             }
-            _ => return None,
+            Memo::Change { .. } | Memo::Opening(_) | Memo::Period(_) | Memo::Pointer { .. } => {
+                return None;
+            }
         }
-        Some(special.encode())
+        Some(parsed.encode())
     }
 
     /// The excerpt of the row with the `terms` of the hold whose record has this key and memo.
     pub fn excerpt_of_terms(self, key: &[u8], memo: &[u8], terms: &[u8]) -> Option<Value> {
-        let (Special::Hold { transfer, .. } | Special::ImportedHold { transfer, .. }) =
-            Special::decode(memo)?
-        else {
-            return None;
-        };
+        let Memo::Hold(hold) = Memo::parse(memo).ok()? else { return None };
         let mut terms: NewTerms = wire::decode(terms).ok()?;
-        Cut::of(self, keys::parse_transfer(key)?.1, &transfer)?.apply(&mut terms.amounts);
+        Cut::of(self, keys::parse_transfer(key)?.1, &hold.transfer)?.apply(&mut terms.amounts);
         Some(Value::new(&wire::encode(&terms)))
     }
 
@@ -135,7 +116,7 @@ impl Tenant {
 
     /// The outsider's record that the record with this key and memo points to, if it was made with that.
     pub fn outside_target(self, key: &[u8], memo: &[u8]) -> Option<Key> {
-        let payer = pointer::target(memo).filter(|_| !pointer::backfill::is_backfilled(memo))?;
+        let payer = pointer::target(memo).filter(|_| !pointer::is_backfilled(memo))?;
         Some(keys::transfer(payer, &keys::parse_transfer(key)?.1)).filter(|it| self.may_share(it))
     }
 }
@@ -152,35 +133,6 @@ pub fn listed_at(key: &[u8], excerpt: &[u8]) -> Option<Key> {
         Kind::Transfer(transfer) | Kind::Capture { transfer, .. } => first(&transfer),
         Kind::Hold(hold) | Kind::Void(hold) => first(hold.transfer()),
         Kind::Adjustment(adjustment) => first(adjustment.before().hold().transfer()),
-        _ => None,
-    }
-}
-
-/// Reads the legs, the metadata and the extras of a transfer's excerpt.
-pub(crate) fn decode(memo: &[u8]) -> Result<(Legs, String, Extras), Invalid> {
-    let ExcerptMemo { payer, legs, metadata, extras, options } =
-        wire::decode(memo).map_err(|_| memo::malformed())?;
-    let legs = legs.into_iter().map(|(account, amount, code)| {
-        Ok(Leg { account, amount, currency: code.parse::<Currency>()? })
-    });
-    let legs = legs.collect::<Result<Legs, Invalid>>()?;
-    if legs.is_empty() || options.sweep.is_some() {
-        return Err(memo::malformed());
-    }
-    Ok((legs, metadata, Extras { outside_payer: Some(payer), options, ..extras }))
-}
-
-impl Transfer {
-    /// Whether it has only a tenant's own legs, because its payer is an outsider.
-    pub fn is_excerpt(&self) -> bool {
-        self.extras.as_ref().is_some_and(|extras| extras.outside_payer.is_some())
-    }
-
-    /// Checks that it is no excerpt, whose legs nothing has checked.
-    pub(crate) fn check_whole(&self) -> Result<(), Invalid> {
-        if self.is_excerpt() {
-            return Err(Invalid::new("legs", "are only a part of the transfer's"));
-        }
-        Ok(())
+        Kind::Opening(_) | Kind::Amendment(_) | Kind::Period(_) => None,
     }
 }

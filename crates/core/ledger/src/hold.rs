@@ -10,21 +10,21 @@ mod terms;
 
 use std::{sync::Arc, time::Duration};
 
-use tally_types::{Action, Map, Record, Request, Response, Timestamp, Transaction};
+use tally_types::{Action, Map, Request, Response, Timestamp, Transaction};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::terms::{Adjusted, NewTerms};
+pub(crate) use self::terms::NewTerms;
 pub use self::{
     adjustment::Adjustment,
-    ending::{Capture, CaptureOptions, HoldEnding, MAX_CAPTURES, Portion},
+    ending::{Capture, HoldEnding, MAX_CAPTURES, Portion},
     terms::HoldTerms,
 };
 use crate::{
-    Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged, Transfer, TransferId,
-    imported::ImportedLife,
-    keys,
-    memo::{self, Special},
-    pointer, retry,
+    Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged, Transfer, TransferId, keys,
+    memo::{HoldMemo, ImportedLife, Memo},
+    pointer,
+    receipt::record,
+    retry,
 };
 
 /// The longest that a hold can last.
@@ -105,12 +105,13 @@ impl Hold {
         }
     }
 
-    fn memo(&self) -> Special {
-        let (lasts, transfer) = (self.lasts, self.transfer.memo());
-        match self.first_expiry {
-            Some(first_expiry) => Special::ImportedHold { lasts, transfer, first_expiry },
-            None => Special::Hold { lasts, transfer },
-        }
+    fn memo(&self) -> Memo<'_> {
+        let Self { transfer, lasts, first_expiry } = self;
+        Memo::Hold(HoldMemo {
+            lasts: *lasts,
+            transfer: transfer.memo(),
+            first_expiry: *first_expiry,
+        })
     }
 
     /// The request that places it.
@@ -144,20 +145,15 @@ impl Hold {
         self.total(taken.iter()).collect()
     }
 
-    pub(crate) fn from_memo(id: TransferId, lasts: Duration, memo: &[u8]) -> Result<Self, Invalid> {
-        Self::new(Transfer::from_memo(id, memo)?, lasts)
+    /// The hold that a capture, a void or an adjustment quotes.
+    fn quoted(id: TransferId, lasts: Duration, transfer: &[u8]) -> Result<Self, Invalid> {
+        Self::new(Transfer::from_memo(id, transfer)?, lasts)
     }
 
     /// Reads the memo of a hold's own record.
-    pub(crate) fn of(id: TransferId, memo: Special) -> Result<Self, Invalid> {
-        match memo {
-            Special::Hold { lasts, transfer } => Self::from_memo(id, lasts, &transfer),
-            Special::ImportedHold { lasts, transfer, first_expiry } => {
-                let life = ImportedLife { lasts, first_expiry };
-                Self::imported(Transfer::from_memo(id, &transfer)?, life)
-            }
-            _ => Err(memo::malformed()),
-        }
+    pub(crate) fn read(id: TransferId, memo: HoldMemo) -> Result<Self, Invalid> {
+        let HoldMemo { lasts, transfer, first_expiry } = memo;
+        Ok(Self { first_expiry, ..Self::quoted(id, lasts, &transfer)? })
     }
 }
 
@@ -181,12 +177,8 @@ impl Placed {
     /// Reads the answer to [`Transfer::find_request`]: `None` unless the id is that of a hold.
     pub fn found(id: &TransferId, response: Response) -> Result<Option<Self>, Error> {
         let Some(record) = record(response)? else { return Ok(None) };
-        let Some(memo @ (Special::Hold { .. } | Special::ImportedHold { .. })) =
-            Special::decode(&record.memo)
-        else {
-            return Ok(None);
-        };
-        let hold = Hold::of(id.clone(), memo).or(Err(Error::Unintelligible))?;
+        let Ok(Memo::Hold(memo)) = Memo::parse(&record.memo) else { return Ok(None) };
+        let hold = Hold::read(id.clone(), memo).or(Err(Error::Unintelligible))?;
         let receipt = hold.transfer.receipt_from(&record)?;
         Ok(Some(Self { hold, receipt }))
     }
@@ -273,12 +265,5 @@ impl HoldState {
             Self::Voided(_) => "voided",
             Self::Expired => "expired",
         }
-    }
-}
-
-pub(crate) fn record(response: Response) -> Result<Option<Record>, Error> {
-    match response {
-        Response::Record(record) => Ok(record),
-        _ => Err(Error::Unintelligible),
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A [`Decline`] takes ids without running their request. Its one operation is always refused, so it can change
 //! no row. It leaves the very records that the request left, so nothing that reads records can tell.
-//! A decline of format 9 got its [pointers](pointer::backfill::Pointer) later, and each of those is a write of its own here too.
+//! A decline of format 9 got its [pointers](crate::pointer::Pointer) later, and each of those is a write of its own here too.
 //!
 //! A [capped sweep](capped_sweep) keeps the amount that was asked for, and moves no more than it once did.
 //!
@@ -13,34 +13,24 @@
 
 mod origin;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Key, Op, Outcome, Record, Refusal, Request, Timestamp,
     Transaction, Value,
 };
 
 pub use self::origin::{Origin, Source};
+pub use crate::memo::ImportedLife;
 use crate::{
     AccountId, Adjustment, Error, HoldEnding, Invalid, Placed, Transfer, batch,
-    cross_check::ledger_ops,
     keys::{self, Step},
-    memo::{self, Special},
-    pointer, sweep,
+    memo::{self, Memo},
+    write::Write,
 };
 
 /// More than the memo of any request.
 const MAX_MEMO_BYTES: usize = 384 << 10;
-
-/// What an imported hold or adjustment does about the hold's expiry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ImportedLife {
-    /// How long the hold lasts in these books, from this write on.
-    pub lasts: Duration,
-    /// The expiry that it had in the other books at this point, which is what a retry is told.
-    pub first_expiry: Timestamp,
-}
 
 /// The outcome of a request that was declined, or that found nothing to change.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,11 +39,6 @@ pub struct Decline {
     outcome: Outcome,
     /// The key and the memo of each record that has this outcome. The first is no pointer.
     records: Vec<(Key, Value)>,
-}
-
-/// Whether a record only stands for an id that another record has claimed.
-fn is_claimed(memo: &[u8]) -> bool {
-    pointer::target(memo).is_some() || sweep::is_claimed_closing(memo)
 }
 
 impl Decline {
@@ -65,20 +50,22 @@ impl Decline {
 
     /// Whether the transaction of such a record left no other.
     pub fn stands_alone(key: &Key, record: &Record) -> bool {
-        !is_claimed(&record.memo)
-            && ledger_ops(key, &record.memo).is_ok_and(|(ops, batched)| {
-                batched.is_none() && !ops.iter().any(|op| op.action.is_claim())
+        !Write::is_companion(&record.memo)
+            && Write::of(key, &record.memo).is_ok_and(|write| {
+                !write.ops().iter().any(|op| op.action.is_claim()) && write.into_batched().is_none()
             })
     }
 
     /// Checks that these are all the records of one request, and that each can be read.
     pub fn new(outcome: Outcome, mut records: Vec<(Key, Value)>) -> Result<Self, Invalid> {
-        records.sort_by_key(|(key, memo)| (is_claimed(memo), key.clone()));
-        let (own, claimed) = records.split_at(records.partition_point(|it| !is_claimed(&it.1)));
+        records.sort_by_key(|(key, memo)| (Write::is_companion(memo), key.clone()));
+        let (own, claimed) =
+            records.split_at(records.partition_point(|it| !Write::is_companion(&it.1)));
         let (mut batched, mut claims) = (Vec::new(), Vec::new());
         for (key, memo) in own {
-            let (ops, member) = ledger_ops(key, memo)?;
-            batched.extend(member);
+            let write = Write::of(key, memo)?;
+            let ops = write.ops();
+            batched.extend(write.into_batched());
             claims.extend(
                 ops.iter()
                     .filter_map(|op| Some((op.key.clone(), op.action.claimed_memo()?.clone()))),
@@ -173,11 +160,10 @@ pub fn is_closing_sweep(transfer: &Transfer) -> bool {
 
 /// Whether the capture that has this record was sent with `over`, and whether it was of all that was left.
 pub fn capture_as_sent(record: &Record) -> Result<(bool, bool), Error> {
-    match Special::decode(&record.memo) {
-        Some(Special::Ending(memo)) => Ok((false, memo.is_rest)),
-        Some(Special::EndingWith(memo, _, options)) => Ok((options.over, memo.is_rest)),
-        _ => Err(Error::Unintelligible),
-    }
+    let Ok(Memo::Ending(memo, _, options)) = Memo::parse(&record.memo) else {
+        return Err(Error::Unintelligible);
+    };
+    Ok((options.over, memo.is_rest))
 }
 
 /// If a transaction is a capped sweep, that sweep as it was asked for.
@@ -194,15 +180,16 @@ fn uncapped(transaction: &Transaction) -> Option<(Transfer, i64)> {
 #[inline]
 pub fn is_imported(transaction: &Transaction) -> bool {
     has_other_ops(transaction)
-        || memo::is_special(&transaction.memo)
-            && matches!(
-                Special::decode(&transaction.memo),
-                Some(
-                    Special::ImportedHold { .. }
-                        | Special::ImportedAdjustment { .. }
-                        | Special::Pointer { .. }
-                )
-            )
+        || Memo::parse(&transaction.memo).is_ok_and(|memo| match memo {
+            Memo::Hold(hold) => hold.first_expiry.is_some(),
+            Memo::Adjustment(_, life) => life.is_some(),
+            Memo::Pointer { .. } => true,
+            Memo::Transfer(_)
+            | Memo::Ending(..)
+            | Memo::Change { .. }
+            | Memo::Opening(_)
+            | Memo::Period(_) => false,
+        })
 }
 
 /// Whether it is a decline or a capped sweep, whose operations are not those that its memo stands for.
@@ -216,8 +203,11 @@ pub(crate) fn ordinary(transaction: &Transaction) -> Option<Request> {
     Some(DataRequest::Commit(uncapped(transaction)?.0.transaction().into()).into())
 }
 
-/// Checks that such a write is, byte for byte, what this module builds.
-pub(crate) fn admit(transaction: &Transaction) -> Result<(), Invalid> {
+/// Checks that such a write is, byte for byte, what this module builds. A capped sweep must be one that `admit_ordinary` passes.
+pub(crate) fn admit(
+    transaction: &Transaction,
+    admit_ordinary: fn(&Request) -> Result<(), Invalid>,
+) -> Result<(), Invalid> {
     let honest = match transaction.given_refusal() {
         Some(outcome) => {
             let claims = transaction.ops.iter();
@@ -234,7 +224,7 @@ pub(crate) fn admit(transaction: &Transaction) -> Result<(), Invalid> {
                 sweep = Transfer::closing(id, sweep.payer(), to.account, to.currency)?
                     .with_effective_at(date)?;
             } else {
-                crate::admit(&DataRequest::Commit(sweep.transaction().into()).into())?;
+                admit_ordinary(&DataRequest::Commit(sweep.transaction().into()).into())?;
             }
             sweep.transaction().measured(most, Timestamp::MAX)
         }

@@ -42,7 +42,7 @@ use std::ops::RangeInclusive;
 
 use tally_types::{DIRECTORY_PREFIX, Key, Position, Span};
 
-use crate::{AccountId, AccountName, Reference, TransferId, actions};
+use crate::{AccountId, AccountName, Day, Reference, TransferId};
 
 /// The first byte of the keys of accounts and records.
 pub const PREFIX: u8 = 1;
@@ -52,6 +52,8 @@ pub const METADATA_PREFIX: u8 = 2;
 pub const REFERENCE_PREFIX: u8 = 3;
 /// The first byte of the keys of allowances.
 pub const ALLOWANCE_PREFIX: u8 = 4;
+/// The first byte of the keys of [actions](crate::actions) on accounts.
+pub(crate) const ACTION_PREFIX: u8 = 5;
 /// The first byte of the keys of names.
 pub const NAME_PREFIX: u8 = 6;
 /// The first byte of the keys of [`OpeningTerms`](crate::OpeningTerms).
@@ -203,7 +205,7 @@ pub fn census() -> Key {
     Key::new(&[PROVENANCE_PREFIX, 0])
 }
 
-/// The rows of all [`OldCapture`](crate::pointer::backfill::OldCapture)s.
+/// The rows of all [`OldCapture`](crate::backfill::OldCapture)s.
 pub fn old_captures() -> Span {
     let [start, end] = [2, 3].map(|kind| Position::of(Key::new(&[PROVENANCE_PREFIX, kind])));
     Span { start, end }
@@ -214,7 +216,7 @@ pub fn is_of_clients(key: &[u8]) -> bool {
     !matches!(
         key,
         [] | [REFERENCE_PREFIX]
-            | [DIRECTORY_PREFIX | actions::PREFIX | NAMESPACES_PREFIX | PROVENANCE_PREFIX, ..]
+            | [DIRECTORY_PREFIX | ACTION_PREFIX | NAMESPACES_PREFIX | PROVENANCE_PREFIX, ..]
     )
 }
 
@@ -395,4 +397,9 @@ pub fn first_account_from(position: &Position) -> Option<AccountId> {
     } else {
         id.checked_add(1).map(AccountId)
     }
+}
+
+/// The key of an account's tally for a day, or the start of those of its corrections.
+pub(crate) fn of_day(prefix: u8, account: AccountId, day: Day) -> Key {
+    Key::concat(&[&[prefix], &account.0.to_be_bytes(), &day.to_bytes()])
 }

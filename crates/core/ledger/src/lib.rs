@@ -58,6 +58,18 @@
 //! [`keys`] has the layout. Holds and amendments add no check to a transfer, because a leg already
 //! expects an open account and stays above the minimum.
 //!
+//! # Layers
+//!
+//! Each module imports only from those above it in this table, or from its own row, and a test keeps out circles.
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `ids`, `keys`, `account`, `leg`, `day`, `receipt` | Values, and where they lie |
+//! | `memo` | The bytes by which a record says what it is of. No other module looks into them |
+//! | `transfer`, `hold`, `change`, `opening`, `period`, `pointer`, `batch` | One kind of write each: its rules and its transaction |
+//! | `write` | All kinds as one `enum` |
+//! | `admit`, `premise`, `feed`, `actions`, `tenant`, `cross_check` | What must treat every kind, by a match on that |
+//!
 //! # Example
 //!
 //! Account 1 pays account 2 five dollars, and the client retries.
@@ -107,18 +119,22 @@ mod account;
 pub mod actions;
 mod admit;
 mod audit;
+pub mod backfill;
 mod batch;
 mod change;
 pub mod cross_check;
 mod cursor;
 pub mod dates;
+mod day;
 mod error;
 pub mod excerpt;
-mod extras;
 pub mod feed;
 mod hold;
+mod ids;
 pub mod imported;
+mod invalid;
 pub mod keys;
+mod leg;
 mod memo;
 pub mod metadata;
 mod name;
@@ -127,15 +143,15 @@ mod period;
 pub mod pointer;
 mod premise;
 mod receipt;
+mod reference;
 mod retry;
-mod reversal;
 mod sequence;
 mod statement;
-mod sweep;
 mod tag;
 mod tenant;
 mod transfer;
 pub mod user_keys;
+mod write;
 
 pub use account::*;
 pub use admit::*;
@@ -145,13 +161,15 @@ pub use batch::{
 };
 pub use change::*;
 pub use cursor::{Cursor, Listing, Start};
-pub use dates::Day;
+pub use day::Day;
 pub use error::*;
-pub use extras::{Reference, TransferKey, check_new_date, wrong_unit};
 pub use hold::*;
-pub use memo::END_OF_METADATA;
-pub use name::{AccountName, NameEntry};
-pub use opening::{AccountSpec, Opening, OpeningTerms, PICKED_IDS};
+pub use ids::{AccountId, AccountName, MAX_ID_BYTES, Reference, TransferId, TransferKey};
+pub use invalid::Invalid;
+pub use leg::{Leg, MAX_LEGS};
+pub use memo::{CaptureOptions, Change, END_OF_METADATA, OpeningTerms};
+pub use name::NameEntry;
+pub use opening::{AccountSpec, Opening, PICKED_IDS};
 pub use period::PeriodClosing;
 pub use premise::*;
 pub use receipt::*;

@@ -4,58 +4,9 @@
 //! account's [`Opening`](crate::Opening) writes. It never changes, so whoever has seen it may keep it
 //! for good. Transfers are stored by number, and a name costs them nothing.
 
-use std::{fmt, str::FromStr};
-
-use serde::{Deserialize, Serialize};
 use tally_types::{Head, Key, Position, Span, Value};
 
-use crate::{AccountId, Error, Invalid, MAX_ID_BYTES, keys};
-
-/// The user's own name for an account, such as `customer/7f3a/usd`. Names are compared byte for byte.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String")]
-pub struct AccountName(String);
-
-impl AccountName {
-    /// The name as text.
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-impl TryFrom<String> for AccountName {
-    type Error = Invalid;
-
-    /// Takes any text of 1 to [`MAX_ID_BYTES`] bytes that has no control characters.
-    fn try_from(text: String) -> Result<Self, Invalid> {
-        check_label("name", &text).map(|()| Self(text))
-    }
-}
-
-impl FromStr for AccountName {
-    type Err = Invalid;
-
-    fn from_str(text: &str) -> Result<Self, Invalid> {
-        text.to_owned().try_into()
-    }
-}
-
-impl fmt::Display for AccountName {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(&self.0)
-    }
-}
-
-/// Checks text that users choose, and that goes into the key of an index.
-pub(crate) fn check_label(field: &str, text: &str) -> Result<(), Invalid> {
-    if !(1..=MAX_ID_BYTES).contains(&text.len()) {
-        return Err(Invalid::new(field, format!("must be 1 to {MAX_ID_BYTES} bytes long")));
-    }
-    if text.contains(char::is_control) {
-        return Err(Invalid::new(field, "must have no control characters"));
-    }
-    Ok(())
-}
+use crate::{AccountId, AccountName, Error, Invalid, ids::check_label, keys};
 
 /// An entry of the index of names.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,7 +7,6 @@
 
 use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Head, Op, Outcome, Refusal, Request, Response, Timestamp,
     Transaction, Value, wire,
@@ -15,11 +14,9 @@ use tally_types::{
 
 use crate::{
     Account, AccountId, AccountName, Currency, Difference, Error, Invalid, NameEntry, NewAccount,
-    State, TransferId,
-    actions::Operation,
-    check_metadata,
+    OpeningTerms, State, TransferId, check_metadata,
     keys::{self, Step},
-    memo::{self, Special},
+    memo::{Memo, OpeningMemo},
     metadata, row_value,
 };
 
@@ -116,17 +113,6 @@ fn check_terms(allow_negative: bool, credit_limit: i64, metadata: &str) -> Resul
     check_metadata(metadata)
 }
 
-/// What an account was opened with, and its own row does not keep. This never changes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpeningTerms {
-    /// Its name.
-    pub name: Option<AccountName>,
-    /// The [namespace](keys::name) of its name.
-    pub namespace: Option<AccountId>,
-    /// Its first credit limit.
-    pub credit_limit: i64,
-}
-
 impl OpeningTerms {
     /// Reads the row at [`keys::terms`]. An account that has the default terms has no such row.
     pub fn from_head(head: &Head) -> Result<Self, Error> {
@@ -154,15 +140,6 @@ pub struct Opening {
     pub metadata: String,
 }
 
-/// The memo of an opening. The account is in the record's key.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct OpeningMemo {
-    currency: String,
-    allow_negative: bool,
-    terms: OpeningTerms,
-    metadata: String,
-}
-
 impl From<NewAccount> for Opening {
     fn from(NewAccount { id, currency, allow_negative }: NewAccount) -> Self {
         AccountSpec { currency, allow_negative, ..AccountSpec::default() }.opening(id, None)
@@ -170,7 +147,7 @@ impl From<NewAccount> for Opening {
 }
 
 impl Opening {
-    pub(crate) fn from_memo(id: AccountId, memo: OpeningMemo) -> Result<Self, Invalid> {
+    pub(crate) fn read(id: AccountId, memo: OpeningMemo) -> Result<Self, Invalid> {
         let OpeningMemo { currency, allow_negative, terms, metadata } = memo;
         let OpeningTerms { name, namespace, credit_limit } = terms;
         check_terms(allow_negative, credit_limit, &metadata)?;
@@ -181,18 +158,9 @@ impl Opening {
     /// The opening that a transaction or a record with this id and memo stands for, if any.
     #[inline]
     pub fn of(key: &[u8], memo: &[u8]) -> Option<Self> {
-        if !memo::is_special(memo) {
-            return None;
-        }
+        let Memo::Opening(memo) = Memo::parse(memo).ok()? else { return None };
         let (account, _, Some(Step::Open)) = keys::parse_record(key)? else { return None };
-        let Special::Opening(memo) = Special::decode(memo)? else { return None };
-        Self::from_memo(account, memo).ok()
-    }
-
-    /// What the action log keeps of it. That is nothing, unless it lets the account go below zero.
-    pub(crate) fn operation(&self) -> Option<Operation> {
-        let credit_limit = (!self.allow_negative).then_some(self.credit_limit);
-        (credit_limit != Some(0)).then_some(Operation::Open { account: self.id, credit_limit })
+        Self::read(account, memo).ok()
     }
 
     /// The transaction that it stands for.
@@ -218,7 +186,7 @@ impl Opening {
         if !self.metadata.is_empty() {
             ops.push(create(keys::metadata(self.id), Value::new(self.metadata.as_bytes()), 0));
         }
-        let memo = Special::Opening(OpeningMemo {
+        let memo = Memo::Opening(OpeningMemo {
             currency: self.currency.to_string(),
             allow_negative: self.allow_negative,
             terms,
@@ -255,6 +223,7 @@ impl Opening {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::actions::Operation;
 
     #[test]
     fn specimens() {

@@ -13,10 +13,10 @@ use tally_types::{
 };
 
 use crate::{
-    AccountId, AsOf, Day, Difference, Error, Invalid, Reason, Receipt, Status, TransferId, hold,
+    AccountId, AsOf, Day, Difference, Error, Invalid, Reason, Receipt, Status, TransferId,
     keys::{self, PERIOD_PREFIX, Step},
-    memo::Special,
-    receipt::Blame,
+    memo::Memo,
+    receipt::{self, Blame},
 };
 
 fn row() -> Key {
@@ -53,7 +53,7 @@ impl PeriodClosing {
         let put = Action::Put { value: Value::new(&self.through.to_bytes()), minimum: 0 };
         Transaction {
             id: keys::step(Self::ACCOUNT, &self.id, Step::Period),
-            memo: Special::Period(self.through).encode(),
+            memo: Memo::Period(self.through).encode(),
             ops: vec![while_open(self.through, put)],
             scanned: None,
         }
@@ -79,7 +79,7 @@ impl PeriodClosing {
 
     /// Reads the answer to [`Self::request`]. To find the day closed already is success.
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
-        let record = hold::record(response)?.ok_or(Error::Unintelligible)?;
+        let record = receipt::record(response)?.ok_or(Error::Unintelligible)?;
         match record.outcome {
             _ if record.memo != self.transaction().memo => {
                 Err(Error::IdConflict(Difference::Period))

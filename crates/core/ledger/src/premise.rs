@@ -8,18 +8,16 @@
 use tally_types::{DataRequest, Head, Request, Response, Timestamp, When};
 
 use crate::{
-    Account, Adjustment, Amendment, HoldEnding, HoldTerms, Invalid, PeriodClosing, Placed, Status,
-    Transfer, TransferKey, batch, imported, keys,
-    memo::{self, Special},
-    pointer::backfill::Pointer,
+    Account, Amendment, HoldEnding, HoldTerms, Invalid, PeriodClosing, Placed, Status, Transfer,
+    TransferKey, batch, imported, keys, memo::TransferMemo, pointer::Pointer, write::Write,
 };
 
 /// What must be looked up before a write from a client that is not trusted may run.
 #[derive(Debug)]
-pub struct Premise(Write);
+pub struct Premise(Assumed);
 
 #[derive(Debug)]
-enum Write {
+enum Assumed {
     /// A capture, a void or an adjustment.
     OfHold(HoldTerms),
     /// The same, of a hold that has been adjusted.
@@ -42,10 +40,10 @@ impl Premise {
                 imported::ordinary(transaction).as_ref().map(Self::of).unwrap_or_default()
             }
             Request::Data(DataRequest::Commit(transaction))
-                if memo::is_special(&transaction.memo) || memo::has_extras(&transaction.memo) =>
+                if TransferMemo::of(&transaction.memo).is_none_or(TransferMemo::has_extras) =>
             {
                 batch::records(transaction)
-                    .filter_map(|(key, memo)| Self::of_memo(key, memo))
+                    .filter_map(|(key, memo)| Self::of_record(key, memo))
                     .flat_map(|premise| [premise.of_terms(), Some(premise)])
                     .flatten()
                     .collect()
@@ -55,34 +53,23 @@ impl Premise {
     }
 
     fn of_terms(&self) -> Option<Self> {
-        let Write::OfHold(terms) = &self.0 else { return None };
-        terms.adjusted_at().map(|_| Self(Write::OfTerms(terms.clone())))
+        let Assumed::OfHold(terms) = &self.0 else { return None };
+        terms.adjusted_at().map(|_| Self(Assumed::OfTerms(terms.clone())))
     }
 
-    fn of_memo(key: &[u8], memo: &[u8]) -> Option<Self> {
-        const ADMITTED: &str = "it was admitted";
-        let (account, id, _) = keys::parse_record(key)?;
-        Some(Self(match Special::decode(memo) {
-            Some(Special::Opening(_)) => return None,
-            Some(Special::Pointer { .. }) => Write::Pointer(Pointer::of(key, memo)?),
-            Some(Special::Hold { transfer, .. } | Special::ImportedHold { transfer, .. }) => {
-                return Self::of_memo(key, &transfer);
-            }
-            Some(it @ (Special::Ending(_) | Special::EndingWith(..))) => {
-                Write::OfHold(HoldEnding::of(id, it).expect(ADMITTED).terms().clone())
-            }
-            Some(Special::Period(through)) => Write::Period(PeriodClosing { id, through }),
-            Some(it @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. })) => {
-                Write::OfHold(Adjustment::of(it).expect(ADMITTED).before().clone())
-            }
-            Some(Special::Change { .. }) => {
-                Write::Amendment(Amendment::from_memo(account, id, memo).expect(ADMITTED))
-            }
-            None => {
-                let transfer = Transfer::from_memo(id, memo).expect(ADMITTED);
-                transfer.reverses()?;
-                Write::Reversal(transfer)
-            }
+    fn of_record(key: &[u8], memo: &[u8]) -> Option<Self> {
+        // A general transaction that has no transfer lies under an id of another kind.
+        keys::parse_record(key)?;
+        let reversal = |it: Transfer| it.reverses().is_some().then_some(Assumed::Reversal(it));
+        Some(Self(match Write::of(key, memo).expect("it was admitted") {
+            Write::Transfer(transfer) => reversal(transfer)?,
+            Write::Hold(hold) => reversal(hold.transfer().clone())?,
+            Write::Ending(ending) => Assumed::OfHold(ending.terms().clone()),
+            Write::Adjustment(adjustment) => Assumed::OfHold(adjustment.before().clone()),
+            Write::Amendment(amendment) => Assumed::Amendment(amendment),
+            Write::Period(closing) => Assumed::Period(closing),
+            Write::Pointer(pointer) => Assumed::Pointer(pointer),
+            Write::Opening { .. } | Write::Claimed => return None,
         }))
     }
 
@@ -90,18 +77,18 @@ impl Premise {
     /// unnamed capture lies under a key of its own.
     pub fn requests(&self) -> Vec<Request> {
         match &self.0 {
-            Write::OfHold(terms) => {
+            Assumed::OfHold(terms) => {
                 let held = terms.hold().transfer();
                 vec![Transfer::find_request(held.payer(), held.id())]
             }
-            Write::OfTerms(terms) => {
+            Assumed::OfTerms(terms) => {
                 let (held, at) = (terms.hold().transfer(), terms.adjusted_at().unwrap_or_default());
                 vec![HoldTerms::request(held.payer(), held.id(), When::At(at))]
             }
-            Write::Pointer(pointer) => vec![pointer.find_target()],
-            Write::Period(_) => vec![PeriodClosing::clock_request()],
-            Write::Amendment(amendment) => vec![Account::request(amendment.account(), When::Now)],
-            Write::Reversal(reversal) => {
+            Assumed::Pointer(pointer) => vec![pointer.find_target()],
+            Assumed::Period(_) => vec![PeriodClosing::clock_request()],
+            Assumed::Amendment(amendment) => vec![Account::request(amendment.account(), When::Now)],
+            Assumed::Reversal(reversal) => {
                 let TransferKey { payer, id } = original_of(reversal);
                 vec![Transfer::find_request(*payer, id), HoldEnding::find_capture(*payer, id)]
             }
@@ -114,31 +101,31 @@ impl Premise {
             return Ok(());
         }
         let problem = match self.0 {
-            Write::OfHold(_) => "quotes no hold that was placed",
-            Write::OfTerms(_) => "quotes no adjustment that was made",
-            Write::Pointer(_) => "points to no decline that has this account",
-            Write::Period(_) => "closes a day that has not ended",
-            Write::Amendment(_) => "does not suit the account",
-            Write::Reversal(_) => "quotes no transfer that committed",
+            Assumed::OfHold(_) => "quotes no hold that was placed",
+            Assumed::OfTerms(_) => "quotes no adjustment that was made",
+            Assumed::Pointer(_) => "points to no decline that has this account",
+            Assumed::Period(_) => "closes a day that has not ended",
+            Assumed::Amendment(_) => "does not suit the account",
+            Assumed::Reversal(_) => "quotes no transfer that committed",
         };
         Err(Invalid::new("memo", problem))
     }
 
     fn is_borne_out(&self, response: Response) -> bool {
         match &self.0 {
-            Write::OfHold(terms) => {
+            Assumed::OfHold(terms) => {
                 let placed = Placed::found(terms.hold().transfer().id(), response).ok().flatten();
                 let held = placed.filter(|placed| placed.receipt.status == Status::Committed);
                 held.is_some_and(|it| {
                     it.terms().hold == terms.hold && it.receipt.timestamp == terms.since
                 })
             }
-            Write::Pointer(pointer) => {
+            Assumed::Pointer(pointer) => {
                 matches!(response, Response::Record(Some(it)) if pointer.is_of_decline(&it))
             }
-            Write::Period(closing) => closing.check_has_ended(&response).is_ok(),
-            Write::OfTerms(terms) => terms.as_read(response).as_ref() == Ok(terms),
-            Write::Amendment(amendment) => {
+            Assumed::Period(closing) => closing.check_has_ended(&response).is_ok(),
+            Assumed::OfTerms(terms) => terms.as_read(response).as_ref() == Ok(terms),
+            Assumed::Amendment(amendment) => {
                 let Response::Row { head: Head { row: Some(row), .. }, .. } = response else {
                     return false;
                 };
@@ -146,7 +133,7 @@ impl Premise {
                 let account = Account::from_row(amendment.account(), &row, Timestamp::MAX);
                 account.is_ok_and(|it| amendment.suits(&it))
             }
-            Write::Reversal(reversal) => {
+            Assumed::Reversal(reversal) => {
                 let found = Transfer::found(&original_of(reversal).id, response).ok().flatten();
                 let found = found.filter(|(_, receipt)| receipt.status == Status::Committed);
                 found

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tally_types::{Outcome, Record, Refusal, Timestamp};
+use tally_types::{Outcome, Record, Refusal, Response, Timestamp};
 
 use crate::{AccountId, Error, Invalid, State, parse_row_value};
 
@@ -194,5 +194,13 @@ impl Reason {
 impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.pad(self.as_str())
+    }
+}
+
+/// Reads the answer to a commit or to a look-up.
+pub(crate) fn record(response: Response) -> Result<Option<Record>, Error> {
+    match response {
+        Response::Record(record) => Ok(record),
+        _ => Err(Error::Unintelligible),
     }
 }

@@ -5,12 +5,12 @@
 //! Counting commutes, as credits do, so the transfers that share a tag never wait for each other. And like
 //! an account's history, a long list splits off into ranges of its own, and moves to the archive.
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tally_types::{Action, Expect, Key, Op, Timestamp, Version};
+use tally_types::{Key, Timestamp, Version};
 
-use crate::{Error, Invalid, Transfer, TransferKey, keys, name::check_label};
+use crate::{Error, Invalid, TransferKey, ids::check_label, keys};
 
 /// The most tags that a transfer or a hold can have.
 pub const MAX_TAGS: usize = 8;
@@ -62,46 +62,6 @@ impl fmt::Display for Tag {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.pad(&self.0)
     }
-}
-
-impl Transfer {
-    /// Gives it up to [`MAX_TAGS`] distinct tags. Like metadata, they are no part of its identity. The
-    /// captures of a hold have the hold's.
-    pub fn with_tags(mut self, tags: Vec<Tag>) -> Result<Self, Invalid> {
-        check(&tags)?;
-        if tags != self.tags() {
-            self.extras.get_or_insert_default().options.tags = tags;
-        }
-        Ok(self)
-    }
-
-    /// Its tags, in the order that they were given.
-    pub fn tags(&self) -> &[Tag] {
-        self.extras.as_ref().map_or(&[], |extras| &extras.options.tags)
-    }
-
-    /// The operations that add it to a `list` of each of its tags. Only the `deadline` can refuse them.
-    pub(crate) fn tagging(&self, list: Tagged, deadline: Timestamp) -> impl Iterator<Item = Op> {
-        self.tags().iter().map(move |tag| Op {
-            key: tag.key(list),
-            expect: Expect::Anything,
-            action: Action::AddBefore { delta: 1, deadline },
-        })
-    }
-}
-
-/// The same for an atomic batch, whose transfers have these `ids`: one operation for each tag.
-pub(crate) fn batch_tagging(transfers: &[Transfer], ids: &[Key]) -> Vec<Op> {
-    let mut uses = BTreeMap::<_, Vec<_>>::new();
-    for (transfer, id) in transfers.iter().zip(ids) {
-        transfer.tags().iter().for_each(|tag| uses.entry(tag).or_default().push((1, id.clone())));
-    }
-    let ops = uses.into_iter().map(|(tag, additions)| Op {
-        key: tag.key(Tagged::Transfers),
-        expect: Expect::Anything,
-        action: Action::AddEach(additions.into()),
-    });
-    ops.collect()
 }
 
 pub(crate) fn check(tags: &[Tag]) -> Result<(), Invalid> {

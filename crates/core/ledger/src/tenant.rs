@@ -32,8 +32,12 @@ pub use self::{
     namespaces::{Clash, Given, Namespaces},
 };
 use crate::{
-    AccountId, Adjustment, Hold, HoldEnding, Invalid, Opening, actions, keys, memo::Special,
+    AccountId, Invalid, Opening,
+    actions::{self, Operation},
+    keys,
+    memo::TransferMemo,
     user_keys::KeyRange,
+    write::Write,
 };
 
 /// A span of accounts that a caller is confined to. As text it is like `1000-1999`, with both ends included.
@@ -224,19 +228,13 @@ impl Tenant {
 
     /// A void touches no payee, but a hold in favour of an outsider is not the tenant's to give up, or to lower.
     fn changes_foreign_hold(self, transaction: &Transaction) -> bool {
-        let is_foreign =
-            |hold: &Hold| hold.transfer().legs().iter().any(|leg| !self.has(leg.account));
-        match Special::decode(&transaction.memo) {
-            Some(memo @ (Special::Ending(_) | Special::EndingWith(..))) => {
-                keys::parse_record(&transaction.id)
-                    .and_then(|(_, id, _)| HoldEnding::from_memo(id, memo).ok()?)
-                    .is_none_or(|ending| is_foreign(ending.hold()))
-            }
-            Some(Special::Adjustment(memo)) => {
-                Adjustment::from_memo(memo).ok().is_none_or(|it| is_foreign(it.before().hold()))
-            }
-            _ => false,
+        let Transaction { id, memo, .. } = transaction;
+        if TransferMemo::of(memo).is_some() {
+            return false;
         }
+        let Ok(write) = Write::of(id, memo) else { return true };
+        let held = write.quoted_terms().map_or(&[][..], |terms| terms.hold().transfer().legs());
+        held.iter().any(|leg| !self.has(leg.account))
     }
 
     fn covers(self, span: &Span) -> bool {
@@ -289,5 +287,22 @@ impl FromStr for Tenant {
 impl fmt::Display for Tenant {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}-{}", self.first, self.last)
+    }
+}
+
+/// Stands between a token's role and its span.
+const OF_ACCOUNTS: &str = " of accounts ";
+
+impl Operation {
+    /// The making of a token with this `role`, which may be confined to a `tenant`.
+    pub fn create_token(name: String, role: &str, tenant: Option<Tenant>) -> Self {
+        let scope = tenant.map(|tenant| format!("{OF_ACCOUNTS}{tenant}")).unwrap_or_default();
+        Self::CreateToken { name, role: format!("{role}{scope}") }
+    }
+
+    /// The tenant of the token that it makes, if any.
+    pub(crate) fn tenant(&self) -> Option<Tenant> {
+        let Self::CreateToken { role, .. } = self else { return None };
+        role.split_once(OF_ACCOUNTS)?.1.parse().ok()
     }
 }

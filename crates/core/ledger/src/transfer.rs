@@ -1,128 +1,33 @@
 //! Transfers: their rules, and their outcomes.
 
-use std::{borrow::Cow, fmt, sync::Arc};
+mod dating;
+mod extras;
+mod reversal;
+pub(crate) mod rows;
+mod sweep;
+mod tags;
 
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use std::{borrow::Cow, sync::Arc};
+
 use tally_types::{
-    Action, DataRequest, Expect, Op, Record, Request, Response, SmallBytes, Timestamp, Transaction,
-    Value,
+    Action, DataRequest, Op, Outcome, Record, Request, Response, Timestamp, Transaction, Value,
 };
 
+pub use self::extras::{check_new_date, wrong_unit};
 use crate::{
-    AccountId, Currency, Difference, Error, HoldEnding, Invalid, Receipt, State, Status, Tagged,
-    batch::{self, Membership},
-    excerpt,
-    extras::Extras,
-    keys::{self, Step},
-    memo, metadata, pointer,
+    AccountId, Currency, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged,
+    TransferId, keys,
+    leg::{self, Legs},
+    memo::{self, Extras, Membership, TransferMemo, TransferParts},
+    metadata, pointer,
     receipt::Blame,
-    retry, row_value,
+    retry,
 };
 
-/// The most legs that a transfer can have.
-pub const MAX_LEGS: usize = 4096;
-/// The longest transfer id, in bytes.
-pub const MAX_ID_BYTES: usize = 128;
 /// The longest metadata, in bytes.
 pub const MAX_METADATA_BYTES: usize = 16 << 10;
 
-/// A transfer's idempotency key, which the client chooses. It is unique among the transfers and
-/// holds that debit an account.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct TransferId(SmallBytes<38>);
-
-impl TransferId {
-    /// Takes any text of 1 to [`MAX_ID_BYTES`] bytes.
-    pub fn new(id: &str) -> Result<Self, Invalid> {
-        if !(1..=MAX_ID_BYTES).contains(&id.len()) {
-            return Err(Invalid::new("id", format!("must be 1 to {MAX_ID_BYTES} bytes long")));
-        }
-        Ok(Self(SmallBytes::new(id.as_bytes())))
-    }
-
-    /// The id as text.
-    pub fn as_str(&self) -> &str {
-        str::from_utf8(&self.0).expect("an id is made from text")
-    }
-
-    /// The id as bytes.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl TryFrom<String> for TransferId {
-    type Error = Invalid;
-
-    fn try_from(id: String) -> Result<Self, Invalid> {
-        Self::new(&id)
-    }
-}
-
-impl From<TransferId> for String {
-    fn from(id: TransferId) -> Self {
-        id.as_str().into()
-    }
-}
-
-impl fmt::Display for TransferId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(self.as_str())
-    }
-}
-
-impl fmt::Debug for TransferId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        fmt::Debug::fmt(self.as_str(), f)
-    }
-}
-
-/// One account's part in a transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Leg {
-    /// The account.
-    pub account: AccountId,
-    /// In minor units; negative for a debit.
-    pub amount: i64,
-    /// Must be the account's.
-    pub currency: Currency,
-}
-
-impl Leg {
-    /// A leg in the default currency.
-    pub fn new(account: AccountId, amount: i64) -> Self {
-        Self { account, amount, currency: Currency::USD }
-    }
-
-    fn canonical_place(&self) -> (bool, AccountId, i64) {
-        (self.amount >= 0, self.account, self.amount)
-    }
-
-    pub(crate) fn op(&self) -> Op {
-        self.doing(Action::Add(self.amount))
-    }
-
-    /// An operation that needs the account open, and in this currency.
-    pub(crate) fn doing(&self, action: Action) -> Op {
-        Op {
-            key: keys::account(self.account),
-            expect: Expect::Value(row_value(self.currency, State::Open)),
-            action,
-        }
-    }
-
-    /// As [`Self::doing`], but the account may be frozen.
-    pub(crate) fn forcing(&self, action: Action) -> Op {
-        let values = [State::Open, State::Frozen].map(|state| row_value(self.currency, state));
-        Op { key: keys::account(self.account), expect: Expect::Either(values.into()), action }
-    }
-}
-
-pub(crate) type Legs = SmallVec<[Leg; 3]>;
-
-/// A valid double-entry transfer: 2 to [`MAX_LEGS`] legs on at least two accounts, which sum
+/// A valid double-entry transfer: 2 to [`MAX_LEGS`](crate::MAX_LEGS) legs on at least two accounts, which sum
 /// to zero in each currency. A leg may be zero. An account may be in several legs, each of which
 /// is an entry of its own, and its credits then come before its debits.
 ///
@@ -142,7 +47,7 @@ impl Transfer {
     /// Checks the rules. The legs may come in any order, and an error counts them in that order.
     pub fn new(id: TransferId, legs: impl IntoIterator<Item = Leg>) -> Result<Self, Invalid> {
         let mut legs: Legs = legs.into_iter().collect();
-        let has_repeats = check(&legs)?;
+        let has_repeats = leg::check(&legs)?;
         legs.sort_unstable_by_key(Leg::canonical_place);
         Ok(Self { id, legs, metadata: String::new(), has_repeats, extras: None })
     }
@@ -251,7 +156,7 @@ impl Transfer {
     }
 
     /// The same sweep, with legs of this amount.
-    fn moving(mut self, amount: i64) -> Self {
+    pub(crate) fn moving(mut self, amount: i64) -> Self {
         (self.legs[0].amount, self.legs[1].amount) = (-amount, amount);
         self
     }
@@ -268,20 +173,17 @@ impl Transfer {
 
     pub(crate) fn memo(&self) -> Value {
         match self.extras {
-            None => memo::encode(&self.legs, &self.metadata),
+            None => memo::encode_plain(&self.legs, &self.metadata),
             Some(_) => self.memo_in(None),
         }
     }
 
     /// Its memo, as part of this `batch` or of none. Where it was found plays no part.
     pub(crate) fn memo_in(&self, batch: Option<Membership>) -> Value {
-        let mut plain = memo::encode(&self.asked_legs(), &self.metadata);
-        if self.is_sweep() {
-            plain = Value::concat(&[&plain, &self.legs[1].amount.to_le_bytes()]);
-        }
         let own = self.extras.as_deref().cloned().unwrap_or_default();
-        let extras = Extras { batch, hold: None, ..own };
-        if extras == Extras::default() { plain } else { memo::extend(&extras, &plain) }
+        let (extras, swept) =
+            (Extras { batch, hold: None, ..own }, self.is_sweep().then(|| self.legs[1].amount));
+        memo::encode_transfer(&self.asked_legs(), &self.metadata, &extras, swept)
     }
 
     /// Its preconditions, then `op` of each leg, and then the operations of its date.
@@ -317,13 +219,14 @@ impl Transfer {
     fn ops_by_row(&self) -> Vec<(Op, Blame)> {
         let (blames, first_leg) = (Vec::from_iter(self.blames()), self.preconditions().len());
         let mut ops = Vec::new();
-        for (op, first) in batch::join_own(self) {
+        for (op, first) in rows::join_own(self) {
             let leg = first.checked_sub(first_leg).and_then(|place| self.legs.get(place));
-            let op = match (op.action, leg) {
-                (Action::AddEach(all), Some(leg)) if self.is_forced() => {
-                    leg.forcing(Action::Force(all))
-                }
-                (action, _) => Op { action, ..op },
+            let op = if let Some(leg) = leg.filter(|_| self.is_forced())
+                && let Action::AddEach(all) = op.action
+            {
+                leg.forcing(Action::Force(all))
+            } else {
+                op
             };
             ops.push((op, blames[first]));
         }
@@ -370,17 +273,14 @@ impl Transfer {
     pub fn receipt(&self, response: Response) -> Result<Receipt, Error> {
         retry::refuse_if_new(&response, || self.fitness())?;
         let record = pointer::own_record(self.payer(), response)?;
-        if memo::is_special(&record.memo) {
-            return Err(Error::IdConflict(Difference::Kind));
-        }
-        if self.extras.is_some() || memo::has_extras(&record.memo) {
-            let first = Self::from_memo(self.id.clone(), &record.memo);
+        let memo = TransferMemo::of(&record.memo).ok_or(Error::IdConflict(Difference::Kind))?;
+        if self.extras.is_some() || memo.has_extras() {
+            let first = Self::read(self.id.clone(), memo);
             let first = first.or(Err(Error::Unintelligible))?;
             self.check_repeats(&first)?;
             return first.receipt_from(&record);
         }
-        let (legs, _) = memo::decode(&record.memo).ok_or(Error::Unintelligible)?;
-        if legs == self.legs {
+        if memo.plain_legs().ok_or(Error::Unintelligible)? == self.legs {
             self.receipt_from(&record)
         } else {
             Err(Error::IdConflict(Difference::Legs))
@@ -412,53 +312,6 @@ impl Transfer {
         DataRequest::Find(keys::transfer(payer, id)).into()
     }
 
-    /// Reads the answer to [`Self::find_request`]: `None` also if the id is that of a hold. A capture's
-    /// decline for [`Reason::HoldExpired`](crate::Reason) must go through [`HoldEnding::explain`].
-    pub fn found(id: &TransferId, response: Response) -> Result<Option<(Self, Receipt)>, Error> {
-        let Response::Record(record) = response else { return Err(Error::Unintelligible) };
-        let Some(record) = record else { return Ok(None) };
-        if let Some((ending, receipt)) = HoldEnding::from_record(id.clone(), &record)?
-            && let Some(capture) = ending.named()
-        {
-            return Ok(Some((capture, receipt)));
-        }
-        Self::under_own_id(id.clone(), &record)
-    }
-
-    /// Reads any record of the ledger: `None` unless it is a transfer, or a capture that committed.
-    pub fn from_record(key: &[u8], record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
-        match keys::parse_record(key).ok_or(Error::Unintelligible)? {
-            (_, id, None) => Self::under_own_id(id, record),
-            (_, id, Some(Step::Capture)) => Self::captured(id, record),
-            (
-                _,
-                _,
-                Some(Step::Void | Step::Period | Step::Adjustment | Step::Change | Step::Open),
-            ) => Ok(None),
-        }
-    }
-
-    fn captured(id: TransferId, record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
-        let ending = HoldEnding::from_record(id, record)?;
-        Ok(ending.and_then(|(ending, receipt)| ending.captured(receipt)))
-    }
-
-    fn under_own_id(id: TransferId, record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
-        if memo::is_special(&record.memo) {
-            return Self::captured(id, record);
-        }
-        let transfer = Self::from_memo(id, &record.memo).or(Err(Error::Unintelligible))?;
-        let receipt = transfer.receipt_from(record)?;
-        match transfer.sweep().filter(|_| receipt.swept.is_none()) {
-            Some(_) if transfer.is_needless_closing(&receipt) => Ok(None),
-            // A closing names no amount.
-            Some(declined) if declined.closes => Ok(Some((transfer.moving(0), receipt))),
-            // A sweep may be measured before another row declines it.
-            Some(declined) => Ok(Some((transfer.moving(declined.most), receipt))),
-            None => Ok(Some((transfer, receipt))),
-        }
-    }
-
     /// Reads the record of a transaction whose operations are as [`Self::ops`] makes them, or of
     /// the batch that the transfer's memo names.
     pub(crate) fn receipt_from(&self, record: &Record) -> Result<Receipt, Error> {
@@ -483,23 +336,23 @@ impl Transfer {
     }
 
     /// The transfer that a transaction or a record with this memo stands for.
-    pub fn from_memo(id: TransferId, mut memo: &[u8]) -> Result<Self, Invalid> {
-        if let Some(memo) = memo.strip_prefix(&[memo::IS_EXCERPT]) {
-            let (legs, metadata, extras) = excerpt::decode(memo)?;
-            return Ok(Self {
-                id,
-                legs,
-                metadata,
-                has_repeats: false,
-                extras: Some(extras.into()),
-            });
-        }
-        let mut extras = memo::take_extras(&mut memo)?;
+    pub fn from_memo(id: TransferId, memo: &[u8]) -> Result<Self, Invalid> {
+        Self::read(id, TransferMemo::of(memo).ok_or_else(memo::malformed)?)
+    }
+
+    /// The same, for a memo that is known to be a transfer's.
+    pub(crate) fn read(id: TransferId, memo: TransferMemo) -> Result<Self, Invalid> {
+        let (legs, metadata, mut extras, swept) = match memo.parts()? {
+            TransferParts::Whole { legs, metadata, extras, swept } => {
+                (legs, metadata, extras, swept)
+            }
+            TransferParts::Excerpt { legs, metadata, extras } => {
+                return Ok(Self { id, legs, metadata, has_repeats: false, extras: Some(extras) });
+            }
+        };
         extras.as_deref().map_or(Ok(()), Extras::check)?;
         let sweep = extras.as_mut().and_then(|extras| extras.options.sweep.take());
-        let swept = sweep.map(|_| memo::take_swept(&mut memo)).transpose()?;
-        let (legs, metadata) = memo::decode(memo).ok_or_else(memo::malformed)?;
-        let has_repeats = check(&legs)?;
+        let has_repeats = leg::check(&legs)?;
         if !legs.is_sorted_by_key(Leg::canonical_place) {
             return Err(Invalid::new(
                 "legs",
@@ -528,47 +381,18 @@ pub(crate) fn check_metadata(metadata: &str) -> Result<(), Invalid> {
     }
 }
 
-/// Checks the rules, and returns whether an account is in several legs.
-fn check(legs: &[Leg]) -> Result<bool, Invalid> {
-    if !(2..=MAX_LEGS).contains(&legs.len()) {
-        return Err(Invalid::new("legs", format!("there must be 2 to {MAX_LEGS}")));
+impl Membership {
+    /// The transfer's receipt. One transfer gets the reason for a decline.
+    fn receipt(&self, transfer: &Transfer, record: &Record) -> Result<Receipt, Error> {
+        let (payer, timestamp) = (transfer.payer(), record.timestamp);
+        let Outcome::Refused { op, why } = &record.outcome else {
+            return Ok(Receipt::new(payer, timestamp, Status::Committed));
+        };
+        let (step, why) = why.step();
+        let status = match self.steps.iter().position(|own| *own == (*op, step)) {
+            Some(own) => transfer.blames().nth(own).ok_or(Error::Unintelligible)?.decline(why)?,
+            None => Status::Declined { account: payer, reason: Reason::BatchDeclined },
+        };
+        Ok(Receipt::new(payer, timestamp, status))
     }
-
-    let mut sorted = Legs::from_slice(legs);
-    sorted.sort_unstable_by_key(|leg| leg.account);
-    let has_repeats = sorted.windows(2).any(|pair| pair[0].account == pair[1].account);
-    if has_repeats {
-        let mut accounts = sorted.chunk_by(|a, b| a.account == b.account);
-        accounts.try_for_each(|own| check_account(own, legs))?;
-    }
-
-    sorted.sort_unstable_by_key(|leg| leg.currency);
-    for group in sorted.chunk_by(|a, b| a.currency == b.currency) {
-        let sum: i128 = group.iter().map(|leg| i128::from(leg.amount)).sum();
-        if sum != 0 {
-            let problem = format!("the {} amounts sum to {sum}, not zero", group[0].currency);
-            return Err(Invalid::new("legs", problem));
-        }
-    }
-    Ok(has_repeats)
-}
-
-/// Checks the legs that one account has among `all`.
-#[cold]
-fn check_account(own: &[Leg], all: &[Leg]) -> Result<(), Invalid> {
-    let Leg { account, currency, .. } = own[0];
-    let sum = |part: fn(i64, i64) -> i64| {
-        own.iter().try_fold(0, |sum, leg| part(leg.amount, 0).checked_add(sum))
-    };
-    let problem = if own.len() == all.len() {
-        "is in every leg"
-    } else if own.iter().any(|leg| leg.currency != currency) {
-        "is given two currencies"
-    } else if sum(i64::min).and(sum(i64::max)).is_none() {
-        "is moved by more than 64 bits"
-    } else {
-        return Ok(());
-    };
-    let index = all.iter().rposition(|leg| leg.account == account).unwrap_or_default();
-    Err(Invalid::new(format!("legs[{index}].account"), format!("account {account} {problem}")))
 }

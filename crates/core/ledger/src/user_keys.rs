@@ -26,8 +26,8 @@ pub mod keys;
 
 pub use admit::admit;
 pub use builder::TransactionBuilder;
+pub(crate) use commit::keys_written;
 pub use commit::{Commit, Ending, may_have_written};
-pub(crate) use commit::{DIGEST_SUFFIX_BYTES, KeysWritten, keys_written};
 pub use keys::KeyRange;
 
 /// The longest key, in bytes.

@@ -1,4 +1,4 @@
-//! One node's part in the [migration of books of format 9](tally_ledger::pointer::backfill).
+//! One node's part in the [migration of books of format 9](tally_ledger::backfill).
 //!
 //! This file is the gate, at which requests wait. The node also follows the scan, or runs it (`scan.rs`).
 
@@ -9,8 +9,9 @@ mod scan;
 use std::{fmt, sync::Arc, time::Duration};
 
 use tally_ledger::{
-    Error, keys,
-    pointer::backfill::{self, Need, Progress},
+    Error,
+    backfill::{self, Need, Progress},
+    keys,
 };
 use tally_types::{Contents, Failure, Request, Response, Timestamp};
 use tokio::{

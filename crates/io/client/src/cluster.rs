@@ -75,7 +75,7 @@ pub trait Cluster {
         None
     }
 
-    /// Waits for the index of [old captures](tally_ledger::pointer::backfill::OldCapture), if this is a node's gateway and a scan of
+    /// Waits for the index of [old captures](tally_ledger::backfill::OldCapture), if this is a node's gateway and a scan of
     /// the time above `after` needs that. Returns a timestamp at which the index is whole, unless the scan can do without it.
     fn old_captures_at(
         &self,

@@ -1,4 +1,4 @@
-//! The pointers that the [backfill](tally_ledger::pointer::backfill) has given to declines of format 9.
+//! The pointers that the [backfill](tally_ledger::backfill) has given to declines of format 9.
 //!
 //! Each is a commit of its own, which neither the feed nor its decline's record shows.
 
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tally_client::{AccountId, Client, Cluster, Error, Via, When};
-use tally_ledger::pointer::backfill::{Pointer, Progress};
+use tally_ledger::{backfill::Progress, pointer::Pointer};
 use tally_types::{Key, Record, Response};
 
 use super::lines::PARALLEL_LOOKUPS;

@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, de::IgnoredAny};
 use tally_client::{AtomicBatch, Invalid, Timestamp};
-use tally_ledger::{MAX_LEGS, imported::Decline, pointer::backfill::Pointer};
+use tally_ledger::{MAX_LEGS, imported::Decline, pointer::Pointer};
 use tally_types::{Key, Outcome, Value, wire};
 
 use super::line::{Line, Write};

@@ -12,7 +12,7 @@ use tally_client::{
 use tally_ledger::{
     check_new_date,
     imported::{Decline, ImportedLife, closing_sweep},
-    pointer::backfill::Pointer,
+    pointer::Pointer,
 };
 use tally_server::proto;
 

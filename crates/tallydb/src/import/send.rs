@@ -4,7 +4,7 @@ use tally_client::{
     AccountId, AccountSpec, AtomicBatch, Client, Cluster, Error, Hold, Invalid, Portion, Reason,
     Receipt, Status, Timestamp, Transfer, TransferKey, Via, When,
 };
-use tally_ledger::{imported::capped_sweep, metadata_request, pointer::backfill::is_backfilled};
+use tally_ledger::{imported::capped_sweep, metadata_request, pointer::is_backfilled};
 use tally_types::Response;
 
 use super::{

@@ -246,3 +246,62 @@ fn the_shipped_binary_has_no_planted_bugs() {
     let types = tree.lines().find(|line| line.starts_with("tally_types ")).unwrap();
     assert!(!types.contains("testhooks"), "{types}");
 }
+
+/// The top modules of the ledger, each with its text and that of its children, less their comments and tests.
+fn ledger_modules() -> BTreeMap<String, String> {
+    let (root, mut modules) = (crates().join("core/ledger/src"), BTreeMap::<_, String>::new());
+    for (path, text) in sources(&root) {
+        let top = path.strip_prefix(&root).unwrap().iter().next().unwrap().to_str().unwrap();
+        let code = text.lines().take_while(|line| !["#[cfg(test)]", "#[test]"].contains(line));
+        let code = code.map(|line| line.split("//").next().unwrap_or_default());
+        let module = modules.entry(top.trim_end_matches(".rs").to_owned()).or_default();
+        module.extend(code.flat_map(|line| [line, "\n"]));
+    }
+    modules
+}
+
+/// The names that `code` takes from the root of its crate.
+fn imported_names(code: &str) -> Vec<String> {
+    let mut names = Vec::new();
+    for rest in code.split("crate::").skip(1) {
+        let Some(list) = rest.strip_prefix('{') else {
+            names.extend(identifiers(rest).next().map(String::from));
+            continue;
+        };
+        let mut depth = 0;
+        for item in list.split(';').next().unwrap_or_default().split(',') {
+            if depth == 0 {
+                names.extend(identifiers(item.trim()).next().map(String::from));
+            }
+            depth += item.matches('{').count() as i32 - item.matches('}').count() as i32;
+        }
+    }
+    names.retain(|name| !name.is_empty());
+    names
+}
+
+#[test]
+fn the_ledgers_modules_import_each_other_in_no_circle() {
+    let mut modules = ledger_modules();
+    modules.remove("lib");
+    let home = |name: &String| {
+        let defines = |code: &str| {
+            let kinds = ["struct", "enum", "const", "fn", "type"];
+            let starts = kinds.iter().flat_map(|it| ["pub", "pub(crate)"].map(|to| (to, it)));
+            let mut starts = starts.map(|(visibility, kind)| format!("{visibility} {kind} {name}"));
+            starts.any(|it| code.lines().any(|line| line.starts_with(&it) && has_word(line, &it)))
+        };
+        let module = modules.get_key_value(name).or(modules.iter().find(|it| defines(it.1)));
+        module.unwrap_or_else(|| panic!("no module defines {name}")).0
+    };
+    let imports = modules.iter().map(|(module, code)| {
+        (module, Vec::from_iter(imported_names(code).iter().map(home).filter(|it| *it != module)))
+    });
+    let mut left = BTreeMap::from_iter(imports);
+    while let Some((&lowest, _)) =
+        left.iter().find(|it| !it.1.iter().any(|it| left.contains_key(it)))
+    {
+        left.remove(lowest);
+    }
+    assert!(left.is_empty(), "these are in a circle, or import from one: {left:?}");
+}

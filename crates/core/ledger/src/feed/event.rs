@@ -3,9 +3,8 @@
 use tally_types::{Committed, CommittedBody, Timestamp};
 
 use crate::{
-    Account, AccountId, Adjustment, Amendment, Error, Hold, HoldEnding, Invalid, MAX_ID_BYTES,
-    NewAccount, Opening, PeriodClosing, Transfer, keys,
-    memo::{self, Special},
+    Account, AccountId, Adjustment, Amendment, Error, Hold, Invalid, MAX_ID_BYTES, NewAccount,
+    Opening, PeriodClosing, Transfer, keys, memo, write::Write,
 };
 
 /// One change in the feed.
@@ -90,7 +89,12 @@ impl Event {
         match &self.kind {
             Kind::Transfer(transfer) => transfer.place_in_batch(),
             Kind::Amendment(_) => Some(u32::MAX),
-            _ => None,
+            Kind::Hold(_)
+            | Kind::Capture { .. }
+            | Kind::Adjustment(_)
+            | Kind::Void(_)
+            | Kind::Opening(_)
+            | Kind::Period(_) => None,
         }
     }
 
@@ -114,10 +118,7 @@ impl Event {
                     opening.name.as_ref().map_or(0, |name| name.as_str().len())
                         + opening.metadata.len()
                 }
-                Kind::Amendment(amendment) => match amendment.change() {
-                    crate::Change::Metadata(text) => amendment.id().as_bytes().len() + text.len(),
-                    _ => amendment.id().as_bytes().len(),
-                },
+                Kind::Amendment(it) => it.id().as_bytes().len() + it.new_metadata().len(),
             }
     }
 }
@@ -128,34 +129,29 @@ impl Kind {
         match self {
             Self::Transfer(transfer) => Some(transfer),
             Self::Hold(hold) => Some(hold.transfer()),
-            _ => None,
+            Self::Capture { .. }
+            | Self::Adjustment(_)
+            | Self::Void(_)
+            | Self::Opening(_)
+            | Self::Amendment(_)
+            | Self::Period(_) => None,
         }
     }
 
     pub(crate) fn of_record(key: &[u8], memo: &[u8]) -> Result<Self, Invalid> {
-        let (account, id, _) = keys::parse_record(key).ok_or_else(memo::malformed)?;
-        if !memo::is_special(memo) {
-            return Ok(Self::Transfer(Transfer::from_memo(id, memo)?));
-        }
-        Ok(match Special::decode(memo).ok_or_else(memo::malformed)? {
-            memo @ (Special::Hold { .. } | Special::ImportedHold { .. }) => {
-                Self::Hold(Hold::of(id, memo)?)
-            }
-            Special::Period(through) => Self::Period(PeriodClosing { id, through }),
-            memo @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. }) => {
-                Self::Adjustment(Adjustment::of(memo)?.into())
-            }
-            ending @ (Special::Ending(_) | Special::EndingWith(..)) => {
-                let ending = HoldEnding::of(id, ending)?;
-                match ending.transfer() {
-                    Some(transfer) => Self::Capture { transfer, is_final: ending.is_final() },
-                    None => Self::Void(ending.terms().as_adjusted()),
-                }
-            }
-            Special::Change { .. } => Self::Amendment(Amendment::from_memo(account, id, memo)?),
-            Special::Opening(opening) => Self::Opening(Opening::from_memo(account, opening)?),
+        Ok(match Write::of(key, memo)? {
+            Write::Transfer(transfer) => Self::Transfer(transfer),
+            Write::Hold(hold) => Self::Hold(hold),
+            Write::Ending(ending) => match ending.transfer() {
+                Some(transfer) => Self::Capture { transfer, is_final: ending.is_final() },
+                None => Self::Void(ending.terms().as_adjusted()),
+            },
+            Write::Adjustment(adjustment) => Self::Adjustment(adjustment.into()),
+            Write::Amendment(amendment) => Self::Amendment(amendment),
+            Write::Opening { opening, .. } => Self::Opening(opening),
+            Write::Period(closing) => Self::Period(closing),
             // A window drops these.
-            Special::Pointer { .. } => return Err(memo::malformed()),
+            Write::Pointer(_) | Write::Claimed => return Err(memo::malformed()),
         })
     }
 }

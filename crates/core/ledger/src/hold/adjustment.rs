@@ -19,9 +19,8 @@ use super::{
 };
 use crate::{
     Difference, Error, Invalid, Leg, Reason, Receipt, TransferId,
-    imported::ImportedLife,
     keys::{self, Step},
-    memo::{self, AdjustmentMemo, Special},
+    memo::{self, AdjustmentMemo, ImportedLife, Memo},
     receipt::Blame,
 };
 
@@ -124,15 +123,7 @@ impl Adjustment {
     }
 
     /// Reads the memo of an adjustment's record.
-    pub(crate) fn of(memo: Special) -> Result<Self, Invalid> {
-        match memo {
-            Special::Adjustment(memo) => Self::from_memo(memo),
-            Special::ImportedAdjustment { memo, life } => Self::from_memo(memo)?.imported(life),
-            _ => Err(memo::malformed()),
-        }
-    }
-
-    pub(crate) fn from_memo(memo: AdjustmentMemo) -> Result<Self, Invalid> {
+    pub(crate) fn read(memo: AdjustmentMemo, life: Option<ImportedLife>) -> Result<Self, Invalid> {
         let AdjustmentMemo {
             hold,
             since,
@@ -144,15 +135,15 @@ impl Adjustment {
             now_lasts,
             captured,
         } = memo;
-        let before = HoldTerms::quoted(Hold::from_memo(hold, lasts, &transfer)?, since, adjusted)?;
+        let before = HoldTerms::quoted(Hold::quoted(hold, lasts, &transfer)?, since, adjusted)?;
         amounts.as_ref().map_or(Ok(()), |amounts| before.hold.check_amounts(amounts))?;
         if captured.len() != before.hold.transfer.legs().len() {
             return Err(memo::malformed());
         }
-        Self { before, id, amounts, lasts: now_lasts, captured, life: None }.checked()
+        Self { before, id, amounts, lasts: now_lasts, captured, life }.checked()
     }
 
-    fn memo(&self) -> Special {
+    fn memo(&self) -> Memo<'_> {
         let Self { before, id, amounts, lasts, captured, life } = self.clone();
         let HoldTerms { hold, since, adjusted, .. } = before;
         let memo = AdjustmentMemo {
@@ -166,10 +157,7 @@ impl Adjustment {
             now_lasts: lasts,
             captured,
         };
-        match life {
-            Some(life) => Special::ImportedAdjustment { memo, life },
-            None => Special::Adjustment(memo),
-        }
+        Memo::Adjustment(memo, life)
     }
 
     /// Both ids together can be too long for a record's key, which therefore has their digest.
@@ -256,12 +244,8 @@ impl Adjustment {
 
     /// Reads any record: `None` unless it is that of an adjustment.
     pub fn from_record(record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
-        let Some(memo @ (Special::Adjustment(_) | Special::ImportedAdjustment { .. })) =
-            Special::decode(&record.memo)
-        else {
-            return Ok(None);
-        };
-        let adjustment = Self::of(memo).or(Err(Error::Unintelligible))?;
+        let Ok(Memo::Adjustment(memo, life)) = Memo::parse(&record.memo) else { return Ok(None) };
+        let adjustment = Self::read(memo, life).or(Err(Error::Unintelligible))?;
         let blames = adjustment.ops().into_iter().map(|(_, blame)| blame);
         let payer = adjustment.before.hold.transfer.payer();
         let receipt = Receipt::from_record(record, payer, blames)?;

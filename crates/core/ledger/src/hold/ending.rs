@@ -23,18 +23,16 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tally_types::{
     Action, DataRequest, Expect, Key, Op, Record, Request, Response, Timestamp, Transaction, When,
 };
 
 use super::{Hold, HoldTerms, Placed, done_by, record, terms::leg_field};
 use crate::{
-    AccountId, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged, Transfer,
-    TransferId, check_metadata,
-    extras::{Extras, check_new_date},
+    AccountId, CaptureOptions, Difference, Error, Invalid, Leg, Reason, Receipt, Status, Tagged,
+    Transfer, TransferId, check_metadata, check_new_date,
     keys::{self, Allowance, Step},
-    memo::{self, EndingMemo, Special},
+    memo::{Adjusted, EndingMemo, Extras, Memo},
     metadata, pointer,
     receipt::Blame,
     retry,
@@ -88,19 +86,6 @@ impl Capture {
             Self::Partial(id) | Self::Final(id) => Some(id),
         }
     }
-}
-
-/// What a capture may have besides its amounts. A retry must have the same `over` and `force`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CaptureOptions {
-    /// Lets a final capture move more than is left of the hold. The excess is judged as a debit.
-    pub over: bool,
-    /// As for a [forced transfer](Transfer::forced). The hold must still be in force.
-    pub force: bool,
-    /// In place of the hold's.
-    pub metadata: Option<String>,
-    /// Its business date.
-    pub effective_at: Option<Timestamp>,
 }
 
 impl CaptureOptions {
@@ -256,31 +241,26 @@ impl HoldEnding {
         (!is_for_rows).then_some(leg)
     }
 
-    /// `id` is the one in the record's key. `None` unless the memo is that of a capture or a void.
-    pub(crate) fn from_memo(id: TransferId, memo: Special) -> Result<Option<Self>, Invalid> {
-        let (memo, adjusted, options) = match memo {
-            Special::Ending(memo) => (memo, None, CaptureOptions::default()),
-            Special::EndingWith(memo, adjusted, options) => (memo, adjusted, options),
-            _ => return Ok(None),
-        };
+    /// Reads the memo of a capture or a void. `id` is the one in the record's key.
+    pub(crate) fn read(
+        id: TransferId,
+        memo: EndingMemo,
+        adjusted: Option<Adjusted>,
+        options: CaptureOptions,
+    ) -> Result<Self, Invalid> {
         let EndingMemo { hold, since, lasts, transfer, amounts, is_final, is_rest } = memo;
         let capture = Capture::new(hold.is_some().then(|| id.clone()), is_final)?;
-        let hold = Hold::from_memo(hold.unwrap_or(id), lasts, &transfer)?;
+        let hold = Hold::quoted(hold.unwrap_or(id), lasts, &transfer)?;
         hold.check_amounts(&amounts)?;
         let void = HoldTerms::quoted(hold, since, adjusted)?.void();
         if amounts == void.amounts && capture == Capture::Unnamed && !is_rest {
-            return Ok(Some(void));
+            return Ok(void);
         }
         let ending = Self { amounts, capture, is_rest, options, ..void }.checked()?;
-        ending.exceeded().map_or(Ok(Some(ending)), |leg| Err(not_within(&Portion::Whole, &leg)))
+        ending.exceeded().map_or(Ok(ending), |leg| Err(not_within(&Portion::Whole, &leg)))
     }
 
-    /// As [`Self::from_memo`], for a memo that is known to be of an ending.
-    pub(crate) fn of(id: TransferId, memo: Special) -> Result<Self, Invalid> {
-        Self::from_memo(id, memo)?.ok_or_else(memo::malformed)
-    }
-
-    fn memo(&self) -> Special {
+    fn memo(&self) -> Memo<'_> {
         let HoldTerms { hold: Hold { transfer, lasts, .. }, since, adjusted, .. } = &self.terms;
         let memo = EndingMemo {
             hold: self.capture.id().map(|_| transfer.id().clone()),
@@ -291,10 +271,7 @@ impl HoldEnding {
             is_final: self.is_final(),
             is_rest: self.is_rest,
         };
-        if adjusted.is_none() && self.options == CaptureOptions::default() {
-            return Special::Ending(memo);
-        }
-        Special::EndingWith(memo, adjusted.clone(), self.options.clone())
+        Memo::Ending(memo, adjusted.clone(), self.options.clone())
     }
 
     /// The hold that it belongs to, as that was placed.
@@ -544,23 +521,17 @@ impl HoldEnding {
 
     /// Reads any record, as a scan finds it: `None` unless it is that of a capture or a void.
     pub fn scanned(key: &[u8], record: &Record) -> Result<Option<(Self, Receipt)>, Error> {
-        match keys::parse_record(key) {
-            Some((_, id, _)) if memo::is_special(&record.memo) => Self::from_record(id, record),
-            _ => Ok(None),
-        }
+        let Some((_, id, _)) = keys::parse_record(key) else { return Ok(None) };
+        Self::from_record(id, record)
     }
 
     pub(crate) fn from_record(
         id: TransferId,
         record: &Record,
     ) -> Result<Option<(Self, Receipt)>, Error> {
-        if !memo::is_special(&record.memo) {
-            return Ok(None);
-        }
-        let memo = Special::decode(&record.memo).ok_or(Error::Unintelligible)?;
-        let Some(ending) = Self::from_memo(id, memo).or(Err(Error::Unintelligible))? else {
-            return Ok(None);
-        };
+        let memo = Memo::parse(&record.memo).or(Err(Error::Unintelligible))?;
+        let Memo::Ending(memo, adjusted, options) = memo else { return Ok(None) };
+        let ending = Self::read(id, memo, adjusted, options).or(Err(Error::Unintelligible))?;
         let blames = ending.ops().into_iter().map(|(_, blame)| blame);
         let receipt = Receipt::from_record(record, ending.hold().transfer.payer(), blames)?;
         let receipt = receipt.forced_if(ending.options.force);

@@ -16,6 +16,7 @@ use super::{Hold, Placed};
 use crate::{
     Error, Invalid, Leg, Transfer,
     keys::{self, Allowance},
+    memo::Adjusted,
     receipt::Blame,
 };
 
@@ -27,15 +28,6 @@ pub struct HoldTerms {
     pub(crate) adjusted: Option<Adjusted>,
     /// Set only in [the answer](super::Adjustment::answer_at) to an imported adjustment.
     pub(super) first_expiry: Option<Timestamp>,
-}
-
-/// What the last adjustment made of a hold.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Adjusted {
-    at: Timestamp,
-    /// One for each of the hold's legs.
-    pub amounts: Vec<i64>,
-    expires: Timestamp,
 }
 
 /// The value of the row of a hold's terms. It is made before its own timestamp is known.

@@ -7,20 +7,14 @@
 //! So the id in the namespace decides the outcome under both kinds of token. If the common id is another commit's, the
 //! unconfined caller cannot claim. It leaves a *fence* in the namespace instead, and only then is it told `duplicate`.
 
-use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Record, Request, Timestamp, Transaction, Value,
-};
+use tally_types::{Action, DataRequest, Expect, Key, Op, Record, Request, Timestamp, Transaction};
 
 use super::Tenant;
 use crate::{
     AccountId,
-    user_keys::{DIGEST_SUFFIX_BYTES, keys},
+    memo::general::{self, Seal},
+    user_keys::keys,
 };
-
-/// What a claim's memo has before the digest. It has no count of keys, which only the commit's own record may have.
-const CLAIM: u8 = 0;
-/// What a fence's memo has before the timestamp of the commit that has the common id.
-const FENCE: u8 = 1;
 
 /// The two places where the record of such a commit may lie.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +25,7 @@ pub struct CommitIds {
     pub namespaced: Key,
     tenant: Tenant,
     /// The end of the commit's memo, by which a copy is known.
-    digest: Value,
+    seal: Seal,
 }
 
 impl CommitIds {
@@ -51,8 +45,8 @@ impl CommitIds {
         }
         let writes = ops.iter().filter(|op| op.action != Action::Check);
         let tenant = Tenant::of_keys(writes.map(|op| keys::parse_row(&op.key).unwrap_or(&[])))?;
-        let digest = Value::new(memo.last_chunk::<DIGEST_SUFFIX_BYTES>()?);
-        Some(Self { common: id.clone(), namespaced: tenant.namespaced(id), tenant, digest })
+        let seal = *general::seal(memo)?;
+        Some(Self { common: id.clone(), namespaced: tenant.namespaced(id), tenant, seal })
     }
 
     /// The transaction that a tenant's copy runs as.
@@ -62,7 +56,7 @@ impl CommitIds {
 
     /// The transaction that an unconfined caller's copy runs as.
     pub fn for_unconfined(&self, mut sent: Transaction) -> Transaction {
-        let action = Action::ClaimId(Value::concat(&[&[CLAIM], &self.digest]));
+        let action = Action::ClaimId(general::claim(&self.seal));
         sent.ops.push(Op { key: self.namespaced.clone(), expect: Expect::Anything, action });
         sent
     }
@@ -72,25 +66,23 @@ impl CommitIds {
         // A transaction needs an operation, and this one always passes.
         let key = keys::prefixed(self.tenant.key_prefix().as_bytes());
         let ops = vec![Op { key, expect: Expect::Anything, action: Action::Check }];
-        let memo = Value::concat(&[&[FENCE], &rival.timestamp.0.to_be_bytes()]);
+        let memo = general::fence(rival.timestamp);
         Transaction { id: self.namespaced.clone(), memo, ops, scanned: None }
     }
 
     /// If the record with this key and memo is a fence, when its rival committed.
     pub fn rival_of_fence(key: &[u8], memo: &[u8]) -> Option<Timestamp> {
-        let at =
-            memo.strip_prefix(&[FENCE]).filter(|_| key.first() == Some(&keys::RECORD_PREFIX))?;
-        Some(Timestamp(u64::from_be_bytes(at.try_into().ok()?)))
+        general::rival_of_fence(memo).filter(|_| key.first() == Some(&keys::RECORD_PREFIX))
     }
 
     /// Whether this record, which lies under one of the ids, was left by a copy of the commit.
     pub fn is_copy(&self, record: &Record) -> bool {
-        record.memo.ends_with(&self.digest)
+        general::seal(&record.memo) == Some(&self.seal)
     }
 
     /// Whether the record with this key and memo was left by a claim.
     pub(crate) fn is_claim(key: &[u8], memo: &[u8]) -> bool {
-        key.first() == Some(&keys::RECORD_PREFIX) && memo.len() == 1 + DIGEST_SUFFIX_BYTES
+        key.first() == Some(&keys::RECORD_PREFIX) && general::is_claim(memo)
     }
 }
 

@@ -97,10 +97,11 @@ fn rebuild(transaction: &Transaction) -> Result<Option<Request>, Invalid> {
             builder.snapshot = Some(snapshot);
             builder.read(key)?;
         }
-        match &op.action {
-            Action::Put { value, .. } => builder.write(key, Some(value))?,
-            Action::Delete => builder.write(key, None)?,
-            _ => {}
+        // Any other action is left out, and so makes the request differ from the one that is rebuilt.
+        if let Action::Put { value, .. } = &op.action {
+            builder.write(key, Some(value))?;
+        } else if op.action == Action::Delete {
+            builder.write(key, None)?;
         }
     }
     if let Some(scanned) = &transaction.scanned {

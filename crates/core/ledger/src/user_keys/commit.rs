@@ -2,20 +2,18 @@
 
 use std::sync::Arc;
 
-use crate::{Error, Invalid, Receipt, Status, Transfer, retry};
-use tally_types::{
-    Action, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp, Transaction, Value,
-    wire,
+use crate::{
+    Error, Invalid, Receipt, Status, Transfer,
+    memo::{
+        self,
+        general::{self, KeysWritten},
+    },
+    pointer, retry,
+    user_keys::keys,
 };
-
-use crate::{memo, pointer, user_keys::keys};
-
-/// A record's memo ends with a mark and a digest, which tell a repeated commit from another that
-/// has the same identity. The mark is never part of a transfer's metadata, which comes before it.
-/// Another mark and the [number of keys written](keys_written) lie between.
-pub(crate) const DIGEST_SUFFIX_BYTES: usize = 17;
-/// Set in that number if the transaction scanned, or read a key that it did not write.
-const ONLY_READS: u16 = 1 << 15;
+use tally_types::{
+    Action, Op, Outcome, Record, Request, Response, ScannedSpans, Timestamp, Transaction, wire,
+};
 
 /// A finished transaction. It is idempotent: it can be sent any number of times, and takes effect
 /// at most once.
@@ -58,12 +56,12 @@ impl Commit {
         };
         if !ops.is_empty() || scanned.is_some() {
             let digest = memo::digest(&wire::encode(&(&ops, &scanned)));
-            let mark = [crate::END_OF_METADATA];
             let writes = ops.iter().filter(|op| op.action != Action::Check).count();
-            let only_reads = if writes < ops.len() || scanned.is_some() { ONLY_READS } else { 0 };
-            let count = u16::try_from(writes).expect("the builder bounds it") | only_reads;
-            let count = count.to_le_bytes();
-            transaction.memo = Value::concat(&[&transaction.memo, &mark, &count, &mark, &digest]);
+            let written = KeysWritten {
+                count: writes.try_into().expect("the builder bounds it"),
+                read_others: writes < ops.len() || scanned.is_some(),
+            };
+            transaction.memo = general::encode(&transaction.memo, written, digest);
         }
         // After the legs, so that a refusal's number is that of its leg. Claims stay last.
         let first_claim = transaction.ops.partition_point(|op| !op.action.is_claim());
@@ -99,7 +97,7 @@ impl Commit {
         let response = Response::Record(Some(record.clone()));
         let own = &self.transaction;
         let is_own = if is_general(own) {
-            record.memo.ends_with(&own.memo[own.memo.len() - DIGEST_SUFFIX_BYTES..])
+            general::seal(&record.memo) == general::seal(&own.memo)
         } else {
             keys_written(&own.id, record).is_none_or(|written| written.count == 0)
         };
@@ -122,33 +120,18 @@ pub fn may_have_written(key: &[u8], record: &Record) -> bool {
     keys_written(key, record).is_some()
 }
 
-/// How many users' keys a general transaction put or deleted. Each got a version at its timestamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct KeysWritten {
-    pub count: u16,
-    /// Whether it read others, which leaves no version.
-    pub read_others: bool,
-}
-
 /// `None` unless this is the record of a general transaction that committed.
 pub(crate) fn keys_written(key: &[u8], record: &Record) -> Option<KeysWritten> {
-    let (rest, suffix) = record.memo.split_at(record.memo.len().checked_sub(DIGEST_SUFFIX_BYTES)?);
-    if record.outcome != Outcome::Committed || suffix[0] != crate::END_OF_METADATA {
+    if record.outcome != Outcome::Committed || !general::looks_sealed(&record.memo) {
         return None;
     }
-    // The same byte can lie there by chance. Only the mark has a transfer's whole memo before it.
-    let between = match crate::keys::parse_transfer(key) {
-        Some((_, id)) => {
-            let own = Transfer::from_memo(id, &record.memo).ok()?.memo();
-            // Extras that were stored with padding are read without it.
-            memo::after_extras(rest)?.strip_prefix(memo::after_extras(&own)?)?
-        }
-        None if key.first() == Some(&keys::RECORD_PREFIX) => rest,
+    // Only a true seal has a transfer's whole memo before it.
+    let transfer = match crate::keys::parse_transfer(key) {
+        Some((_, id)) => Some(Transfer::from_memo(id, &record.memo).ok()?.memo()),
+        None if key.first() == Some(&keys::RECORD_PREFIX) => None,
         None => return None,
     };
-    let [_mark, low, high] = *between else { return None };
-    let both = u16::from_le_bytes([low, high]);
-    Some(KeysWritten { count: both & !ONLY_READS, read_others: both & ONLY_READS != 0 })
+    general::keys_written(&record.memo, transfer.as_deref())
 }
 
 /// Whether a transaction touches users' keys, and not only the ledger's. Only claims come after

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use tally_ledger::{
-    Error, keys,
-    pointer::backfill::{Pass, Place, Scanning, Write, Writes},
+    Error,
+    backfill::{Pass, Place, Scanning, Write, Writes},
+    keys,
 };
 use tally_types::{Key, Position, Record, Scan, ScanKind, Scanned, Span, Timestamp};
 use tokio::sync::Semaphore;

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tally_ledger::{
-    Error, MAX_ENTRIES, keys,
-    pointer::backfill::{Pass, Place, Progress, Scanning},
+    Error, MAX_ENTRIES,
+    backfill::{Pass, Place, Progress, Scanning},
+    keys,
 };
 use tally_types::{Contents, DataRequest, Position, Response, Timestamp, When};
 

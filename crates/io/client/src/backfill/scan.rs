@@ -9,7 +9,7 @@ use futures::{
 use parking_lot::Mutex;
 use tally_ledger::{
     Error,
-    pointer::backfill::{Progress, Scanning},
+    backfill::{Progress, Scanning},
 };
 use tally_types::Timestamp;
 use tokio::{

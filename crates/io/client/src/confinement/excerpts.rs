@@ -6,7 +6,7 @@
 //! [`OldCapture`]s leads to those.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tally_ledger::{excerpt, keys, pointer::backfill::OldCapture};
+use tally_ledger::{backfill::OldCapture, excerpt, keys};
 use tally_types::{
     Committed, CommittedBody, DataRequest, Failure, Follow, Head, Key, Outcome, Position, Record,
     Request, Response, ScanKind, Scanned, Set, Span, Timestamp, Value, Version, testhooks::reached,

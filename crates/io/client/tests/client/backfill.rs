@@ -7,11 +7,8 @@ use std::time::Duration;
 
 use tally_client::*;
 use tally_ledger::{
-    keys,
-    pointer::{
-        self,
-        backfill::{Pass, Progress},
-    },
+    backfill::{Pass, Progress},
+    keys, pointer,
 };
 use tally_types::*;
 use tokio::time::{sleep, timeout};

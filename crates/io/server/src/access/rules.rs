@@ -247,7 +247,7 @@ fn only_an_admin_may_make_the_writes_of_an_import() {
     let requests = [sweep.request(), imported::capped_sweep(&sweep, 4), decline.request()];
     assert_eq!(requests.each_ref().map(of_request), [Write, Administer, Administer]);
     let (account, payer, id) = (AccountId(2), AccountId(1), sweep.id().clone());
-    let pointer = tally_ledger::pointer::backfill::Pointer { account, payer, id };
+    let pointer = tally_ledger::pointer::Pointer { account, payer, id };
     assert_eq!(of_request(&pointer.request()), Administer);
     let origin = imported::Origin { history: String::new(), contents: [0; 16], is_finished: false };
     assert_eq!([origin.begin(), origin.finish()].each_ref().map(of_request), [Administer; 2]);

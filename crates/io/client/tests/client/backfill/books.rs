@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tally_client::*;
-use tally_ledger::{keys, pointer::backfill::Progress};
+use tally_ledger::{backfill::Progress, keys};
 use tally_types::*;
 use tokio::{task::JoinHandle, time::sleep};
 

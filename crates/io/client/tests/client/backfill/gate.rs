@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use tally_client::*;
 use tally_ledger::{
+    backfill::{Pass, Progress},
     keys,
-    pointer::backfill::{Pass, Progress},
 };
 use tally_types::*;
 use tokio::time::sleep;

@@ -15,25 +15,20 @@
 mod captures;
 mod progress;
 
-use std::sync::Arc;
-
-use tally_types::{
-    Action, DataRequest, Expect, Key, Op, Outcome, Record, Request, Response, Span, Timestamp,
-    Transaction,
-};
+use tally_types::{DataRequest, Key, Outcome, Record, Request, Response, Span};
 
 pub use self::{
     captures::OldCapture,
     progress::{Pass, Place, Progress, Scanning},
 };
-use super::target;
 use crate::{
-    AccountId, Error, TransferId,
-    cross_check::ledger_ops,
+    Error,
     dates::Correction,
     feed::Kind,
     keys,
-    memo::{self, Special},
+    memo::TransferMemo,
+    pointer::{Pointer, target},
+    write,
 };
 
 /// What a request needs before it may be sent.
@@ -126,7 +121,11 @@ impl Writes {
             Kind::Transfer(transfer) => (transfer, false),
             Kind::Capture { transfer, is_final } => (transfer, !is_final),
             Kind::Hold(hold) => (hold.transfer(), false),
-            _ => return Ok(writes),
+            Kind::Adjustment(_)
+            | Kind::Void(_)
+            | Kind::Opening(_)
+            | Kind::Amendment(_)
+            | Kind::Period(_) => return Ok(writes),
         };
         let debits = transfer.legs().iter().filter(|leg| leg.amount < 0);
         let debited = Vec::from_iter(debits.map(|leg| leg.account));
@@ -140,73 +139,28 @@ impl Writes {
                 writes.rest.push(Write { request, capture: is_partial.then(row) });
             }
         }
-        writes
-            .debits
-            .extend(corrections(&kind, key, record.timestamp).into_iter().map(Write::from));
+        if let Kind::Transfer(transfer) = &kind {
+            let corrections = Correction::requests(transfer, key, record.timestamp);
+            writes.debits.extend(corrections.into_iter().map(Write::from));
+        }
         Ok(writes)
     }
 }
 
 /// Nearly all records are such transfers, and need nothing.
 fn is_plain_with_one_debit(memo: &[u8]) -> bool {
-    let is_plain = !memo::is_special(memo) && !memo::has_extras(memo);
-    is_plain
-        && memo::decode(memo)
-            .is_some_and(|(legs, _)| legs.iter().filter(|leg| leg.amount < 0).count() == 1)
-}
-
-fn corrections(kind: &Kind, key: &Key, timestamp: Timestamp) -> Vec<Request> {
-    match kind {
-        Kind::Transfer(transfer) => Correction::requests(transfer, key, timestamp),
-        _ => Vec::new(),
-    }
-}
-
-/// A pointer that the backfill writes. An import may write one too, if it leads to a decline.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Pointer {
-    /// The account that it lies under.
-    pub account: AccountId,
-    /// The account that it names.
-    pub payer: AccountId,
-    /// The id that it takes.
-    pub id: TransferId,
+    let legs = TransferMemo::of(memo).and_then(TransferMemo::plain_legs);
+    legs.is_some_and(|legs| legs.iter().filter(|leg| leg.amount < 0).count() == 1)
 }
 
 impl Pointer {
-    /// Reads a record, if it is such a pointer.
-    pub fn of(key: &[u8], memo: &[u8]) -> Option<Self> {
-        let payer = target(memo).filter(|_| is_backfilled(memo))?;
-        keys::parse_transfer(key).map(|(account, id)| Self { account, payer, id })
-    }
-
     /// Those that the request of this record would claim today.
     fn claimed_by(key: &Key, record: &Record) -> Result<Vec<Self>, Error> {
         let Some((payer, id)) = keys::parse_transfer(key) else { return Ok(Vec::new()) };
-        let (ops, _) = ledger_ops(key, &record.memo).or(Err(Error::Unintelligible))?;
+        let ops = write::Write::of(key, &record.memo).or(Err(Error::Unintelligible))?.ops();
         let claims = ops.iter().filter(|op| op.action.is_claim());
         let claimed = claims.filter_map(|op| keys::parse_transfer(&op.key));
         Ok(claimed.map(|(account, _)| Self { account, payer, id: id.clone() }).collect())
-    }
-
-    /// The request that writes it, unless its id has a record.
-    pub fn request(&self) -> Request {
-        // A transaction needs an operation. This one always holds, and writes nothing.
-        let key = keys::account(self.account);
-        let ops = vec![Op { key, expect: Expect::Anything, action: Action::Check }];
-        let memo = Special::Pointer { payer: self.payer.0, is_backfilled: true }.encode();
-        let id = keys::transfer(self.account, &self.id);
-        DataRequest::Commit(Arc::new(Transaction { id, memo, ops, scanned: None })).into()
-    }
-
-    /// The key of the record that it leads to.
-    pub fn target(&self) -> Key {
-        keys::transfer(self.payer, &self.id)
-    }
-
-    /// The request that looks that record up.
-    pub fn find_target(&self) -> Request {
-        DataRequest::Find(self.target()).into()
     }
 
     /// Whether that `record` is the decline of a request that would have debited this account too.
@@ -214,9 +168,4 @@ impl Pointer {
         record.outcome != Outcome::Committed
             && Self::claimed_by(&self.target(), record).is_ok_and(|all| all.contains(self))
     }
-}
-
-/// Whether a record with this memo is a pointer that the backfill made, later than the record it points to.
-pub fn is_backfilled(memo: &[u8]) -> bool {
-    matches!(Special::decode(memo), Some(Special::Pointer { is_backfilled: true, .. }))
 }

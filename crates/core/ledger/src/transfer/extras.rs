@@ -6,105 +6,15 @@
 //! transfer share an allowance for each of its legs, by escrow. A plain transfer has no [`Extras`],
 //! and pays nothing for them.
 
-use std::fmt;
+use tally_types::{Action, Expect, Op, Timestamp, Value};
 
-use serde::{Deserialize, Serialize};
-use tally_types::{Action, DataRequest, Expect, Op, Request, Response, Timestamp, Value, When};
-
+use super::Transfer;
 use crate::{
-    AccountId, AsOf, Error, Invalid, Leg, MAX_ID_BYTES, Reason, Tag, Transfer, TransferId,
-    batch::Membership, keys, receipt::Blame, reversal::Reversal, sweep::Sweep, tag,
+    Invalid, Leg, Reason, Reference, TransferId, TransferKey, keys,
+    memo::{Extras, Options, Sweep},
+    receipt::Blame,
+    tag,
 };
-
-/// A name for a transfer or a hold that is unique in the whole ledger, such as an order's number.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Reference(String);
-
-impl Reference {
-    /// Takes any text of 1 to [`MAX_ID_BYTES`] bytes.
-    pub fn new(text: &str) -> Result<Self, Invalid> {
-        text.to_owned().try_into()
-    }
-
-    /// The reference as text.
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-
-    /// The request that asks what has this reference.
-    pub fn request(&self) -> Request {
-        DataRequest::Read { key: keys::reference(self), when: When::Now }.into()
-    }
-
-    /// Reads the answer to [`Self::request`]: the transfer or hold that has committed with it.
-    pub fn owner(response: Response) -> Result<AsOf<Option<TransferKey>>, Error> {
-        let Response::Row { at: timestamp, head } = response else {
-            return Err(Error::Unintelligible);
-        };
-        let Some(row) = head.row else { return Ok(AsOf { timestamp, value: None }) };
-        let (payer, id) = keys::parse_transfer(&row.value).ok_or(Error::Unintelligible)?;
-        Ok(AsOf { timestamp, value: Some(TransferKey { payer, id }) })
-    }
-}
-
-impl TryFrom<String> for Reference {
-    type Error = Invalid;
-
-    fn try_from(text: String) -> Result<Self, Invalid> {
-        match text.len() {
-            1..=MAX_ID_BYTES => Ok(Self(text)),
-            _ => Err(Invalid::new("reference", format!("must be 1 to {MAX_ID_BYTES} bytes long"))),
-        }
-    }
-}
-
-impl fmt::Display for Reference {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(&self.0)
-    }
-}
-
-/// The identity of a transfer or a hold.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TransferKey {
-    /// The debited account with the lowest number. In a look-up, any debited account will do.
-    pub payer: AccountId,
-    /// Unique among that account's.
-    pub id: TransferId,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Extras {
-    pub reference: Option<Reference>,
-    pub reversal: Option<Reversal>,
-    pub effective_at: Option<Timestamp>,
-    /// Only a transfer that was read from a record or a batch's transaction has this.
-    pub batch: Option<Membership>,
-    /// The hold that the transfer was captured from, and what it took from that hold's payer. Both are in
-    /// the capture's own memo.
-    #[serde(skip)]
-    pub hold: Option<(TransferId, Leg)>,
-    /// The payer, if the transfer is an [excerpt](crate::excerpt).
-    #[serde(skip)]
-    pub outside_payer: Option<AccountId>,
-    /// Format 9 has fixed the encoding of the rest, so a memo has these apart.
-    #[serde(skip)]
-    pub options: Options,
-}
-
-/// The extras that format 9 did not have.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Options {
-    pub tags: Vec<Tag>,
-    pub is_forced: bool,
-    /// Whether its date has [tallies](crate::dates), as every new one does.
-    pub is_tallied: bool,
-    pub sweep: Option<Sweep>,
-    /// The accounts that a reversal credits, and that its original credited too. Their debits have
-    /// allowances of their own.
-    pub two_sided: Vec<AccountId>,
-}
 
 impl Transfer {
     /// Gives it a reference, which is part of its identity. It is declined if anything else has
@@ -292,64 +202,87 @@ pub fn wrong_unit(moment: Timestamp) -> Option<String> {
     Some(format!("; it looks like {meant}, but timestamps are nanoseconds"))
 }
 
-#[test]
-fn a_stored_date_in_1970_is_read_but_a_new_one_is_refused() {
-    let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
-    let mut old = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap();
-    old.extras.get_or_insert_default().effective_at = Some(Timestamp(20_261_231));
-    assert_eq!(Transfer::from_memo(old.id().clone(), &old.memo()).as_ref(), Ok(&old));
-    let commit = DataRequest::Commit(old.transaction().into()).into();
-    assert_eq!(crate::admit(&commit).unwrap_err().field, "effective_at");
-}
+impl Transfer {
+    /// Whether it has only a tenant's own legs, because its payer is an outsider.
+    pub fn is_excerpt(&self) -> bool {
+        self.extras.as_ref().is_some_and(|extras| extras.outside_payer.is_some())
+    }
 
-#[test]
-fn a_memo_with_what_no_request_can_give_is_refused_in_every_kind_of_write() {
-    use crate::{AtomicBatch, Hold, Sequence, user_keys};
-    let plain = |id| {
-        let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
-        Transfer::new(TransferId::new(id).unwrap(), legs).unwrap()
-    };
-    let with = |options| {
-        let mut forged = plain("a");
-        forged.extras.get_or_insert_default().options = options;
-        forged
-    };
-    for (forged, is_honest) in [
-        (plain("a").with_reference(Reference::new("r").unwrap()), true),
-        (with(Options { two_sided: vec![AccountId(1); 9], ..Options::default() }), false),
-        (with(Options { is_tallied: true, ..Options::default() }), false),
-        (plain("a").sweeping(true).unwrap(), false),
-        (plain("a").with_metadata("{ is not JSON").unwrap(), false),
-    ] {
-        let pair = vec![forged.clone(), plain("b")];
-        let mut all = vec![forged.transaction()];
-        all.extend(Hold::new(forged, crate::MAX_HOLD_DURATION).map(|it| it.transaction()));
-        all.extend(AtomicBatch::new(pair.clone()).map(|it| it.transaction().clone()));
-        let all = all.into_iter().map(|it| DataRequest::Commit(it.into()).into());
-        for request in all.chain(Sequence::longest(&pair).map(|it| it.request())) {
-            assert_eq!(user_keys::admit(&request).is_ok(), is_honest, "{request:?}");
+    /// Checks that it is no excerpt, whose legs nothing has checked.
+    pub(crate) fn check_whole(&self) -> Result<(), Invalid> {
+        if self.is_excerpt() {
+            return Err(Invalid::new("legs", "are only a part of the transfer's"));
         }
+        Ok(())
     }
 }
 
-#[test]
-fn a_padded_memo_is_read_without_its_padding() {
-    let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
-    let plain = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap();
-    let mut padded = plain.clone();
-    padded.extras.get_or_insert_default().options.two_sided = vec![AccountId(1); 9];
-    assert_eq!(Transfer::from_memo(plain.id().clone(), &padded.memo()), Ok(plain));
+#[cfg(test)]
+mod tests {
+    use tally_types::{DataRequest, Request};
 
-    let mut builder = crate::user_keys::TransactionBuilder::default();
-    builder.write(b"key", None).unwrap();
-    builder.transfer = Some(padded);
-    let request = builder.finish(b"").unwrap().unwrap().request();
-    let Request::Data(DataRequest::Commit(general)) = request else { panic!("{request:?}") };
-    let record = tally_types::Record {
-        timestamp: Timestamp(1),
-        attempt: tally_types::Attempt::OLDEST,
-        outcome: tally_types::Outcome::Committed,
-        memo: general.memo.clone(),
-    };
-    assert!(crate::user_keys::may_have_written(&general.id, &record));
+    use super::*;
+    use crate::AccountId;
+
+    #[test]
+    fn a_stored_date_in_1970_is_read_but_a_new_one_is_refused() {
+        let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
+        let mut old = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap();
+        old.extras.get_or_insert_default().effective_at = Some(Timestamp(20_261_231));
+        assert_eq!(Transfer::from_memo(old.id().clone(), &old.memo()).as_ref(), Ok(&old));
+        let commit = DataRequest::Commit(old.transaction().into()).into();
+        assert_eq!(crate::admit(&commit).unwrap_err().field, "effective_at");
+    }
+
+    #[test]
+    fn a_memo_with_what_no_request_can_give_is_refused_in_every_kind_of_write() {
+        use crate::{AtomicBatch, Hold, Sequence, user_keys};
+        let plain = |id| {
+            let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
+            Transfer::new(TransferId::new(id).unwrap(), legs).unwrap()
+        };
+        let with = |options| {
+            let mut forged = plain("a");
+            forged.extras.get_or_insert_default().options = options;
+            forged
+        };
+        for (forged, is_honest) in [
+            (plain("a").with_reference(Reference::new("r").unwrap()), true),
+            (with(Options { two_sided: vec![AccountId(1); 9], ..Options::default() }), false),
+            (with(Options { is_tallied: true, ..Options::default() }), false),
+            (plain("a").sweeping(true).unwrap(), false),
+            (plain("a").with_metadata("{ is not JSON").unwrap(), false),
+        ] {
+            let pair = vec![forged.clone(), plain("b")];
+            let mut all = vec![forged.transaction()];
+            all.extend(Hold::new(forged, crate::MAX_HOLD_DURATION).map(|it| it.transaction()));
+            all.extend(AtomicBatch::new(pair.clone()).map(|it| it.transaction().clone()));
+            let all = all.into_iter().map(|it| DataRequest::Commit(it.into()).into());
+            for request in all.chain(Sequence::longest(&pair).map(|it| it.request())) {
+                assert_eq!(user_keys::admit(&request).is_ok(), is_honest, "{request:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_padded_memo_is_read_without_its_padding() {
+        let legs = [Leg::new(AccountId(1), -1), Leg::new(AccountId(2), 1)];
+        let plain = Transfer::new(TransferId::new("a").unwrap(), legs).unwrap();
+        let mut padded = plain.clone();
+        padded.extras.get_or_insert_default().options.two_sided = vec![AccountId(1); 9];
+        assert_eq!(Transfer::from_memo(plain.id().clone(), &padded.memo()), Ok(plain));
+
+        let mut builder = crate::user_keys::TransactionBuilder::default();
+        builder.write(b"key", None).unwrap();
+        builder.transfer = Some(padded);
+        let request = builder.finish(b"").unwrap().unwrap().request();
+        let Request::Data(DataRequest::Commit(general)) = request else { panic!("{request:?}") };
+        let record = tally_types::Record {
+            timestamp: Timestamp(1),
+            attempt: tally_types::Attempt::OLDEST,
+            outcome: tally_types::Outcome::Committed,
+            memo: general.memo.clone(),
+        };
+        assert!(crate::user_keys::may_have_written(&general.id, &record));
+    }
 }

@@ -7,24 +7,15 @@
 //! A sweep can close its account too. It then claims the id of that change, so it leaves the records of
 //! both a transfer and a closing, at one timestamp.
 
-use serde::{Deserialize, Serialize};
 use tally_types::{Action, Expect, Op, Timestamp};
 
 use crate::{
     AccountId, Change, Currency, Invalid, Leg, Reason, Receipt, State, Status, Transfer,
     TransferId,
     keys::{self, Step},
-    memo::Special,
+    memo::{Memo, Sweep},
     row_value,
 };
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Sweep {
-    /// The amount of the legs that were asked for. A memo has those legs, and ends with the amount that moved.
-    #[serde(skip)]
-    pub most: i64,
-    pub closes: bool,
-}
 
 impl Transfer {
     /// Makes it a sweep, which is part of its identity. It moves what its payer has available, but no more
@@ -92,12 +83,7 @@ impl Transfer {
         Some(Op {
             key: keys::step(self.payer(), self.id(), Step::Change),
             expect: Expect::Anything,
-            action: Action::ClaimId(Special::Change { currency, change }.encode()),
+            action: Action::ClaimId(Memo::Change { currency, change }.encode()),
         })
     }
-}
-
-/// Whether a record with this memo is of a closing, and was claimed by its sweep.
-pub(crate) fn is_claimed_closing(memo: &[u8]) -> bool {
-    matches!(Special::decode(memo), Some(Special::Change { change: Change::CloseInto(_), .. }))
 }

@@ -4,28 +4,13 @@
 //! spends from those allowances. A hold reserves its part of them, as it does of its accounts' money, so its
 //! capture cannot be declined for exceeding the original, and its void or expiry gives that part back.
 
-use serde::{Deserialize, Serialize};
 use tally_types::{Key, Map};
 
 use crate::{
     Invalid, Transfer, TransferKey,
     keys::{self, Allowance},
+    memo::Reversal,
 };
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reversal {
-    original: TransferKey,
-    /// What the original moved against each of the reversal's legs. If both have two legs, those
-    /// amounts are equal, and only the first is listed.
-    allowances: Vec<u64>,
-}
-
-impl Reversal {
-    /// What an [excerpt](crate::excerpt) has of it.
-    pub fn without_amounts(self) -> Self {
-        Self { original: self.original, allowances: Vec::new() }
-    }
-}
 
 impl Transfer {
     /// Makes it a reversal of `original`, which must have committed. That is part of its identity.
