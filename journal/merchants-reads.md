@@ -1,7 +1,7 @@
 # A merchant's reads, when a payer's node stalls
 
 **Decision.** A row at which reads have lately waited gives credits from other cells a *revocable* vote. The coordinator must have the row confirm it before the attempt commits. So the row can count each stalled credit, or drop it.
-**Status:** in use. **Prior art:** the last-agent optimisation of two-phase commit, and CockroachDB's pushes.
+**Status:** in use, but the row now [settles past such credits](frozen-payers.md), where only its reads passed them. **Prior art:** the last-agent optimisation of two-phase commit, and CockroachDB's pushes.
 
 ## The problem
 

@@ -69,11 +69,11 @@ impl Escrow {
         self.best -= up;
         self.intents -= 1;
         self.undecided -= u32::from(!committed);
-        // An exclusive intent is the only one.
-        self.exclusive = false;
         if let Action::Add(_) = action {
             return;
         }
+        // A row has one exclusive intent at most. Any others beside it were inherited, and have settled.
+        self.exclusive &= !action.is_exclusive();
         self.forced -= u32::from(action.is_forced() && !committed);
         self.reserving -= u32::from(reserves(action));
         if let Some(reservation) = action.reservation() {

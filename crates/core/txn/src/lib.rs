@@ -114,7 +114,7 @@
 //! # MVCC and floors
 //!
 //! Every change to a row adds a version, and a read at timestamp `t` sees the newest version at or
-//! below `t`. The read waits only for undecided intents at or below `t`, and on a busy row it passes the
+//! below `t`. The read waits only for undecided intents at or below `t`, and a busy row settles past the
 //! credits of a coordinator that has stalled (`rows/stragglers.rs`).
 //!
 //! Every row has a *floor*: the highest timestamp at which the row has been read or written. A read

@@ -6,6 +6,7 @@ mod claims;
 mod contention;
 mod indexes;
 mod recent;
+mod room;
 mod scan;
 mod settle;
 mod stragglers;
@@ -21,7 +22,7 @@ use std::{
 
 use tally_types::{
     Attempt, Head, Key, Overload, Rejection, Response, Row, Set, SlabLookup, SlabMap, Timestamp,
-    Uptime, Vote, is_collected, limits::MAX_LOCK_BYTES, testhooks::reached,
+    Uptime, Vote, is_collected, testhooks::reached,
 };
 
 pub use self::indexes::{IndexClaim, Indexes};
@@ -30,6 +31,7 @@ use self::{
     cache::Cache,
     contention::ContendedRows,
     recent::Recent,
+    room::Room,
     stragglers::{Firmness, Stragglers},
     wait_queue::WaitQueues,
     work::{Waiter, Work},
@@ -48,18 +50,10 @@ use crate::{
 
 /// A request that has waited this long for intents is rejected as unavailable.
 const INTENT_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Intents pile up behind an intent that is in doubt, and requests behind them. These two limits
-/// apply backpressure.
-const MAX_INTENTS: usize = 200_000;
+/// Requests pile up behind an intent that is in doubt. This limit applies backpressure.
 const MAX_WAITERS: usize = 200_000;
-/// The intents above this number are kept for rows that are neither crowded nor stuck.
-const MAX_PILED_UP_INTENTS: usize = 180_000;
-/// So are the bytes of locks above this, since one intent can carry a whole batch of credits.
-const MAX_PILED_UP_BYTES: usize = MAX_LOCK_BYTES / 8 * 7;
-/// A row with this many intents counts as crowded there. It may be stuck, and not yet known to be.
-const CROWDED_INTENTS: u32 = 64;
-/// The intents and waiters of one row together, so that a stuck row cannot use up either limit.
-const MAX_ON_ONE_ROW: usize = 180_000;
+/// One stuck row cannot use that up.
+const MAX_WAITERS_ON_ONE_ROW: usize = 180_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Rows {
@@ -95,13 +89,13 @@ pub(crate) struct Rows {
     deferred: BTreeSet<Key>,
     /// The rows that were stuck at the last sweep: each had an intent that was long undecided.
     in_doubt: Set<Key>,
-    /// The node has no memory for more intents on those rows.
-    pub is_node_full: bool,
+    room: Room,
 }
 
 impl Rows {
     pub fn new(floor: Timestamp, locks: &LockTable, now: Uptime, out: &mut Outbox) -> Self {
-        let mut rows = Self { floor, high: floor, barred: floor, ..Self::default() };
+        let room = Room::holding(locks.intents.len());
+        let mut rows = Self { floor, high: floor, barred: floor, room, ..Self::default() };
         // Ask for the oldest decisions first, since a row can settle only from the front.
         let mut inherited: Vec<_> = locks.intents.iter().collect();
         inherited.sort_unstable_by_key(|(_, (_, intent))| intent.prepared);

@@ -263,7 +263,7 @@ impl Tenure {
         self.count_local_votes(guard);
     }
 
-    /// Call every few milliseconds. Settles deferred intents, lets reads pass stalled ones, times out
+    /// Call every few milliseconds. Settles deferred intents, gets busy rows past stalled ones, times out
     /// scans that may be in a deadlock, and frees the ids whose claims came to nothing.
     pub fn tick(&mut self, guard: &mut LeaseGuard) {
         self.rows.resume(guard, &mut self.out);
@@ -352,9 +352,9 @@ impl Tenure {
         self.rows.intents()
     }
 
-    /// Says whether the node has so many locks that no more may pile up behind an intent in doubt.
-    pub fn set_node_full(&mut self, is_full: bool) {
-        self.rows.is_node_full = is_full;
+    /// Says for how many more intents the node has memory, in all its ranges together.
+    pub fn set_spare_intents(&mut self, spare: usize) {
+        self.rows.set_spare_intents(spare);
     }
 
     /// The indexes of its rows' reservations.

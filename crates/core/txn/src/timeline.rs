@@ -6,10 +6,7 @@
 
 mod slots;
 
-use std::{
-    iter,
-    ops::{Range, RangeInclusive},
-};
+use std::ops::{Range, RangeInclusive};
 
 use tally_types::{Action, Attempt, SlabHandle, Timestamp, testhooks::reached};
 
@@ -27,27 +24,20 @@ const MAX_TIED: u8 = 64;
 const PENDING: Range<u8> = 0..MAX_TIED;
 const COMMITTED: Range<u8> = MAX_TIED..2 * MAX_TIED;
 
-/// One place in a [`Timeline`]. `W` is whatever waits.
+/// What leaves the front of a [`Timeline`]. `W` is whatever waits.
 #[derive(Debug)]
 pub(crate) enum Slot<W> {
-    /// An undecided intent, at its prepare timestamp. Nothing behind it can go ahead.
-    Pending(SlabHandle),
     /// A committed intent, at its commit timestamp.
     Committed(SlabHandle),
     /// Something that needs the row exactly as of this timestamp.
     Waiting(W),
 }
 
-impl<W> Slot<W> {
-    fn of_intent(((at, tie), intent): ((Timestamp, u8), SlabHandle)) -> (Timestamp, Self) {
-        (at, if PENDING.contains(&tie) { Self::Pending(intent) } else { Self::Committed(intent) })
-    }
-}
-
 /// The intents and waiters of one row.
 #[derive(Debug)]
 pub(crate) struct Timeline<W> {
-    /// By timestamp, and then as [`PENDING`] says.
+    /// By timestamp, and then as [`PENDING`] says. An undecided intent is at its prepare timestamp, and nothing behind it
+    /// can go ahead.
     intents: Slots<(Timestamp, u8), SlabHandle>,
     /// By timestamp, and then by arrival. They are large, and nearly always come in order. Intents do not, so
     /// each kind has its own list.
@@ -76,13 +66,12 @@ impl<W> Default for Timeline<W> {
 }
 
 impl<W> Timeline<W> {
-    /// How many intents and waiters there are.
-    pub fn len(&self) -> usize {
-        self.intents.len() + self.waiters.len()
+    pub fn waiters(&self) -> usize {
+        self.waiters.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.intents.first().is_none() && self.waiters.first().is_none()
+        self.escrow.intents == 0 && self.waiters.first().is_none()
     }
 
     /// Whether an empty timeline is worth keeping for another row.
@@ -95,17 +84,13 @@ impl<W> Timeline<W> {
         self.waiters.prefetch_ends();
     }
 
-    /// Its slots in order, each with its timestamp.
-    pub fn iter(&self) -> impl Iterator<Item = (Timestamp, Slot<&W>)> {
-        let (mut intents, mut waiters) =
-            (self.intents.iter().peekable(), self.waiters.iter().peekable());
-        iter::from_fn(move || {
-            let next_intent = intents.peek().map(|(place, _)| place.0);
-            match waiters.next_if(|(place, _)| next_intent.is_none_or(|next| place.0 < next)) {
-                Some((place, waiter)) => Some((place.0, Slot::Waiting(waiter))),
-                None => intents.next().map(|(place, intent)| Slot::of_intent((*place, *intent))),
-            }
-        })
+    pub fn intents(&self) -> impl Iterator<Item = SlabHandle> {
+        self.intents.iter().map(|(_, intent)| *intent)
+    }
+
+    /// The first intent, if it is undecided.
+    pub fn blocker(&self) -> Option<SlabHandle> {
+        self.intents.first().filter(|((_, tie), _)| PENDING.contains(tie)).map(|(_, it)| *it)
     }
 
     /// Whether the row as of `at` is still to be worked out.
@@ -182,7 +167,7 @@ impl<W> Timeline<W> {
             return self.waiters.pop_first().map(|((at, _), waiter)| (at, Slot::Waiting(waiter)));
         }
         self.intents.first().filter(|((_, tie), _)| room && COMMITTED.contains(tie))?;
-        self.intents.pop_first().map(Slot::of_intent)
+        self.intents.pop_first().map(|((at, _), intent)| (at, Slot::Committed(intent)))
     }
 
     /// Takes the first slot if it is another commit at `at`. It belongs in the same version as the
@@ -212,7 +197,8 @@ impl<W> Timeline<W> {
         panic!("too many intents at {at}");
     }
 
-    fn remove_pending(&mut self, prepared: Timestamp, intent: SlabHandle) {
+    /// Takes an undecided intent out of the order. The escrow still counts it.
+    pub fn remove_pending(&mut self, prepared: Timestamp, intent: SlabHandle) {
         let is_it = |pending: &SlabHandle| *pending == intent;
         let was_there =
             PENDING.into_iter().any(|tie| self.intents.remove_if((prepared, tie), is_it));

@@ -114,6 +114,8 @@ pub enum Limit {
     WatchedIntents,
     /// The longest that a read waits for a revocable vote, in milliseconds.
     RevocationMillis,
+    /// How many intents can pile up in a range, however little memory its node has.
+    PiledUpIntents,
 }
 
 #[cfg(feature = "testhooks")]

@@ -1,10 +1,10 @@
-//! A merchant's strong reads, while one of the nodes that pay it stalls. All times here are simulated.
+//! A merchant's strong reads and its other credits, while one of the nodes that pay it stalls. All times here are simulated.
 
 use std::time::Duration;
 
 use futures::future::{RemoteHandle, join_all};
 use tally_client::{AccountId, Leg, Status, Transfer, TransferId, When};
-use tally_sim::{Layout, Scene, ms};
+use tally_sim::{Layout, Scene, World, ms};
 use tally_types::{
     NodeId,
     testhooks::{self, Limit, was_reached},
@@ -79,7 +79,7 @@ fn what_reads_have_passed_stays_true_if_the_merchants_node_then_dies() {
     scene.run_for(ms(500));
     scene.pause(NodeId(2));
     scene.run_for(ms(100));
-    assert!(was_reached("read passed a straggler") && was_reached("vote pinned"));
+    assert!(was_reached("vote revoked") && was_reached("vote pinned"));
     scene.kill(NodeId(4));
     scene.run_for(ms(20));
     scene.resume(NodeId(2));
@@ -101,5 +101,65 @@ fn a_merchant_learns_to_wait_for_payers_that_are_far_away() {
     scene.finish(reads);
     scene.finish(sales);
     assert!(was_reached("vote confirmed") && !was_reached("vote revoked"));
+    scene.verify();
+}
+
+/// Freezes Alice's node for a second, while she and Bob each pay the merchant a thousand times a second. Returns the
+/// locks that the merchant's range had just before a failover could end that.
+fn freeze_a_payer(scene: &mut Scene, freeze: fn(&mut World, NodeId)) -> usize {
+    let sales = [ALICE, BOB].map(|payer| keep_sending(scene, &[(payer, -1), (MERCHANT, 1)]));
+    scene.run_for(ms(500));
+    freeze(scene, NodeId(2));
+    scene.run_for(ms(280));
+    let locks = scene.serving(MERCHANT).unwrap().1.state().locks.count();
+    scene.run_for(ms(720));
+    scene.resume(NodeId(2));
+    scene.finish(join_all(sales));
+    assert_eq!(scene.balance(MERCHANT), Scene::FUNDS + 4000);
+    locks
+}
+
+/// The fixed limit is a tenth of a second of Bob's credits here, so only the node's memory can make room for them.
+#[test]
+fn a_frozen_payer_gets_no_other_credit_to_the_merchant_refused() {
+    for freeze in [World::pause, World::stall] {
+        let mut scene = scene(ms(1));
+        testhooks::set_limits(&[(Limit::PiledUpIntents, 100)]);
+        let locks = freeze_a_payer(&mut scene, freeze);
+        assert!(locks > 250 && !was_reached("no room for a credit"), "{locks} locks");
+        scene.verify();
+    }
+}
+
+#[test]
+fn credits_to_a_merchant_that_is_read_settle_past_a_frozen_payer() {
+    for freeze in [World::pause, World::stall] {
+        let mut scene = scene(ms(1));
+        let reads = keep_reading(&scene, MERCHANT);
+        let locks = freeze_a_payer(&mut scene, freeze);
+        assert!(locks < 50, "{locks} locks");
+        assert!(was_reached("straggler settled before its record"));
+        scene.finish(reads);
+        scene.verify();
+    }
+}
+
+#[test]
+fn a_credit_that_settled_before_its_record_is_not_paid_again_by_the_next_leaseholder() {
+    let mut scene = scene(ms(1));
+    let sales = [ALICE, BOB].map(|payer| keep_sending(&scene, &[(payer, -1), (MERCHANT, 1)]));
+    let reads = keep_reading(&scene, MERCHANT);
+    scene.run_for(ms(500));
+    scene.stall(NodeId(2));
+    scene.run_for(ms(100));
+    assert!(was_reached("straggler settled before its record"));
+    scene.hand_lease(MERCHANT, NodeId(5));
+    scene.kill(NodeId(2));
+
+    scene.finish(reads);
+    scene.finish(join_all(sales));
+    assert!(was_reached("inherited intent had settled"));
+    assert_eq!(scene.balance(MERCHANT), Scene::FUNDS + 4000);
+    scene.start(NodeId(2));
     scene.verify();
 }

@@ -21,10 +21,10 @@ impl Replica {
         self.act(host).map_or(0, |(tenure, _)| tenure.intents())
     }
 
-    /// See [`Tenure::set_node_full`](tally_txn::Tenure::set_node_full).
-    pub fn set_node_full(&mut self, is_full: bool, host: &mut Host) {
+    /// See [`Tenure::set_spare_intents`](tally_txn::Tenure::set_spare_intents).
+    pub fn set_spare_intents(&mut self, spare: usize, host: &mut Host) {
         if let Some((tenure, _)) = self.act(host) {
-            tenure.set_node_full(is_full);
+            tenure.set_spare_intents(spare);
         }
     }
 

@@ -49,9 +49,9 @@ impl Cached {
         self.head.as_ref().and_then(|head| head.row.as_ref()).map_or(0, Row::bytes)
     }
 
-    /// Whether so much has piled up on the row that it must leave room for the range's others.
+    /// Whether so many requests wait at the row that it must leave room for the range's others.
     pub fn is_full(&self) -> bool {
-        self.timeline.as_ref().is_some_and(|timeline| timeline.len() >= super::MAX_ON_ONE_ROW)
+        self.timeline.as_ref().is_some_and(|it| it.waiters() >= super::MAX_WAITERS_ON_ONE_ROW)
     }
 
     pub fn escrow(&self) -> &Escrow {

@@ -51,7 +51,8 @@ impl Rows {
         let Self { intents, cache, .. } = self;
         let writes = intents.iter().filter(|((attempt, key), state)| {
             let intent = &state.intent;
-            let matters = intent.action != Action::Check && intent.prepared <= at;
+            let matters =
+                intent.action != Action::Check && intent.prepared <= at && !state.is_settled();
             matters && Some(*attempt) != own && scan.span.contains_key(key)
         });
         let undecided = writes.filter(|((_, key), _)| {

@@ -1,5 +1,10 @@
 //! Resolving intents. An intent learns its attempt's decision, by being told or by asking. If the
 //! attempt committed, the intent *settles* into a version, once no intent before it is undecided.
+//!
+//! An intent usually goes as it settles. But one that settles before its record is durable, as `stragglers`
+//! allows, must stay for a recovery to find. The log does not say that it has settled. A later tenure
+//! finds that out from the commit timestamp, which is then at or below the row's newest version. Until then it
+//! takes the intent for undecided, which is safe, since an abort would change the row no more.
 
 use std::{mem, time::Duration};
 
@@ -38,6 +43,7 @@ pub(crate) struct IntentState {
     pub intent: Intent,
     pub lock: LockNumber,
     status: Status,
+    place: Place,
     /// Whether the row's escrow counts on it, which an implicit commit allows before `status` does.
     is_certain: bool,
     /// Whether its timeline counts it as the undecided intent of a promoted attempt.
@@ -53,8 +59,21 @@ enum Status {
     Undecided,
     /// Undecided, and a `QueryDecision` is under way.
     Queried,
-    /// Known only in memory, until the intent settles. A later tenure would just ask again.
+    /// The record is durable. This is known only in memory, so a later tenure would just ask again.
     Committed,
+}
+
+/// Where an intent is, on its way into its row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Place {
+    /// In the timeline at its prepare timestamp, where it holds up all behind it.
+    Pending,
+    /// In the timeline at its commit timestamp.
+    Committed,
+    /// It is a check, which only the row's escrow still counts. That keeps the row's value as it is.
+    Aside,
+    /// The row has its version, and has forgotten it.
+    Settled,
 }
 
 impl IntentState {
@@ -64,12 +83,59 @@ impl IntentState {
             intent,
             lock,
             status,
+            place: Place::Pending,
             is_certain: false,
             is_promoted: false,
             firmness,
             logged_in,
             since,
         }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.place == Place::Settled
+    }
+
+    /// Whether an earlier tenure settled it, given that it committed `at`. A sequence's turns are judged one by one.
+    fn was_settled(&self, head: &Head, at: Timestamp) -> bool {
+        at <= head.written && self.intent.action.turns().is_empty()
+    }
+
+    /// Has its timeline stop counting it as the undecided intent of a promoted attempt.
+    fn demote(&mut self, row: &mut Cached) {
+        if mem::take(&mut self.is_promoted) {
+            row.timeline().remove_promoted();
+        }
+    }
+
+    /// Has the row's escrow count on it, since it has committed `at`.
+    fn make_certain(&mut self, row: &mut Cached, at: Timestamp) {
+        if !mem::replace(&mut self.is_certain, true) {
+            row.timeline().escrow.commit(&self.intent.action);
+        }
+        row.floor = row.floor.max(at);
+    }
+
+    /// Lets a pending intent settle, since it has committed `at`. The row must be loaded.
+    #[inline]
+    pub(super) fn commit(&mut self, row: &mut Cached, handle: SlabHandle, at: Timestamp) {
+        assert_eq!(self.place, Place::Pending);
+        self.demote(row);
+        if self.was_settled(row.head.as_ref().expect("the row is loaded"), at) {
+            reached("inherited intent had settled");
+            row.timeline().abort(self.intent.prepared, handle, &self.intent.action);
+            self.place = Place::Settled;
+            return;
+        }
+        self.make_certain(row, at);
+        row.timeline().commit(self.intent.prepared, handle, self.intent.action.begins(at));
+        self.place = Place::Committed;
+    }
+
+    /// Lets versions and reads pass a pending check, which changes nothing however it ends.
+    pub(super) fn set_aside(&mut self, row: &mut Cached, handle: SlabHandle) {
+        row.timeline().remove_pending(self.intent.prepared, handle);
+        self.place = Place::Aside;
     }
 
     pub fn query_decision(&mut self, key: &Key, attempt: Attempt, out: &mut Outbox) {
@@ -106,53 +172,96 @@ impl Rows {
             }
             return;
         };
-        let row = self.cache.get(key).expect("a row with an intent stays cached");
         let state = &mut self.intents[handle];
-        if mem::take(&mut state.is_promoted) {
-            row.timeline().remove_promoted();
+        if state.is_promoted {
+            state.demote(self.cache.get(key).expect("a row with an intent stays cached"));
         }
         if state.intent.action.is_claim() {
             return self.resolve_claim(guard, key, attempt, decision, out);
         }
-        let Intent { prepared, action, .. } = &state.intent;
-        match decision {
-            // An intent above its own commit timestamp is a late copy of a prepare that has already
-            // settled. It is dropped below, as if it had aborted.
-            Decision::Commit(at) | Decision::ImplicitCommit(at)
-                if action.begins(at) >= *prepared =>
-            {
-                if !mem::replace(&mut state.is_certain, true) {
-                    row.timeline().escrow.commit(action);
-                }
-                row.floor = row.floor.max(at);
-                if let Decision::ImplicitCommit(_) = decision {
-                    reached("implicit commit heard");
-                    state.firmness = Firmness::Committed(at);
-                    return self.serve_closed_queue(guard, key, out);
-                }
-                row.timeline().commit(*prepared, handle, action.begins(at));
-                (state.status, state.firmness) = (Status::Committed, Firmness::Committed(at));
+        if self.decide(key, handle, decision, out) {
+            self.advance(guard, key, out);
+        }
+    }
+
+    /// Tells an intent its decision, and returns whether its row may be able to move on.
+    #[inline]
+    pub(super) fn decide(
+        &mut self,
+        key: &Key,
+        handle: SlabHandle,
+        decision: Decision,
+        out: &mut Outbox,
+    ) -> bool {
+        let state = &mut self.intents[handle];
+        // An intent above its own commit timestamp is a late copy of a prepare that has already
+        // settled. It is dropped, as if it had aborted.
+        let committed = match decision {
+            Decision::Commit(at) | Decision::ImplicitCommit(at) => {
+                Some(at).filter(|at| state.intent.action.begins(*at) >= state.intent.prepared)
             }
-            _ => {
-                assert!(!state.is_certain, "an attempt that had committed ended as {decision:?}");
-                match decision {
-                    Decision::Commit(_) | Decision::ImplicitCommit(_) => {
-                        reached("late copy of a prepare dropped")
-                    }
-                    Decision::Refuse(at) => {
-                        row.floor = row.floor.max(at);
-                        out.redo.log_timestamp(at);
-                    }
-                    Decision::Abort => {}
+            Decision::Abort | Decision::Refuse(_) => None,
+        };
+        let Some(at) = committed else {
+            let is_open = !state.is_certain && !state.is_settled();
+            assert!(is_open, "an attempt that had committed ended as {decision:?}");
+            let floor = match decision {
+                Decision::Commit(_) | Decision::ImplicitCommit(_) => {
+                    reached("late copy of a prepare dropped");
+                    Timestamp::ZERO
                 }
-                row.timeline().abort(*prepared, handle, action);
-                out.redo.locks.remove(state.lock);
-                self.intents.remove(handle);
-                // An abort by this range's own coordinator is not final until it is durable.
-                row.changed_in = out.redo.index_so_far();
+                Decision::Refuse(at) => at,
+                Decision::Abort => Timestamp::ZERO,
+            };
+            self.drop_intent(key, handle, floor, out);
+            return true;
+        };
+        let is_recorded = matches!(decision, Decision::Commit(_));
+        state.firmness = Firmness::Committed(at);
+        if is_recorded {
+            state.status = Status::Committed;
+        }
+        let is_pending = state.place == Place::Pending;
+        if is_pending {
+            let row = self.cache.get(key).expect("a row with an intent stays cached");
+            match &row.head {
+                // Only the head can tell whether it has settled. See `Self::loaded`.
+                None => return false,
+                Some(head) if is_recorded || state.was_settled(head, at) => {
+                    state.commit(row, handle, at);
+                }
+                Some(_) => {
+                    reached("implicit commit heard");
+                    state.make_certain(row, at);
+                }
             }
         }
-        self.advance(guard, key, out);
+        match state.place {
+            Place::Aside if is_recorded => {
+                self.drop_intent(key, handle, at, out);
+                return true;
+            }
+            Place::Settled if is_recorded => {
+                out.redo.locks.remove(self.intents.remove(handle).1.lock);
+            }
+            _ => {}
+        }
+        is_pending
+    }
+
+    /// Removes an intent that leaves no version. Its row must not change at or below `floor`.
+    fn drop_intent(&mut self, key: &Key, handle: SlabHandle, floor: Timestamp, out: &mut Outbox) {
+        let (_, IntentState { intent, lock, place, is_certain, .. }) = self.intents.remove(handle);
+        let row = self.cache.get(key).expect("a row with an intent stays cached");
+        row.floor = row.floor.max(floor);
+        out.redo.log_timestamp(floor);
+        match place {
+            Place::Aside => row.timeline().escrow.remove_intent(&intent.action, is_certain),
+            _ => row.timeline().abort(intent.prepared, handle, &intent.action),
+        }
+        out.redo.locks.remove(lock);
+        // An abort by this range's own coordinator is not final until it is durable.
+        row.changed_in = out.redo.index_so_far();
     }
 
     /// Notes that a `QueryDecision` got no answer, so that it is sent again.
@@ -168,7 +277,14 @@ impl Rows {
         let written = head.written;
         assert!(row.head.replace(head).is_none(), "a row was loaded twice");
         let bytes = row.bytes();
+        let inherited = Vec::from_iter(row.timeline.iter().flat_map(|it| it.intents()));
         self.cache.weigh(key, bytes);
+        for handle in inherited {
+            let IntentState { status, firmness, .. } = self.intents[handle];
+            if let (Status::Committed, Firmness::Committed(at)) = (status, firmness) {
+                self.decide(key, handle, Decision::Commit(at), out);
+            }
+        }
         self.advance(guard, key, out);
         // A transaction's limits do not count the old values of its keys, and it has no use for them.
         if is_collected(key)
@@ -220,7 +336,6 @@ impl Rows {
         while let Some((at, slot)) = timeline.pop(!out.redo.is_full()) {
             let waiter = match slot {
                 Slot::Waiting(waiter) => waiter,
-                Slot::Pending(_) => unreachable!("an undecided intent is never popped"),
                 Slot::Committed(first) => {
                     let (before, mut version) = (head.clone(), None::<Version>);
                     let mut next = Some(first);
@@ -303,7 +418,8 @@ impl Rows {
             if state.status == Status::Undecided && now - state.since >= QUERY_DECISION_AFTER {
                 state.query_decision(key, *attempt, out);
             }
-            if state.status != Status::Committed && now - state.since >= INTENT_WAIT_TIMEOUT {
+            let is_undecided = matches!(state.place, Place::Pending | Place::Aside);
+            if is_undecided && now - state.since >= INTENT_WAIT_TIMEOUT {
                 in_doubt.insert(key.clone());
             }
         });
@@ -326,7 +442,7 @@ impl Rows {
 }
 
 /// What a committed intent does at `at`, and the id that causes it. The intent ends with that, unless it is part of a
-/// sequence and has a later turn.
+/// sequence and has a later turn, or its record may not be durable yet.
 #[inline]
 fn take_due(
     intents: &mut SlabMap<(Attempt, Key), IntentState>,
@@ -335,7 +451,12 @@ fn take_due(
     timeline: &mut Timeline<Waiter>,
     out: &mut Outbox,
 ) -> (Action, Key) {
-    let (state, mut turn) = (&intents[handle], None);
+    let (state, mut turn) = (&mut intents[handle], None);
+    if state.status != Status::Committed {
+        timeline.settled(&state.intent.action);
+        state.place = Place::Settled;
+        return (state.intent.action.clone(), state.intent.id.clone());
+    }
     if let (Action::InTurn(turns), Firmness::Committed(commit)) =
         (&state.intent.action, state.firmness)
     {

@@ -1,7 +1,7 @@
-//! Reads that pass the credits of a stalled coordinator.
+//! Settling past the credits of a stalled coordinator.
 //!
-//! A read waits for undecided intents, since their clients may have been told "committed". A merchant is paid
-//! from every node, so a pause of any node would hold up its reads. A row that is *watched*, because reads have
+//! Reads and later versions wait for undecided intents, since their clients may have been told "committed". A merchant is paid
+//! from every node, so a pause of any node would hold it up. A row that is *watched*, because reads have
 //! lately waited at it, therefore gives credits from other cells a *revocable* vote. Before such an attempt
 //! commits, its coordinator must come back to the row:
 //!
@@ -10,26 +10,25 @@
 //!   log staging record    Prepare ─▶    log the intent
 //!                         ◀─ Revocable       ┊ no client knows of it, so the row may drop it
 //!   all is durable        Confirm ─▶    the intent has committed at t
-//!   tell the client       ◀─ Prepared        ┊ reads count it, though it has not settled
-//!   log the record        Resolve ─▶    settle
+//!   tell the client       ◀─ Prepared        ┊ the row may settle it
+//!   log the record        Resolve ─▶    settle it, and remove the intent
 //! ```
 //!
-//! So wherever the coordinator stalls, the row knows enough. If it has been asked to confirm, it adds the credit
-//! to what reads see. If not, it *revokes* the vote: it drops the intent and bars the attempt, through its log.
-//! The coordinator or its successor then finds the row unprepared, and aborts.
+//! So wherever the coordinator stalls, the row knows enough. If it has been asked to confirm, it settles the credit,
+//! and keeps the intent for a recovery to find. If not, it *revokes* the vote: it drops the intent and bars the attempt,
+//! through its log. The coordinator or its successor then finds the row unprepared, and aborts.
 //!
 //! A confirmation is not logged. That is safe because a tenure revokes only votes that it gave itself.
 
-use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+use std::time::Duration;
 
 use tally_types::{
-    Action, Attempt, Decision, Head, Key, Map, Op, Patience, Priority, Response, Timestamp, Uptime,
-    Vote,
+    Action, Attempt, Decision, Key, Map, Op, Patience, Priority, Response, Timestamp, Uptime, Vote,
     testhooks::{Limit, limit, reached},
 };
 
-use super::{Rows, Waiter, Work, cache::Cached};
-use crate::{Caller, Effect, LeaseGuard, Reveals, outbox::Outbox, timeline::Slot};
+use super::{Rows, cache::Cached};
+use crate::{Caller, Effect, LeaseGuard, Reveals, outbox::Outbox};
 
 /// A read that waits among this many intents has its row watched, for this long.
 const WATCHED_INTENTS: usize = 2;
@@ -94,14 +93,6 @@ impl Stragglers {
     }
 }
 
-/// How the reads in a row's timeline can be answered before its intents settle.
-#[derive(Default)]
-struct Passage {
-    revoked: Vec<Attempt>,
-    /// The timestamp and the answer of each read, from the front of the timeline.
-    answers: Vec<(Timestamp, Head)>,
-}
-
 impl Rows {
     /// Makes a vote firm, unless it has been revoked. With `commit`, that commits the attempt at this timestamp.
     pub fn confirm(
@@ -131,92 +122,42 @@ impl Rows {
         out.effects.push((state.logged_in, Effect::Reply(caller, vote, Reveals::NOTHING)));
     }
 
-    /// Answers the reads that wait behind overdue intents, at the rows that know enough to.
+    /// Gets the watched rows past their overdue intents, as far as they know enough to.
     pub fn pass_stragglers(&mut self, guard: &mut LeaseGuard, out: &mut Outbox) {
         self.stragglers.watched.retain(|_, waited| guard.uptime - *waited < WATCHED_FOR);
         for key in Vec::from_iter(self.stragglers.watched.keys().cloned()) {
-            let Passage { revoked, answers } = self.find_passage(&key, guard.uptime);
-            let Some((last, _)) = answers.last() else { continue };
-            let timeline = self.cache.get(&key).expect("reads wait at it").timeline();
-            let is_read =
-                |waiter: &Waiter| matches!(waiter.work, Work::Read(it) if it.limit.is_none());
-            let readers = timeline.withdraw(Timestamp::ZERO..=*last, is_read);
-            assert_eq!(readers.len(), answers.len());
-            self.waiters -= readers.len();
-            // The answers come first, since a revocation lets later holds settle into the row's index.
-            let mut effects = Vec::new();
-            for (waiter, (at, head)) in readers.into_iter().zip(answers) {
-                let Work::Read(reader) = waiter.work else { unreachable!("it was a read") };
-                reached("read passed a straggler");
-                let row = (Some(&head), self.indexes.get(&key, &head));
-                effects.push(reader.answer(&key, at, row, out.redo.index_so_far(), self.horizon).1);
+            while self.pass_first(guard, &key, out) {}
+        }
+    }
+
+    /// Gets a row past the intent that holds it up, if that is overdue. Returns whether it did.
+    fn pass_first(&mut self, guard: &mut LeaseGuard, key: &Key, out: &mut Outbox) -> bool {
+        let Some(row) = self.cache.get(key).filter(|row| row.head.is_some()) else { return false };
+        let Some(handle) = row.timeline.as_ref().and_then(|it| it.blocker()) else { return false };
+        let (&(attempt, _), state) = self.intents.get_mut(handle).expect("it is in a timeline");
+        if guard.uptime - state.since < self.stragglers.timeout() {
+            return false;
+        }
+        match (&state.intent.action, state.firmness) {
+            (Action::Check, _) => {
+                reached("check passed");
+                state.set_aside(row, handle);
             }
-            for attempt in revoked {
+            (_, Firmness::Revocable) => {
                 reached("vote revoked");
                 self.bar(attempt, out);
-                self.resolve(guard, &key, attempt, Decision::Abort, out);
+                self.decide(key, handle, Decision::Abort, out);
             }
-            effects.into_iter().for_each(|effect| out.once_durable(effect));
-        }
-    }
-
-    /// Goes through a stuck row's timeline, up to the first intent that reads must still wait for.
-    fn find_passage(&mut self, key: &Key, now: Uptime) -> Passage {
-        let mut passage = Passage::default();
-        let Some(Cached { head: Some(head), timeline: Some(timeline), .. }) = self.cache.get(key)
-        else {
-            return passage;
-        };
-        let timeout = self.stragglers.timeout();
-        let is_overdue = |handle| now - self.intents[handle].since >= timeout;
-        let is_stuck =
-            matches!(timeline.iter().next(), Some((_, Slot::Pending(it))) if is_overdue(it));
-        if !is_stuck {
-            return passage;
-        }
-        let (mut head, mut commits, mut revocable) = (head.clone(), BinaryHeap::new(), Vec::new());
-        for (at, slot) in timeline.iter() {
-            let (handle, firmness) = match slot {
-                Slot::Pending(handle) => (handle, self.intents[handle].firmness),
-                Slot::Committed(handle) => (handle, Firmness::Committed(at)),
-                Slot::Waiting(waiter) => {
-                    match waiter.work {
-                        // Only the engine could answer it.
-                        _ if at < self.horizon => break,
-                        Work::Read(reader) if reader.limit.is_none() => {
-                            add_commits(&mut head, &mut commits, at);
-                            passage.answers.push((at, head.clone()));
-                            passage.revoked.append(&mut revocable);
-                        }
-                        _ => {}
-                    }
-                    continue;
-                }
-            };
-            let ((attempt, _), state) = self.intents.get(handle).expect("it is in a timeline");
-            match (&state.intent.action, firmness) {
-                (Action::Check, _) => {}
-                (_, Firmness::Revocable) if is_overdue(handle) => revocable.push(*attempt),
-                (
-                    action @ (Action::Add(_) | Action::AddBefore { .. } | Action::AddEach(_)),
-                    Firmness::Committed(at),
-                ) => commits.push(Reverse((at, action.delta()))),
-                _ => break,
+            (
+                Action::Add(_) | Action::AddBefore { .. } | Action::AddEach(_),
+                Firmness::Committed(at),
+            ) => {
+                reached("straggler settled before its record");
+                state.commit(row, handle, at);
             }
+            _ => return false,
         }
-        passage
-    }
-}
-
-/// Moves the commits at or below `at` into `head`.
-fn add_commits(
-    head: &mut Head,
-    commits: &mut BinaryHeap<Reverse<(Timestamp, i64)>>,
-    at: Timestamp,
-) {
-    while let Some(&Reverse((written, delta))) = commits.peek().filter(|next| next.0.0 <= at) {
-        commits.pop();
-        head.written = written;
-        head.row.as_mut().expect("an intent keeps its row").total += delta;
+        self.advance(guard, key, out);
+        true
     }
 }

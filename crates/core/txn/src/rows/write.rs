@@ -2,16 +2,16 @@
 
 use tally_storage::Change;
 use tally_types::{
-    Key, Op, Overload, Rejection, Timestamp, Uptime, Vote,
+    Op, Overload, Rejection, Timestamp, Uptime, Vote,
     testhooks::{Bug, planted, reached},
 };
 
 use super::{
-    CROWDED_INTENTS, INTENT_WAIT_TIMEOUT, IntentState, MAX_INTENTS, MAX_PILED_UP_BYTES,
-    MAX_PILED_UP_INTENTS, MAX_WAITERS, Rows,
+    INTENT_WAIT_TIMEOUT, IntentState, MAX_WAITERS, Rows,
     contention::Closing,
     recent::Link,
     stragglers::Firmness,
+    wait_queue::is_credit,
     work::{Waiter, Work, Write, Writer},
 };
 use crate::{
@@ -35,6 +35,11 @@ impl Rows {
     /// Prepares an operation, or does a lone write.
     pub fn write(&mut self, guard: &mut LeaseGuard, writer: Writer, op: &Op, out: &mut Outbox) {
         if !self.has_room_for_intent(&op.key, out.redo.locks.current_bytes()) {
+            reached(if is_credit(&op.action) {
+                "no room for a credit"
+            } else {
+                "no room for a debit"
+            });
             return writer.reject(Rejection::Overloaded(Overload::RangeIntents), out);
         }
         if self.waiters + self.queues.len() >= MAX_WAITERS {
@@ -46,17 +51,6 @@ impl Rows {
         let (since, closing) = (guard.uptime, Closing::IfBusy);
         let first = Try { since, was_passed_over: false, queued_after: None, closing };
         self.attempt(guard, writer, op, first, out);
-    }
-
-    /// No intent settles behind one that is in doubt. Such rows must not use up the range's limits.
-    fn has_room_for_intent(&mut self, key: &Key, lock_bytes: usize) -> bool {
-        match self.intents.len() {
-            _ if self.is_node_full && self.in_doubt.contains(key) => false,
-            ..MAX_PILED_UP_INTENTS if lock_bytes < MAX_PILED_UP_BYTES => true,
-            MAX_INTENTS.. => false,
-            _ if self.in_doubt.contains(key) => false,
-            _ => self.cache.get(key).is_none_or(|row| row.escrow().intents < CROWDED_INTENTS),
-        }
     }
 
     /// Tries a write that has waited.
@@ -111,7 +105,8 @@ impl Rows {
             queued_after: this.queued_after,
         };
         let row = self.cache.fetch(&op.key, out);
-        if row.is_full() {
+        // A credit to a loaded row seldom waits, so the row's waiting readers do not keep it out.
+        if row.is_full() && !(row.head.is_some() && is_credit(&op.action)) {
             return writer.reject(Rejection::Overloaded(Overload::CrowdedAccount), out);
         }
         if row.before == Link::LACKS_VALUE && !is_blind(op) {

@@ -24,9 +24,10 @@ impl Node {
         let bytes: usize = self.replicas.iter().map(|replica| replica.state().locks.bytes()).sum();
         let intents: usize =
             self.replicas.iter_mut().map(|it| it.replica.intents(&mut self.host)).sum();
-        let is_full = bytes.max(intents * MIN_INTENT_BYTES) > self.config.limits.piled_up_bytes;
+        let used = bytes.max(intents * MIN_INTENT_BYTES);
+        let spare = self.config.limits.piled_up_bytes.saturating_sub(used) / MIN_INTENT_BYTES;
         for hosted in self.replicas.iter_mut() {
-            hosted.replica.set_node_full(is_full, &mut self.host);
+            hosted.replica.set_spare_intents(spare, &mut self.host);
         }
     }
 
