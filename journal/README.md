@@ -94,6 +94,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [memory-layout.md](memory-layout.md): slabs, rings and prefetching, since that thread waits for memory
 - [five-prototypes.md](five-prototypes.md): hashed keys, lists between ranges, commits in lists, one queue and a bare generator, measured and left out
 - [compact-locks.md](compact-locks.md): logging locks in a third of the bytes
+- [implied-changes.md](implied-changes.md): versions and records that are worked out from their locks
 
 **Many nodes**
 

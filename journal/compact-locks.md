@@ -19,7 +19,7 @@ the disk would have been the limit.
 | Each change stands alone, with regular checkpoints | about 320 | As it was |
 | **Each segment stands alone, and followers drop the spent ones** | **99, with the entries' headers** | Chosen |
 | The same, with hexadecimal ids packed | about 82, by arithmetic | [Built later](packing-once.md). It helps only some clients' ids |
-| Versions and records name the intents that they come from | 84 for the *whole* log, in a sketch | Not built |
+| Versions and records name the intents that they come from | 84 for the *whole* log, in a sketch | [Built later](implied-changes.md) |
 
 The last would make all five replicas decode every lock and keep a table of them, on the thread that limits throughput. As it is, a follower still
 does not look inside a segment.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tally_storage::{Entry, Log, LogPoint, Result, StoredLog, Write};
 use tally_types::{Descriptor, RangeId, Span, wire};
 
-use crate::{Command, Farewell, RangeState, fragment::Fragments, transition::Transition};
+use crate::{Command, Farewell, RangeState, Writes, fragment::Fragments, transition::Transition};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -220,7 +220,9 @@ impl Replay<'_> {
             replica.proofs.push(Proof::of(&merge_data.state));
         }
         replica.state.applied = point;
-        let transition = command.and_then(|it| replica.state.apply(it, &mut *self.emit));
+        let mut writes = Writes::default();
+        let transition = command.and_then(|it| replica.state.apply(it, &mut writes));
+        writes.take(|_| true).0.into_iter().for_each(&mut *self.emit);
         replica.note_entry(is_committed);
         match transition {
             Some(Transition::Split(right)) => self.run_right_half(*right, replica, is_committed)?,

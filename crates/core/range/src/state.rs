@@ -28,13 +28,13 @@ pub(crate) const FIRST: LogPoint = LogPoint { index: 1, term: 1 };
 /// What a log entry says, unless it changes the members.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// A tenure's work.
-    Redo {
-        /// The index of that tenure's `Open`. The tenure checked every key against the range's
-        /// bounds as they were then.
+    /// A `Redo` as formats 10 and 11 logged it, with no outcomes. [`Command::decode`] converts it.
+    #[serde(rename = "Redo")]
+    OldRedo {
+        /// As in `Redo`.
         opened: u64,
         /// The work.
-        redo: Redo,
+        redo: format9::Redo,
     },
     /// A tenure begins. This timestamp had passed when the command was proposed.
     Open(Timestamp),
@@ -89,6 +89,15 @@ pub enum Command {
     Revival(Revival),
     /// The range commits by this rule, or else by its leader's own table of regions.
     CommitRule(Option<Box<CommitRule>>),
+    /// A tenure's work.
+    #[serde(rename = "RedoWithOutcomes")]
+    Redo {
+        /// The index of that tenure's `Open`. The tenure checked every key against the range's
+        /// bounds as they were then.
+        opened: u64,
+        /// The work.
+        redo: Redo,
+    },
 }
 
 impl Command {
@@ -104,7 +113,10 @@ impl Command {
     /// Reads a log entry's data.
     pub fn decode(data: &Bytes) -> Result<Self, wire::Malformed> {
         let mut rest = &data[..];
-        let mut command = versioned::take::<Self, format9::Command>(&mut rest)?;
+        let mut command = match versioned::take::<Self, format9::Command>(&mut rest)? {
+            Self::OldRedo { opened, redo } => Self::Redo { opened, redo: redo.into() },
+            command => command,
+        };
         match &mut command {
             Self::Redo { redo, .. } => redo.body = data.slice_ref(rest),
             _ => wire::decode(rest)?,

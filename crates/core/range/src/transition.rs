@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tally_storage::Write;
 use tally_types::{Contents, Descriptor, Span, Timestamp, testhooks::reached};
 
-use crate::{Command, MergeData, RangeState};
+use crate::{Command, MergeData, RangeState, Writes};
 
 /// What a command has done that a running replica must act on.
 #[derive(Debug)]
@@ -30,12 +30,8 @@ pub(crate) enum Transition {
 }
 
 impl RangeState {
-    /// Applies the command of the entry `self.applied`, and gives `write` what the engine must do.
-    pub(crate) fn apply(
-        &mut self,
-        command: Command,
-        mut write: impl FnMut(Write),
-    ) -> Option<Transition> {
+    /// Applies the command of the entry `self.applied`, and adds what the engine must do to `writes`.
+    pub(crate) fn apply(&mut self, command: Command, writes: &mut Writes) -> Option<Transition> {
         let is_for_subsumed =
             matches!(command, Command::Offer | Command::AbortMerge | Command::Revival(_));
         assert!(!self.subsumed || is_for_subsumed, "a subsumed range logged {command:?}");
@@ -50,11 +46,12 @@ impl RangeState {
                     self.contents = Contents::Written;
                 }
                 self.horizon = self.horizon.max(redo.horizon);
-                let changes = redo.apply_to(&mut self.locks);
+                let changes = redo.apply_to(&mut self.locks, writes.implied(self.descriptor.id));
                 if !changes.is_empty() {
-                    write(Write::Changes(changes));
+                    writes.change(self.descriptor.id, changes);
                 }
             }
+            Command::OldRedo { .. } => unreachable!("it is converted as it is decoded"),
             Command::Open(proposed) | Command::OpenEra(proposed) => {
                 if !matches!(command, Command::Open(_)) {
                     self.eras.begin(self.applied.index, proposed);
@@ -81,7 +78,10 @@ impl RangeState {
             Command::Adopt => self.end_licence(),
             Command::Resume(at) => self.resume(at),
             Command::Archive(step) => {
-                self.archive.apply(step, &self.descriptor.span).into_iter().for_each(write);
+                self.archive
+                    .apply(step, &self.descriptor.span)
+                    .into_iter()
+                    .for_each(|it| writes.push(it));
             }
             Command::Admit(admission) => {
                 self.stores.admit(admission, &self.descriptor);
@@ -109,8 +109,8 @@ impl RangeState {
                 reached("range absorbed");
                 let MergeData { state: right, chunks } = *merge_data;
                 let absorbed = right.descriptor.clone();
-                write(Write::Clear(absorbed.span.clone()));
-                chunks.into_iter().map(Write::Import).for_each(write);
+                writes.push(Write::Clear(absorbed.span.clone()));
+                chunks.into_iter().map(Write::Import).for_each(|it| writes.push(it));
                 self.absorb(right);
                 return Some(Transition::Absorbed(absorbed));
             }

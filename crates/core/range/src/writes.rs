@@ -5,17 +5,20 @@
 //! other range's keys. Any other write, such as clearing a span, makes the next batch take
 //! everything, in order.
 
-use std::mem;
+use std::{mem, sync::Arc};
 
 use bytes::Bytes;
-use tally_storage::Write;
-use tally_types::RangeId;
+use tally_storage::{Implied, Write};
+use tally_txn::ImpliedChanges;
+use tally_types::{Map, RangeId};
 
 /// Writes for the engine.
 #[derive(Debug, Default)]
 pub struct Writes {
     /// Each write, with the range that it concerns if it concerns only one.
     waiting: Vec<(Option<RangeId>, Write)>,
+    /// What each range's redos have implied since the last write that concerned more than one range.
+    implied: Map<RangeId, ImpliedChanges>,
     hurried: Vec<RangeId>,
     needs_every_range: bool,
 }
@@ -26,8 +29,23 @@ impl Writes {
         self.waiting.push((Some(range), Write::Changes(changes)));
     }
 
+    /// Where to add the changes that a range's redos imply.
+    pub(crate) fn implied(&mut self, range: RangeId) -> &mut ImpliedChanges {
+        self.implied.entry(range).or_default()
+    }
+
+    /// Makes writes of the implied changes of the `chosen` ranges.
+    fn close_implied(&mut self, chosen: impl Fn(RangeId) -> bool) {
+        for (range, changes) in self.implied.extract_if(|range, _| chosen(*range)) {
+            if !changes.is_empty() {
+                self.waiting.push((Some(range), Write::Implied(Implied(Arc::new(changes)))));
+            }
+        }
+    }
+
     /// Adds any other write. The next batch then has every range.
     pub fn push(&mut self, write: Write) {
+        self.close_implied(|_| true);
         self.waiting.push((None, write));
         self.needs_every_range = true;
     }
@@ -52,6 +70,7 @@ impl Writes {
     ) -> (Vec<Write>, impl Fn(RangeId) -> bool + use<F>) {
         let (all, hurried) = (mem::take(&mut self.needs_every_range), mem::take(&mut self.hurried));
         let goes = move |range| all || has_turn(range) || hurried.contains(&range);
+        self.close_implied(&goes);
         let taken = self.waiting.extract_if(.., |(range, _)| range.is_none_or(&goes));
         (taken.map(|(_, write)| write).collect(), goes)
     }

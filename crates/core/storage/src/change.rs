@@ -1,11 +1,13 @@
 //! Blind writes, and their encoding in log entries.
 
+use std::{fmt, sync::Arc};
+
 use bytes::Bytes;
-use tally_types::{Key, Record, Timestamp, Version};
+use tally_types::{Key, Record, Timestamp, Version, wire::Malformed};
 
 use crate::{
     Garbage, Result,
-    paged::page::{Entry, PageReader, PageWriter},
+    paged::page::{Entry, Packed, PageReader, PageWriter},
 };
 
 /// One blind write. The leaseholder has done all the reading, so that followers need do none.
@@ -83,5 +85,35 @@ impl Changes {
     /// Starts again with no changes.
     pub fn clear(&mut self) {
         self.0.clear();
+    }
+}
+
+/// Changes that a log does not spell out, and that are worked out on the thread that writes them.
+pub trait ChangeSource: fmt::Debug + Send + Sync {
+    /// About how much the changes would take as [`Changes`].
+    fn bytes(&self) -> usize;
+
+    /// Gives `take` each change, after its key as that is spelled.
+    fn for_each(&self, take: &mut dyn FnMut(&[u8], &Packed)) -> std::result::Result<(), Malformed>;
+}
+
+/// The contents of a [`Write::Implied`](crate::Write::Implied). It equals only its own clones.
+#[derive(Clone, Debug)]
+pub struct Implied(pub Arc<dyn ChangeSource>);
+
+impl PartialEq for Implied {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Implied {}
+
+impl Change {
+    /// Spells out all the changes of a source.
+    pub fn all_from(source: &dyn ChangeSource) -> Result<Vec<Self>> {
+        let mut page = PageWriter::default();
+        source.for_each(&mut |_, change| page.add_packed(change))?;
+        Self::decode_all(page.finish())
     }
 }

@@ -20,6 +20,8 @@ pub struct Handle(pub u64);
 pub enum Write {
     /// Encoded [`Changes`](crate::Changes), just as they lay in a log entry.
     Changes(Bytes),
+    /// Changes that log entries imply.
+    Implied(crate::Implied),
     /// Saves a range's applied state, or with `None` forgets the range.
     State(RangeId, Option<Bytes>),
     /// Removes every version and record in a span.

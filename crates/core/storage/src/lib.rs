@@ -54,7 +54,7 @@ mod paged;
 pub mod summary;
 
 pub use archive::*;
-pub use change::{Change, Changes};
+pub use change::{Change, ChangeSource, Changes, Implied};
 pub use engine::*;
 pub use frontier::Frontier;
 pub use garbage::{Garbage, Sieve};
@@ -62,7 +62,9 @@ pub use inheritance::{Ancestor, Inheritance};
 pub use log::*;
 pub use memory::{ArchiveHealth, MemoryArchive, MemoryEngine, MemoryLog};
 pub use model::{ModelEngine, export_in_parts};
-pub use paged::{Access, BlockStore, Compaction, IdCodec, Options, PagedEngine};
+pub use paged::{
+    Access, BlockStore, Body, Compaction, IdCodec, Options, Packed, PackedKey, PagedEngine, varint,
+};
 
 /// A fault of the local disk. A node stops at the first one, and its peers carry on, unless it is
 /// [damage](Error::is_damage) that a query met.

@@ -55,6 +55,9 @@ impl Engine for ModelEngine {
                 Write::Changes(encoded) => {
                     Change::decode_all(encoded.clone())?.into_iter().for_each(|it| data.change(it))
                 }
+                Write::Implied(implied) => {
+                    Change::all_from(&*implied.0)?.into_iter().for_each(|it| data.change(it))
+                }
                 Write::State(range, Some(state)) => drop(data.states.insert(*range, state.clone())),
                 Write::State(range, None) => drop(data.states.remove(range)),
                 Write::Clear(span) => data.clear(span),

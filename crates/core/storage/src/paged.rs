@@ -86,7 +86,7 @@ mod sorter;
 mod sweep;
 mod table;
 mod upload;
-mod varint;
+pub mod varint;
 mod view;
 
 use std::{
@@ -117,8 +117,9 @@ use self::{
 };
 pub use self::{
     compaction::Compaction,
-    key_codec::IdCodec,
+    key_codec::{IdCodec, PackedKey},
     options::Options,
+    page::{Body, Packed},
     table::{Access, BlockStore},
 };
 use crate::{Answer, Archive, Engine, Error, Handle, Query, RecordFilter, Result, Write};
@@ -320,6 +321,7 @@ impl PagedEngine {
     fn apply(&self, write: &Write, writer: &mut Writer) -> Result<()> {
         match write {
             Write::Changes(encoded) => writer.add_changes(encoded)?,
+            Write::Implied(implied) => writer.add_implied(implied)?,
             Write::State(range, Some(state)) => drop(writer.states.insert(*range, state.clone())),
             Write::State(range, None) => drop(writer.states.remove(range)),
             Write::Clear(span) => writer.clear(span, |_| Vec::new())?,
@@ -427,20 +429,33 @@ fn as_answer(error: Error) -> Result<Answer> {
     }
 }
 
+/// Nothing is archived above `archived_through`.
+#[inline]
+fn assert_unarchived(view: &View, archived_through: Timestamp, key: &[u8], entry: &Packed) {
+    if entry.time <= archived_through {
+        let archived = &view.layout.find(key, entry.at()).catalog.progress.archived;
+        let is_new = entry.time > archived.at(key, entry.at());
+        assert!(is_new || entry.time == Timestamp::ZERO, "archived history is final");
+    }
+}
+
 impl Writer {
     fn add_changes(&mut self, encoded: &Bytes) -> Result<()> {
         self.reader.open(encoded.clone());
         while self.reader.advance()? {
             self.reader.unpack_key();
             let (key, entry) = (self.reader.key(), self.reader.packed());
-            if entry.time <= self.archived_through {
-                let archived = &self.view.layout.find(key, entry.at()).catalog.progress.archived;
-                let is_new = entry.time > archived.at(key, entry.at());
-                assert!(is_new || entry.time == Timestamp::ZERO, "archived history is final");
-            }
+            assert_unarchived(&self.view, self.archived_through, key, &entry);
             self.changes.add(key, &entry);
         }
         Ok(())
+    }
+
+    fn add_implied(&mut self, implied: &crate::Implied) -> Result<()> {
+        Ok(implied.0.for_each(&mut |key, entry| {
+            assert_unarchived(&self.view, self.archived_through, key, entry);
+            self.changes.add(key, entry);
+        })?)
     }
 
     /// Moves the changes so far into the write buffer, as one batch.

@@ -467,7 +467,7 @@ impl Coordinator {
         context: &mut CoordinatorContext,
     ) {
         let (id, OpenId { round, waiting, .. }) = self.open.remove(handle);
-        let round = round.expect("a voted id has a round");
+        let mut round = round.expect("a voted id has a round");
         if round.is_recovery() {
             reached("recovery committed");
         }
@@ -476,8 +476,8 @@ impl Coordinator {
             refused => round.transaction().given_refusal().unwrap_or(refused),
         };
         let (attempt, memo) = (round.attempt, round.memo().clone());
-        let (id, record) =
-            context.out.redo.record(id, Record { timestamp, attempt, outcome, memo });
+        let record = Record { timestamp, attempt, outcome, memo };
+        let (id, record) = context.out.redo.record(id, record, round.lock.take());
 
         let recorded_in = context.out.redo.index_so_far();
         // A parallel commit is certain as soon as its staging record is durable. Any other outcome

@@ -245,7 +245,7 @@ mod tenure;
 mod timeline;
 mod timestamps;
 
-pub use locks::Locks;
+pub use locks::{ImpliedChanges, Locks};
 pub use outbox::{
     Caller, CommitTimes, Effect, HistoricalRead, HistoricalRow, HistoricalScan, Origin, Referral,
     RequestTag, Reveals,

@@ -1,8 +1,8 @@
 //! The replicated state of unfinished transactions: intents and staging records, together called
 //! *locks*. They are all that a new tenure inherits.
 //!
-//! Most locks last a few milliseconds, and a follower needs them only if it takes over. So a
-//! follower does not decode them. Each redo has one *segment* of encoded changes to the locks
+//! Most locks last a few milliseconds, and a follower needs a table of them only if it takes over. So
+//! it keeps them encoded. Each redo has one *segment* of encoded changes to the locks
 //! (`segment`), and says how many earlier segments still add a lock that is current. The follower
 //! keeps just those:
 //!
@@ -15,8 +15,12 @@
 //!
 //! A lock that lasts would make followers keep every segment after its own. The leader then logs a
 //! *checkpoint*: a segment that adds all current locks again, and needs none before it.
+//!
+//! Most removals also have an *outcome*, a few bytes that turn the lock into a version or a record (`outcomes`).
 
+mod implied;
 mod log;
+mod outcomes;
 mod segment;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,7 +29,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_types::{Action, Attempt, Key, Span, Timestamp, Value};
 
-pub(crate) use self::log::{LockLog, LockNumber};
+pub use self::implied::ImpliedChanges;
+pub(crate) use self::log::{ClosedLocks, LockLog, LockNumber, OutcomeLayout};
 use self::{log::SegmentSummary, segment::LockChange};
 
 /// A prepared operation on one row.
@@ -92,6 +97,17 @@ impl LockTable {
     fn numbers(&self) -> impl Iterator<Item = LockNumber> {
         let intents = self.intents.values().map(|(number, _)| *number);
         intents.chain(self.staging_records.values().map(|(number, _)| *number))
+    }
+
+    /// Adds every lock to `log` again, as a tenure would.
+    #[cfg(test)]
+    fn checkpoint(&mut self, log: &mut LockLog) {
+        for ((attempt, key), (number, intent)) in &mut self.intents {
+            *number = log.add_intent(*attempt, key, intent);
+        }
+        for (id, (number, it)) in &mut self.staging_records {
+            *number = log.stage(id, it.attempt, &it.memo, it.rows.iter());
+        }
     }
 
     fn encode(&self, wanted: impl Fn(&Key) -> bool) -> Locks {

@@ -7,9 +7,11 @@ use std::mem;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tally_storage::{Change, Changes, Garbage};
-use tally_types::{Key, Record, Timestamp, format9};
+use tally_types::{Key, Outcome, Record, Timestamp, Version, format9};
 
-use crate::locks::{LockLog, LockTable, Locks};
+use crate::locks::{
+    ClosedLocks, ImpliedChanges, LockLog, LockNumber, LockTable, Locks, OutcomeLayout,
+};
 
 /// A small intent can settle into a large version, so admission control does not bound a redo. This
 /// limit bounds the settling, and the time to apply it. A larger redo can still be logged.
@@ -29,34 +31,53 @@ pub struct Redo {
     lock_bytes: usize,
     /// How many of the segments before that one are still needed.
     kept_segments: usize,
-    /// Locks and then changes. The body ends the log entry, and the changes are used from there
+    outcomes: Option<OutcomeLayout>,
+    /// That segment, then any spent segment and the outcomes, and then the changes that are spelled out. The body ends the log entry, and the changes are used from there
     /// without being copied.
     #[serde(skip)]
     pub body: Bytes,
 }
 
 impl Redo {
-    /// Brings `locks` up to date, and returns encoded [`Change`]s for the engine.
-    pub fn apply_to(mut self, locks: &mut Locks) -> Bytes {
+    /// Brings `locks` up to date, adds to `implied`, and returns the other [`Change`]s for the engine, encoded.
+    pub fn apply_to(self, locks: &mut Locks, implied: &mut ImpliedChanges) -> Bytes {
+        let mut rest = self.body;
         // A copy, or a lock that lasts would keep its whole entry in memory.
-        let segment = self.body.split_to(self.lock_bytes.min(self.body.len()));
-        locks.extend(self.kept_segments, Bytes::copy_from_slice(&segment));
+        let segment = Bytes::copy_from_slice(&take(&mut rest, self.lock_bytes));
         // So would the changes, while they wait for the engine.
-        if segment.len() > self.body.len().max(KEPT_CAPACITY) {
-            return Bytes::copy_from_slice(&self.body);
+        if segment.len() > rest.len().max(KEPT_CAPACITY) {
+            rest = Bytes::copy_from_slice(&rest);
         }
-        self.body
+        if let Some(OutcomeLayout { spent_bytes, bytes, reach, implied_bytes }) = self.outcomes {
+            let own = if spent_bytes > 0 { take(&mut rest, spent_bytes) } else { segment.clone() };
+            implied.add((locks, reach), own, take(&mut rest, bytes), implied_bytes);
+        }
+        locks.extend(self.kept_segments, segment);
+        rest
     }
 
-    /// How many bytes the redo gives the engine.
-    pub fn stored_bytes(&self) -> usize {
-        self.body.len() - self.lock_bytes
+    /// As [`Self::apply_to`], but spells out all the changes at once.
+    pub fn changes(self, locks: &mut Locks) -> tally_storage::Result<Vec<Change>> {
+        let mut implied = ImpliedChanges::default();
+        let spelled = Change::decode_all(self.apply_to(locks, &mut implied))?;
+        Ok([spelled, Change::all_from(&implied)?].concat())
     }
+
+    /// About how many bytes the redo gives the engine.
+    pub fn stored_bytes(&self) -> usize {
+        let outcomes = self.outcomes.unwrap_or_default();
+        let spelled = self.body.len() - self.lock_bytes - outcomes.spent_bytes - outcomes.bytes;
+        spelled + outcomes.implied_bytes
+    }
+}
+
+fn take(body: &mut Bytes, bytes: usize) -> Bytes {
+    body.split_to(bytes.min(body.len()))
 }
 
 impl From<format9::Redo> for Redo {
     fn from(format9::Redo { high, horizon, lock_bytes, kept_segments }: format9::Redo) -> Self {
-        Self { high, horizon, lock_bytes, kept_segments, body: Bytes::new() }
+        Self { high, horizon, lock_bytes, kept_segments, outcomes: None, body: Bytes::new() }
     }
 }
 
@@ -89,7 +110,7 @@ impl RedoBuilder {
     /// Whether the tenure must take no new work, and settle no more intents, until this redo is
     /// taken.
     pub fn is_full(&self) -> bool {
-        self.locks.segment().len() + self.changes.encoded().len() >= MAX_BYTES
+        self.locks.open_bytes() + self.changes.encoded().len() >= MAX_BYTES
     }
 
     /// The index whose commit makes everything done so far durable.
@@ -116,9 +137,36 @@ impl RedoBuilder {
         self.changes.add(change);
     }
 
-    /// Writes an id's record, and logs its timestamp, which no row of this range need have seen.
-    pub fn record(&mut self, id: Key, record: Record) -> (Key, Record) {
+    /// Writes a row's version. If that is the work of one [`Action::Add`](tally_types::Action::Add) alone, it takes
+    /// the place of that `intent`, which is given by its lock and its prepare timestamp.
+    #[inline]
+    pub fn version(
+        &mut self,
+        key: &Key,
+        version: Version,
+        intent: Option<(LockNumber, Timestamp)>,
+    ) {
+        if let Some((lock, prepared)) = intent {
+            let row = version.head.row.as_ref().expect("an addition leaves a row");
+            let (addition, head) = ((key, prepared, version.delta), (version.head.written, row));
+            if self.locks.remove_as_version(lock, addition, head) {
+                return;
+            }
+        }
+        self.write(&Change::Version(key.clone(), version));
+    }
+
+    /// Writes an id's record, in place of its attempt's staging record if that is `staged`. Logs its timestamp too,
+    /// which no row of this range need have seen.
+    pub fn record(&mut self, id: Key, record: Record, staged: Option<LockNumber>) -> (Key, Record) {
         self.log_timestamp(record.timestamp);
+        if let Some(lock) = staged {
+            if record.outcome != Outcome::Committed {
+                self.locks.remove(lock);
+            } else if self.locks.remove_as_record(lock, record.attempt.began, record.timestamp) {
+                return (id, record);
+            }
+        }
         let change = Change::Record(id, record);
         self.write(&change);
         let Change::Record(id, record) = change else { unreachable!() };
@@ -132,21 +180,20 @@ impl RedoBuilder {
     }
 
     /// Takes the work so far, which must become the log's entry number `index`. `checkpoint` is for
-    /// [`LockLog::close_segment`].
+    /// [`LockLog::close`].
     pub fn take(&mut self, index: u64, checkpoint: impl FnOnce(&mut LockLog)) -> Option<Redo> {
         if self.is_empty() {
             return None;
         }
         assert_eq!(self.index, index, "effects wait for the wrong entry");
         self.index += 1;
-        let kept_segments = self.locks.close_segment(checkpoint);
-        let lock_bytes = self.locks.segment().len();
-        let body = [self.locks.segment(), self.changes.encoded()].concat();
-        self.locks.open_segment(KEPT_CAPACITY);
+        let mut closed = self.locks.close(checkpoint, self.changes.encoded().len(), KEPT_CAPACITY);
+        closed.body.extend_from_slice(self.changes.encoded());
         self.changes.clear();
         self.logged = self.logged.max(self.high);
         let (high, horizon) = (mem::take(&mut self.high), mem::take(&mut self.horizon));
-        Some(Redo { high, horizon, lock_bytes, kept_segments, body: body.into() })
+        let ClosedLocks { body, lock_bytes, kept_segments, outcomes } = closed;
+        Some(Redo { high, horizon, lock_bytes, kept_segments, outcomes, body: body.into() })
     }
 
     /// Makes room for further entries: the rest of a large redo, or what the range logs by itself.

@@ -137,8 +137,7 @@ fn a_read_at_a_timestamp_that_two_commits_share_sees_both() {
         order.into_iter().for_each(|which| participant.commit(tied[which]));
 
         let redo = participant.tenure.take_redo(NEXT_ENTRY).unwrap();
-        let encoded = redo.apply_to(&mut Locks::default());
-        let changes = Change::decode_all(encoded).unwrap();
+        let changes = redo.changes(&mut Locks::default()).unwrap();
         let [Change::Version(_, version)] = &changes[..] else { panic!("{changes:?}") };
         assert_eq!((version.head.written, version.head.row.as_ref().unwrap().total), (BEGAN, 17));
         assert_eq!(version.writes().map(|(delta, _)| delta).sum::<i64>(), 7);

@@ -79,7 +79,7 @@ impl Range {
         let redo = self.tenure.take_redo(self.next_entry).expect("it has done some work");
         self.next_entry += 1;
         let body = redo.body.clone();
-        redo.apply_to(&mut self.locks);
+        redo.changes(&mut self.locks).unwrap();
         body
     }
 }

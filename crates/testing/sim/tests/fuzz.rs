@@ -51,7 +51,7 @@ fn decode_as_everything(bytes: &[u8]) -> [bool; 5] {
     let command = Command::decode(&bytes.to_vec().into());
     let is_command = command.is_ok() && decodes_untagged::<Command>(bytes);
     if let Ok(Command::Redo { redo, .. }) = command {
-        drop(Change::decode_all(redo.apply_to(&mut Locks::default())));
+        drop(redo.changes(&mut Locks::default()));
     }
     drop(Change::decode_all(bytes.to_vec().into()));
     let _ = chunk::verify_checksum(bytes);

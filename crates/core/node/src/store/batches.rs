@@ -251,6 +251,7 @@ impl EngineQueue {
         for write in &writes {
             match write {
                 Write::Changes(data) | Write::Import(data) => bytes += data.len() as u64,
+                Write::Implied(implied) => bytes += implied.0.bytes() as u64,
                 Write::State(_, Some(state)) => self.state_bytes += state.len() as u64,
                 Write::Archived(_, file) => self.has_unflushed_files |= file.is_some(),
                 _ => {}

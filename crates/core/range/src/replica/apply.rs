@@ -4,7 +4,7 @@ use std::{mem, ops::ControlFlow};
 
 use bytes::Bytes;
 use raft::eraftpb::EntryType;
-use tally_storage::{Entry, LogPoint, Write};
+use tally_storage::{Entry, LogPoint};
 use tally_types::{Timestamp, testhooks::reached, wire};
 
 use super::Replica;
@@ -79,12 +79,7 @@ impl Replica {
             reached("merge overtaken by a newer replica");
             return ControlFlow::Break(Event::Overtaken);
         }
-        let (range, engine) = (self.descriptor().id, &mut host.out.engine);
-        let transition = self.state.apply(command, |write| match write {
-            Write::Changes(changes) => engine.change(range, changes),
-            write => engine.push(write),
-        });
-        if let Some(transition) = transition {
+        if let Some(transition) = self.state.apply(command, &mut host.out.engine) {
             self.follow(transition, host);
         }
         ControlFlow::Continue(())

@@ -49,7 +49,7 @@ impl From<format9::Command> for Command {
     fn from(old: format9::Command) -> Self {
         use format9::Command as Old;
         match old {
-            Old::Redo { opened, redo } => Self::Redo { opened, redo: redo.into() },
+            Old::Redo { opened, redo } => Self::OldRedo { opened, redo },
             Old::Open(proposed) => Self::Open(proposed),
             Old::Close(high) => Self::Close(high),
             Old::Split { at, id, pinned } => Self::Split { at, id, pinned },

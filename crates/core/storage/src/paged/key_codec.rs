@@ -102,8 +102,11 @@ pub const STEM_RANK: u128 = u128::MAX << (128 - 8 * STEM);
 /// A key as pages hold it. It goes from one page to another without being spelled out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PackedKey<Name> {
+    /// The number in its second to ninth bytes.
     pub owner: u64,
+    /// How to spell the rest.
     pub shape: Shape,
+    /// What follows its stem, packed.
     pub name: Name,
 }
 
@@ -234,12 +237,23 @@ impl IdCodec {
         out[flags] = self.keys.write(id, out) as u8;
     }
 
-    /// Reads the next key and moves past it, unless it is malformed.
-    pub fn read(&mut self, bytes: &mut &[u8]) -> Option<Key> {
-        let (owner, flags) = (varint::take(bytes)?, varint::take(bytes)?);
-        self.keys.read(flags, bytes)?;
+    /// Moves past the next key and returns its owner, unless it is malformed.
+    #[inline]
+    pub fn read(&mut self, bytes: &mut &[u8]) -> Option<u64> {
+        let (owner, flags) = (varint::take(bytes)?, *bytes.split_off_first()?);
+        self.keys.read(flags.into(), bytes).map(|()| owner)
+    }
+
+    /// The key that was read last, given its owner.
+    #[inline]
+    pub fn last(&self, owner: u64) -> PackedKey<&[u8]> {
+        self.keys.key(owner)
+    }
+
+    /// The same, spelled out.
+    pub fn spell_last(&mut self, owner: u64) -> Key {
         self.keys.key(owner).unpack(&mut self.scratch);
-        Some(Key::new(&self.scratch))
+        Key::new(&self.scratch)
     }
 
     /// Begins another series.

@@ -89,8 +89,8 @@ pub(super) struct Round {
     /// The attempt's open id.
     open: SlabHandle,
     subject: Subject,
-    /// The staging record, once it is in the log.
-    lock: Option<LockNumber>,
+    /// The staging record, once it is in the log, and until a record takes its place.
+    pub lock: Option<LockNumber>,
     phase: Phase,
     plan: Plan,
     /// The operation that the first phase got a vote on, if it did.
@@ -582,7 +582,7 @@ impl Round {
         }
     }
 
-    /// Removes the staging record, and tells the rows the decision. The record, if there is to be
+    /// Removes the staging record if it is still there, and tells the rows the decision. The record, if there is to be
     /// one, is already in the redo.
     pub fn end(
         &self,

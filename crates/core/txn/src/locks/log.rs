@@ -1,15 +1,48 @@
 //! The leader's side of the locks in the log: it numbers them, writes the next segment, and works
 //! out which segments its followers can drop.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem};
 
-use tally_types::{Attempt, Key, Value, testhooks::reached};
+use serde::{Deserialize, Serialize};
+use tally_types::{Attempt, Key, Row, Timestamp, Value, testhooks::reached};
 
-use super::{Intent, LockTable, segment::Encoder};
+use super::{
+    Intent, LockTable, outcomes,
+    segment::{Encoder, MAX_SHORT_ROW_BYTES},
+};
 
 /// Followers may keep this many bytes for each current lock, which is over ten times the size of
 /// a lock, before a checkpoint is due.
 const KEPT_BYTES_PER_LOCK: usize = 240;
+/// Only a lock in so many of the last segments, and in so many of their bytes, implies a change. That bounds what
+/// replicas read again for one redo. An older lock's version or record is spelled out.
+const MAX_REACH: usize = 64;
+const MAX_REACH_BYTES: usize = 4 << 20;
+/// An implied change takes about this many more bytes in the engine than its lock does in the log.
+const IMPLIED_EXTRA_BYTES: usize = 5;
+
+/// Says how to read the outcomes of a redo that has any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OutcomeLayout {
+    /// The size of the segment that they belong to, if that is not the one that followers keep.
+    pub spent_bytes: usize,
+    /// Their own size.
+    pub bytes: usize,
+    /// How many of the segments before theirs have the locks that they refer to.
+    pub reach: usize,
+    /// About how much they give the engine.
+    pub implied_bytes: usize,
+}
+
+/// A redo's part that is about locks, once it is closed.
+pub(crate) struct ClosedLocks {
+    /// The segment to keep, then any spent one, and then any outcomes.
+    pub body: Vec<u8>,
+    pub lock_bytes: usize,
+    /// How many earlier segments must be kept.
+    pub kept_segments: usize,
+    pub outcomes: Option<OutcomeLayout>,
+}
 
 /// Names a lock within one tenure. Locks are numbered in the order of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,6 +74,13 @@ pub(crate) struct LockLog {
     /// How many locks there are, and their total size.
     current: usize,
     current_bytes: usize,
+    /// The outcomes of the open segment's removals.
+    outcomes: outcomes::Encoder,
+    /// The lowest number of a lock that may imply a change. An inherited one may be of format 9, and so may not.
+    reachable: u64,
+    /// The lowest number of those that have in the open segment, and the size of their changes.
+    oldest_implying: Option<u64>,
+    implied_bytes: usize,
 }
 
 impl LockLog {
@@ -52,6 +92,7 @@ impl LockLog {
             kept_bytes: table.segments.iter().map(|segment| segment.bytes).sum(),
             open: SegmentSummary { first: next, ..SegmentSummary::default() },
             next,
+            reachable: next,
             ..Self::default()
         };
         for number in table.numbers() {
@@ -70,6 +111,11 @@ impl LockLog {
     /// The segment being written.
     pub fn segment(&self) -> &[u8] {
         self.encoder.bytes()
+    }
+
+    /// The size of the open segment, and of the changes that it implies.
+    pub fn open_bytes(&self) -> usize {
+        self.segment().len() + self.implied_bytes
     }
 
     pub fn add_intent(&mut self, attempt: Attempt, key: &Key, intent: &Intent) -> LockNumber {
@@ -98,7 +144,53 @@ impl LockLog {
         lock
     }
 
+    /// Removes a lock that implies no change.
     pub fn remove(&mut self, lock: LockNumber) {
+        self.outcomes.nothing();
+        self.log_removal(lock);
+    }
+
+    /// Removes the staging record of an attempt that `began`, and has committed `at`. Returns whether that implies
+    /// the record.
+    pub fn remove_as_record(&mut self, lock: LockNumber, began: Timestamp, at: Timestamp) -> bool {
+        let implies = lock.number >= self.reachable;
+        if implies {
+            self.outcomes.record(began, at);
+        }
+        self.end(lock, implies)
+    }
+
+    /// Removes an intent on `key` that was `prepared` to add `delta`, and that has alone made `row` of it `at`.
+    /// Returns whether that implies the version.
+    #[inline]
+    pub fn remove_as_version(
+        &mut self,
+        lock: LockNumber,
+        (key, prepared, delta): (&Key, Timestamp, i64),
+        (at, row): (Timestamp, &Row),
+    ) -> bool {
+        let implies = lock.number >= self.reachable
+            && key.len() <= MAX_SHORT_ROW_BYTES
+            && self.outcomes.version(prepared, delta, at, row);
+        self.end(lock, implies)
+    }
+
+    /// Removes a lock, whose outcome has been written if it `implies` a change.
+    #[inline]
+    fn end(&mut self, lock: LockNumber, implies: bool) -> bool {
+        if implies {
+            let oldest = self.oldest_implying.get_or_insert(lock.number);
+            *oldest = lock.number.min(*oldest);
+            self.implied_bytes += lock.bytes + IMPLIED_EXTRA_BYTES;
+            self.log_removal(lock);
+        } else {
+            reached("change spelled out beside its lock");
+            self.remove(lock);
+        }
+        implies
+    }
+
+    fn log_removal(&mut self, lock: LockNumber) {
         self.encoder.remove(self.next - lock.number);
         let segment = self.segment_of(lock);
         segment.current = segment.current.checked_sub(1).expect("a lock was removed twice");
@@ -114,22 +206,63 @@ impl LockLog {
         &mut self.kept[after.checked_sub(1).expect("a current lock's segment is kept")]
     }
 
-    /// Completes the segment, and returns how many earlier segments must be kept with it.
+    /// Completes the segment, and begins the next, in buffers of at most this `capacity`. The body has `room` for more.
     /// `checkpoint` must add every current lock again, and use the new numbers from then on.
-    pub fn close_segment(&mut self, checkpoint: impl FnOnce(&mut Self)) -> usize {
+    pub fn close(
+        &mut self,
+        checkpoint: impl FnOnce(&mut Self),
+        room: usize,
+        capacity: usize,
+    ) -> ClosedLocks {
+        let mut encoder = mem::take(&mut self.outcomes);
+        let mut outcomes = self.oldest_implying.take().map(|oldest| OutcomeLayout {
+            spent_bytes: 0,
+            bytes: encoder.bytes().len(),
+            reach: self.reach_of(oldest),
+            implied_bytes: mem::take(&mut self.implied_bytes),
+        });
+        let spent = self.drop_spent_segments(checkpoint);
+        let (spent, written) = match &mut outcomes {
+            Some(layout) => {
+                layout.spent_bytes = spent.len();
+                (&spent[..], encoder.bytes())
+            }
+            None => Default::default(),
+        };
+        let (lock_bytes, kept_segments) = (self.segment().len(), self.kept.len());
+        let mut body = Vec::with_capacity(lock_bytes + spent.len() + written.len() + room);
+        [self.segment(), spent, written].iter().for_each(|part| body.extend_from_slice(part));
+        encoder.clear(capacity);
+        self.outcomes = encoder;
+        self.open_segment(capacity);
+        ClosedLocks { body, lock_bytes, kept_segments, outcomes }
+    }
+
+    /// How many segments before the open one the lock with this number was added.
+    fn reach_of(&self, number: u64) -> usize {
+        if number >= self.open.first {
+            return 0;
+        }
+        self.kept.len() + 1 - self.kept.partition_point(|segment| segment.first <= number)
+    }
+
+    /// Returns the open segment if that is spent too, because no lock is left or a checkpoint has taken its place.
+    fn drop_spent_segments(&mut self, checkpoint: impl FnOnce(&mut Self)) -> Vec<u8> {
         while let Some(spent) = self.kept.pop_front_if(|oldest| oldest.current == 0) {
             self.kept_bytes -= spent.bytes;
         }
-        if self.current == 0 {
-            self.encoder.clear(usize::MAX);
-        } else if self.is_checkpoint_due() {
+        if self.current > 0 && !self.is_checkpoint_due() {
+            return Vec::new();
+        }
+        let (spent, current) = (self.segment().to_vec(), self.current);
+        self.encoder.clear(usize::MAX);
+        if current > 0 {
             reached("locks checkpointed");
-            let current = self.current;
             *self = Self::default();
             checkpoint(self);
             assert_eq!(self.current, current, "a checkpoint must have every lock");
         }
-        self.kept.len()
+        spent
     }
 
     /// The oldest segment may itself be a large checkpoint. Waiting until as much again has been
@@ -140,9 +273,7 @@ impl LockLog {
         bytes > (oldest * 2).max(self.current * KEPT_BYTES_PER_LOCK)
     }
 
-    /// Begins the next segment, once the closed segment is in a redo. The buffer keeps at most this
-    /// capacity.
-    pub fn open_segment(&mut self, capacity: usize) {
+    fn open_segment(&mut self, capacity: usize) {
         let bytes = self.segment().len();
         if bytes > 0 {
             self.kept.push_back(SegmentSummary { bytes, ..self.open });
@@ -150,6 +281,12 @@ impl LockLog {
         }
         self.open = SegmentSummary { first: self.next, ..SegmentSummary::default() };
         self.encoder.clear(capacity);
+        let mut bytes = 0;
+        let near = self.kept.iter().rev().take(MAX_REACH).take_while(|segment| {
+            bytes += segment.bytes;
+            bytes <= MAX_REACH_BYTES
+        });
+        self.reachable = self.reachable.max(near.last().map_or(self.next, |oldest| oldest.first));
     }
 }
 
@@ -191,16 +328,8 @@ mod tests {
         }
 
         fn replicate(&mut self) {
-            let kept = self.log.close_segment(|log| {
-                for ((attempt, key), (number, intent)) in &mut self.table.intents {
-                    *number = log.add_intent(*attempt, key, intent);
-                }
-                for (id, (number, it)) in &mut self.table.staging_records {
-                    *number = log.stage(id, it.attempt, &it.memo, it.rows.iter());
-                }
-            });
-            self.follower.extend(kept, Bytes::copy_from_slice(self.log.segment()));
-            self.log.open_segment(0);
+            let closed = self.log.close(|log| self.table.checkpoint(log), 0, 0);
+            self.follower.extend(closed.kept_segments, closed.body.into());
             assert_same(&self.follower.decode(), &self.table);
             assert_eq!(LockLog::new(&self.follower.decode()).current_bytes, self.log.current_bytes);
         }

@@ -30,7 +30,7 @@ mod format9;
 use tally_storage::IdCodec;
 use tally_types::{Action, Attempt, Key, TimestampLane, Value, wire};
 
-pub(super) use self::decoder::decode;
+pub(super) use self::decoder::{Decoder, Memo, ParsedChange, ShortRow, decode};
 use super::{Intent, StagingRecord};
 
 /// Begins a segment. In format 9, that would be a removal of no lock.
@@ -55,6 +55,8 @@ const ROW_FORMS: u64 = 4;
 const NEAR: u64 = 0;
 const IN_MEMO: u64 = 1;
 const SPELLED: u64 = 2;
+/// Only a key that fits in its [rank](Key::rank) has the short forms.
+pub(super) const MAX_SHORT_ROW_BYTES: usize = size_of::<u128>();
 /// A row shares fewer bytes than this with the row before it.
 const PREFIX_LIMIT: usize = 16;
 /// Owners are looked for only at the start of a memo: the id's in fewer places than the rows'.
@@ -80,8 +82,8 @@ pub(super) enum LockChange {
 /// What the changes so far have said. The encoder and the decoder keep it alike.
 #[derive(Debug, Default)]
 struct Context {
-    /// The last transaction.
-    id: Key,
+    /// The last transaction: its id's owner, and its attempt.
+    owner: u64,
     attempt: Option<Attempt>,
     /// Each source's last attempt. A new source takes the place of the one that was named longest ago.
     sources: [Option<Attempt>; NEW_SOURCE as usize],
@@ -100,15 +102,22 @@ impl Context {
         self.attempt.map_or(0, |attempt| attempt.began.0)
     }
 
-    fn note_transaction(&mut self, id: Key, attempt: Attempt, source: Option<usize>) {
+    /// Takes the id's owner, and a way to get its rank.
+    #[inline]
+    fn note_transaction(
+        &mut self,
+        (owner, rank): (u64, impl FnOnce() -> u128),
+        attempt: Attempt,
+        source: Option<usize>,
+    ) {
         self.sources_named += usize::from(source.is_none());
         let source = source.unwrap_or(self.sources_named % self.sources.len());
         self.sources[source] = Some(attempt);
         if self.row_length == 0 {
             // The first row is likely to begin as its id does.
-            self.row_rank = id.rank();
+            self.row_rank = rank();
         }
-        (self.id, self.attempt) = (id, Some(attempt));
+        (self.owner, self.attempt) = (owner, Some(attempt));
     }
 
     fn note_row(&mut self, row: &Key) {
@@ -122,7 +131,7 @@ impl Context {
 
     /// Whether the row differs from the last only in its owner, and its rank has all of it.
     fn is_alike(&self, row: &Key) -> bool {
-        row.len() <= size_of::<u128>()
+        row.len() <= MAX_SHORT_ROW_BYTES
             && (row.rank(), row.len()) == (self.rank_with(owner(row)), self.row_length)
     }
 }
@@ -132,8 +141,12 @@ fn owner(key: &Key) -> u64 {
 }
 
 /// Maps small numbers of either sign to small numbers.
-fn zigzag(difference: u64) -> u64 {
+pub(super) fn zigzag(difference: u64) -> u64 {
     difference << 1 ^ (difference.cast_signed() >> 63).cast_unsigned()
+}
+
+pub(super) fn unzigzag(number: u64) -> u64 {
+    number >> 1 ^ (number & 1).wrapping_neg()
 }
 
 /// Where the first `places` of a memo have `number` as a varint, and where that ends.
@@ -151,6 +164,7 @@ fn find_varint(memo: &[u8], places: usize, number: u64) -> Option<(usize, usize)
 pub(super) struct Encoder {
     bytes: Vec<u8>,
     context: Context,
+    last_id: Key,
     ids: IdCodec,
 }
 
@@ -225,7 +239,7 @@ impl Encoder {
         self.begin_change();
         self.context.removed_age += 1;
         let flags = self.bytes.len();
-        if self.context.attempt == Some(attempt) && self.context.id == *id {
+        if self.context.attempt == Some(attempt) && self.last_id == *id {
             self.bytes.push(SAME_TRANSACTION << SOURCE_SHIFT);
             return flags;
         }
@@ -243,13 +257,14 @@ impl Encoder {
             self.number(zigzag(attempt.began.0.wrapping_sub(self.context.last_began())));
             self.bytes.extend_from_slice(&attempt.incarnation.to_le_bytes());
         }
-        self.context.note_transaction(id.clone(), attempt, source);
+        self.context.note_transaction((owner(id), || id.rank()), attempt, source);
+        self.last_id.clone_from(id);
         flags
     }
 
     /// Returns the flags for it.
     fn first_row(&mut self, row: &Key, memo: &[u8]) -> u8 {
-        if owner(row) == owner(&self.context.id) && self.context.is_alike(row) {
+        if owner(row) == self.context.owner && self.context.is_alike(row) {
             return OWN_ROW;
         }
         self.row(row, memo);

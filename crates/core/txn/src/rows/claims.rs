@@ -77,7 +77,7 @@ impl Rows {
         if let Some((at, outcome)) = ending.filter(|(at, _)| *at >= prepared) {
             let memo = state.intent.action.claimed_memo().expect("it is a claim").clone();
             let record = Record { timestamp: at, attempt, outcome, memo };
-            out.claimed.push(out.redo.record(id.clone(), record));
+            out.claimed.push(out.redo.record(id.clone(), record, None));
 
             // Rival claims must ask again, and will then meet the record.
             for waiter in row.timeline().withdraw(ALWAYS, |_| true) {

@@ -8,7 +8,6 @@
 
 use std::{mem, time::Duration};
 
-use tally_storage::Change;
 use tally_types::{
     Action, Attempt, Decision, Head, Key, ProtocolRequest, Rejection, Set, SlabHandle, SlabMap,
     Timestamp, Uptime, Value, Version, Vote, is_collected, testhooks::reached,
@@ -338,10 +337,20 @@ impl Rows {
                 Slot::Waiting(waiter) => waiter,
                 Slot::Committed(first) => {
                     let (before, mut version) = (head.clone(), None::<Version>);
-                    let mut next = Some(first);
+                    let (mut next, mut sole_addition) = (Some(first), None);
                     while let Some(handle) = next {
-                        let is_turn = !self.intents[handle].intent.action.turns().is_empty();
-                        let (action, id) = take_due(&mut self.intents, handle, at, timeline, out);
+                        let Intent { prepared, ref action, .. } = self.intents[handle].intent;
+                        let is_turn = !action.turns().is_empty();
+                        let is_addition = matches!(action, Action::Add(_));
+                        let (action, id, lock) = take_due(&mut self.intents, handle, at, timeline);
+                        next = timeline.pop_tied(at);
+                        match lock {
+                            Some(lock) if is_addition && version.is_none() && next.is_none() => {
+                                sole_addition = Some((lock, prepared));
+                            }
+                            Some(lock) => out.redo.locks.remove(lock),
+                            None => {}
+                        }
                         // An earlier tenure may have settled the first turns of a sequence.
                         let later = if is_turn && at <= before.written {
                             reached("turn settled before");
@@ -353,12 +362,11 @@ impl Rows {
                             (Some(earlier), Some(later)) => Some(earlier.tied_with(later)),
                             (earlier, later) => earlier.or(later),
                         };
-                        next = timeline.pop_tied(at);
                     }
                     if let Some(version) = version {
                         assert!(before.written < at, "a row has one version for each timestamp");
                         self.recent.keep(before, at, &mut row.before);
-                        out.redo.write(&Change::Version(key.clone(), version));
+                        out.redo.version(key, version, sole_addition);
                     }
                     out.redo.log_timestamp(at.max(head.written));
                     row.changed_in = out.redo.index_so_far();
@@ -441,21 +449,20 @@ impl Rows {
     }
 }
 
-/// What a committed intent does at `at`, and the id that causes it. The intent ends with that, unless it is part of a
-/// sequence and has a later turn, or its record may not be durable yet.
+/// What a committed intent does at `at`, the id that causes it, and the lock to remove. The intent stays if it is
+/// part of a sequence and has a later turn, or if its record may not be durable yet.
 #[inline]
 fn take_due(
     intents: &mut SlabMap<(Attempt, Key), IntentState>,
     handle: SlabHandle,
     at: Timestamp,
     timeline: &mut Timeline<Waiter>,
-    out: &mut Outbox,
-) -> (Action, Key) {
+) -> (Action, Key, Option<LockNumber>) {
     let (state, mut turn) = (&mut intents[handle], None);
     if state.status != Status::Committed {
         timeline.settled(&state.intent.action);
         state.place = Place::Settled;
-        return (state.intent.action.clone(), state.intent.id.clone());
+        return (state.intent.action.clone(), state.intent.id.clone(), None);
     }
     if let (Action::InTurn(turns), Firmness::Committed(commit)) =
         (&state.intent.action, state.firmness)
@@ -464,12 +471,12 @@ fn take_due(
         let taken = (turns[due].own_action(), turns[due].cause.clone());
         if let Some(next) = turns.get(due + 1) {
             timeline.resume_at(next.lead.before(commit), handle);
-            return taken;
+            return (taken.0, taken.1, None);
         }
         turn = Some(taken);
     }
     let (_, IntentState { intent, lock, .. }) = intents.remove(handle);
     timeline.settled(&intent.action);
-    out.redo.locks.remove(lock);
-    turn.unwrap_or((intent.action, intent.id))
+    let (action, id) = turn.unwrap_or((intent.action, intent.id));
+    (action, id, Some(lock))
 }

@@ -7,16 +7,20 @@ use tally_types::{Attempt, Key, Outcome, Row, Timestamp};
 
 use super::{Entry, OWNER_PLACES, PackedKey, VersionRef, varint};
 
-/// An [`Entry`] with its key, in the terms in which pages hold them.
+/// A change with its key, in the terms in which pages hold them.
 #[derive(Clone, Copy, Debug)]
 pub struct Packed<'a> {
+    /// The row, or the record's id.
     pub key: PackedKey<&'a [u8]>,
-    /// As [`Entry::time`].
+    /// When it happened.
     pub time: Timestamp,
+    /// The rest.
     pub body: Body<'a>,
 }
 
+/// What a [`Packed`] entry says.
 #[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the fields are those of a `Change`")]
 pub enum Body<'a> {
     Record {
         attempt: Attempt,
@@ -39,7 +43,7 @@ pub enum Body<'a> {
 }
 
 impl Packed<'_> {
-    /// As [`Entry::at`].
+    /// The timestamp in its position. A record lies where its key begins.
     #[inline]
     pub fn at(&self) -> Timestamp {
         if matches!(self.body, Body::Record { .. }) { Timestamp::MAX } else { self.time }

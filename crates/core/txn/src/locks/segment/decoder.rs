@@ -1,135 +1,256 @@
-//! Reading a segment. Only a new tenure, a split and a merge do that.
+//! Reading a segment. Ids and memos stay packed, since implied changes want them so. Only a new tenure, a split
+//! and a merge spell locks out.
 
-use tally_storage::IdCodec;
+use tally_storage::{IdCodec, PackedKey, varint};
 use tally_types::{
     Action, Attempt, Key, Timestamp, Value,
     wire::{self, Malformed},
 };
 
 use super::{
-    ADDS, COUNT_SHIFT, CUT_PLACES, Context, DELAYED, IN_MEMO, Intent, LockChange, MARK, NEAR,
-    NEW_SOURCE, OWN_ROW, PREFIX_LIMIT, REMOVAL, ROW_FORMS, SAME_TRANSACTION, SLOT, SOURCE_SHIFT,
-    STAGING_RECORD, StagingRecord, UNCUT, format9, owner,
+    ADDS, COUNT_SHIFT, CUT_PLACES, Context, DELAYED, IN_MEMO, Intent, LockChange, MARK,
+    MAX_SHORT_ROW_BYTES, NEAR, NEW_SOURCE, OWN_ROW, PREFIX_LIMIT, REMOVAL, ROW_FORMS,
+    SAME_TRANSACTION, SLOT, SOURCE_SHIFT, STAGING_RECORD, StagingRecord, UNCUT, format9, owner,
+    unzigzag,
 };
 
 /// Gives `take` each change of a segment, and how many bytes it takes.
 pub fn decode(segment: &[u8], mut take: impl FnMut(LockChange, usize)) -> Result<(), Malformed> {
-    let [MARK, rest @ ..] = segment else { return format9::decode(segment, take) };
-    let mut decoder = Decoder { rest, context: Context::default(), ids: IdCodec::default() };
+    let mut decoder = Decoder::default();
+    if decoder.open(segment).is_none() {
+        return format9::decode(segment, take);
+    }
     let mut left = segment.len();
     while left > 0 {
-        take(decoder.change()?, left - decoder.rest.len());
+        take(decoder.spelled_change().ok_or(Malformed::Id)?, left - decoder.rest.len());
         left = decoder.rest.len();
     }
     Ok(())
 }
 
-struct Decoder<'a> {
+/// A change, without the transaction that an addition belongs to. The [`Decoder`] has that.
+pub enum ParsedChange<'a> {
+    Intent { row: ParsedRow, prepared: Timestamp, action: Action },
+    StagingRecord(Memo<'a>),
+    Removal { age: u64 },
+}
+
+/// A memo, from which its id's owner may have been cut out.
+#[derive(Clone, Copy)]
+pub struct Memo<'a> {
+    pub bytes: &'a [u8],
+    pub owner_place: Option<u8>,
+}
+
+impl Memo<'_> {
+    fn spell(self, owner: u64) -> Value {
+        let Some(place) = self.owner_place else { return Value::new(self.bytes) };
+        let (before, after) = self.bytes.split_at(place.into());
+        Value::concat(&[before, &wire::encode(&owner), after])
+    }
+}
+
+/// The key of a row that fits in its rank.
+#[derive(Clone, Copy)]
+pub struct ShortRow([u8; MAX_SHORT_ROW_BYTES], u8);
+
+impl ShortRow {
+    #[inline]
+    fn new(rank: u128, length: usize) -> Option<Self> {
+        (length <= MAX_SHORT_ROW_BYTES).then(|| Self(rank.to_be_bytes(), length as u8))
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.0[..self.1.into()]
+    }
+}
+
+pub enum ParsedRow {
+    Short(ShortRow),
+    Spelled(Key),
+}
+
+impl ParsedRow {
+    #[inline]
+    pub fn short(self) -> Option<ShortRow> {
+        match self {
+            Self::Short(row) => Some(row),
+            Self::Spelled(key) => ShortRow::new(key.rank(), key.len()),
+        }
+    }
+
+    fn spell(self) -> Key {
+        match self {
+            Self::Short(row) => Key::new(row.bytes()),
+            Self::Spelled(key) => key,
+        }
+    }
+}
+
+/// Each method gives `None` if the segment is malformed.
+#[derive(Default)]
+pub struct Decoder<'a> {
     rest: &'a [u8],
     context: Context,
     ids: IdCodec,
 }
 
-/// The inverse of [`super::zigzag`].
-fn unzigzag(number: u64) -> u64 {
-    number >> 1 ^ (number & 1).wrapping_neg()
-}
-
-impl Decoder<'_> {
-    fn number(&mut self) -> Result<u64, Malformed> {
-        wire::take(&mut self.rest)
+impl<'a> Decoder<'a> {
+    /// Goes to the start of a segment, unless that is of format 9.
+    pub fn open(&mut self, segment: &'a [u8]) -> Option<()> {
+        (self.rest, self.context) = (segment.strip_prefix(&[MARK])?, Context::default());
+        self.ids.reset();
+        Some(())
     }
 
-    fn change(&mut self) -> Result<LockChange, Malformed> {
-        if self.rest.first().is_some_and(|first| first & REMOVAL != 0) {
+    #[inline]
+    pub fn is_finished(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    /// The id of the last addition.
+    #[inline]
+    pub fn id(&self) -> PackedKey<&[u8]> {
+        self.ids.last(self.context.owner)
+    }
+
+    /// The attempt of the last addition.
+    #[inline]
+    pub fn attempt(&self) -> Attempt {
+        self.context.attempt.expect("an addition has been read")
+    }
+
+    /// The next change. A staging record's rows go to `rows`, or are passed over.
+    #[inline]
+    pub fn change(&mut self, rows: Option<&mut Vec<Key>>) -> Option<ParsedChange<'a>> {
+        let (&flags, rest) = self.rest.split_first()?;
+        if flags & REMOVAL != 0 {
             let age = self.context.removed_age.wrapping_add(unzigzag(self.number()? >> 1));
             self.context.removed_age = age;
-            return Ok(LockChange::Remove { age });
+            return Some(ParsedChange::Removal { age });
         }
-        self.context.removed_age += 1;
-        let flags: u8 = wire::take(&mut self.rest)?;
-        let (id, attempt) = self.transaction(flags >> SOURCE_SHIFT & 0b111)?;
-        let mut is_own_row = flags & OWN_ROW != 0;
+        self.rest = rest;
+        self.context.removed_age = self.context.removed_age.wrapping_add(1);
+        let attempt = self.transaction(flags >> SOURCE_SHIFT & 0b111)?;
         if flags & STAGING_RECORD != 0 {
-            let memo = self.memo(owner(&id))?;
-            let count = if flags >> COUNT_SHIFT == 0 {
-                self.number()?
-            } else {
-                (flags >> COUNT_SHIFT).into()
-            };
-            let rows = (0..count).map(|_| self.row(std::mem::take(&mut is_own_row), &memo));
-            let rows = rows.collect::<Result<_, _>>()?;
-            return Ok(LockChange::Stage(id, StagingRecord { attempt, memo, rows }));
+            return self.staging_record(flags, rows).map(ParsedChange::StagingRecord);
         }
-        let key = self.row(is_own_row, &[])?;
-        self.context.near = owner(&key);
+        let (row, owner) = match flags & OWN_ROW {
+            0 => self.number().and_then(|number| self.row(number, &[]))?,
+            _ => self.last_row_with(self.context.owner)?,
+        };
+        self.context.near = owner;
         let delay = if flags & DELAYED != 0 { self.number()? } else { 0 };
         let prepared = Timestamp(attempt.began.0.wrapping_add(delay));
         let action = match flags & ADDS {
-            0 => wire::take(&mut self.rest)?,
+            0 => wire::take(&mut self.rest).ok()?,
             _ => Action::Add(unzigzag(self.number()?).cast_signed()),
         };
-        Ok(LockChange::AddIntent(attempt, key, Intent { id, prepared, action }))
+        Some(ParsedChange::Intent { row, prepared, action })
     }
 
-    fn transaction(&mut self, source: u8) -> Result<(Key, Attempt), Malformed> {
+    fn spelled_change(&mut self) -> Option<LockChange> {
+        let mut rows = Vec::new();
+        Some(match self.change(Some(&mut rows))? {
+            ParsedChange::Removal { age } => LockChange::Remove { age },
+            ParsedChange::Intent { row, prepared, action } => {
+                let intent =
+                    Intent { id: self.ids.spell_last(self.context.owner), prepared, action };
+                LockChange::AddIntent(self.attempt(), row.spell(), intent)
+            }
+            ParsedChange::StagingRecord(memo) => {
+                let (attempt, memo) = (self.attempt(), memo.spell(self.context.owner));
+                let id = self.ids.spell_last(self.context.owner);
+                LockChange::Stage(id, StagingRecord { attempt, memo, rows })
+            }
+        })
+    }
+
+    #[inline]
+    fn number(&mut self) -> Option<u64> {
+        varint::take(&mut self.rest)
+    }
+
+    #[inline]
+    fn transaction(&mut self, source: u8) -> Option<Attempt> {
         if source == SAME_TRANSACTION {
-            return Ok((self.context.id.clone(), self.context.attempt.ok_or(Malformed::Id)?));
+            return self.context.attempt;
         }
-        let id = self.ids.read(&mut self.rest).ok_or(Malformed::Id)?;
+        let owner = self.ids.read(&mut self.rest)?;
         let (source, change) =
             ((source != NEW_SOURCE).then_some(source.into()), unzigzag(self.number()?));
         let (began, incarnation) = match source {
             Some(source) => {
                 let last: Option<Attempt> = self.context.sources[source];
-                let Attempt { began, incarnation } = last.ok_or(Malformed::Id)?;
+                let Attempt { began, incarnation } = last?;
                 (began.0.wrapping_add(change.wrapping_mul(SLOT.cast_unsigned())), incarnation)
             }
             None => {
-                let incarnation = u32::from_le_bytes(wire::take(&mut self.rest)?);
+                let incarnation = u32::from_le_bytes(self.rest.split_off(..4)?.try_into().ok()?);
                 (self.context.last_began().wrapping_add(change), incarnation)
             }
         };
         let attempt = Attempt { began: Timestamp(began), incarnation };
-        self.context.note_transaction(id.clone(), attempt, source);
-        Ok((id, attempt))
+        let rank = || self.ids.spell_last(owner).rank();
+        self.context.note_transaction((owner, rank), attempt, source);
+        Some(attempt)
     }
 
-    fn row(&mut self, is_own: bool, mut memo: &[u8]) -> Result<Key, Malformed> {
-        if is_own {
-            return self.last_row_with(owner(&self.context.id));
+    #[inline]
+    fn staging_record(&mut self, flags: u8, mut rows: Option<&mut Vec<Key>>) -> Option<Memo<'a>> {
+        let memo = self.memo()?;
+        let mut count = match flags >> COUNT_SHIFT {
+            0 => self.number()?,
+            count => count.into(),
+        };
+        if flags & OWN_ROW != 0 {
+            count = count.checked_sub(1)?;
+            if let Some(rows) = &mut rows {
+                rows.push(self.last_row_with(self.context.owner)?.0.spell());
+            }
         }
-        let number = self.number()?;
+        let spelled = rows.is_some().then(|| memo.spell(self.context.owner));
+        for _ in 0..count {
+            let number = self.number()?;
+            match rows.as_mut().zip(spelled.as_ref()) {
+                Some((rows, memo)) => rows.push(self.row(number, memo)?.0.spell()),
+                // The short forms change nothing that a later row depends on.
+                None if matches!(number % ROW_FORMS, NEAR | IN_MEMO) => {}
+                None => drop(self.row(number, &[])?),
+            }
+        }
+        Some(memo)
+    }
+
+    /// The row that begins with this number, and its owner.
+    #[inline]
+    fn row(&mut self, number: u64, memo: &[u8]) -> Option<(ParsedRow, u64)> {
         match (number % ROW_FORMS, number / ROW_FORMS) {
             (NEAR, change) => self.last_row_with(self.context.near.wrapping_add(unzigzag(change))),
-            (IN_MEMO, place) => {
-                wire::take_bytes(&mut memo, place as usize)?;
-                self.last_row_with(wire::take(&mut memo)?)
-            }
+            (IN_MEMO, place) => self.last_row_with(varint::take(&mut memo.get(place as usize..)?)?),
             (_, lengths) => {
-                let row = spelled_key(self.context.row_rank, lengths as usize, &mut self.rest)?;
+                let row =
+                    spelled_key(self.context.row_rank, lengths as usize, &mut self.rest).ok()?;
                 self.context.note_row(&row);
-                Ok(row)
+                let owner = owner(&row);
+                Some((ParsedRow::Spelled(row), owner))
             }
         }
     }
 
-    fn last_row_with(&self, owner: u64) -> Result<Key, Malformed> {
-        let bytes = self.context.rank_with(owner).to_be_bytes();
-        wire::take_bytes(&mut &bytes[..], self.context.row_length).map(Key::new)
+    #[inline]
+    fn last_row_with(&self, owner: u64) -> Option<(ParsedRow, u64)> {
+        let row = ShortRow::new(self.context.rank_with(owner), self.context.row_length)?;
+        Some((ParsedRow::Short(row), owner))
     }
 
-    fn memo(&mut self, owner: u64) -> Result<Value, Malformed> {
+    #[inline]
+    fn memo(&mut self) -> Option<Memo<'a>> {
         let number = self.number()? as usize;
-        let mut rest = wire::take_bytes(&mut self.rest, number / CUT_PLACES)?;
-        match number % CUT_PLACES {
-            UNCUT => Ok(Value::new(rest)),
-            place => Ok(Value::concat(&[
-                wire::take_bytes(&mut rest, place)?,
-                &wire::encode(&owner),
-                rest,
-            ])),
-        }
+        let (bytes, place) = (self.rest.split_off(..number / CUT_PLACES)?, number % CUT_PLACES);
+        let owner_place = (place != UNCUT).then_some(place as u8);
+        (place == UNCUT || place <= bytes.len()).then_some(Memo { bytes, owner_place })
     }
 }
 
