@@ -102,6 +102,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [cells-or-random.md](cells-or-random.md): which nodes share a range
 - [routing.md](routing.md): finding the leaseholder without a storm
 - [packets.md](packets.md): relays and pacing
+- [packed-calls.md](packed-calls.md): parcels for relayed calls, replies as bytes, and what a call costs each thread
 - [idle.md](idle.md): what a node costs when it has nothing to do
 
 **Around the core**

@@ -6,11 +6,11 @@ pub use tally_directory::{Placed, PlacementRound};
 pub use tally_range::{Fetch, LogBatch};
 use tally_storage::{Answer, Entry, Query, Write};
 use tally_types::{
-    Call, Denylist, Descriptor, Member, NodeId, OverloadCounts, PeerTiming, Position, Suitability,
-    Uptime,
+    Call, Denylist, Descriptor, Member, NodeId, OverloadCounts, PeerTiming, Position, ReplyBatch,
+    Suitability, Uptime,
 };
 
-use crate::{ClientReplies, Frame, Layout, ReadList, Timings};
+use crate::{Frame, OpenParcel, ReadList, SortingPlan, Timings};
 
 /// Names a connection of a client or a gateway. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,8 +44,10 @@ pub enum Input {
     Frame(Frame),
     /// Calls from a client. Give them after the turn's other inputs, which finish older work.
     Calls(Arrival),
-    /// Calls that a [`ReadSorter`](crate::ReadSorter) has taken out of arrivals.
+    /// Strong reads that a [`CallSorter`](crate::CallSorter) has taken out of arrivals.
     Reads(ReadList),
+    /// Calls to relay, which it has taken out likewise.
+    Parcel(OpenParcel),
     /// Every [`LogBatch`] up to this number is written, and synced if it asked to be.
     Logged(u64),
     /// Every [`EngineBatch`] up to this number is visible to queries.
@@ -98,8 +100,8 @@ pub struct Output {
     /// Frames for other nodes, to be sent through a [`Splitter`](crate::Splitter). Drop them if the
     /// node cannot be reached or its queue is full.
     pub frames: Vec<(NodeId, Frame)>,
-    /// Replies for clients.
-    pub replies: ClientReplies,
+    /// Replies for clients. No client is listed twice.
+    pub replies: Vec<(ClientId, ReplyBatch)>,
     /// The bytes that those replies have [read](tally_types::Reply::bytes_read).
     pub reply_bytes: usize,
     /// The same for the replies that wait for a later send round. They leave within milliseconds,
@@ -120,8 +122,8 @@ pub struct Output {
     pub members: Option<Vec<Member>>,
     /// For the [`DenylistKeeper`](crate::DenylistKeeper), whenever the directory has answered.
     pub denylist: Option<Denylist>,
-    /// For the [`ReadSorter`](crate::ReadSorter), when it has changed. An old one costs only speed.
-    pub layout: Option<Arc<Layout>>,
+    /// For the [`CallSorter`](crate::CallSorter), when it has changed.
+    pub plan: Option<Arc<SortingPlan>>,
     /// The calls that the node has refused as overloaded since the last poll.
     pub overloads: OverloadCounts,
     /// When to poll again if nothing happens first.

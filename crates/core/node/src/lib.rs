@@ -116,6 +116,7 @@ pub use founding::{found, mint, relabel};
 pub use io::*;
 pub use metrics::Timings;
 pub use net::frame::Frame;
+pub use net::parcel::OpenParcel;
 pub use net::splitter::Splitter;
 pub use node::Node;
 pub use rejoin::{
@@ -125,5 +126,4 @@ pub use rejoin::{
     stop_note::StopNote,
     survey::Survey,
 };
-pub use replicas::table::Layout;
-pub use sorting::{ClientReplies, ReadList, ReadSorter};
+pub use sorting::{CallSorter, ReadList, SortingPlan};

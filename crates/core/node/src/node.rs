@@ -29,7 +29,7 @@ use tally_range::{
 };
 use tally_routing::Router;
 use tally_storage::{Engine, Log};
-use tally_txn::Caller;
+use tally_txn::{Caller, Origin};
 use tally_types::{Now, RangeId, Uptime, testhooks::reached};
 
 use self::{
@@ -230,6 +230,7 @@ impl Node {
             Input::Frame(frame) => self.receive(frame),
             Input::Calls(arrival) => self.take_arrival(arrival),
             Input::Reads(list) => self.take_reads(list),
+            Input::Parcel(parcel) => self.take_sorted_parcel(parcel),
             Input::SessionOpened(client, requester) => {
                 self.admission.sessions.open(client, requester);
             }
@@ -299,6 +300,7 @@ impl Node {
             self.router.resend(now.uptime, peer);
             self.interrupt_relayed_calls(peer);
         }
+        self.take_relayed_reads();
         self.admit_queued_calls();
         self.release_calls();
         for range in self.host.checks.take_answered() {
@@ -328,6 +330,7 @@ impl Node {
             self.outbox.to(peer).checks.push(ask);
         }
         self.review_load();
+        self.send_parcels();
         let Outgoing { mut frames, replies, bytes_read } =
             self.outbox.take(now.uptime, self.cadence.horizon());
         let mut log = self.log.cut(&mut self.host.out.log, is_tick, &mut self.cadence, now.uptime);
@@ -346,7 +349,7 @@ impl Node {
             placement: self.directory_leader.as_mut().and_then(|(_, leader)| leader.take_round()),
             members: self.reporter.members.take(),
             denylist: self.reporter.denylist.take(),
-            layout: self.replicas.take_new_layout(),
+            plan: self.revise_plan(),
             overloads: mem::take(&mut self.outbox.overloads),
             wake_at: self.wake_at(),
             gather_until: if self.has_work() { now.uptime } else { self.cadence.next_turn() },
@@ -482,8 +485,13 @@ impl Node {
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
         self.take_in_groups(&mut frame.calls, Self::prefetch_calls, |node, call| {
-            node.take_peers_call(from, frame.incarnation, is_for_us, call);
+            node.take_call(Origin::Node(from), call);
         });
+        frame
+            .parcels
+            .iter()
+            .for_each(|it| self.open_parcel(from, frame.incarnation, is_for_us, it));
+        frame.packed_replies.iter().for_each(|it| self.take_packed_replies(from, it));
         self.take_in_groups(&mut frame.replies, Self::prefetch_replies, |node, reply| {
             node.take_reply(from, reply);
         });

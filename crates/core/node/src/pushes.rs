@@ -164,7 +164,7 @@ mod tests {
     const RANGES: u8 = 40;
 
     fn begin(pushes: &mut Pushes, max_bytes: u32) -> u64 {
-        let caller = Caller::new(Origin::Client(1), CallId::UNAWAITED);
+        let caller = Caller::new(Origin::Client(1), CallId(0));
         let (position, span, after, until) =
             (Position::first(), Span::of_schemas(), Timestamp(1), Timestamp(9));
         let follow = Follow { position, span, after, until, max_bytes, is_salvage: false };

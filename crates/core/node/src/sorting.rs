@@ -1,20 +1,44 @@
-//! The work on single reads that a driver does for its node, on other threads: sorting reads by range
-//! on their way in, and their answers by client on their way out.
+//! The work on single calls that a driver does for its node, on other threads: sorting strong reads by
+//! range, and the calls that are to be relayed by next node.
 
 use std::{mem, sync::Arc};
 
-use tally_range::{RowAnswers, StrongRead};
+use tally_range::StrongRead;
+use tally_txn::Origin;
 use tally_types::{
-    Call, DataRequest, Forward, Map, RangeId, Reply, Request, Timestamp, Uptime, When, prefetch,
-    prefetch_spare,
+    Call, DataRequest, Forward, NodeId, RangeId, Request, Timestamp, Uptime, When, prefetch_spare,
 };
 
-use crate::{Arrival, ClientId, Layout};
+use crate::{
+    Arrival, Input,
+    net::parcel::{Packer, Sender},
+    replicas::table::Layout,
+};
 
 /// A list is admitted whole, so it is kept to a part of what one turn may take.
 const MAX_LIST_LENGTH: usize = 256;
 
-/// Strong reads of one range, from any clients.
+/// What calls are sorted by. The node checks each list and parcel, so an old plan costs only speed.
+#[derive(Debug, Default)]
+pub struct SortingPlan {
+    pub(crate) layout: Arc<Layout>,
+    /// Where a call goes that is to be relayed, for each range of the layout in order. It is empty in a
+    /// cluster without relays.
+    pub(crate) ways: Vec<Way>,
+}
+
+/// Where a relay sends a call for one of its own ranges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Way {
+    /// Its replica leads.
+    Here,
+    To(NodeId),
+    /// The call waits for the election.
+    Soon,
+    Nowhere,
+}
+
+/// Strong reads of one range, from any clients and relays.
 #[derive(Debug)]
 pub struct ReadList {
     pub(crate) range: RangeId,
@@ -32,32 +56,64 @@ struct Slot {
     last_length: usize,
 }
 
-/// Takes the strong reads out of arrivals, and gathers them in a list for each range.
+/// Takes calls out of arrivals. It gathers strong reads in a list for each range, and the calls that are
+/// to be relayed in a parcel for each next node.
 #[derive(Debug, Default)]
-pub struct ReadSorter {
-    layout: Arc<Layout>,
+pub struct CallSorter {
+    plan: Arc<SortingPlan>,
     /// One for each range of the layout, in order.
     slots: Vec<Slot>,
     /// The slots that may have a list.
     used: Vec<usize>,
     closed: Vec<ReadList>,
+    parcels: Packer,
 }
 
-impl ReadSorter {
-    /// Sorts by [`Output::layout`](crate::Output::layout) from now on.
-    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+impl CallSorter {
+    /// Sorts by [`Output::plan`](crate::Output::plan) from now on.
+    pub fn set_plan(&mut self, plan: Arc<SortingPlan>) {
         self.close_lists();
-        self.slots.resize_with(layout.len(), Slot::default);
-        self.layout = layout;
+        self.slots.resize_with(plan.layout.len(), Slot::default);
+        self.plan = plan;
+    }
+
+    pub(crate) fn plan(&self) -> &SortingPlan {
+        &self.plan
     }
 
     /// Leaves in `arrival` only the calls that the node must take one by one.
     pub fn sort(&mut self, Arrival { client, calls, at }: &mut Arrival) {
-        calls.retain_mut(|call| !self.try_add(*client, call, *at));
+        let origin = Origin::Client(client.0);
+        calls.retain_mut(|call| !self.try_relay(origin, call) && !self.try_list(origin, call, *at));
     }
 
+    /// Puts a light call that is to be relayed in a parcel. If it is for this node, it becomes an
+    /// ordinary call.
     #[inline]
-    fn try_add(&mut self, ClientId(client): ClientId, call: &mut Call, arrived: Uptime) -> bool {
+    fn try_relay(&mut self, origin: Origin, call: &mut Call) -> bool {
+        let guess = match (call.forward, &call.request) {
+            (Forward::Try(guess), Request::Data(_)) => Some(guess),
+            (Forward::Anywhere, Request::Data(_)) => None,
+            _ => return false,
+        };
+        let (key, at) = call.request.target();
+        let way = self.plan.layout.locate(key, at).and_then(|(place, _)| self.plan.ways.get(place));
+        match way {
+            Some(Way::Here) => call.forward = Forward::No,
+            // A relay bounds what it has passed on by the number of calls, so heavy ones are admitted first.
+            Some(&Way::To(to)) if call.request.weight() == 1 => {
+                call.forward = Forward::No;
+                self.parcels.add(to, Sender { origin, id: call.id, guess }, call);
+                return true;
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Puts a call in its range's list, if it is a strong read.
+    #[inline]
+    pub(crate) fn try_list(&mut self, origin: Origin, call: &mut Call, arrived: Uptime) -> bool {
         let Request::Data(DataRequest::Read { key, when: When::Now }) = &mut call.request else {
             return false;
         };
@@ -65,73 +121,35 @@ impl ReadSorter {
         if call.forward != Forward::No || call.id.is_repeat() {
             return false;
         }
-        let Some((place, range)) = self.layout.locate(key, Timestamp::MAX) else { return false };
+        let layout = &self.plan.layout;
+        let Some((place, range)) = layout.locate(key, Timestamp::MAX) else { return false };
         let Slot { filling, last_length } = &mut self.slots[place];
         let list = filling.get_or_insert_with(|| {
             self.used.push(place);
             let reads = Vec::with_capacity((2 * *last_length).min(MAX_LIST_LENGTH));
-            ReadList { range, layout_version: self.layout.version(), reads, arrived }
+            ReadList { range, layout_version: layout.version(), reads, arrived }
         });
-        list.reads.push(StrongRead { client, id: call.id, key: mem::take(key) });
+        list.reads.push(StrongRead { origin, id: call.id, key: mem::take(key) });
         prefetch_spare(&mut list.reads);
         *last_length = list.reads.len();
         self.closed.extend(filling.take_if(|list| list.reads.len() == MAX_LIST_LENGTH));
         true
     }
 
-    /// Takes the lists, each of which is an [`Input::Reads`](crate::Input::Reads).
-    pub fn take(&mut self) -> impl Iterator<Item = ReadList> {
+    /// Takes the parcels and the lists.
+    pub fn take(&mut self) -> impl Iterator<Item = Input> {
         self.close_lists();
-        self.closed.drain(..)
+        self.parcels.take().map(Input::Parcel).chain(self.closed.drain(..).map(Input::Reads))
+    }
+
+    /// Takes only the lists.
+    pub(crate) fn take_lists(&mut self) -> Vec<ReadList> {
+        self.close_lists();
+        mem::take(&mut self.closed)
     }
 
     fn close_lists(&mut self) {
         let lists = self.used.drain(..).filter_map(|place| self.slots[place].filling.take());
         self.closed.extend(lists);
-    }
-}
-
-/// One turn's replies for clients.
-#[derive(Debug, Default)]
-pub struct ClientReplies {
-    /// Those that the node has sorted itself. No client is listed twice.
-    pub(crate) sorted: Vec<(ClientId, Vec<Reply>)>,
-    pub(crate) rows: Vec<RowAnswers>,
-}
-
-impl ClientReplies {
-    /// Replies for one client.
-    pub fn to(client: ClientId, replies: Vec<Reply>) -> Self {
-        Self { sorted: vec![(client, replies)], rows: Vec::new() }
-    }
-
-    /// Whether there are none.
-    pub fn is_empty(&self) -> bool {
-        self.sorted.is_empty() && self.rows.is_empty()
-    }
-
-    /// Sorts them into one list for each client.
-    pub fn by_client(self) -> Vec<(ClientId, Vec<Reply>)> {
-        let Self { mut sorted, rows } = self;
-        if rows.is_empty() {
-            return sorted;
-        }
-        let lists = Vec::from_iter(rows.into_iter().map(RowAnswers::into_answers));
-        lists.iter().for_each(|answers| prefetch(&answers[..]));
-        // For each client, its place in `sorted` and the number of its rows.
-        let mut places: Map<u64, (usize, usize)> =
-            sorted.iter().enumerate().map(|(place, (client, _))| (client.0, (place, 0))).collect();
-        for answer in lists.iter().flatten() {
-            let (_, count) = places.entry(answer.client).or_insert_with(|| {
-                sorted.push((ClientId(answer.client), Vec::new()));
-                (sorted.len() - 1, 0)
-            });
-            *count += 1;
-        }
-        places.values().for_each(|(place, count)| sorted[*place].1.reserve_exact(*count));
-        for answer in lists.into_iter().flatten() {
-            sorted[places[&answer.client].0].1.push(answer.into_reply());
-        }
-        sorted
     }
 }

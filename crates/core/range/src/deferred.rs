@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem};
 
 use tally_storage::LogPoint;
-use tally_txn::{Effect, Referral};
+use tally_txn::{Caller, Effect, Referral};
 use tally_types::{prefetch_spare, testhooks::reached};
 
 use crate::{Actions, RangeEffect};
@@ -74,8 +74,8 @@ fn interrupt(effects: Vec<RangeEffect>, out: &mut Actions) {
             RangeEffect::Tenure(..) => continue,
             RangeEffect::Rows(range, rows) => {
                 reached("reply lost its entry");
-                for answer in rows.into_answers() {
-                    out.refer(range, answer.caller(), Referral::Interrupted);
+                for (origin, answer, _) in rows.iter() {
+                    out.refer(range, Caller::new(origin, answer.id), Referral::Interrupted);
                 }
                 continue;
             }

@@ -154,7 +154,7 @@ pub use meetings::{Meetings, Process};
 pub use message::{FollowerReply, Heartbeat, HeartbeatResponse, RaftBlock, RaftMessage, Renewal};
 pub use node_ceiling::NodeCeiling;
 pub use quorum::Disk;
-pub use read_lists::{RowAnswer, RowAnswers, StrongRead};
+pub use read_lists::{RowAnswers, StrongRead};
 pub use replay::{Proof, Replayed, read_up_to_damage, replay};
 pub use replica::Replica;
 pub use state::{Child, Command, MergeData, RangeState};

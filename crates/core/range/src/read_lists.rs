@@ -1,18 +1,22 @@
-//! Clients' strong reads, and their answers, as lists that the node's thread passes on unopened.
+//! Clients' strong reads, and their answers, as lists on which the node's thread decides once.
 //!
 //! There are several reads for each commit. All that the node must decide about a read is the same for
 //! every read of one list: which round of leader checks it awaits, and later which entry, which ceiling
-//! and which end of commit wait. So only the threads of the sessions and the tenures see single reads.
+//! and which end of commit wait. The tenure's thread encodes the answers, and the node only deals
+//! their bytes out to the links that they leave by.
 
 use tally_txn::{Caller, Effect, Origin, Reveals};
-use tally_types::{CallId, DataRequest, Head, Key, Reply, Request, Response, Row, Timestamp, When};
+use tally_types::{
+    CallId, DataRequest, Key, PackedReplies, PackedReply, Request, Response, Timestamp, When,
+    prefetch,
+};
 
 /// A client's strong read of one row.
 #[derive(Debug)]
 pub struct StrongRead {
-    /// The client's connection.
-    pub client: u64,
-    /// The client's number for the call.
+    /// The client's connection, or its relay.
+    pub origin: Origin,
+    /// The number that the call has there.
     pub id: CallId,
     /// The row.
     pub key: Key,
@@ -21,7 +25,7 @@ pub struct StrongRead {
 impl StrongRead {
     /// Whom to answer.
     pub fn caller(&self) -> Caller {
-        Caller::new(Origin::Client(self.client), self.id)
+        Caller::new(self.origin, self.id)
     }
 
     /// The read as any other call.
@@ -30,78 +34,39 @@ impl StrongRead {
     }
 }
 
-/// The answer to a client's read of a row.
-#[derive(Debug)]
-pub struct RowAnswer {
-    /// The client's connection.
-    pub client: u64,
-    id: CallId,
-    at: Timestamp,
-    head: Head,
-    reveals: Reveals,
-}
-
-impl RowAnswer {
-    /// Whether [`RowAnswers`] can take the effect. A large row may have to be shed, so it goes alone.
-    pub(crate) fn can_be(effect: &Effect) -> bool {
-        let Effect::Reply(caller, Ok(Response::Row { head, .. }), _) = effect else { return false };
-        let is_small = head.row.as_ref().is_none_or(|row| row.bytes() <= Reply::MAX_SMALL_BYTES);
-        is_small && matches!(caller.origin, Origin::Client(_))
-    }
-
-    fn from_effect(effect: Effect) -> Self {
-        match effect {
-            Effect::Reply(
-                Caller { origin: Origin::Client(client), id, .. },
-                Ok(Response::Row { at, head }),
-                reveals,
-            ) => Self { client, id, at, head, reveals },
-            _ => panic!("{effect:?} is not a row for a client"),
-        }
-    }
-
-    /// Whom it is for.
-    pub fn caller(&self) -> Caller {
-        Caller::new(Origin::Client(self.client), self.id)
-    }
-
-    /// What it reveals by itself.
-    pub fn reveals(&self) -> Reveals {
-        self.reveals
-    }
-
-    /// The answer as it is sent.
-    #[inline]
-    pub fn into_reply(self) -> Reply {
-        Reply { id: self.id, result: Ok(Response::Row { at: self.at, head: self.head }) }
-    }
-}
-
 /// Answers that wait for the same log entry, with what the node needs to know of them all.
 #[derive(Debug)]
 pub struct RowAnswers {
-    answers: Vec<RowAnswer>,
+    replies: PackedReplies,
+    /// For each of those, whom it is for and what it reveals by itself.
+    addresses: Vec<(Origin, Reveals)>,
     highest_read: Timestamp,
     newest_revealed: Timestamp,
     newest_written: Timestamp,
-    bytes_read: usize,
 }
 
 impl RowAnswers {
+    /// Whether a list can take the effect. A large row may have to be shed, so it goes alone.
+    pub(crate) fn takes(effect: &Effect) -> bool {
+        let Effect::Reply(caller, Ok(row @ Response::Row { .. }), _) = effect else { return false };
+        caller.passes_replies_on() && PackedReplies::takes(row)
+    }
+
     fn with_capacity(capacity: usize) -> Self {
-        let (highest_read, newest_revealed, newest_written, bytes_read) = Default::default();
-        let answers = Vec::with_capacity(capacity);
-        Self { answers, highest_read, newest_revealed, newest_written, bytes_read }
+        let (highest_read, newest_revealed, newest_written) = Default::default();
+        let replies = PackedReplies::with_room(capacity * PackedReplies::USUAL_BYTES);
+        let addresses = Vec::with_capacity(capacity);
+        Self { replies, addresses, highest_read, newest_revealed, newest_written }
     }
 
     #[inline]
-    fn push(&mut self, answer: RowAnswer) {
-        self.highest_read = self.highest_read.max(answer.at);
-        self.newest_revealed =
-            self.newest_revealed.max(answer.reveals.newest().unwrap_or_default());
-        self.newest_written = self.newest_written.max(answer.head.written);
-        self.bytes_read += answer.head.row.as_ref().map_or(0, Row::bytes);
-        self.answers.push(answer);
+    fn push(&mut self, caller: Caller, row: &Response, reveals: Reveals) {
+        let Response::Row { at, head } = row else { panic!("{row:?} is not a row") };
+        self.highest_read = self.highest_read.max(*at);
+        self.newest_revealed = self.newest_revealed.max(reveals.newest().unwrap_or_default());
+        self.newest_written = self.newest_written.max(head.written);
+        self.replies.pack(caller.id, row);
+        self.addresses.push((caller.origin, reveals));
     }
 
     /// The highest timestamp at which any of the rows was read.
@@ -119,14 +84,13 @@ impl RowAnswers {
         self.newest_written
     }
 
-    /// The sum of [`Reply::bytes_read`].
-    pub fn bytes_read(&self) -> usize {
-        self.bytes_read
-    }
-
-    /// The answers, in the order in which they were made.
-    pub fn into_answers(self) -> Vec<RowAnswer> {
-        self.answers
+    /// Each answer, with whom it is for and what it reveals, in the order in which they were made.
+    pub fn iter(&self) -> impl Iterator<Item = (Origin, PackedReply<'_>, Reveals)> {
+        // Another thread made them.
+        prefetch(&self.addresses[..]);
+        self.replies.prefetch();
+        let answers = self.addresses.iter().zip(self.replies.iter());
+        answers.map(|(&(origin, reveals), reply)| (origin, reply, reveals))
     }
 }
 
@@ -148,18 +112,20 @@ impl AnswerSorter {
         Self { applied, earliest, lists: Vec::new() }
     }
 
-    /// Adds an effect that [can be](RowAnswer::can_be) an answer, one of about `expected`.
+    /// Adds an effect that a list [takes](RowAnswers::takes), one of about `expected`.
     #[inline]
-    pub fn add(&mut self, index: u64, effect: Effect, expected: usize) {
-        let answer = RowAnswer::from_effect(effect);
+    pub fn add(&mut self, index: u64, effect: &Effect, expected: usize) {
+        let Effect::Reply(caller, Ok(row), reveals) = effect else {
+            panic!("{effect:?} is not an answer")
+        };
         let index = if index > self.applied { index } else { 0 };
-        let awaited = (index, answer.reveals.newest() >= Some(self.earliest));
+        let awaited = (index, reveals.newest() >= Some(self.earliest));
         let place = self.lists.iter().position(|(it, _)| *it == awaited).unwrap_or_else(|| {
             let room = if awaited == (0, false) { expected } else { Self::FEW };
             self.lists.push((awaited, RowAnswers::with_capacity(room)));
             self.lists.len() - 1
         });
-        self.lists[place].1.push(answer);
+        self.lists[place].1.push(*caller, row, *reveals);
     }
 
     /// The lists, each with the index that must commit first.

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tally_types::NodeId;
+use tally_types::{NodeId, Route, Uptime};
+
+use crate::peers::Peers;
 
 /// Calls are relayed in clusters of more nodes than this, unless a setting says otherwise.
 // Relays gain fewer packets: on 80 nodes at 480,000 transfers a second, 10,567 a second from a node
@@ -42,7 +44,8 @@ impl Relays {
         }
     }
 
-    pub(crate) fn are_used(&self) -> bool {
+    /// Whether the cluster is large enough for relays.
+    pub fn are_used(&self) -> bool {
         !self.ranks.is_empty()
     }
 
@@ -57,6 +60,25 @@ impl Relays {
                 .map(|rotation| zone[(rotation % zone.len() as u64) as usize])
         });
         tries.into_iter().find(|node| fit(*node))
+    }
+
+    /// The relay for a call to a range, unless that would be `home`. If the range has a `leader`, the relay
+    /// comes with a guess at where else the call could go.
+    #[inline]
+    pub(crate) fn choose(
+        &self,
+        now: Uptime,
+        route: &Route,
+        leader: Option<NodeId>,
+        home: Option<NodeId>,
+        peers: &mut Peers,
+    ) -> Option<(NodeId, Option<NodeId>)> {
+        let voters = &route.descriptor.voters;
+        // The leader itself is asked as a relay too, in case it leads no longer.
+        let fit = |voter| Some(voter) == leader || peers.relays_well(now, voter);
+        let relay = self.nearest(voters, fit).filter(|it| Some(*it) != home)?;
+        let mut others = leader.iter().chain(voters).copied();
+        Some((relay, leader.and_then(|_| others.find(|node| *node != relay))))
     }
 
     /// The most preferred of `voters` that is `fit`.

@@ -159,9 +159,11 @@ impl<T> Router<T> {
     /// As [`Self::submit`], for a request whose result nobody wants.
     pub fn notify(&mut self, now: Uptime, request: Request, deadline: Uptime) {
         // A decision is sent once, so it need not be kept if it can go at once.
-        if let Some(leader) = self.direct_leader(&request).filter(|_| request.is_decision()) {
+        if request.is_decision()
+            && let Some((node, forward)) = self.clear_way(now, &request)
+        {
             let id = CallId::new(self.next_serial(), 1);
-            return self.calls.push((leader, Call::new(id, request)));
+            return self.calls.push((node, Call { forward, ..Call::new(id, request) }));
         }
         self.submitted += 1;
         let serial = self.enter(request, Owner::Caller(None), deadline, None);

@@ -42,6 +42,11 @@ impl Caller {
         Self { origin, id: call.id, waited_millis: call.waited_millis }
     }
 
+    /// Whether the caller is a session or a relay, neither of which reads the replies that it gets.
+    pub fn passes_replies_on(self) -> bool {
+        matches!(self.origin, Origin::Client(_)) || self.id.in_parcel().is_some()
+    }
+
     /// Whether the call is the own of one of these nodes. A call that a node only relays has a tag.
     pub fn is_one_of(self, nodes: &[NodeId]) -> bool {
         let mut nodes = nodes.iter().take(limit(Limit::CellVoters, usize::MAX));

@@ -7,14 +7,16 @@ const COPY_BITS: u32 = 8;
 const IN_DOUBT: u64 = 1 << (COPY_BITS - 1);
 const COUNTER_BITS: u32 = 40;
 const COUNTER_MASK: u64 = (1 << COUNTER_BITS) - 1;
+const RELAYED: u64 = 1 << 63;
+/// The bits of a relay's id that lie below the number of its parcel.
+const PARCEL_SHIFT: u32 = u8::BITS + COPY_BITS;
 
 /// Names one call, which is one copy of a request.
 ///
 /// | Made by | Bits, from the highest |
 /// |---|---|
 /// | A router | The request's [`Serial`] in 56 bits, whether it is in doubt in one, and which copy this is in 7 |
-/// | A relay, for a call that it passes on | A one, and then a count in 63 bits |
-/// | A relay, for a decision, which has no answer | Only the second highest is set |
+/// | A relay | A one, the number of the call's parcel in 47 bits, its place there in 8, and the last 8 bits of the router's id |
 ///
 /// A node's own router has the tag 0, and no id from a relay does, so nodes can tell the two apart.
 #[derive(
@@ -23,10 +25,6 @@ const COUNTER_MASK: u64 = (1 << COUNTER_BITS) - 1;
 pub struct CallId(pub u64);
 
 impl CallId {
-    /// For a decision that a relay passes on. A decision can be rejected, and that rejection must
-    /// not be taken for the reply to another call.
-    pub const UNAWAITED: Self = Self(1 << 62);
-
     /// For copy number `copy` of a request, counted from 1. Each copy has an id of its own, so that
     /// the rejection of an earlier copy is never taken to speak for a later copy.
     pub fn new(serial: Serial, copy: u32) -> Self {
@@ -43,19 +41,26 @@ impl CallId {
         self.0 & IN_DOUBT != 0 && self.is_repeat()
     }
 
-    /// The first id for the calls that a relay passes on, drawn from `seed`.
-    pub fn first_relayed(seed: u64) -> Self {
-        Self(1 << 63 | seed >> 2)
+    /// A number for a relay's first parcel, drawn from `seed`. As many again fit above the highest.
+    pub fn first_parcel(seed: u64) -> u64 {
+        seed >> (PARCEL_SHIFT + 2)
     }
 
-    /// The id that a relay gives out `count` calls after this id.
-    pub fn plus(self, count: usize) -> Self {
-        Self(self.0 + count as u64)
+    /// For the call at this `place` in a relay's `parcel`, which its sender knows as `original`.
+    pub fn relayed(parcel: u64, place: u8, original: Self) -> Self {
+        let serial = parcel << PARCEL_SHIFT | u64::from(place) << COPY_BITS;
+        Self(RELAYED | serial | original.without_serial().0)
     }
 
-    /// How many calls after `first` a relay gave out this id.
-    pub fn since(self, first: Self) -> Option<usize> {
-        usize::try_from(self.0.checked_sub(first.0)?).ok()
+    /// The parcel and the place of a call from another node, if that node is relaying it.
+    pub fn in_parcel(self) -> Option<(u64, u8)> {
+        let (parcel, place) = ((self.0 & !RELAYED) >> PARCEL_SHIFT, (self.0 >> COPY_BITS) as u8);
+        (self.0 & RELAYED != 0).then_some((parcel, place))
+    }
+
+    /// Only which copy the call is, and whether it is in doubt.
+    pub fn without_serial(self) -> Self {
+        Self(self.0 % (1 << COPY_BITS))
     }
 
     /// The request of which the call is a copy.
@@ -128,9 +133,11 @@ mod tests {
 
     #[test]
     fn no_id_from_a_relay_has_the_tag_of_a_nodes_own_router() {
-        for id in [CallId::UNAWAITED, CallId::first_relayed(0), CallId::first_relayed(u64::MAX)] {
+        for parcel in [0, 2 * CallId::first_parcel(u64::MAX)] {
+            let id = CallId::relayed(parcel, 200, CallId(u64::MAX));
             assert_ne!(id.tag(), 0);
+            assert_eq!(id.in_parcel(), Some((parcel, 200)));
         }
-        assert_eq!(CallId::UNAWAITED.since(CallId::first_relayed(0)), None);
+        assert_eq!(CallId::new(Serial::from_random(u64::MAX).with_tag(0), 1).in_parcel(), None);
     }
 }

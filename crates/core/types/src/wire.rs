@@ -146,6 +146,21 @@ pub(crate) fn bounded_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer.deserialize_seq(List(PhantomData))
 }
 
+/// For `#[serde(with)]` on a `Vec<u8>`, which is then copied whole, and not byte by byte.
+pub mod byte_string {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    /// Encodes it.
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytes)
+    }
+
+    /// Decodes it.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        ::bytes::Bytes::deserialize(deserializer).map(Vec::from)
+    }
+}
+
 /// Takes `count` plain bytes from the front of `bytes`.
 pub fn take_bytes<'a>(bytes: &mut &'a [u8], count: usize) -> Result<&'a [u8], Malformed> {
     Ok(bytes.split_off(..count).ok_or(postcard::Error::DeserializeUnexpectedEnd)?)

@@ -15,9 +15,9 @@ use std::{io, mem, sync::Arc, thread, time::Duration};
 
 use tally_client::Client;
 use tally_clock::Clock;
-use tally_node::{Arrival, ClientReplies, Halt, Input, Node, Output};
+use tally_node::{Arrival, ClientId, Halt, Input, Node, Output};
 use tally_storage::{Engine, Error};
-use tally_types::{Now, Rejection, Reply, Uptime};
+use tally_types::{Now, Rejection, Reply, ReplyBatch, Uptime};
 use tokio::{runtime::Handle, time::timeout};
 
 use self::{tenure_threads::TenureThreads, workers::Workers};
@@ -188,8 +188,8 @@ impl Driver {
             for input in mem::take(&mut batch.inputs) {
                 match input {
                     Input::Calls(Arrival { client, calls, .. }) => {
-                        let replies = calls.iter().map(|call| refuse(call.id)).collect();
-                        self.deliver(ClientReplies::to(client, replies), 0, &mut batch);
+                        let replies = Vec::from_iter(calls.iter().map(|call| refuse(call.id)));
+                        self.deliver(vec![(client, replies.into())], 0, &mut batch);
                     }
                     Input::Drain => self.inbox.post(input),
                     _ => {}
@@ -200,11 +200,11 @@ impl Driver {
 
     /// Has one task pass a turn's replies to their sessions, however many clients they are for. New
     /// calls wait while such tasks are behind, and the engine waits while they have too many `bytes`.
-    fn deliver(&self, replies: ClientReplies, bytes: usize, batch: &mut Batch) {
+    fn deliver(&self, replies: Vec<(ClientId, ReplyBatch)>, bytes: usize, batch: &mut Batch) {
         let held = (self.transit.charge(bytes), batch.call_permits.take());
         let (sessions, (_, any_runtime)) = (self.sessions.clone(), &self.gateway);
         batch.callers_runtime.as_ref().unwrap_or(any_runtime).spawn(async move {
-            sessions.deliver(replies.by_client());
+            sessions.deliver(replies);
             drop(held);
         });
     }
@@ -297,7 +297,7 @@ impl Driver {
                 placement,
                 members,
                 denylist,
-                layout,
+                plan,
                 overloads,
                 wake_at,
                 gather_until,
@@ -322,8 +322,8 @@ impl Driver {
             if let Some(denylist) = denylist {
                 self.peers.refuse(denylist);
             }
-            if let Some(layout) = layout {
-                self.inbox.set_layout(layout);
+            if let Some(plan) = plan {
+                self.inbox.set_plan(plan);
             }
             if !frames.is_empty() {
                 self.peers.send(frames);

@@ -9,7 +9,7 @@ use std::{io, sync::Arc};
 use futures::{Stream, StreamExt};
 use tally_client::{Client, Settings, Transport};
 use tally_types::{
-    Call, Map, NodeId, Overload,
+    Call, Map, NodeId, Overload, ReplyBatch,
     limits::{MAX_BATCH_BYTES, MAX_HEADER_BYTES, MAX_MESSAGE_BYTES},
     wire,
 };
@@ -106,8 +106,10 @@ impl Link {
     async fn call_local(&self, queue: impl Stream<Item = Sent<Vec<Call>>> + Unpin) {
         let (calls, replies) = self.sessions.open();
         let send = calls.serve_gateway(queue.map(|sent| sent.message));
-        let receive =
-            replies.for_each(async |sent| self.gateway.deliver(self.me, sent.message).await);
+        let receive = replies.for_each(async |sent| {
+            let replies = sent.message.unpack().unwrap_or_default();
+            self.gateway.deliver(self.me, replies).await;
+        });
         tokio::select! {
             () = send => {}
             () = receive => {}
@@ -122,7 +124,8 @@ impl Link {
         let (mut incoming, outgoing) = self.peers.dial(node, Purpose::Calls).await?;
         let receive = async {
             loop {
-                self.gateway.deliver(node, incoming.next().await?).await;
+                let batch: ReplyBatch = incoming.next().await?;
+                self.gateway.deliver(node, batch.unpack().map_err(io::Error::other)?).await;
             }
         };
         tokio::select! {

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_node::{Arrival, ClientId, Frame, Input, Layout, ReadSorter, Requester, Status};
+use tally_node::{Arrival, CallSorter, ClientId, Frame, Input, Requester, SortingPlan, Status};
 use tally_storage::Answer;
 use tally_types::{Call, limits::weight_of};
 use tokio::{
@@ -38,8 +38,8 @@ pub struct Inbox {
     frames: Semaphore,
     calls: Arc<Semaphore>,
     max_calls: usize,
-    /// The strong reads among the calls. They have a lock of their own, which no frame waits for.
-    reads: Mutex<ReadSorter>,
+    /// The calls that go in lists and parcels. They have a lock of their own, which no frame waits for.
+    sorter: Mutex<CallSorter>,
     /// The sessions that have begun or ended, of which the node has yet to hear.
     session_changes: Mutex<BTreeMap<ClientId, Input>>,
 }
@@ -88,7 +88,7 @@ impl Inbox {
             frames: Semaphore::new(MAX_WAITING_FRAMES),
             calls: Arc::new(Semaphore::new(max_calls)),
             max_calls,
-            reads: Mutex::default(),
+            sorter: Mutex::default(),
             session_changes: Mutex::default(),
         }
     }
@@ -140,7 +140,7 @@ impl Inbox {
         let mut arrival = Arrival { client, calls, at: tally_clock::uptime() };
         let permits = self.calls.clone().acquire_many_owned(permits as u32).await;
         let permits = permits.expect("never closed");
-        lock(&self.reads).sort(&mut arrival);
+        lock(&self.sorter).sort(&mut arrival);
         let arrival = Some(arrival).filter(|it| !it.calls.is_empty());
         self.add(|Waiting { next, calls, is_woken, .. }| {
             next.callers_runtime = Handle::try_current().ok();
@@ -153,8 +153,8 @@ impl Inbox {
         });
     }
 
-    pub fn set_layout(&self, layout: Arc<Layout>) {
-        lock(&self.reads).set_layout(layout);
+    pub fn set_plan(&self, plan: Arc<SortingPlan>) {
+        lock(&self.sorter).set_plan(plan);
     }
 
     pub fn note_opened(&self, client: ClientId, requester: Requester) {
@@ -207,7 +207,7 @@ impl Inbox {
         waiting.next.callers_runtime.clone_from(&batch.callers_runtime);
         batch.inputs.extend(waiting.calls.drain(..).map(Input::Calls));
         drop(waiting);
-        batch.inputs.extend(lock(&self.reads).take().map(Input::Reads));
+        batch.inputs.extend(lock(&self.sorter).take());
         batch.first_frame_at = None;
         self.frames.add_permits(mem::take(&mut batch.frames));
     }

@@ -25,7 +25,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tally_node::{ClientId, Requester};
 use tally_types::{
-    Call, Map, Overload, OverloadCounts, Rejection, Reply,
+    Call, Map, Overload, OverloadCounts, Rejection, Reply, ReplyBatch,
     limits::{MAX_BATCH_BYTES, MAX_REPLY_BYTES},
     wire,
 };
@@ -71,7 +71,7 @@ enum Account {
 }
 
 /// A batch of replies, and the bytes that it holds.
-type SizedBatch = (usize, AccountCharge, Sent<Vec<Reply>>);
+type SizedBatch = (usize, AccountCharge, Sent<ReplyBatch>);
 
 /// The replies that a session's client has yet to read.
 struct ReplyQueue {
@@ -144,7 +144,7 @@ impl Sessions {
     }
 
     /// Passes the node's replies on. Those for sessions that have ended are dropped.
-    pub fn deliver(&self, replies: Vec<(ClientId, Vec<Reply>)>) {
+    pub fn deliver(&self, replies: Vec<(ClientId, ReplyBatch)>) {
         let open = self.open.lock();
         for (id, replies) in replies {
             if let Some(reply_queue) = open.get(&id) {
@@ -171,13 +171,13 @@ impl Account {
 
 impl ReplyQueue {
     /// Every reply to a session passes here, and leaves in a batch that its reader will accept.
-    fn push(&self, replies: Vec<Reply>) {
-        for (mut bytes, mut batch) in wire::batches(replies, MAX_BATCH_BYTES) {
+    fn push(&self, replies: ReplyBatch) {
+        for (mut bytes, mut batch) in replies.cut(MAX_BATCH_BYTES) {
             if bytes > MAX_REPLY_BYTES {
-                batch[0].result = Err(Rejection::Invalid("the answer is too large".into()));
+                batch.others[0].result = Err(Rejection::Invalid("the answer is too large".into()));
                 bytes = wire::size(&batch);
             } else if !self.may_keep(bytes) {
-                for reply in &mut batch {
+                for reply in &mut batch.others {
                     if reply.shed(Overload::UnreadReplies) {
                         overloads::count(Overload::UnreadReplies);
                     }
@@ -188,7 +188,7 @@ impl ReplyQueue {
             if self.backlog.load(SeqCst) > 0 {
                 batch.shrink_to_fit();
             }
-            let held = bytes + batch.len() * size_of::<Reply>();
+            let held = bytes + batch.others.len() * size_of::<Reply>();
             if self.backlog.fetch_add(held, SeqCst) > MAX_BACKLOG_BYTES {
                 return self.close();
             }
@@ -260,7 +260,7 @@ impl Calls {
             }
         }
         overloads::add(counts);
-        self.reply_queue.push(replies);
+        self.reply_queue.push(replies.into());
     }
 
     /// Ends the session, after the replies that it already has.
@@ -289,7 +289,7 @@ impl Calls {
 }
 
 impl Stream for Replies {
-    type Item = Sent<Vec<Reply>>;
+    type Item = Sent<ReplyBatch>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         Poll::Ready(ready!(self.receiver.poll_recv(context)).map(|(held, charge, replies)| {
@@ -322,7 +322,7 @@ mod tests {
     fn answer(sessions: &Sessions, calls: &Calls, count: usize) {
         sessions.deliver(vec![(
             calls.id,
-            vec![Reply { id: CallId(0), result: Ok(Response::Done) }; count],
+            vec![Reply { id: CallId(0), result: Ok(Response::Done) }; count].into(),
         )]);
     }
 
@@ -346,9 +346,9 @@ mod tests {
         answer(&sessions, &calls, 1);
         let mut roomy = Vec::with_capacity(256);
         roomy.push(Reply { id: CallId(0), result: Ok(Response::Done) });
-        sessions.deliver(vec![(calls.id, roomy)]);
+        sessions.deliver(vec![(calls.id, roomy.into())]);
         let [_, second] = [(); 2].map(|()| replies.next().now_or_never().flatten().unwrap());
-        assert_eq!(second.message.capacity(), 1);
+        assert_eq!(second.message.others.capacity(), 1);
     }
 
     #[test]
@@ -375,7 +375,7 @@ mod tests {
         let reservation = Reservation { owner: 1, since: at, until: at, amount: 1 };
         row.reserved = Reservations::listing(vec![(reservation, 0); 1024]);
         let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
-        sessions.deliver(vec![(calls.id, vec![Reply { id: CallId(0), result }; 2000])]);
+        sessions.deliver(vec![(calls.id, vec![Reply { id: CallId(0), result }; 2000].into())]);
 
         let first = replies.next().now_or_never().flatten().unwrap();
         assert!(wire::encode(&first.message).len() < 1 << 20);
@@ -388,10 +388,11 @@ mod tests {
         let (calls, mut replies) = sessions.open();
         let (row, at) = (Row::new(Value::new(&[0; 64 << 10]), 0, 0), Timestamp::MAX);
         let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
-        sessions.deliver(vec![(calls.id, vec![Reply { id: CallId(0), result }; COUNT])]);
+        sessions.deliver(vec![(calls.id, vec![Reply { id: CallId(0), result }; COUNT].into())]);
 
         let batches = std::iter::from_fn(|| replies.next().now_or_never().flatten());
-        let results = Vec::from_iter(batches.flat_map(|sent| sent.message).map(|it| it.result));
+        let results =
+            Vec::from_iter(batches.flat_map(|sent| sent.message.others).map(|it| it.result));
         assert_eq!(results.len(), COUNT);
         assert!(results[0].is_ok());
         assert_eq!(results[COUNT - 1], Err(Rejection::Overloaded(Overload::UnreadReplies)));
@@ -406,11 +407,12 @@ mod tests {
         let result = Ok(Response::Row { at, head: Head { written: at, row: Some(row) } });
         let flood = vec![Reply { id: CallId(0), result }; 1024];
         let mut gateways = [(); 8].map(|()| sessions.open());
-        sessions.deliver(gateways.iter().map(|(calls, _)| (calls.id, flood.clone())).collect());
+        sessions
+            .deliver(gateways.iter().map(|(calls, _)| (calls.id, flood.clone().into())).collect());
 
         let kept = gateways.each_mut().map(|(_, replies)| {
             let batches = std::iter::from_fn(|| replies.next().now_or_never().flatten());
-            batches.flat_map(|sent| sent.message).map(|it| it.bytes_read()).sum::<usize>()
+            batches.flat_map(|sent| sent.message.others).map(|it| it.bytes_read()).sum::<usize>()
         });
         assert!(kept.iter().sum::<usize>() <= BUDGET + kept.len() * MAX_BATCH_BYTES, "{kept:?}");
         assert!(kept.iter().all(|bytes| *bytes > MIN_GATEWAY_BYTES));
@@ -425,7 +427,7 @@ mod tests {
         let batches = MAX_BACKLOG_BYTES / (BATCH * SMALL_REPLY);
         (0..2 * batches).for_each(|_| answer(&sessions, &calls, BATCH));
         assert_eq!(calls.submit(Vec::new()).now_or_never(), Some(false));
-        let kept = replies.map(|sent| sent.message.len()).collect::<Vec<_>>().now_or_never();
+        let kept = replies.map(|sent| sent.message.others.len()).collect::<Vec<_>>().now_or_never();
         assert_eq!(kept.unwrap().iter().sum::<usize>(), (batches + 1) * BATCH);
         assert_eq!(sessions.count(), 0);
     }

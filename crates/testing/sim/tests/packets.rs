@@ -1,7 +1,7 @@
 //! What keeps a large cluster's packets few and small: relays, and idle ranges that say nothing.
 
 use futures::future::try_join_all;
-use tally_client::Error;
+use tally_client::{AccountId, Error};
 use tally_ledger::user_keys::MAX_VALUE_BYTES;
 use tally_sim::{Layout, Network, NetworkFaults, Scene, ms};
 use tally_types::{NodeId, When, testhooks};
@@ -157,5 +157,49 @@ fn a_relay_keeps_calls_through_an_election_but_not_for_a_range_without_a_majorit
     scene.run_for(ms(2000));
     assert_eq!(scene.pay(ALICE, BOB, 1).result, Err(Error::Unavailable));
     [1, 3, 4].into_iter().for_each(|node| scene.start(NodeId(node)));
+    scene.verify();
+}
+
+#[test]
+fn relayed_reads_travel_in_parcels_and_are_served_as_lists() {
+    const READS: u64 = 600;
+    let mut scene = relayed();
+    testhooks::take_reached();
+    let balances = scene.ask(async |client| {
+        let accounts = [[AccountId(ALICE)], [AccountId(BOB)]];
+        let reads = accounts.iter().cycle().take(READS as usize);
+        try_join_all(reads.map(|account| client.read(account, When::Now))).await
+    });
+    let expected = [[Some(Scene::FUNDS - 1)], [Some(Scene::FUNDS + 1)]];
+    assert!(balances.iter().zip(expected.iter().cycle()).all(|(found, it)| found[..] == it[..]));
+    let reached = testhooks::take_reached();
+    assert_eq!(reached["relayed read listed"], READS);
+    assert!(reached["sorted parcel relayed"] <= 10, "{reached:?}");
+    scene.verify();
+}
+
+#[test]
+fn a_parcel_that_was_filled_for_a_dead_leaseholder_waits_for_the_next() {
+    let mut scene = relayed();
+    scene.machine(RELAY).keep_layout();
+    scene.kill(NodeId(3));
+    scene.run_for(ms(50));
+    testhooks::take_reached();
+    let paid = scene.pay(ALICE, BOB, 1);
+    assert!(paid.result.is_ok() && paid.took < ms(1400), "{paid:?}");
+    assert!(testhooks::take_reached().contains_key("sorted parcel taken apart"));
+    scene.start(NodeId(3));
+    scene.verify();
+}
+
+#[test]
+fn a_relay_that_sorts_by_an_old_plan_gives_no_stale_answer() {
+    let mut scene = relayed();
+    scene.machine(RELAY).keep_layout();
+    for (leaseholder, paid) in [4, 2, 5, 3].map(NodeId).into_iter().zip(2..) {
+        scene.hand_lease(ALICE, leaseholder);
+        scene.pay(ALICE, BOB, 1).result.unwrap();
+        assert_eq!(scene.balance(ALICE), Scene::FUNDS - paid);
+    }
     scene.verify();
 }

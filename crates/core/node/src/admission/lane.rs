@@ -44,7 +44,7 @@ impl Applicant {
 
     /// Whether a refusal would not tell its client the outcome.
     pub fn is_in_doubt(&self) -> bool {
-        self.is_repeat() && self.call.id.is_in_doubt()
+        self.call.id.is_in_doubt()
     }
 }
 
@@ -70,9 +70,8 @@ impl Queueable for Applicant {
         1
     }
 
-    /// A relay gives calls ids of its own, which do not tell.
     fn is_repeat(&self) -> bool {
-        matches!(self.origin, Origin::Client(_)) && self.call.id.is_repeat()
+        self.call.id.is_repeat()
     }
 
     fn refuse(&self, reason: Overload, refusals: &mut Refusals) {

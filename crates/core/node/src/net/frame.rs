@@ -8,13 +8,15 @@ use tally_range::{Heartbeat, HeartbeatResponse, LeaderCheck, RaftBlock, Renewal}
 use tally_storage::LogPoint;
 use tally_storage::SnapshotPart;
 use tally_types::{
-    Call, Descriptor, Interval, NodeId, Overload, OverloadCounts, Reply, Request, Route, Timestamp,
+    Call, Descriptor, Interval, NodeId, Overload, OverloadCounts, PackedReplies, Reply, Request,
+    Route, Timestamp,
 };
 
 use crate::{
     net::{
         delta_list::{DeltaExchange, DeltaList},
         links::{BrokenLink, Detour},
+        parcel::Parcel,
         splitter::Fragment,
     },
     rejoin::witness::{Credentials, Successor},
@@ -41,6 +43,10 @@ pub struct Frame {
     pub(crate) snapshots: Vec<(u64, SnapshotStep)>,
     pub(crate) calls: Vec<Call>,
     pub(crate) replies: Vec<Reply>,
+    /// Calls that the sender relays.
+    pub(crate) parcels: Vec<Parcel>,
+    /// Most of the replies to calls that the receiver relays.
+    pub(crate) packed_replies: Vec<PackedReplies>,
     /// A piece of a larger frame. A frame that has one has nothing else.
     pub(crate) fragment: Option<Box<Fragment>>,
     /// Set as the frame leaves its node. A [busy](Frame::busy) frame has none.
@@ -68,6 +74,8 @@ impl Frame {
             snapshots,
             calls,
             replies,
+            parcels: Vec::new(),
+            packed_replies: Vec::new(),
             fragment: None,
             credentials: None,
             greeting: Vec::new(),
@@ -135,8 +143,10 @@ impl Frame {
             snapshots.len(),
             calls.len(),
             replies.len(),
+            self.parcels.len(),
+            self.packed_replies.len(),
         ];
-        items == [0; 6] && fragment.is_none() && self.checks.is_empty() && self.greeting.is_empty()
+        items == [0; _] && fragment.is_none() && self.checks.is_empty() && self.greeting.is_empty()
     }
 
     /// About how many bytes of rows and records its replies have, on the side that sends it.
@@ -185,9 +195,16 @@ impl Frame {
         (&self.raft, &self.calls, &self.replies)
     }
 
+    /// The calls that it relays, likewise.
+    pub fn relayed_calls(&self) -> Vec<Call> {
+        self.parcels.iter().flat_map(Parcel::calls).collect()
+    }
+
     /// Whether it answers something, and so shows that the sender also hears the receiver.
     pub(crate) fn has_answers(&self) -> bool {
-        !self.heartbeat_responses.is_empty() || self.replies.iter().any(Reply::is_sign_of_life)
+        !self.heartbeat_responses.is_empty()
+            || !self.packed_replies.is_empty()
+            || self.replies.iter().any(Reply::is_sign_of_life)
     }
 
     /// Whether it shows that the two nodes share a range.
@@ -198,7 +215,10 @@ impl Frame {
     /// Whether it has more than idle nodes send.
     pub(crate) fn has_work(&self) -> bool {
         let is_report = |call: &Call| matches!(call.request, Request::Report(_));
-        !(self.raft.is_empty() && self.snapshots.is_empty() && self.calls.iter().all(is_report))
+        !(self.raft.is_empty()
+            && self.snapshots.is_empty()
+            && self.parcels.is_empty()
+            && self.calls.iter().all(is_report))
     }
 }
 

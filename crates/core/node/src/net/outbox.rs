@@ -3,21 +3,25 @@
 //! Messages leave in send rounds, as the [`Pacer`] allows. A frame names the incarnation that it is
 //! from and the incarnation that it is for, so that both ends notice a restart.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use tally_range::{RaftBlock, RaftMessage, RowAnswers};
-use tally_txn::Origin;
+use tally_range::{RaftBlock, RaftMessage};
+use tally_txn::{Caller, Origin};
 use tally_types::{
-    Call, Map, NodeId, Overload, OverloadCounts, Reply, Uptime, limits::Sizes, prefetch_spare,
+    Call, Map, NodeId, Overload, OverloadCounts, PackedReplies, Reply, ReplyBatch, Uptime,
+    limits::Sizes, prefetch_spare,
 };
 
-use crate::{ClientId, ClientReplies, Frame, net::pacing::Pacer};
+use crate::{ClientId, Frame, net::pacing::Pacer};
+
+/// A frame's list of packed replies ends at about this size, so that the frame can be split.
+const PACKED_LIST_BYTES: usize = 32 << 10;
 
 /// What leaves in one send round.
 #[derive(Debug, Default)]
 pub(crate) struct Outgoing {
     pub frames: Vec<(NodeId, Frame)>,
-    pub replies: ClientReplies,
+    pub replies: Vec<(ClientId, ReplyBatch)>,
     /// The bytes that those replies have read.
     pub bytes_read: usize,
 }
@@ -54,7 +58,7 @@ struct Rooms {
     block_bytes: usize,
     calls: ListRoom,
     peers_replies: ListRoom,
-    clients_replies: ListRoom,
+    packed_replies: ListRoom,
 }
 
 #[derive(Debug)]
@@ -64,10 +68,8 @@ pub(crate) struct Outbox {
     /// The incarnation of each peer that was last heard.
     incarnations: Map<NodeId, u64>,
     frames: BTreeMap<NodeId, Frame>,
-    /// Each client's replies, and the bytes that they have read.
-    replies: BTreeMap<ClientId, (Vec<Reply>, usize)>,
-    /// More replies for clients, which the driver sorts.
-    rows: Vec<RowAnswers>,
+    /// Each client's replies, and the bytes that have been read by those that are not packed.
+    replies: Map<ClientId, (ReplyBatch, usize)>,
     rooms: Rooms,
     pub pacer: Pacer,
     /// Large replies beyond this, in one frame, are shed. Entries and votes would wait behind them.
@@ -88,7 +90,6 @@ impl Outbox {
             incarnations,
             frames,
             replies,
-            rows: Vec::new(),
             rooms: Rooms::default(),
             pacer: Pacer::new(send_every),
             max_read_bytes: sizes.frame_bytes,
@@ -124,11 +125,17 @@ impl Outbox {
     }
 
     pub fn reply(&mut self, to: Origin, mut reply: Reply) {
+        if let Ok(response) = &reply.result
+            && Caller::new(to, reply.id).passes_replies_on()
+            && PackedReplies::takes(response)
+        {
+            return self.packed_replies(to).pack(reply.id, response);
+        }
         let peer = match to {
             Origin::Client(client) => {
                 let (replies, bytes) = self.replies.entry(ClientId(client)).or_default();
                 *bytes += reply.bytes_read();
-                return self.rooms.clients_replies.push(replies, reply);
+                return replies.others.push(reply);
             }
             Origin::Node(peer) => peer,
         };
@@ -140,13 +147,26 @@ impl Outbox {
         rooms.peers_replies.push(&mut frame.replies, reply);
     }
 
-    pub fn rows(&mut self, rows: RowAnswers) {
-        if self.pacer.paces_links_alike() {
-            return self.rows.push(rows);
+    /// The list being filled for a client or a relay.
+    #[inline]
+    pub fn packed_replies(&mut self, to: Origin) -> &mut PackedReplies {
+        let room = self.rooms.packed_replies.0 * PackedReplies::USUAL_BYTES;
+        let list = match to {
+            Origin::Client(client) => {
+                &mut self.replies.entry(ClientId(client)).or_default().0.packed
+            }
+            Origin::Node(peer) => {
+                let lists = &mut self.to(peer).packed_replies;
+                if lists.last().is_none_or(|last| last.bytes() >= PACKED_LIST_BYTES) {
+                    lists.push(PackedReplies::default());
+                }
+                lists.last_mut().expect("there is one by now")
+            }
+        };
+        if list.is_empty() {
+            *list = PackedReplies::with_room(room);
         }
-        for answer in rows.into_answers() {
-            self.reply(Origin::Client(answer.client), answer.into_reply());
-        }
+        list
     }
 
     /// Notes which incarnation of its sender `frame` is from. Returns whether the previous frame
@@ -183,7 +203,7 @@ impl Outbox {
 
     /// When the next send round is, if there is anything to send.
     pub fn due(&self) -> Option<Uptime> {
-        let is_empty = self.frames.is_empty() && self.replies.is_empty() && self.rows.is_empty();
+        let is_empty = self.frames.is_empty() && self.replies.is_empty();
         (!is_empty).then(|| self.pacer.next_round())
     }
 
@@ -198,23 +218,25 @@ impl Outbox {
         self.rooms.block_bytes = largest.max(self.rooms.block_bytes * 15 / 16);
         self.rooms.calls.learn(self.frames.values().map(|frame| frame.calls.len()));
         self.rooms.peers_replies.learn(self.frames.values().map(|frame| frame.replies.len()));
-        self.rooms.clients_replies.learn(self.replies.values().map(|(replies, _)| replies.len()));
+        let for_relays = self.frames.values().flat_map(|frame| &frame.packed_replies);
+        let packed = self.replies.values().map(|(replies, _)| &replies.packed).chain(for_relays);
+        self.rooms
+            .packed_replies
+            .learn(packed.map(|it| it.bytes().div_ceil(PackedReplies::USUAL_BYTES)));
         let mut try_send = |link| self.pacer.try_send(link, now);
         let frames = self.frames.extract_if(.., |peer, _| try_send(Origin::Node(*peer))).collect();
-        let replies = self.replies.extract_if(.., |client, _| try_send(Origin::Client(client.0)));
-        let rows = mem::take(&mut self.rows);
-        let mut bytes_read = rows.iter().map(RowAnswers::bytes_read).sum();
-        let sorted = Vec::from_iter(replies.map(|(client, (replies, bytes))| {
-            bytes_read += bytes;
+        let replies = self.replies.extract_if(|client, _| try_send(Origin::Client(client.0)));
+        let mut bytes_read = 0;
+        let replies = Vec::from_iter(replies.map(|(client, (replies, bytes))| {
+            bytes_read += bytes + replies.packed.bytes();
             (client, replies)
         }));
-        Outgoing { frames, replies: ClientReplies { sorted, rows }, bytes_read }
+        Outgoing { frames, replies, bytes_read }
     }
 
     /// The bytes that have been read by the clients' replies that are still here.
     pub fn bytes_read(&self) -> usize {
-        let sorted = self.replies.values().map(|(_, bytes)| *bytes);
-        sorted.chain(self.rows.iter().map(RowAnswers::bytes_read)).sum()
+        self.replies.values().map(|(replies, bytes)| bytes + replies.packed.bytes()).sum()
     }
 }
 

@@ -95,7 +95,7 @@ impl Pacer {
     }
 
     /// Whether every link may send in every round.
-    pub fn paces_links_alike(&self) -> bool {
+    fn paces_links_alike(&self) -> bool {
         self.round_interval == self.link_interval
     }
 

@@ -74,6 +74,8 @@ impl Splitter {
             snapshots,
             calls,
             replies,
+            parcels,
+            packed_replies,
             fragment,
             greeting,
         } = frame;
@@ -85,6 +87,8 @@ impl Splitter {
         parts.add(snapshots, |frame| &mut frame.snapshots);
         parts.add(calls, |frame| &mut frame.calls);
         parts.add(replies, |frame| &mut frame.replies);
+        parts.add(parcels, |frame| &mut frame.parcels);
+        parts.add(packed_replies, |frame| &mut frame.packed_replies);
         parts.add(greeting, |frame| &mut frame.greeting);
         parts.finish_frame();
         parts.done

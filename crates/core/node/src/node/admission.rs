@@ -72,18 +72,24 @@ impl Node {
         };
         let (origin, mut served) = (Origin::Client(client.0), 0);
         self.take_in_groups(&mut calls, prefetch, |node, call| {
-            let applicant = Applicant::new(origin, call, at);
-            if let Some(admitted) = node.admission.queue.offer(now, applicant) {
-                node.take_call(admitted.origin, admitted.call);
-                served += 1;
-            }
+            served += u32::from(node.serve_or_queue(Applicant::new(origin, call, at)));
         });
         if served > 0 {
             self.stopwatch.stage(Stage::Queue).add(now - at, served);
         }
     }
 
-    /// Serves a call at the end of its way through a relay, which may have been this node.
+    /// Returns whether the call was served at once.
+    #[inline]
+    pub(super) fn serve_or_queue(&mut self, applicant: Applicant) -> bool {
+        let Some(admitted) = self.admission.queue.offer(self.host.uptime, applicant) else {
+            return false;
+        };
+        self.take_call(admitted.origin, admitted.call);
+        true
+    }
+
+    /// Serves a call that this node took as a relay, and that has turned out to be for itself.
     pub(super) fn serve_relayed(&mut self, caller: Caller, request: Request) {
         if !matches!(request, Request::Data(DataRequest::Commit(_))) {
             return self.serve(caller, request);

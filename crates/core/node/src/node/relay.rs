@@ -1,8 +1,12 @@
 //! Passing calls on to a leaseholder, so that their senders need not each send it packets.
 //!
-//! A relay and the leaseholder share the range, so frames go between them anyway. The relay gives
-//! each call an id of its own, and remembers whose it was. It never tries twice: whatever goes
-//! wrong, the caller is told, and goes to the leaseholder directly.
+//! A relay and the leaseholder share the range, so frames go between them anyway. The relay sends
+//! calls in [parcels](crate::net::parcel), and remembers whose they were. It never tries twice: whatever
+//! goes wrong, the caller is told, and goes to the leaseholder directly.
+//!
+//! Most parcels are filled by the sessions' threads, by a [`SortingPlan`] that says who leads each range.
+//! The leaseholder sorts their strong reads into lists, and admits their calls as it does its own clients'.
+//! Rows and records come back [packed](PackedReplies), and the relay changes only their ids.
 //!
 //! The relay goes by what its own replica knows, so a change of leader is nothing that callers need
 //! learn. If a caller has no guess at the leader, the relay keeps its call through an election. If
@@ -11,21 +15,27 @@
 //! A caller whose link to some node is broken uses a relay too, and names that node.
 //!
 //! A client counts on each copy of a write arriving at most once, while frames may be repeated. So
-//! the leaseholder keeps a [`ReplayWindow`] of each relay's ids.
+//! the leaseholder keeps a [`ReplayWindow`] of each relay's parcels.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use tally_txn::{Caller, Origin};
 use tally_types::{
-    Call, CallId, DataRequest, Forward, Map, NodeId, Overload, RangeId, Rejection, Reply, Request,
-    Suitability, Uptime, testhooks::reached,
+    Call, Forward, Map, NodeId, PackedReplies, RangeId, Rejection, Reply, Request, Suitability,
+    Uptime, testhooks::reached,
 };
 
 use super::Node;
-use crate::net::replay_window::ReplayWindow;
+use crate::{
+    CallSorter, OpenParcel, SortingPlan,
+    admission::queue::Applicant,
+    net::{
+        parcel::{Packer, Parcel, Sender},
+        passed::PassedCalls,
+        replay_window::ReplayWindow,
+    },
+    sorting::Way,
+};
 
 /// The tag of the node's own router. Calls with any other are ones that it passed on.
 pub(super) const OWN_TAG: u16 = 0;
@@ -33,26 +43,13 @@ pub(super) const OWN_TAG: u16 = 0;
 const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A dead peer's last frames can arrive this long after its connection is seen to break.
 const LATE_FRAME_WINDOW: Duration = Duration::from_millis(20);
-/// By then the caller has sent the call again.
-const RELAYED_CALL_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A scan's caller takes a late answer, and the next copy may be no quicker.
-const RELAYED_SCAN_TIMEOUT: Duration = Duration::from_secs(30);
-/// Calls that one leaseholder may leave unanswered. Beyond that, callers go to the leaseholder's
-/// own admission queue, which can refuse them.
-const MAX_OWED: u32 = 1 << 14;
+/// Calls that one leaseholder may leave unanswered. Beyond that, callers go to it directly.
+const MAX_OWED: usize = 1 << 14;
 
 /// Calls are kept for a range that has had no leader for less than this, which outlasts an
 /// election.
 const ELECTION_WAIT_TIMEOUT: Duration = Duration::from_millis(1600);
 const MAX_KEPT: usize = 1 << 15;
-
-#[derive(Debug)]
-struct Passed {
-    caller: Caller,
-    to: NodeId,
-    at: Uptime,
-    is_scan: bool,
-}
 
 #[derive(Debug, Default)]
 struct Neighbour {
@@ -60,31 +57,31 @@ struct Neighbour {
     heard: Option<Uptime>,
     /// Frames that come before this do not show that it is back.
     gone_until: Uptime,
-    owed: u32,
 }
 
 #[derive(Debug)]
 pub(super) struct Relay {
-    /// The id of the first of `passed`. The rest follow in order, and are `None` once answered.
-    first: CallId,
-    passed: VecDeque<Option<Passed>>,
-    /// The scans that are too old for `passed`.
-    slow_scans: Vec<(CallId, Passed)>,
+    /// The calls that the node's own thread has passed on in this turn.
+    packer: Packer,
+    passed: PassedCalls,
     neighbours: Map<NodeId, Neighbour>,
-    /// The ids taken from each incarnation of each relay.
+    /// The parcels taken from each incarnation of each relay.
     taken: Map<(NodeId, u64), ReplayWindow>,
+    /// For the strong reads in those. It has the plan that the driver was last given.
+    sorter: CallSorter,
+    /// Whether to see if that plan is still right.
+    is_plan_due: bool,
     /// Calls that wait for their range's next leader, and how many there are.
     kept: BTreeMap<RangeId, Vec<(Caller, Request)>>,
     kept_count: usize,
 }
 
 impl Relay {
-    /// Ids start at a number drawn from `seed`, so that a reply to an earlier incarnation never
-    /// matches.
+    /// `seed` must differ between incarnations.
     pub fn new(seed: u64) -> Self {
-        let (passed, slow_scans, neighbours, taken, kept, kept_count) = Default::default();
-        let first = CallId::first_relayed(seed);
-        Self { first, passed, slow_scans, neighbours, taken, kept, kept_count }
+        let (packer, neighbours, taken, sorter, is_plan_due, kept, kept_count) = Default::default();
+        let passed = PassedCalls::new(seed);
+        Self { packer, passed, neighbours, taken, sorter, is_plan_due, kept, kept_count }
     }
 
     pub fn heard(&mut self, now: Uptime, peer: NodeId) {
@@ -94,80 +91,119 @@ impl Relay {
 
     /// Whether a peer can take a call, and has been heard since this time.
     fn reaches(&self, peer: NodeId, since: Uptime) -> bool {
-        self.neighbours.get(&peer).is_some_and(|it| it.heard >= Some(since) && it.owed < MAX_OWED)
+        self.neighbours.get(&peer).is_some_and(|it| it.heard >= Some(since))
+            && self.passed.owed_by(peer) < MAX_OWED
     }
-
-    fn settle(&mut self, index: usize) -> Option<Caller> {
-        let Passed { caller, to, .. } = self.passed.get_mut(index)?.take()?;
-        self.neighbours.entry(to).or_default().owed -= 1;
-        Some(caller)
-    }
-
-    fn settle_slow_scans(&mut self, is_over: impl Fn(CallId, &Passed) -> bool) -> Vec<Caller> {
-        let over = self.slow_scans.extract_if(.., |(id, passed)| is_over(*id, passed));
-        over.map(|(_, Passed { caller, to, .. })| {
-            self.neighbours.entry(to).or_default().owed -= 1;
-            caller
-        })
-        .collect()
-    }
-}
-
-/// What a relay can do about a call for one of its own ranges.
-enum Hop {
-    /// Its replica leads.
-    Here,
-    To(NodeId),
-    /// Wait for the election.
-    Soon,
-    Nowhere,
 }
 
 impl Node {
-    /// Takes a call in a frame from that `incarnation` of a peer. `is_for_us` says that the frame
+    /// Takes a parcel in a frame from that `incarnation` of a relay. `is_for_us` says that the frame
     /// was made for this incarnation of this node, so that no earlier incarnation can have taken
     /// it.
-    pub(super) fn take_peers_call(
+    pub(super) fn open_parcel(
         &mut self,
         from: NodeId,
         incarnation: u64,
         is_for_us: bool,
-        call: Call,
+        parcel: &Parcel,
     ) {
-        let origin = Origin::Node(from);
-        if call.id.tag() == OWN_TAG {
-            return self.take_call(origin, call);
-        }
-        let (caller, taken) =
-            (Caller::of(origin, &call), self.relay.taken.entry((from, incarnation)).or_default());
-        if call.request.is_decision() {
-            self.take_call(origin, call);
-        } else if !is_for_us || !taken.take(call.id) {
-            reached("relayed call may be a duplicate");
-            self.reject(caller, Rejection::Interrupted(Vec::new()));
-        } else {
-            match self.is_saturated() {
-                true => self.reject(caller, Rejection::Overloaded(Overload::EngineBacklog)),
-                false if call.forward == Forward::No => self.serve_relayed(caller, call.request),
-                false => self.take_call(origin, call),
+        let (origin, now) = (Origin::Node(from), self.host.uptime);
+        let is_new = is_for_us
+            && self.relay.taken.entry((from, incarnation)).or_default().take(parcel.number);
+        for mut call in parcel.calls() {
+            if !is_new && !call.request.is_decision() {
+                reached("relayed call may be a duplicate");
+                self.reject(Caller::of(origin, &call), Rejection::Interrupted(Vec::new()));
+            } else if call.forward != Forward::No || !matches!(call.request, Request::Data(_)) {
+                self.take_call(origin, call);
+            } else if self.relay.sorter.try_list(origin, &mut call, now) {
+                reached("relayed read listed");
+            } else {
+                self.serve_or_queue(Applicant::new(origin, call, now));
             }
         }
     }
 
-    /// Takes a reply in a frame.
+    /// Takes the strong reads in this turn's parcels, as one list for each range.
+    pub(super) fn take_relayed_reads(&mut self) {
+        self.relay.sorter.take_lists().into_iter().for_each(|list| self.take_reads(list));
+    }
+
+    /// Takes a reply in a frame. A relayed one has already been through commit wait, at the leaseholder.
     pub(super) fn take_reply(&mut self, from: NodeId, Reply { id, result }: Reply) {
         if id.tag() == OWN_TAG {
             return self.router.receive(self.host.uptime, from, Reply { id, result });
         }
-        let caller = (id.since(self.relay.first).and_then(|index| self.relay.settle(index)))
-            .or_else(|| self.relay.settle_slow_scans(|scan, _| scan == id).pop());
-        if let Some(Caller { origin, id, .. }) = caller {
+        if let Some(Sender { origin, id, .. }) = self.relay.passed.settle(from, id) {
             if let Err(Rejection::Redirect(routes)) = &result {
                 routes.iter().for_each(|route| self.router.learn(route.clone()));
             }
-            // The reply has already been through commit wait, at the leaseholder.
             self.deliver(origin, Reply { id, result });
         }
+    }
+
+    /// The same for those that are packed. One that does not decode counts as lost.
+    pub(super) fn take_packed_replies(&mut self, from: NodeId, replies: &PackedReplies) {
+        replies.prefetch();
+        for reply in replies.iter() {
+            let Some(Sender { origin, id, .. }) = self.relay.passed.settle(from, reply.id) else {
+                continue;
+            };
+            let reply = reply.with_id(id);
+            if Caller::new(origin, id).passes_replies_on() {
+                self.outbox.packed_replies(origin).push(reply);
+            } else if let Ok(reply) = reply.unpack() {
+                self.deliver(origin, reply);
+            }
+        }
+    }
+
+    /// Sends a parcel that the driver has filled. If its peer will no longer do, each call goes its own way.
+    pub(super) fn take_sorted_parcel(&mut self, open: OpenParcel) {
+        self.timers.note_activity(self.host.uptime);
+        if self.relay.reaches(open.to, Uptime::ZERO) && self.is_fit_to_relay() {
+            reached("sorted parcel relayed");
+            return self.send_parcel(open);
+        }
+        reached("sorted parcel taken apart");
+        self.relay.is_plan_due = true;
+        for (call, sender) in open.parcel.calls().zip(open.senders) {
+            let Sender { origin, id, guess } = sender.expect("clients send no decisions");
+            let caller = Caller { origin, id, waited_millis: call.waited_millis };
+            self.pass_on(caller, call.request, guess);
+        }
+    }
+
+    /// Sends the parcels that the node has filled itself.
+    pub(super) fn send_parcels(&mut self) {
+        let mut packer = mem::take(&mut self.relay.packer);
+        packer.take().for_each(|open| self.send_parcel(open));
+        self.relay.packer = packer;
+    }
+
+    fn send_parcel(&mut self, open: OpenParcel) {
+        reached("call relayed");
+        self.counters.relayed += open.senders.len() as u64;
+        let to = open.to;
+        let parcel = self.relay.passed.add(self.host.uptime, open);
+        self.outbox.to(to).parcels.push(parcel);
+    }
+
+    /// The plan that calls are to be sorted by, if that has changed.
+    pub(super) fn revise_plan(&mut self) -> Option<Arc<SortingPlan>> {
+        let new_layout = self.replicas.take_new_layout();
+        if !mem::take(&mut self.relay.is_plan_due) && new_layout.is_none() {
+            return None;
+        }
+        let mut ways = Vec::new();
+        if self.router.relays().are_used() {
+            ways.extend(self.replicas.layout().ranges().map(|range| self.way(range, None)));
+        }
+        let last = self.relay.sorter.plan();
+        let layout = new_layout.or_else(|| (ways != last.ways).then(|| last.layout.clone()))?;
+        let plan = Arc::new(SortingPlan { layout, ways });
+        self.relay.sorter.set_plan(plan.clone());
+        Some(plan)
     }
 
     /// Finds the next hop for a call. `guess` is where to try, if this node knows no better.
@@ -176,12 +212,12 @@ impl Node {
         // A decision has no answer, so there is no telling its sender to take it elsewhere.
         let last_resort = guess.filter(|_| request.is_decision());
         let range = self.replicas.layout().find(key, at);
-        match (range, range.map_or(Hop::Nowhere, |range| self.hop(range, guess)), last_resort) {
-            (_, Hop::Here, _) => self.serve_relayed(caller, request),
-            (_, Hop::To(to), _) | (_, _, Some(to)) => {
+        match (range, range.map_or(Way::Nowhere, |range| self.way(range, guess)), last_resort) {
+            (_, Way::Here, _) => self.serve_relayed(caller, request),
+            (_, Way::To(to), _) | (_, _, Some(to)) => {
                 self.forward(caller, request, to, Forward::No)
             }
-            (Some(range), Hop::Soon, _) if self.relay.kept_count < MAX_KEPT => {
+            (Some(range), Way::Soon, _) if self.relay.kept_count < MAX_KEPT => {
                 reached("relayed call kept");
                 self.relay.kept.entry(range).or_default().push((caller, request));
                 self.relay.kept_count += 1;
@@ -200,21 +236,21 @@ impl Node {
         }
     }
 
-    fn hop(&self, range: RangeId, guess: Option<NodeId>) -> Hop {
-        let Some(replica) = self.replica(range) else { return Hop::Nowhere };
+    fn way(&self, range: RangeId, guess: Option<NodeId>) -> Way {
+        let Some(replica) = self.replica(range) else { return Way::Nowhere };
         let mut leaders = replica.leader().into_iter().chain(guess);
         match leaders.find(|it| *it == self.host.id || self.relay.reaches(*it, Uptime::ZERO)) {
-            Some(leader) if leader == self.host.id => Hop::Here,
-            _ if !self.is_fit_to_relay() => Hop::Nowhere,
-            Some(leader) => Hop::To(leader),
+            Some(leader) if leader == self.host.id => Way::Here,
+            _ if !self.is_fit_to_relay() => Way::Nowhere,
+            Some(leader) => Way::To(leader),
             // A caller with a guess should try that, in case it is this node that is cut off.
             None if guess.is_none()
                 && replica.leaderless_for(&self.host) < ELECTION_WAIT_TIMEOUT
                 && self.reaches_majority(&replica.descriptor().voters) =>
             {
-                Hop::Soon
+                Way::Soon
             }
-            None => Hop::Nowhere,
+            None => Way::Nowhere,
         }
     }
 
@@ -243,29 +279,15 @@ impl Node {
     }
 
     fn forward(&mut self, caller: Caller, request: Request, to: NodeId, forward: Forward) {
-        let Relay { first, passed, neighbours, .. } = &mut self.relay;
-        let mut id = CallId::UNAWAITED;
-        if !request.is_decision() {
-            neighbours.entry(to).or_default().owed += 1;
-            id = first.plus(passed.len());
-            let is_scan =
-                matches!(request, Request::Data(DataRequest::Scan { .. }) | Request::Follow(_));
-            passed.push_back(Some(Passed { caller, to, at: self.host.uptime, is_scan }));
-        }
-        reached("call relayed");
-        self.counters.relayed += 1;
-        self.outbox.to(to).calls.push(Call {
-            id,
-            request,
-            forward,
-            waited_millis: caller.waited_millis,
-        });
+        let Caller { origin, id, waited_millis } = caller;
+        let sender = Sender { origin, id, guess: None };
+        self.relay.packer.add(to, sender, &Call { id, request, forward, waited_millis });
     }
 
     /// Lets go of the calls whose range has a leader again, or is not going to have one soon.
     fn release_kept(&mut self) {
         let ranges = self.relay.kept.keys().copied();
-        let due: Vec<_> = ranges.filter(|it| !matches!(self.hop(*it, None), Hop::Soon)).collect();
+        let due: Vec<_> = ranges.filter(|it| !matches!(self.way(*it, None), Way::Soon)).collect();
         for range in due {
             for (caller, request) in self.relay.kept.remove(&range).unwrap_or_default() {
                 self.relay.kept_count -= 1;
@@ -290,39 +312,24 @@ impl Node {
     pub(super) fn give_up_on(&mut self, peer: NodeId) {
         let Some(neighbour) = self.relay.neighbours.get_mut(&peer) else { return };
         (neighbour.heard, neighbour.gone_until) = (None, self.host.uptime + LATE_FRAME_WINDOW);
+        self.relay.is_plan_due = true;
         self.interrupt_relayed_calls(peer);
     }
 
     /// Tells the callers whose calls a peer may never answer.
     pub(super) fn interrupt_relayed_calls(&mut self, peer: NodeId) {
-        let is_owed = self.relay.neighbours.get(&peer).is_some_and(|it| it.owed > 0);
-        let count = if is_owed { self.relay.passed.len() } else { 0 };
-        for index in 0..count {
-            if self.relay.passed[index].as_ref().is_some_and(|passed| passed.to == peer)
-                && let Some(caller) = self.relay.settle(index)
-            {
-                reached("relayed call interrupted");
-                self.reject(caller, Rejection::Interrupted(Vec::new()));
-            }
-        }
-        for caller in self.relay.settle_slow_scans(|_, scan| scan.to == peer) {
-            self.reject(caller, Rejection::Interrupted(Vec::new()));
+        self.send_parcels();
+        for Sender { origin, id, .. } in self.relay.passed.settle_all(peer) {
+            reached("relayed call interrupted");
+            self.reject(Caller::new(origin, id), Rejection::Interrupted(Vec::new()));
         }
     }
 
     pub(super) fn tick_relay(&mut self) {
         self.release_kept();
         let (now, relay) = (self.host.uptime, &mut self.relay);
-        let is_done =
-            |it: &Option<Passed>| it.as_ref().is_none_or(|it| now - it.at > RELAYED_CALL_TIMEOUT);
-        while relay.passed.front().is_some_and(is_done) {
-            let scan = relay.passed[0].take_if(|it| it.is_scan);
-            relay.slow_scans.extend(scan.map(|scan| (relay.first, scan)));
-            relay.settle(0);
-            relay.passed.pop_front();
-            relay.first = relay.first.plus(1);
-        }
-        relay.settle_slow_scans(|_, scan| now - scan.at > RELAYED_SCAN_TIMEOUT);
+        relay.is_plan_due = true;
+        relay.passed.expire(now);
         let is_silent = |it: &Neighbour| it.heard.is_some_and(|heard| now - heard > PEER_TIMEOUT);
         let silent = relay.neighbours.iter().filter(|(_, neighbour)| is_silent(neighbour));
         for peer in silent.map(|(peer, _)| *peer).collect::<Vec<_>>() {

@@ -1,10 +1,11 @@
-//! The way of clients' strong reads through the node, in lists that it does not open.
+//! The way of clients' strong reads through the node, in lists on which it decides once.
 //!
 //! A list that meets anything unusual is taken apart, and its reads or answers go the way of every
 //! other call.
 
 use tally_range::{RowAnswers, StrongRead};
-use tally_types::Stage;
+use tally_txn::Caller;
+use tally_types::{Reply, Stage};
 
 use super::Node;
 use crate::{ReadList, commit_wait};
@@ -38,11 +39,14 @@ impl Node {
         let clock = self.monitor.believed();
         if !commit_wait::must_wait(rows.reveals(), clock) {
             commit_wait::assert_has_passed(rows.newest_written(), clock);
-            return self.outbox.rows(rows);
+            for (origin, answer, _) in rows.iter() {
+                self.outbox.packed_replies(origin).push(answer);
+            }
+            return;
         }
-        for answer in rows.into_answers() {
-            let (caller, reveals) = (answer.caller(), answer.reveals());
-            self.reply(caller, answer.into_reply().result, reveals);
+        for (origin, answer, reveals) in rows.iter() {
+            let Reply { id, result } = answer.unpack().expect("this node packed it");
+            self.reply(Caller::new(origin, id), result, reveals);
         }
     }
 }

@@ -56,7 +56,7 @@ impl Hosted {
 
 /// The spans of a node's replicas at one moment, in order. They never overlap.
 #[derive(Debug, Default)]
-pub struct Layout {
+pub(crate) struct Layout {
     /// Counts the layouts of one incarnation of the node.
     version: u64,
     ranges: Vec<Arc<Descriptor>>,
@@ -78,6 +78,10 @@ impl Layout {
 
     pub(crate) fn len(&self) -> usize {
         self.ranges.len()
+    }
+
+    pub(crate) fn ranges(&self) -> impl Iterator<Item = RangeId> {
+        self.starts.iter().map(|(_, range)| *range)
     }
 
     pub(crate) fn find(&self, key: &[u8], at: Timestamp) -> Option<RangeId> {

@@ -24,7 +24,7 @@ use tally_types::{
 };
 
 use super::{Leader, LeaderContext, Phase};
-use crate::{Host, RowAnswer, RowAnswers, StrongRead, read_lists::AnswerSorter};
+use crate::{Host, RowAnswers, StrongRead, read_lists::AnswerSorter};
 
 /// Backpressure: once this many inputs wait for a lent tenure, the node waits for the tenure too.
 const MAX_WAITING_INPUTS: usize = 4096;
@@ -103,8 +103,8 @@ impl Batch {
         for list in lists {
             tenure.serve_reads(guard, &list, |read| (read.caller(), &read.key));
         }
-        for (index, effect) in tenure.take_effects_if(RowAnswer::can_be) {
-            answers.add(index, effect, count);
+        for (index, effect) in tenure.take_effects_if(RowAnswers::takes) {
+            answers.add(index, &effect, count);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_types::{Key, NodeId, Position, RangeRequest, Request, Serial, Uptime};
+use tally_types::{Forward, Key, NodeId, Position, RangeRequest, Request, Serial, Uptime};
 
 use super::{Router, probing::PROBE_DEADLINE};
 use crate::{
@@ -51,14 +51,10 @@ impl<T> Router<T> {
             .get(&SearchTarget::Leader(version.range))
             .is_some_and(|it| it.blocks_requests);
         let leader = route.leader.filter(|leader| !is_blocked && peers.usable(*leader));
-        let relay = (!is_blocked && pending.suits_relay(leader.is_none())).then(|| {
-            let fit = |voter| Some(voter) == leader || peers.relays_well(now, voter);
-            self.relays.nearest(&route.descriptor.voters, fit)
-        });
-        let relay = relay.flatten().filter(|it| Some(*it) != self.home);
-        // The leader itself is asked as a relay too, in case it leads no longer.
-        let mut others = leader.iter().chain(&route.descriptor.voters).copied();
-        let guess = leader.and_then(|_| others.find(|node| Some(*node) != relay));
+        let relay = (!is_blocked && pending.suits_relay(leader.is_none()))
+            .then(|| self.relays.choose(now, route, leader, self.home, peers));
+        let (relay, guess) =
+            relay.flatten().map_or((None, None), |(relay, guess)| (Some(relay), guess));
         let follower = pending.next_follower(serial, route, leader.or(relay), self.home, peers);
         match (follower, relay, leader) {
             (None, Some(relay), _) => NextHop::Relayed { relay, guess, version: Some(version) },
@@ -67,14 +63,21 @@ impl<T> Router<T> {
         }
     }
 
-    /// The leader of a request's range, if nothing stands in the way to it: no search, relay or detour.
-    pub(super) fn direct_leader(&mut self, request: &Request) -> Option<NodeId> {
-        if self.relays.are_used() || !self.searches.is_empty() {
-            return None;
-        }
+    /// Where the first copy of a request that suits relays goes, if nothing stands in its way: no
+    /// search, suspicion or detour.
+    pub(super) fn clear_way(
+        &mut self,
+        now: Uptime,
+        request: &Request,
+    ) -> Option<(NodeId, Forward)> {
         let (key, at) = request.target();
-        let leader = self.routes.find(key, at)?.leader?;
-        (self.peers.usable(leader) && self.peers.detour(leader).is_none()).then_some(leader)
+        let route = self.routes.find(key, at)?;
+        let is_sought = self.searches.contains_key(&SearchTarget::Leader(route.descriptor.id));
+        let leader = route.leader.filter(|it| !is_sought && self.peers.is_direct(*it))?;
+        Some(match self.relays.choose(now, route, Some(leader), self.home, &mut self.peers) {
+            Some((relay, guess)) => (relay, Forward::Try(guess?)),
+            None => (leader, Forward::No),
+        })
     }
 
     /// Asks `node` for the routes around the request `serial`, unless it is too soon to ask again.

@@ -91,9 +91,13 @@ impl routing_server::Routing for Routing {
         });
         let replies = replies.map(move |mut sent| {
             if let Some(tenant) = tenant {
-                sent.message.iter_mut().for_each(|reply| tenant.redact_reply(&mut reply.result));
+                // No packed reply has anything to hide.
+                sent.message
+                    .others
+                    .iter_mut()
+                    .for_each(|reply| tenant.redact_reply(&mut reply.result));
             }
-            Batch { payload: wire::encode(&sent.message).into() }
+            Batch { payload: sent.message.encode_as_list().into() }
         });
         let error = stream::once(receiver).filter_map(async |ending| ending.ok()?.map(Err));
         let mut response = Response::new(error.boxed());

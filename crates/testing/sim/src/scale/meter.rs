@@ -44,8 +44,10 @@ impl Meter {
             let (raft, calls, replies) = frame.contents();
             self.frames += 1;
             self.raft += raft.iter().flat_map(|block| block.clone().into_messages()).count() as u64;
-            self.node_calls += calls.len() as u64;
-            self.calls(*to, calls);
+            for calls in [calls, &frame.relayed_calls()] {
+                self.node_calls += calls.len() as u64;
+                self.calls(*to, calls);
+            }
             self.replies(replies);
         }
         replies.iter().for_each(|(_, replies)| self.replies(replies));

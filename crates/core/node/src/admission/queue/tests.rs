@@ -60,8 +60,11 @@ impl Rig {
     /// Offers reads in lists of 64.
     fn offer_lists(&mut self, numbers: Range<u64>) {
         for numbers in Vec::from_iter(numbers).chunks(64) {
-            let read =
-                |it: &u64| StrongRead { client: 1, id: CallId(it << 8 | 1), key: Key::default() };
+            let read = |it: &u64| StrongRead {
+                origin: Origin::Client(1),
+                id: CallId(it << 8 | 1),
+                key: Key::default(),
+            };
             let reads = numbers.iter().map(read).collect();
             let list = ReadList {
                 range: RangeId::FIRST_DATA,
