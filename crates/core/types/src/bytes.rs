@@ -15,6 +15,14 @@ use std::{
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+/// A slice of this masks off all but the first bytes of an inline string.
+static ONES_THEN_ZEROS: [u8; 2 * ONES] = {
+    let mut masks = [0; _];
+    masks.split_at_mut(ONES).0.copy_from_slice(&[!0; ONES]);
+    masks
+};
+const ONES: usize = u8::MAX as usize;
+
 /// An immutable byte string, stored inline up to `N` bytes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct SmallBytes<const N: usize>(Kept<N>);
@@ -51,6 +59,29 @@ impl<const N: usize> SmallBytes<N> {
         let mut padded = [0; N];
         fill(&mut padded);
         Self(Kept::Inline(length as u8, padded))
+    }
+
+    /// Copies the first `length` of `bytes`. If there are enough after those, that takes no call.
+    #[inline(always)]
+    pub(crate) fn from_front(bytes: &[u8], length: usize) -> Self {
+        let Some(front) = bytes.first_chunk::<N>().filter(|_| length <= N) else {
+            return Self::new(&bytes[..length]);
+        };
+        let mut padded = *front;
+        let masks = ONES_THEN_ZEROS[ONES - length..].first_chunk::<N>().expect("N is below 256");
+        padded.iter_mut().zip(masks).for_each(|(byte, mask)| *byte &= mask);
+        Self(Kept::Inline(length as u8, padded))
+    }
+
+    /// Adds it to the end of `bytes`.
+    #[inline(always)]
+    pub(crate) fn append_to(&self, bytes: &mut Vec<u8>) {
+        let end = bytes.len() + self.len();
+        match &self.0 {
+            Kept::Inline(_, padded) => bytes.extend_from_slice(padded),
+            Kept::Heap(long) => bytes.extend_from_slice(long),
+        }
+        bytes.truncate(end);
     }
 
     /// As [`rank`], but quicker.

@@ -31,7 +31,12 @@ impl PackedReply<'_> {
     }
 
     /// Decodes it.
+    #[inline]
     pub fn unpack(self) -> Result<Reply, Malformed> {
+        let mut rest = self.result;
+        if let Some(response) = wire::take_usual_success(&mut rest).filter(|_| rest.is_empty()) {
+            return Ok(Reply { id: self.id, result: Ok(response) });
+        }
         Ok(Reply { id: self.id, result: wire::decode(self.result)? })
     }
 }
@@ -77,7 +82,7 @@ impl PackedReplies {
     pub fn pack(&mut self, id: CallId, response: &Response) {
         self.0.extend_from_slice(&header(id, 0));
         let start = self.0.len();
-        wire::append(&Ok::<_, ()>(response), &mut self.0);
+        wire::append_success(response, &mut self.0);
         let length = self.0.len() - start;
         self.0[start - HEADER_BYTES..start].copy_from_slice(&header(id, length));
     }
@@ -161,10 +166,10 @@ impl ReplyBatch {
 
     /// What [`wire::encode`] would make of [`Self::unpack`].
     pub fn encode_as_list(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.packed.bytes() + HEADER_BYTES);
+        let mut bytes = Vec::with_capacity(self.packed.bytes() + 2 * HEADER_BYTES);
         wire::append(&(self.packed.iter().count() + self.others.len()), &mut bytes);
         for PackedReply { id, result } in self.packed.iter() {
-            wire::append_varint(id.0, &mut bytes);
+            wire::append_id(id, &mut bytes);
             bytes.extend_from_slice(result);
         }
         self.others.iter().for_each(|reply| wire::append(reply, &mut bytes));

@@ -3,6 +3,8 @@
 //! It is [postcard], which is positional: names are not encoded, so renaming a field or a variant
 //! is harmless, but reordering them makes a new [format](crate::Formats).
 
+mod usual;
+
 use std::{fmt, marker::PhantomData};
 
 use postcard::ser_flavors::{Flavor, Size};
@@ -10,6 +12,9 @@ use serde::{
     Deserialize, Deserializer, Serialize,
     de::{self, DeserializeOwned},
 };
+
+pub use self::usual::{append_call, decode_replies, take_usual_call};
+pub(crate) use self::usual::{append_id, append_success, take_usual_success};
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]

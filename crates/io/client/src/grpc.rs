@@ -419,7 +419,7 @@ impl Link {
         };
         let receive = async {
             while let Some(batch) = replies.next().await {
-                self.inbox.replies(self.node, wire::decode(&batch?.payload)?);
+                self.inbox.replies(self.node, wire::decode_replies(&batch?.payload)?);
             }
             Err("the node ended the stream".into())
         };
@@ -432,11 +432,11 @@ impl Link {
 
 /// Encodes `calls` and whatever else is queued as one list, and leaves in `calls` what did not fit.
 fn fill(calls: &mut Vec<Call>, queue: &mut mpsc::Receiver<Vec<Call>>) -> Batch {
-    let (mut body, mut count) = (Vec::with_capacity(calls.len() * 32), 0usize);
+    let (mut body, mut count) = (Vec::with_capacity(calls.len() * 48), 0usize);
     loop {
         let mut taken = 0;
         while taken < calls.len() && body.len() < MAX_BATCH_BYTES {
-            wire::append(&calls[taken], &mut body);
+            wire::append_call(calls[taken].id, &calls[taken], &mut body);
             taken += 1;
         }
         calls.drain(..taken);

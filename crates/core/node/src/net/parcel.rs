@@ -34,7 +34,7 @@ impl Parcel {
         let (mut rest, mut places) = (&self.calls[..], 0..=u8::MAX);
         iter::from_fn(move || {
             let place = places.next().filter(|_| !rest.is_empty())?;
-            let call: Call = wire::take(&mut rest).ok()?;
+            let call = wire::take_usual_call(&mut rest).or_else(|| wire::take(&mut rest).ok())?;
             Some(Call { id: CallId::relayed(self.number, place, call.id), ..call })
         })
     }
@@ -77,8 +77,8 @@ impl Packer {
             self.filling.len() - 1
         });
         let OpenParcel { parcel, senders, has_scan, .. } = &mut self.filling[place];
-        let Call { id, request, forward, waited_millis } = call;
-        wire::append(&(id.without_serial(), request, forward, waited_millis), &mut parcel.calls);
+        let request = &call.request;
+        wire::append_call(call.id.without_serial(), call, &mut parcel.calls);
         senders.push((!request.is_decision()).then_some(sender));
         *has_scan |=
             matches!(request, Request::Data(DataRequest::Scan { .. }) | Request::Follow(_));

@@ -240,15 +240,17 @@ fn admit(
 ) -> Result<(Vec<Call>, Vec<Reply>), wire::Malformed> {
     let (mut admitted, mut refused) = (Vec::with_capacity(count), Vec::new());
     for _ in 0..count {
-        let mut call = take_call(bytes, &guard.caller)?;
-        match guard.permit(&call.request) {
-            Ok(()) => {
-                if let Some(tenant) = guard.caller.tenant {
-                    tenant.readdress(&mut call.request);
-                }
-                admitted.push(call);
-            }
-            Err(rejection) => refused.push(Reply { id: call.id, result: Err(rejection) }),
+        // A call is checked where it will lie, which spares copying it.
+        match wire::take_usual_call(bytes) {
+            Some(call) => admitted.push(call),
+            None => admitted.push(take_call(bytes, &guard.caller)?),
+        }
+        let call = admitted.last_mut().expect("it was just added");
+        if let Err(rejection) = guard.permit(&call.request) {
+            refused.push(Reply { id: call.id, result: Err(rejection) });
+            admitted.pop();
+        } else if let Some(tenant) = guard.caller.tenant {
+            tenant.readdress(&mut call.request);
         }
     }
     Ok((admitted, refused))

@@ -1,0 +1,394 @@
+//! The same encoding, written by hand for the calls and replies that nearly all are: strong reads,
+//! plain transfers, and their answers.
+//!
+//! Derived code builds a message through a function for each of its layers, and copies it out of each.
+//! This builds it in one. Anything else, and anything malformed, is left to the derived code, which
+//! defines the encoding. The tests hold the two to the same bytes and the same errors.
+
+use std::sync::Arc;
+
+use super::{Malformed, append, take};
+use crate::{
+    Action, Attempt, Call, CallId, DataRequest, Expect, Forward, Head, NodeId, Op, Outcome, Record,
+    Rejection, Reply, Request, Response, Row, SmallBytes, Timestamp, Transaction, When,
+};
+
+// The numbers of variants, from the outside in.
+const COMMIT: [u8; 2] = [0, 0];
+const READ: [u8; 2] = [0, 3];
+const NOW: [u8; 1] = [0];
+const EXPECT_VALUE: [u8; 1] = [2];
+const ADD: [u8; 1] = [1];
+const FORWARD_NO: [u8; 1] = [0];
+const FORWARD_TRY: [u8; 1] = [1];
+const OK_SOME_RECORD: [u8; 3] = [0, 0, 1];
+const OK_ROW: [u8; 2] = [0, 2];
+const COMMITTED: [u8; 1] = [0];
+const NONE: [u8; 1] = [0];
+const SOME: [u8; 1] = [1];
+
+const MAX_OPS: usize = 8;
+/// The bit of each of eight bytes that says that a number goes on.
+const MORE: u64 = 0x8080_8080_8080_8080;
+
+/// As [`append`] of `call`, but with this `id`.
+#[inline]
+pub fn append_call(id: CallId, call: &Call, bytes: &mut Vec<u8>) {
+    let mut out = Writer(bytes);
+    out.number(id.0);
+    match &call.request {
+        Request::Data(DataRequest::Read { key, when: When::Now }) => {
+            out.tags(READ).string(key).tags(NOW);
+        }
+        Request::Data(DataRequest::Commit(transaction)) if transaction.scanned.is_none() => {
+            let Transaction { id, memo, ops, scanned: _ } = &**transaction;
+            out.tags(COMMIT).string(id).string(memo).number(ops.len() as u64);
+            for op in ops {
+                let Op { key, expect: Expect::Value(value), action: Action::Add(delta) } = op
+                else {
+                    append(op, out.0);
+                    continue;
+                };
+                out.string(key).tags(EXPECT_VALUE).string(value).tags(ADD).signed(*delta);
+            }
+            out.tags(NONE);
+        }
+        other => append(other, out.0),
+    }
+    match call.forward {
+        Forward::No => _ = out.tags(FORWARD_NO),
+        Forward::Try(guess) => _ = out.tags(FORWARD_TRY).number(guess.0.into()),
+        other => append(&other, out.0),
+    }
+    out.number(call.waited_millis.into());
+}
+
+/// As [`append`] of a reply's result, if that is `response`.
+#[inline]
+pub(crate) fn append_success(response: &Response, bytes: &mut Vec<u8>) {
+    let mut out = Writer(bytes);
+    match response {
+        Response::Row { at, head: Head { written, row: Some(row) } } if row.reserved.is_empty() => {
+            let Row { value, total, minimum, reserved: _ } = row;
+            out.tags(OK_ROW).number(at.0).number(written.0).tags(SOME);
+            out.string(value).signed(*total).signed(*minimum);
+        }
+        Response::Record(Some(Record {
+            timestamp,
+            attempt,
+            outcome: Outcome::Committed,
+            memo,
+        })) => {
+            out.tags(OK_SOME_RECORD).number(timestamp.0).number(attempt.began.0);
+            out.number(attempt.incarnation.into()).tags(COMMITTED).string(memo);
+        }
+        other => append(&Ok::<_, Rejection>(other), out.0),
+    }
+}
+
+/// As [`append`] of an id.
+#[inline]
+pub(crate) fn append_id(id: CallId, bytes: &mut Vec<u8>) {
+    Writer(bytes).number(id.0);
+}
+
+/// As [`take`], if the call is a strong read or a small commit of additions. Otherwise it takes nothing.
+#[inline(always)]
+pub fn take_usual_call(bytes: &mut &[u8]) -> Option<Call> {
+    let mut reader = Reader(bytes);
+    let id = CallId(reader.number()?);
+    let request = if reader.skip(READ) {
+        let key = reader.string()?;
+        reader.expect(NOW)?;
+        DataRequest::Read { key, when: When::Now }
+    } else {
+        reader.expect(COMMIT)?;
+        DataRequest::Commit(reader.transaction()?)
+    };
+    let forward = if reader.skip(FORWARD_NO) {
+        Forward::No
+    } else {
+        reader.expect(FORWARD_TRY)?;
+        Forward::Try(NodeId(reader.narrow()?))
+    };
+    let waited_millis = reader.narrow()?;
+    *bytes = reader.0;
+    Some(Call { id, request: request.into(), forward, waited_millis })
+}
+
+/// As [`decode`](super::decode) of a list of replies.
+pub fn decode_replies(mut bytes: &[u8]) -> Result<Vec<Reply>, Malformed> {
+    let count: usize = take(&mut bytes)?;
+    // A count is not believed before its replies have come.
+    let mut replies = Vec::with_capacity(count.min(1024));
+    for _ in 0..count {
+        let mut reader = Reader(bytes);
+        if let Some(id) = reader.number().map(CallId)
+            && let Some(response) = take_usual_success(&mut reader.0)
+        {
+            bytes = reader.0;
+            replies.push(Reply { id, result: Ok(response) });
+        } else {
+            replies.push(take(&mut bytes)?);
+        }
+    }
+    super::decode::<()>(bytes).map(|()| replies)
+}
+
+/// As [`take`] of a reply's result, if that is a plain row or the record of a commit. Otherwise it takes nothing.
+#[inline(always)]
+pub(crate) fn take_usual_success(bytes: &mut &[u8]) -> Option<Response> {
+    let mut reader = Reader(bytes);
+    let response = if reader.skip(OK_ROW) {
+        let (at, written) = (reader.timestamp()?, reader.timestamp()?);
+        reader.expect(SOME)?;
+        // The minimum of a row that has reservations is too wide to be read here.
+        let row = Row::new(reader.string()?, reader.signed()?, reader.signed()?);
+        Response::Row { at, head: Head { written, row: Some(row) } }
+    } else {
+        reader.expect(OK_SOME_RECORD)?;
+        let timestamp = reader.timestamp()?;
+        let attempt = Attempt { began: reader.timestamp()?, incarnation: reader.narrow()? };
+        reader.expect(COMMITTED)?;
+        let (outcome, memo) = (Outcome::Committed, reader.string()?);
+        Response::Record(Some(Record { timestamp, attempt, outcome, memo }))
+    };
+    *bytes = reader.0;
+    Some(response)
+}
+
+struct Writer<'a>(&'a mut Vec<u8>);
+
+impl Writer<'_> {
+    #[inline(always)]
+    fn tags<const N: usize>(&mut self, tags: [u8; N]) -> &mut Self {
+        self.0.extend_from_slice(&tags);
+        self
+    }
+
+    /// Writes seven bits to a byte, for eight bytes at once.
+    #[inline(always)]
+    fn number(&mut self, number: u64) -> &mut Self {
+        if number < 0x80 {
+            return self.tags([number as u8]);
+        }
+        let length = (u64::BITS - number.leading_zeros()).div_ceil(7) as usize;
+        let word = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
+        let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+        let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+        let end = self.0.len() + length;
+        self.tags((word | MORE).to_le_bytes()).tags([(number >> 56) as u8 | 0x80, 1]);
+        self.0.truncate(end);
+        self.0[end - 1] &= 0x7f;
+        self
+    }
+
+    #[inline(always)]
+    fn signed(&mut self, number: i64) -> &mut Self {
+        self.number((number << 1 ^ number >> 63) as u64)
+    }
+
+    #[inline(always)]
+    fn string<const N: usize>(&mut self, string: &SmallBytes<N>) -> &mut Self {
+        self.number(string.len() as u64);
+        string.append_to(self.0);
+        self
+    }
+}
+
+/// After one of its methods has returned `None`, it is of no more use.
+struct Reader<'a>(&'a [u8]);
+
+impl Reader<'_> {
+    /// Moves past these bytes, if they come next.
+    #[inline(always)]
+    fn skip<const N: usize>(&mut self, tags: [u8; N]) -> bool {
+        self.expect(tags).is_some()
+    }
+
+    #[inline(always)]
+    fn expect<const N: usize>(&mut self, tags: [u8; N]) -> Option<()> {
+        (_, self.0) = self.0.split_first_chunk().filter(|(next, _)| **next == tags)?;
+        Some(())
+    }
+
+    #[inline(always)]
+    fn byte(&mut self) -> Option<u64> {
+        self.0.split_off_first().map(|byte| u64::from(*byte))
+    }
+
+    /// The reverse of [`Writer::number`].
+    #[inline(always)]
+    fn number(&mut self) -> Option<u64> {
+        if *self.0.first()? < 0x80 {
+            return self.byte();
+        }
+        let Some(word) = self.0.first_chunk().copied().map(u64::from_le_bytes) else {
+            return take(&mut self.0).ok();
+        };
+        let ends = !word & MORE;
+        let word = word & (ends ^ ends.wrapping_sub(1));
+        let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+        let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+        let low = word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4;
+        self.0 = &self.0[(ends.trailing_zeros() as usize / 8 + 1).min(8)..];
+        if ends != 0 {
+            return Some(low);
+        }
+        let ninth = self.byte()?;
+        let tenth = if ninth < 0x80 { 0 } else { self.byte().filter(|tenth| *tenth <= 1)? };
+        Some(low | (ninth & 0x7f) << 56 | tenth << 63)
+    }
+
+    /// A number of fewer than 64 bits, whose encoding may be no longer than its type needs.
+    #[inline(always)]
+    fn narrow<T: TryFrom<u64>>(&mut self) -> Option<T> {
+        let before = self.0.len();
+        let number = self.number()?.try_into().ok()?;
+        (before - self.0.len() <= (8 * size_of::<T>()).div_ceil(7)).then_some(number)
+    }
+
+    #[inline(always)]
+    fn signed(&mut self) -> Option<i64> {
+        self.number().map(|number| (number >> 1) as i64 ^ -((number & 1) as i64))
+    }
+
+    #[inline(always)]
+    fn timestamp(&mut self) -> Option<Timestamp> {
+        self.number().map(Timestamp)
+    }
+
+    /// A string of fewer than 128 bytes.
+    #[inline(always)]
+    fn string<const N: usize>(&mut self) -> Option<SmallBytes<N>> {
+        let length = self.byte().filter(|length| *length < 0x80)? as usize;
+        let (all, rest) = (self.0, self.0.get(length..)?);
+        self.0 = rest;
+        Some(SmallBytes::from_front(all, length))
+    }
+
+    fn transaction(&mut self) -> Option<Arc<Transaction>> {
+        let (id, memo) = (self.string()?, self.string()?);
+        let count = Some(self.byte()? as usize).filter(|count| *count <= MAX_OPS)?;
+        let mut ops = Vec::with_capacity(count);
+        for _ in 0..count {
+            let key = self.string()?;
+            self.expect(EXPECT_VALUE)?;
+            let expect = Expect::Value(self.string()?);
+            self.expect(ADD)?;
+            ops.push(Op { key, expect, action: Action::Add(self.signed()?) });
+        }
+        self.expect(NONE)?;
+        Some(Arc::new(Transaction { id, memo, ops, scanned: None }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Key, Reservation, Reservations, Value,
+        wire::{decode, encode},
+    };
+
+    /// Those on each side of every change of length, and some with bits all over.
+    fn numbers() -> impl Iterator<Item = u64> {
+        (0..64).flat_map(|bit| [1 << bit, (1 << bit) - 1, 0x9e37_79b9_7f4a_7c15 >> bit, !0 << bit])
+    }
+
+    fn string<const N: usize>(number: u64) -> SmallBytes<N> {
+        SmallBytes::new(&Vec::from_iter(1..=(number % 47) as u8))
+    }
+
+    fn usual_calls(number: u64) -> [Call; 2] {
+        let (key, action) = (string(number), Action::Add(number as i64));
+        let ops = vec![Op { key, expect: Expect::Value(string(!number)), action }; 2];
+        let commit =
+            Transaction { id: string(number / 2), memo: string(number), ops, scanned: None };
+        let read = DataRequest::Read { key: string(number), when: When::Now };
+        let (id, guess) = (CallId(number), NodeId(number as u16));
+        let commit = Call::new(id, DataRequest::Commit(commit.into()).into());
+        [
+            Call { forward: Forward::Try(guess), ..Call::new(id, read.into()) },
+            Call { waited_millis: number as u16, ..commit },
+        ]
+    }
+
+    fn usual_responses(number: u64) -> [Response; 2] {
+        let (at, written) = (Timestamp(number), Timestamp(!number));
+        let row = Some(Row::new(string(number), number as i64, !number as i64));
+        let attempt = Attempt { began: written, incarnation: number as u32 };
+        let record =
+            Record { timestamp: at, attempt, outcome: Outcome::Committed, memo: string(number) };
+        [Response::Row { at, head: Head { written, row } }, Response::Record(Some(record))]
+    }
+
+    /// The bytes whole, with more after them, cut short at each place, and with each byte changed.
+    fn variations(bytes: &[u8]) -> Vec<Vec<u8>> {
+        let mut all = vec![bytes.to_vec(), [bytes, &[0xff; 64]].concat()];
+        for place in 0..bytes.len() {
+            all.push(bytes[..place].to_vec());
+            for new in [&[0][..], &[1], &[2], &[0x7f], &[0x80], &[0xff], &[0x80, 0x80, 0x80, 0]] {
+                all.push([&bytes[..place], new, &bytes[place + 1..]].concat());
+            }
+        }
+        all
+    }
+
+    #[test]
+    fn calls_have_the_derived_encoding() {
+        let op = Op { key: Key::default(), expect: Expect::Absent, action: Action::Add(1) };
+        let (id, memo, ops) = (Key::new(&[1; 200]), Value::default(), vec![op; 200]);
+        let unusual = DataRequest::Commit(Transaction { id, memo, ops, scanned: None }.into());
+        let others = [unusual.into(), Request::Ping]
+            .map(|request| Call { forward: Forward::Anywhere, ..Call::new(CallId(1), request) });
+        for call in numbers().flat_map(usual_calls).chain(others.clone()) {
+            let mut bytes = Vec::new();
+            append_call(call.id, &call, &mut bytes);
+            assert_eq!(bytes, encode(&call));
+            let expected = Some(call).filter(|call| !others.contains(call));
+            assert_eq!(take_usual_call(&mut &bytes[..]), expected);
+        }
+    }
+
+    #[test]
+    fn whatever_is_read_as_a_usual_call_is_what_the_derived_code_reads() {
+        for bytes in numbers().flat_map(usual_calls).flat_map(|call| variations(&encode(&call))) {
+            let (mut rest, mut derived_rest) = (&bytes[..], &bytes[..]);
+            if let Some(call) = take_usual_call(&mut rest) {
+                assert_eq!(take(&mut derived_rest).ok(), Some(call), "{bytes:?}");
+            }
+            assert_eq!(rest, derived_rest, "{bytes:?}");
+        }
+    }
+
+    #[test]
+    fn replies_have_the_derived_encoding() {
+        let at = Timestamp::MAX;
+        let reserving = [i64::MIN, -1, 0, i64::MAX].map(|minimum| {
+            let reservation = Reservation { owner: 1, since: at, until: at, amount: 1 };
+            let reserved = Reservations::listing(vec![(reservation, 0)]);
+            let row = Some(Row { reserved, ..Row::new(Value::default(), 0, minimum) });
+            Response::Row { at, head: Head { written: at, row } }
+        });
+        for response in numbers().flat_map(usual_responses).chain(reserving.clone()) {
+            let mut bytes = Vec::new();
+            append_success(&response, &mut bytes);
+            assert_eq!(bytes, encode(&Ok::<_, Rejection>(&response)));
+            let expected = Some(response).filter(|response| !reserving.contains(response));
+            assert_eq!(take_usual_success(&mut &bytes[..]), expected);
+        }
+    }
+
+    #[test]
+    fn any_list_of_replies_is_read_or_refused_as_by_the_derived_code() {
+        for number in numbers() {
+            let [row, record] = usual_responses(number).map(Ok);
+            let results = [row, Err(Rejection::Unavailable), record];
+            let replies = Vec::from(results.map(|result| Reply { id: CallId(number), result }));
+            for bytes in variations(&encode(&replies)) {
+                assert_eq!(decode_replies(&bytes).ok(), decode(&bytes).ok(), "{bytes:?}");
+            }
+        }
+    }
+}
