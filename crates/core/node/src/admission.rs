@@ -24,6 +24,7 @@
 mod bulkheads;
 mod lane;
 pub(crate) mod limits;
+mod permits;
 pub(crate) mod queue;
 pub(crate) mod quota;
 pub(crate) mod scans;

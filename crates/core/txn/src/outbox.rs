@@ -29,17 +29,19 @@ pub struct Caller {
     pub id: CallId,
     /// See [`Call::waited_millis`].
     pub waited_millis: u16,
+    /// The number of the permit that the node's admission control has given the call, if any.
+    pub permit: Option<std::num::NonZeroU32>,
 }
 
 impl Caller {
     /// The caller of a call that has not waited anywhere else.
     pub const fn new(origin: Origin, id: CallId) -> Self {
-        Self { origin, id, waited_millis: 0 }
+        Self { origin, id, waited_millis: 0, permit: None }
     }
 
     /// The caller of a `call` that came from `origin`.
     pub fn of(origin: Origin, call: &Call) -> Self {
-        Self { origin, id: call.id, waited_millis: call.waited_millis }
+        Self { waited_millis: call.waited_millis, ..Self::new(origin, call.id) }
     }
 
     /// Whether the caller is a session or a relay, neither of which reads the replies that it gets.

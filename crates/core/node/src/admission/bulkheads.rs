@@ -15,15 +15,17 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 
-use smallvec::SmallVec;
 use tally_txn::Caller;
-use tally_types::{DataRequest, Forward, Map, Overload, Request, Uptime, testhooks::reached};
+use tally_types::{
+    DataRequest, FixedState, Forward, Overload, Request, Uptime, testhooks::reached,
+};
 
 use super::{
     lane::{Applicant, Lane, Refusals},
     limits::{
         BULKHEAD_TIMEOUT, FREE_PAYLOAD_BYTES, MAX_SPARSE, MAX_WEIGHT_AT_BULKHEAD, MAX_WINDOW_GROWTH,
     },
+    permits::Permits,
     window::Window,
 };
 
@@ -45,9 +47,11 @@ fn payloads_of(rows: &Compartment) -> Compartment {
     PAYLOADS + 1 + rows
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Permit {
-    compartments: SmallVec<[Compartment; ROWS_COUNTED]>,
+    /// The first `rows` of these count.
+    compartments: [Compartment; ROWS_COUNTED],
+    rows: u8,
     weight: u32,
     /// What it counts for among the large payloads.
     bytes: u32,
@@ -65,9 +69,7 @@ pub(super) struct Bulkheads {
     windows: Box<[Window]>,
     /// The window of all compartments together.
     total: Window,
-    permits: Map<Caller, Permit>,
-    /// When to look for permits that have timed out.
-    next_sweep: Uptime,
+    permits: Permits<Permit>,
     /// The commits that wait for each full compartment.
     lanes: BTreeMap<Compartment, Lane>,
     /// The weight in those lanes.
@@ -85,8 +87,7 @@ impl Bulkheads {
             windows: vec![Window::default(); COMPARTMENTS as usize].into(),
             total: Window::default(),
             used: vec![0; 2 * usize::from(PAYLOADS) + 1].into(),
-            permits: Map::default(),
-            next_sweep: Uptime::ZERO,
+            permits: Permits::new(),
             lanes: BTreeMap::new(),
             waiting: 0,
             max_waiting,
@@ -126,40 +127,44 @@ impl Bulkheads {
         else {
             return Some(applicant);
         };
-        let rows = transaction.ops.iter().take(ROWS_COUNTED);
-        let hashes = rows.map(|op| self.permits.hasher().hash_one(&op.key));
-        let compartments: SmallVec<_> =
-            hashes.map(|hash| (hash % COMPARTMENTS) as Compartment).collect();
-        let bytes = transaction.payload_bytes().saturating_sub(FREE_PAYLOAD_BYTES) as u32;
+        let mut permit = Permit {
+            compartments: [0; _],
+            rows: transaction.ops.len().min(ROWS_COUNTED) as u8,
+            weight: applicant.weight.min(MAX_WEIGHT_AT_BULKHEAD) as u32,
+            bytes: transaction.payload_bytes().saturating_sub(FREE_PAYLOAD_BYTES) as u32,
+            since: now,
+        };
+        for (compartment, op) in permit.compartments.iter_mut().zip(&transaction.ops) {
+            *compartment = (FixedState::default().hash_one(&op.key) % COMPARTMENTS) as Compartment;
+        }
+        let (compartments, Permit { weight, bytes, .. }) = (permit.compartments(), permit);
         let full = compartments
             .iter()
             .copied()
-            .chain(counting_bytes(&compartments, bytes))
+            .chain(counting_bytes(compartments, bytes))
             .find(|it| must_wait(self, *it));
         if let Some(full) = full {
             self.wait(now, full, applicant, refusals);
             return None;
         }
 
-        let weight = applicant.weight.min(MAX_WEIGHT_AT_BULKHEAD) as u32;
         compartments.iter().for_each(|it| self.used[usize::from(*it)] += weight);
         applicant.is_sparse =
             compartments.iter().all(|it| self.used[usize::from(*it)] <= MAX_SPARSE);
-        counting_bytes(&compartments, bytes).for_each(|it| self.used[usize::from(it)] += bytes);
-        let permit = Permit { compartments, weight, bytes, since: now };
-        // A client may give two calls the same id.
-        if let Some(replaced) = self.permits.insert(applicant.caller(), permit) {
-            replaced.give_back(&mut self.used);
-        }
+        counting_bytes(compartments, bytes).for_each(|it| self.used[usize::from(it)] += bytes);
+        applicant.permit = Some(self.permits.add(permit));
         Some(applicant)
     }
 
     /// Takes back the permit of a call that has been answered, if it has one.
+    #[inline]
     pub fn leave(&mut self, caller: Caller, has_outcome: bool) {
-        let Some(permit) = self.permits.remove(&caller) else { return };
+        let Some(permit) = caller.permit.and_then(|number| self.permits.remove(number)) else {
+            return;
+        };
         if has_outcome {
             self.total.note_finished(permit.weight);
-            for compartment in &permit.compartments {
+            for compartment in permit.compartments() {
                 self.windows[usize::from(*compartment)].note_finished(permit.weight);
             }
         }
@@ -181,11 +186,8 @@ impl Bulkheads {
 
     /// Refuses the commits that have waited too long, and returns those that may now go on.
     pub fn release(&mut self, now: Uptime, refusals: &mut Refusals) -> Vec<Applicant> {
-        if now >= self.next_sweep {
-            self.next_sweep = now + BULKHEAD_TIMEOUT / 10;
-            let overdue = self.permits.extract_if(|_, it| now - it.since >= BULKHEAD_TIMEOUT);
-            overdue.for_each(|(_, permit)| permit.give_back(&mut self.used));
-            self.permits.shrink_to(self.permits.len() * 4 + 1024);
+        while let Some(permit) = self.permits.pop_overdue(|it| now - it.since >= BULKHEAD_TIMEOUT) {
+            permit.give_back(&mut self.used);
         }
         let mut released = Vec::new();
         for compartment in Vec::from_iter(self.lanes.keys().copied()) {
@@ -270,9 +272,13 @@ fn counting_bytes(rows: &[Compartment], bytes: u32) -> impl Iterator<Item = Comp
 }
 
 impl Permit {
+    fn compartments(&self) -> &[Compartment] {
+        &self.compartments[..usize::from(self.rows)]
+    }
+
     fn give_back(self, used: &mut [u32]) {
-        self.compartments.iter().for_each(|it| used[usize::from(*it)] -= self.weight);
-        counting_bytes(&self.compartments, self.bytes)
+        self.compartments().iter().for_each(|it| used[usize::from(*it)] -= self.weight);
+        counting_bytes(self.compartments(), self.bytes)
             .for_each(|it| used[usize::from(it)] -= self.bytes);
     }
 }

@@ -8,7 +8,7 @@
 //! Repeated calls go first. An earlier copy of such a call may have taken effect, so a refusal
 //! would not tell its client the outcome.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, num::NonZeroU32};
 
 use tally_txn::{Caller, Origin};
 use tally_types::{Call, Overload, Uptime};
@@ -31,15 +31,24 @@ pub(crate) struct Applicant {
     pub weight: usize,
     /// It is a commit, and its accounts have few others under way.
     pub is_sparse: bool,
+    /// Its permit at the bulkheads, once it has one.
+    pub permit: Option<NonZeroU32>,
 }
 
 impl Applicant {
     pub fn new(origin: Origin, call: Call, arrived: Uptime) -> Self {
-        Self { origin, weight: call.request.weight(), call, arrived, is_sparse: false }
+        Self {
+            origin,
+            weight: call.request.weight(),
+            call,
+            arrived,
+            is_sparse: false,
+            permit: None,
+        }
     }
 
     pub fn caller(&self) -> Caller {
-        Caller::of(self.origin, &self.call)
+        Caller { permit: self.permit, ..Caller::of(self.origin, &self.call) }
     }
 
     /// Whether a refusal would not tell its client the outcome.

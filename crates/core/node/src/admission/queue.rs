@@ -153,6 +153,7 @@ impl AdmissionQueue {
     }
 
     /// Notes that a call has been answered, with an outcome or else with a rejection.
+    #[inline]
     pub fn answered(&mut self, caller: Caller, has_outcome: bool) {
         self.bulkheads.leave(caller, has_outcome);
     }

@@ -85,7 +85,7 @@ impl Node {
         let Some(admitted) = self.admission.queue.offer(self.host.uptime, applicant) else {
             return false;
         };
-        self.take_call(admitted.origin, admitted.call);
+        self.take_call_of(admitted.caller(), admitted.call);
         true
     }
 
@@ -98,7 +98,7 @@ impl Node {
         let call = Call { waited_millis: caller.waited_millis, ..Call::new(caller.id, request) };
         let applicant = Applicant::new(caller.origin, call, now);
         if let Some(admitted) = self.admission.queue.offer_relayed(now, applicant) {
-            self.serve(caller, admitted.call.request);
+            self.serve(admitted.caller(), admitted.call.request);
         }
     }
 
@@ -124,7 +124,7 @@ impl Node {
         };
         self.take_in_groups(&mut admitted, prefetch, |node, admitted| {
             node.stopwatch.stage(Stage::Queue).add(now - admitted.arrived, 1);
-            node.take_call(admitted.origin, admitted.call);
+            node.take_call_of(admitted.caller(), admitted.call);
         });
         lists.into_iter().for_each(|list| self.serve_reads(list));
     }

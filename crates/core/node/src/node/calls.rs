@@ -118,7 +118,11 @@ fn sheddable_bytes(reply: &Reply) -> usize {
 impl Node {
     /// Takes a call from a client or another node, to serve it or to relay it.
     pub(super) fn take_call(&mut self, origin: Origin, call: Call) {
-        let (caller, Call { request, forward, .. }) = (Caller::of(origin, &call), call);
+        self.take_call_of(Caller::of(origin, &call), call);
+    }
+
+    #[inline]
+    pub(super) fn take_call_of(&mut self, caller: Caller, Call { request, forward, .. }: Call) {
         match forward {
             Forward::No => self.serve(caller, request),
             Forward::Try(guess) => self.pass_on(caller, request, Some(guess)),
@@ -336,10 +340,7 @@ impl Node {
             Err(Rejection::Overloaded(reason)) => self.outbox.overloads.count(reason),
             _ => {}
         }
-        // Most replies are rows and votes, which no commit is answered with.
-        if !matches!(result, Ok(Response::Row { .. } | Response::Vote(_))) {
-            self.admission.queue.answered(caller, result.is_ok());
-        }
+        self.admission.queue.answered(caller, result.is_ok());
         let (mut reply, clock) = (Reply { id: caller.id, result }, self.monitor.believed());
         let bytes = sheddable_bytes(&reply);
         if bytes > 0 && must_wait(reveals, clock) {

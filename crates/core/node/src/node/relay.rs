@@ -169,7 +169,7 @@ impl Node {
         self.relay.is_plan_due = true;
         for (call, sender) in open.parcel.calls().zip(open.senders) {
             let Sender { origin, id, guess } = sender.expect("clients send no decisions");
-            let caller = Caller { origin, id, waited_millis: call.waited_millis };
+            let caller = Caller { id, ..Caller::of(origin, &call) };
             self.pass_on(caller, call.request, guess);
         }
     }
@@ -279,7 +279,7 @@ impl Node {
     }
 
     fn forward(&mut self, caller: Caller, request: Request, to: NodeId, forward: Forward) {
-        let Caller { origin, id, waited_millis } = caller;
+        let Caller { origin, id, waited_millis, .. } = caller;
         let sender = Sender { origin, id, guess: None };
         self.relay.packer.add(to, sender, &Call { id, request, forward, waited_millis });
     }

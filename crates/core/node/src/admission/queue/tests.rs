@@ -2,7 +2,7 @@ use std::{collections::VecDeque, iter, ops::Range, time::Duration};
 
 use tally_range::StrongRead;
 use tally_txn::Origin;
-use tally_types::{Action, Call, CallId, Expect, Key, Op, RangeId, Transaction, Value, When};
+use tally_types::{Action, Call, CallId, Expect, Key, Map, Op, RangeId, Transaction, Value, When};
 
 use super::{super::limits::*, *};
 
@@ -18,6 +18,8 @@ struct Rig {
     now: Uptime,
     taken: Vec<u64>,
     refused: Vec<u64>,
+    /// Of the calls that were taken.
+    callers: Map<u64, Caller>,
 }
 
 fn read(_: u64) -> Request {
@@ -43,7 +45,13 @@ impl Rig {
     fn new(backpressure: Backpressure) -> Self {
         let mut queue = AdmissionQueue::new(&Limits::default());
         queue.end_turn(backpressure);
-        Self { queue, now: Uptime::ZERO, taken: Vec::new(), refused: Vec::new() }
+        Self {
+            queue,
+            now: Uptime::ZERO,
+            taken: Vec::new(),
+            refused: Vec::new(),
+            callers: Map::default(),
+        }
     }
 
     fn offer(&mut self, numbers: Range<u64>, request: impl Fn(u64) -> Request) {
@@ -53,7 +61,10 @@ impl Rig {
     fn offer_copies(&mut self, copy: u64, numbers: Range<u64>, request: impl Fn(u64) -> Request) {
         for number in numbers {
             let applicant = applicant(number, copy, request(number), self.now);
-            self.taken.extend(self.queue.offer(self.now, applicant).map(|_| number));
+            if let Some(admitted) = self.queue.offer(self.now, applicant) {
+                self.taken.push(number);
+                self.callers.insert(number, admitted.caller());
+            }
         }
     }
 
@@ -79,9 +90,7 @@ impl Rig {
     }
 
     fn answer(&mut self, numbers: Range<u64>) {
-        numbers.for_each(|it| {
-            self.queue.answered(applicant(it, 1, read(it), self.now).caller(), true)
-        });
+        numbers.for_each(|it| self.queue.answered(self.callers[&it], true));
     }
 
     /// Ends the turn, and returns the calls that it took.
@@ -89,7 +98,10 @@ impl Rig {
         self.queue.advance(self.now);
         for queued in iter::from_fn(|| self.queue.pop()) {
             match queued {
-                Queued::Call(applicant) => self.taken.push(applicant.call.id.0 >> 8),
+                Queued::Call(applicant) => {
+                    self.taken.push(applicant.call.id.0 >> 8);
+                    self.callers.insert(applicant.call.id.0 >> 8, applicant.caller());
+                }
                 Queued::Reads(list) => self.taken.extend(list.reads.iter().map(|it| it.id.0 >> 8)),
             }
         }
@@ -266,7 +278,7 @@ fn serve_a_hot_payer(rig: &mut Rig, millis: usize, has_outcome: bool) -> usize {
     let (mut under_way, mut most) = (VecDeque::from(vec![Vec::new(); millis]), 0);
     for first in (0..100_000).step_by(200) {
         for number in under_way.pop_front().unwrap() {
-            rig.queue.answered(applicant(number, 1, read(0), rig.now).caller(), has_outcome);
+            rig.queue.answered(rig.callers[&number], has_outcome);
         }
         rig.offer(first..first + 200, |number| payment(1, 10 + number));
         under_way.push_back(rig.turn(Duration::from_millis(1), CLEAR));
