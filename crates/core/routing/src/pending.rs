@@ -113,6 +113,14 @@ impl<T> Pending<T> {
         matches!(self.owner, Owner::Probe(_))
     }
 
+    /// Stops waiting for the copy that is with a node, if one is.
+    pub fn withdraw(&mut self, peers: &mut Peers) {
+        if let RequestState::Sent { to, .. } = self.state {
+            peers.settled(to, self.is_probe());
+            self.doubts.note_unanswered(self.copies);
+        }
+    }
+
     pub fn may_have_written(&self) -> bool {
         self.doubts.any() && self.request.may_write()
     }

@@ -7,6 +7,7 @@ mod silence;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -186,10 +187,12 @@ impl<T> Router<T> {
 
     /// Prefetches what these replies will need, and does nothing else.
     pub fn prefetch(&self, replies: &[Reply]) {
-        let serials = || replies.iter().map(|reply| reply.id.serial());
-        serials().for_each(|serial| self.pending.prefetch(&serial));
-        let requests = serials().filter_map(|serial| Some(&self.pending.get(&serial)?.request));
-        prefetch_requests(requests);
+        replies.iter().for_each(|reply| self.pending.prefetch(&reply.id.serial()));
+        // A read points to nothing more, so there is no need to wait for it here.
+        let others = replies.iter().filter(|it| !matches!(it.result, Ok(Response::Row { .. })));
+        prefetch_requests(
+            others.filter_map(|it| Some(&self.pending.get(&it.id.serial())?.request)),
+        );
     }
 
     /// Takes a node's reply.
@@ -202,7 +205,8 @@ impl<T> Router<T> {
             // An answer is good whichever copy earned it, and however late.
             Ok(mut response) => {
                 self.learn_from(&response);
-                if let Some(mut pending) = self.withdraw(serial) {
+                if let Some(pending) = self.pending.get_mut(&serial) {
+                    pending.withdraw(&mut self.peers);
                     // Like a rejection, this answer speaks only for one copy.
                     if matches!(response, Response::Stopped { .. } | Response::Conflict) {
                         pending.doubts.note_rejected(reply.id.copy(), &Rejection::Unavailable);
@@ -219,7 +223,7 @@ impl<T> Router<T> {
                             self.peers.heard_by_detour(now, to);
                         }
                     }
-                    self.deliver(now, pending, Ok(response));
+                    self.deliver(now, serial, Ok(response));
                 } else {
                     self.ping_answered(now, from, serial);
                 }
@@ -615,13 +619,15 @@ impl<T> Router<T> {
     }
 
     fn expire(&mut self, now: Uptime, serial: Serial) {
-        let Some(pending) = self.withdraw(serial) else { return };
+        let Some(pending) = self.pending.get_mut(&serial) else { return };
+        pending.withdraw(&mut self.peers);
         let search = match pending.state {
             RequestState::Waiting(target) => self.searches.get(&target),
             _ => None,
         };
         let clock = pending.clock_uncertain || search.is_some_and(|search| search.clock_uncertain);
         if let Owner::Probe(target) = pending.owner {
+            self.pending.remove(&serial);
             return self.probe_failed(now, target, serial, None);
         }
         let failure = if clock {
@@ -631,31 +637,27 @@ impl<T> Router<T> {
         } else {
             Failure::Unavailable
         };
-        self.deliver(now, pending, Err(failure));
-    }
-
-    fn withdraw(&mut self, serial: Serial) -> Option<Pending<T>> {
-        let mut pending = self.pending.remove(&serial)?;
-        if let RequestState::Sent { to, .. } = pending.state {
-            self.peers.settled(to, pending.is_probe());
-            pending.doubts.note_unanswered(pending.copies);
-        }
-        Some(pending)
+        self.deliver(now, serial, Err(failure));
     }
 
     fn finish(&mut self, now: Uptime, serial: Serial, result: Result<Response, Failure>) {
-        if let Some(pending) = self.withdraw(serial) {
-            self.deliver(now, pending, result);
+        if let Some(pending) = self.pending.get_mut(&serial) {
+            pending.withdraw(&mut self.peers);
+            self.deliver(now, serial, result);
         }
     }
 
-    /// Every result passes through here, so this is the one place that keeps failures exact.
-    fn deliver(&mut self, now: Uptime, pending: Pending<T>, result: Result<Response, Failure>) {
-        let result = match result {
-            Err(_) if pending.may_have_written() => Err(Failure::OutcomeUnknown),
-            result => result,
-        };
-        match pending.owner {
+    /// Ends a request that has been withdrawn. Every result passes through here, so this is the one
+    /// place that keeps failures exact.
+    #[inline(always)]
+    fn deliver(&mut self, now: Uptime, serial: Serial, mut result: Result<Response, Failure>) {
+        let pending = self.pending.get_mut(&serial).expect("it is pending");
+        if result.is_err() && pending.may_have_written() {
+            result = Err(Failure::OutcomeUnknown);
+        }
+        let (owner, only) = (mem::replace(&mut pending.owner, Owner::Caller(None)), pending.only);
+        self.pending.remove(&serial);
+        match owner {
             Owner::Caller(token) => {
                 self.submitted -= 1;
                 if let Some(token) = token {
@@ -664,7 +666,7 @@ impl<T> Router<T> {
             }
             Owner::Lookup => self.looking_up = false,
             Owner::Probe(_) => {
-                if let (Ok(Response::Ranges(ranges)), Some(node)) = (result, pending.only) {
+                if let (Ok(Response::Ranges(ranges)), Some(node)) = (result, only) {
                     for range in ranges {
                         self.leader_found(now, range.route.descriptor.id, node);
                     }

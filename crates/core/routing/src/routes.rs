@@ -1,6 +1,6 @@
 //! The cache of routes.
 
-use tally_types::{Map, NodeId, Position, RangeId, Route, Timestamp, count_through};
+use tally_types::{Map, NodeId, Position, RangeId, Route, Timestamp, count_through, rank};
 
 /// Routes that do not overlap, each the newest that was heard of. There may be gaps.
 #[derive(Clone, Debug, Default)]
@@ -9,6 +9,8 @@ pub struct Routes {
     routes: Vec<Route>,
     /// The first bytes of each route's start, so that a search rarely follows a pointer.
     prefixes: Vec<u128>,
+    /// The same for each route's end.
+    end_prefixes: Vec<u128>,
     starts: Map<RangeId, Position>,
 }
 
@@ -42,6 +44,7 @@ impl Routes {
         }
         let start = route.descriptor.span.start.clone();
         self.prefixes.splice(first..end, [start.key.rank()]);
+        self.end_prefixes.splice(first..end, [route.descriptor.span.end.key.rank()]);
         for old in self.routes.splice(first..end, [route]) {
             self.starts.remove(&old.descriptor.id);
         }
@@ -64,6 +67,8 @@ impl Routes {
             let (run, after) = routes.split_at(fitting.count());
             let starts = run.iter().map(|it| (it.descriptor.id, it.descriptor.span.start.clone()));
             self.prefixes.splice(state..state, starts.clone().map(|(_, start)| start.key.rank()));
+            let ends = run.iter().map(|it| it.descriptor.span.end.key.rank());
+            self.end_prefixes.splice(state..state, ends);
             self.routes.splice(state..state, run.iter().cloned());
             self.starts.extend(starts);
             news |= !run.is_empty() || self.learn(route.clone());
@@ -99,7 +104,11 @@ impl Routes {
 
     /// The route that holds `key` at the timestamp `at`.
     pub fn find(&self, key: &[u8], at: Timestamp) -> Option<&Route> {
-        self.floor(key, at).filter(|route| route.descriptor.span.end.cmp_to(key, at).is_gt())
+        let index = self.rank(key, at).checked_sub(1)?;
+        let route = &self.routes[index];
+        let is_inside = rank(key) < self.end_prefixes[index]
+            || route.descriptor.span.end.cmp_to(key, at).is_gt();
+        is_inside.then_some(route)
     }
 
     fn index_of(&self, id: RangeId) -> Option<usize> {

@@ -26,7 +26,7 @@ pub(crate) struct Table<K, T> {
     /// The empty places. The last is filled next.
     vacant: Vec<Place>,
     groups: Map<u64, [Place; GROUP as usize]>,
-    /// A request is looked up several times on its way out.
+    /// A request is looked up several times in a row, as it is sent and as it is answered.
     newest: Option<(u64, Place)>,
 }
 
@@ -71,20 +71,25 @@ impl<K: Copy + Into<u64>, T> Table<K, T> {
 
     #[inline]
     pub fn get_mut(&mut self, serial: &K) -> Option<&mut T> {
-        self.at_mut(self.find(serial)?).as_mut().map(|(_, value)| value)
+        let place = self.find(serial)?;
+        self.newest = Some(((*serial).into(), place));
+        self.at_mut(place).as_mut().map(|(_, value)| value)
     }
 
-    #[inline(always)]
-    pub fn remove(&mut self, serial: &K) -> Option<T> {
+    /// Drops an entry where it lies, which spares copying it.
+    #[inline]
+    pub fn remove(&mut self, serial: &K) {
         let (group, position) = split((*serial).into());
-        let places = self.groups.get_mut(&group).filter(|places| places[position] != NOWHERE)?;
+        let Some(places) = self.groups.get_mut(&group).filter(|it| it[position] != NOWHERE) else {
+            return;
+        };
         let place = mem::replace(&mut places[position], NOWHERE);
-        if *places == [NOWHERE; _] {
+        if places.iter().fold(NOWHERE, |all, place| all & place) == NOWHERE {
             self.groups.remove(&group);
         }
         (self.len, self.newest) = (self.len - 1, None);
         self.vacant.push(place);
-        self.at_mut(place).take().map(|(_, value)| value)
+        *self.at_mut(place) = None;
     }
 
     /// In an order that is the same in every run.
@@ -142,7 +147,11 @@ mod tests {
         let (mut table, pile) = (Table::new(), 0..3 * PAGE as u64);
         pile.clone().for_each(|serial| table.insert(serial, serial));
         assert_eq!((table.pages.len(), table.iter().count()), (3, 3 * PAGE));
-        assert!(pile.clone().skip(1).all(|serial| table.remove(&serial) == Some(serial)));
+        for serial in pile.clone().skip(1) {
+            assert_eq!(table.get_mut(&serial).copied(), Some(serial));
+            table.remove(&serial);
+            assert_eq!(table.get(&serial), None);
+        }
         table.shrink();
         assert_eq!((table.pages.len(), table.get(&0), table.get(&1)), (1, Some(&0), None));
         pile.clone().skip(1).for_each(|serial| table.insert(serial, serial));

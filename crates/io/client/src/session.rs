@@ -76,7 +76,11 @@ impl Default for Settings {
 
 /// The [`Cluster`] behind an ordinary [`Client`].
 #[derive(Clone, Debug)]
-pub struct Session {
+pub struct Session(Arc<Terms>);
+
+/// Many callbacks keep a session, so its clones share these.
+#[derive(Clone, Debug)]
+struct Terms {
     lane: Arc<Lane>,
     timeout: Option<Duration>,
     deadline: Option<Instant>,
@@ -89,7 +93,7 @@ pub struct Session {
 
 impl Session {
     fn new(lane: Lane) -> Self {
-        Self {
+        Self(Arc::new(Terms {
             lane: Arc::new(lane),
             timeout: None,
             deadline: None,
@@ -97,14 +101,24 @@ impl Session {
             tenant: None,
             is_enforcing: false,
             pass: Pass::None,
-        }
+        }))
+    }
+
+    /// The same session on other terms. Its clones keep theirs.
+    fn changed(mut self, change: impl FnOnce(&mut Terms)) -> Self {
+        change(Arc::make_mut(&mut self.0));
+        self
+    }
+
+    fn until(&self, deadline: Instant) -> Self {
+        self.clone().changed(|it| it.deadline = Some(deadline))
     }
 
     fn submit(&self, request: Request, via: Via, completion: Completion) {
         if self.must_check_history(&request) {
             return self.submit_in_history(request, via, completion);
         }
-        if self.is_enforcing && self.access(&request) != Access::Direct {
+        if self.0.is_enforcing && self.access(&request) != Access::Direct {
             return self.mediate(request, via, completion);
         }
         if self.is_held_back(&request) {
@@ -114,7 +128,7 @@ impl Session {
     }
 
     fn access(&self, request: &Request) -> Access {
-        match self.tenant {
+        match self.0.tenant {
             Some(_) if Tenant::asks_for_ranges(request) => Access::Mediated,
             Some(tenant) => tenant.access(request),
             None if self.may_concern_tenants(request) => Access::of_unconfined(request),
@@ -125,31 +139,31 @@ impl Session {
     /// Whether its pool's [mediator](Client::mediate_by) may have to make this request. A tenant that has only used keys
     /// may be on no list, so a commit of such keys always counts.
     pub fn may_concern_tenants(&self, request: &Request) -> bool {
-        let mediator = self.lane.mediator().get();
+        let mediator = self.0.lane.mediator().get();
         mediator.is_some_and(|it| it.is_needed() || CommitIds::of(request).is_some())
     }
 
     #[cold]
     fn mediate(&self, request: Request, via: Via, completion: Completion) {
-        let (tenant, deadline) = (self.tenant, Some(self.deadline_by(via)));
-        let direct = Self { tenant: None, is_enforcing: false, deadline, ..self.clone() };
-        self.lane.runtime().spawn(async move {
-            let mediator = direct.lane.mediator().get_or_init(|| Mediator::new(Vec::new));
+        let (tenant, timed) = (self.0.tenant, self.until(self.deadline_by(via)));
+        let direct = timed.changed(|it| (it.tenant, it.is_enforcing) = (None, false));
+        self.0.lane.runtime().spawn(async move {
+            let mediator = direct.0.lane.mediator().get_or_init(|| Mediator::new(Vec::new));
             completion.complete(mediator.call(tenant, &direct, request, via).await, None);
         });
     }
 
     /// When a request that starts now must give up, however many others it takes.
     fn deadline_by(&self, via: Via) -> Instant {
-        let limit = Instant::now() + self.timeout.unwrap_or(via.timeout());
-        self.deadline.map_or(limit, |deadline| deadline.min(limit))
+        let limit = Instant::now() + self.0.timeout.unwrap_or(via.timeout());
+        self.0.deadline.map_or(limit, |deadline| deadline.min(limit))
     }
 
     #[cold]
     fn submit_after_gates(&self, request: Request, via: Via, completion: Completion) {
         let deadline = self.deadline_by(via);
-        let session = Self { deadline: Some(deadline), ..self.clone() };
-        self.lane.runtime().spawn(async move {
+        let session = self.until(deadline);
+        self.0.lane.runtime().spawn(async move {
             match session.pass_gates(&request, deadline).await {
                 Ok(()) => session.submit_at_once(request, via, completion),
                 Err(failure) => completion.complete(Err(failure), None),
@@ -158,12 +172,18 @@ impl Session {
     }
 
     fn submit_at_once(&self, request: Request, via: Via, completion: Completion) {
-        let timeout = match (self.timeout, via) {
+        let timeout = match (self.0.timeout, via) {
             (None, _) => via.timeout(),
             (Some(timeout), Via::RouteBriefly) => via.timeout().min(timeout / 2),
             (Some(timeout), _) => timeout,
         };
-        self.lane.submit(Submission { request, via, timeout, deadline: self.deadline, completion });
+        self.0.lane.submit(Submission {
+            request,
+            via,
+            timeout,
+            deadline: self.0.deadline,
+            completion,
+        });
     }
 }
 
@@ -199,19 +219,19 @@ impl Cluster for Session {
     }
 
     fn final_history(&self) -> Option<&OnceLock<Arc<History>>> {
-        Some(self.lane.final_history())
+        Some(self.0.lane.final_history())
     }
 
     fn expected_history(&self) -> Option<&Expected> {
-        self.expected.as_ref().map(|it| &it.history)
+        self.0.expected.as_ref().map(|it| &it.history)
     }
 
     fn names(&self) -> Option<&NameCache> {
-        Some(self.lane.names())
+        Some(self.0.lane.names())
     }
 
     fn tenant(&self) -> Option<Tenant> {
-        self.tenant
+        self.0.tenant
     }
 
     async fn old_captures_at(
@@ -219,7 +239,7 @@ impl Cluster for Session {
         after: Timestamp,
         via: Via,
     ) -> Result<Option<Timestamp>, Failure> {
-        match self.lane.backfill().get() {
+        match self.0.lane.backfill().get() {
             Some(backfill) => backfill.old_captures_at(after, self.deadline_by(via)).await,
             None => Ok(None),
         }
@@ -232,9 +252,9 @@ impl Cluster for Session {
 
     fn shared_indexes(&self) -> Option<(&SharedIndexes, Instant)> {
         let limit = || {
-            Instant::now() + self.timeout.unwrap_or_default().max(Via::RouteWithRetries.timeout())
+            Instant::now() + self.0.timeout.unwrap_or_default().max(Via::RouteWithRetries.timeout())
         };
-        Some((self.lane.indexes(), self.deadline.unwrap_or_else(limit)))
+        Some((self.0.lane.indexes(), self.0.deadline.unwrap_or_else(limit)))
     }
 }
 
@@ -301,41 +321,38 @@ impl Client {
     ///
     /// If the pool has 65,536 such clients already.
     pub fn sibling(&self) -> Self {
-        let lane = Arc::new(self.cluster.lane.sibling());
-        Self::over(Session { lane, ..self.cluster.clone() })
+        let lane = Arc::new(self.cluster.0.lane.sibling());
+        Self::over(self.cluster.clone().changed(|it| it.lane = lane))
     }
 
     /// A clone that has the connections and the routes of `other`.
     pub(crate) fn in_pool_of(&self, other: Self) -> Self {
-        Self::over(Session { lane: other.cluster.lane, ..self.cluster.clone() })
+        Self::over(self.cluster.clone().changed(|it| it.lane = other.cluster.0.lane.clone()))
     }
 
     /// A clone that gives each of its requests this long, in place of [`Via::timeout`].
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self::over(Session { timeout: Some(timeout), ..self.cluster.clone() })
+        Self::over(self.cluster.clone().changed(|it| it.timeout = Some(timeout)))
     }
 
     /// A clone whose operations also give up at `deadline`, however many requests they take.
     pub fn with_deadline(&self, deadline: impl Into<Instant>) -> Self {
-        Self::over(Session { deadline: Some(deadline.into()), ..self.cluster.clone() })
+        Self::over(self.cluster.until(deadline.into()))
     }
 
     /// The same client, which reads and writes only this history, if one is given.
-    pub fn expecting(mut self, expected: Option<Expected>) -> Self {
-        self.cluster.expected = expected.map(Expectation::new);
-        self
+    pub fn expecting(self, expected: Option<Expected>) -> Self {
+        Self::over(self.cluster.changed(|it| it.expected = expected.map(Expectation::new)))
     }
 
     /// The same client, which does only what `tenant` may, if there is one. This is for a node's gateway.
-    pub fn confined_to(mut self, tenant: Option<Tenant>) -> Self {
-        (self.cluster.tenant, self.cluster.is_enforcing) = (tenant, true);
-        self
+    pub fn confined_to(self, tenant: Option<Tenant>) -> Self {
+        Self::over(self.cluster.changed(|it| (it.tenant, it.is_enforcing) = (tenant, true)))
     }
 
     /// The same client, which knows that the nodes confine it to `tenant`.
-    pub(crate) fn of_tenant(mut self, tenant: Option<Tenant>) -> Self {
-        self.cluster.tenant = tenant;
-        self
+    pub(crate) fn of_tenant(self, tenant: Option<Tenant>) -> Self {
+        Self::over(self.cluster.changed(|it| it.tenant = tenant))
     }
 
     /// Has the whole pool hold unconfined callers to tenants' names and references, once a client is
@@ -345,13 +362,13 @@ impl Client {
     ///
     /// If the pool has a mediator already.
     pub fn mediate_by(&self, mediator: Mediator) {
-        assert!(self.cluster.lane.mediator().set(mediator).is_ok());
+        assert!(self.cluster.0.lane.mediator().set(mediator).is_ok());
     }
 
     /// Has the books keep the spans of the tenants that its [mediator](Self::mediate_by) knows by their tokens. A
     /// backup, a recovery and a revocation all forget those. Blank books stay so, since only they can be restored into.
     pub async fn record_tenants(&self) -> Result<(), Error> {
-        if let Some(mediator) = self.cluster.lane.mediator().get()
+        if let Some(mediator) = self.cluster.0.lane.mediator().get()
             && mediator.lacks_a_holder()
             && self.history().await?.is_final()
         {
@@ -363,7 +380,7 @@ impl Client {
     /// Spares requests the way through the [mediator](Self::mediate_by), unless the books have tenants. This is for a node
     /// without tokens, where only a restore can add any. Returns false until the [census](Self::take_census) is done.
     pub async fn look_for_tenants(&self) -> Result<bool, Error> {
-        let Some(mediator) = self.cluster.lane.mediator().get() else { return Ok(true) };
+        let Some(mediator) = self.cluster.0.lane.mediator().get() else { return Ok(true) };
         Ok(mediator.read_final_list(&self.cluster).await?)
     }
 
@@ -374,7 +391,7 @@ impl Client {
         const POLL: Duration = Duration::from_millis(250);
         /// A node takes over once the census has not moved for this long.
         const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
-        let Some(mediator) = self.cluster.lane.mediator().get() else { return Ok(()) };
+        let Some(mediator) = self.cluster.0.lane.mediator().get() else { return Ok(()) };
         while !mediator.has_census() && !self.history().await?.is_final() {
             tokio::time::sleep(POLL).await;
         }
@@ -396,12 +413,12 @@ impl Client {
 
     /// What it connected with.
     pub fn credentials(&self) -> Option<&Credentials> {
-        self.cluster.lane.credentials()
+        self.cluster.0.lane.credentials()
     }
 
     /// This client's redirects and look-ups so far, with those of its clones.
     pub async fn counters(&self) -> Counters {
-        self.cluster.lane.counters().await
+        self.cluster.0.lane.counters().await
     }
 
     /// Sends a request without a future or a task, which is the cheapest way to keep many under
@@ -424,7 +441,7 @@ impl Client {
         self.submit(account.request(), move |result| {
             match result.map_err(Error::from).and_then(|response| account.opened(response)) {
                 Ok(opened) if !opened.created => {
-                    let runtime = client.cluster.lane.runtime().clone();
+                    let runtime = client.cluster.0.lane.runtime().clone();
                     runtime.spawn(async move {
                         done(client.refuse_other_terms(account.id, None, opened).await)
                     });
@@ -457,7 +474,7 @@ impl Client {
         self.submit(Account::request(id, when), move |result| match result {
             Ok(Response::Row { at, head }) if head.needs_index(at) => {
                 let (runtime, row) =
-                    (client.cluster.lane.runtime().clone(), Response::Row { at, head });
+                    (client.cluster.0.lane.runtime().clone(), Response::Row { at, head });
                 runtime.spawn(async move { done(client.account_in(id, row).await) });
             }
             _ => done(result.map_err(Error::from).and_then(|r| Account::from_response(id, r))),

@@ -11,7 +11,7 @@ use rand::{RngExt, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 use tally_checker::{Event, Failure, Op, Recorder};
 use tally_client::{
-    AccountId, Client, Counters, Error, Receipt, Status, Timestamp, Transfer, When,
+    Account, AccountId, AsOf, Client, Counters, Error, Receipt, Status, Timestamp, Transfer, When,
 };
 use tally_clock::Timer;
 use tally_ledger::keys;
@@ -57,7 +57,8 @@ pub struct WorkerLog {
     origin: Origin,
     meter: Meter,
     recorder: Recorder,
-    in_flight: usize,
+    /// How many of the schedule's requests have ended.
+    ended: usize,
     unknown: Vec<Transfer>,
     refused: Vec<Transfer>,
     /// The account operations whose outcome is unknown.
@@ -67,9 +68,9 @@ pub struct WorkerLog {
 
 impl WorkerLog {
     pub fn new(origin: &Origin, meter: Meter, recorder: Recorder) -> Self {
-        let (in_flight, unknown, refused, account_ops, findings) = Default::default();
+        let (ended, unknown, refused, account_ops, findings) = Default::default();
         let origin = origin.clone();
-        Self { origin, meter, recorder, in_flight, unknown, refused, account_ops, findings }
+        Self { origin, meter, recorder, ended, unknown, refused, account_ops, findings }
     }
 
     /// Returns when the request ended.
@@ -85,25 +86,34 @@ impl WorkerLog {
 /// A request under way.
 struct PendingRequest {
     log: Arc<Mutex<WorkerLog>>,
-    due: Duration,
-    start: Duration,
+    /// When it was due and when it was sent, in nanoseconds. With `Duration`s, a read's callback would
+    /// take two lines of the processor's cache.
+    times: [u64; 2],
     kind: Option<HistoryKind>,
 }
 
 impl PendingRequest {
+    fn start(&self) -> Duration {
+        Duration::from_nanos(self.times[1])
+    }
+
     fn close(self, op: Result<Op, Error>, done: Ending, failed: Ending) {
         let mut log = self.log.lock();
-        log.in_flight -= 1;
+        log.ended += 1;
         log.findings.unintelligible += u64::from(matches!(op, Err(Error::Unintelligible)));
         let (ending, now) = match op {
-            Ok(op) => (done, log.record(self.start, op)),
+            Ok(op) => (done, log.record(self.start(), op)),
             Err(_) => (failed, log.origin.instant.elapsed()),
         };
-        log.meter.count(ending.of_kind(self.kind), self.due, now);
+        log.meter.count(ending.of_kind(self.kind), Duration::from_nanos(self.times[0]), now);
     }
 
     fn read(self, op: Result<Op, Error>) {
         self.close(op, Ending::Read, Ending::ReadFailed);
+    }
+
+    fn balance(self, id: AccountId, when: When, answer: Result<AsOf<Option<Account>>, Error>) {
+        self.read(answer.map(|it| record::read(when, it.timestamp, [(id, it.value)])));
     }
 
     fn transfer(self, transfer: Transfer, answer: Result<Receipt, Error>, first: bool) {
@@ -180,7 +190,7 @@ impl Worker {
     /// Sends each request as it falls due, and returns when all have ended.
     pub async fn offer(&self, schedule: Schedule) -> anyhow::Result<()> {
         let (mut timer, mut schedule) = (Timer::default(), schedule.peekable());
-        let mut rng: SmallRng = rand::make_rng();
+        let (mut rng, mut begun): (SmallRng, _) = (rand::make_rng(), 0);
         tokio::time::sleep_until(self.origin.instant.into()).await;
         loop {
             let now = self.origin.instant.elapsed();
@@ -190,6 +200,7 @@ impl Worker {
                 self.send(&self.clients[rng.random_range(0..self.clients.len())], action, due, now);
                 burst += 1;
             }
+            begun += burst;
             let Some((due, _)) = schedule.peek() else { break };
             let wake = if *due <= now { now } else { (now + self.tick).max(*due) };
             if wake > self.origin.instant.elapsed() {
@@ -199,7 +210,7 @@ impl Worker {
                 tokio::task::yield_now().await;
             }
         }
-        while self.log.lock().in_flight > 0 {
+        while self.log.lock().ended < begun {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         Ok(())
@@ -211,10 +222,12 @@ impl Worker {
             action => (None, action),
         };
         if now - due > self.timeout {
-            return self.log.lock().meter.count(unsent(&action).of_kind(kind), due, now);
+            let mut log = self.log.lock();
+            log.ended += 1;
+            return log.meter.count(unsent(&action).of_kind(kind), due, now);
         }
-        self.log.lock().in_flight += 1;
-        let pending = PendingRequest { log: self.log.clone(), due, start: now, kind };
+        let times = [due, now].map(|time| time.as_nanos() as u64);
+        let pending = PendingRequest { log: self.log.clone(), times, kind };
         match &self.gateways {
             Some(gateways) => self.send_to_gateway(gateways, client, action, pending),
             None => self.send_routed(client, action, pending),
@@ -259,14 +272,14 @@ impl Worker {
                 })
             }
             Action::Read(ids, moment) => {
-                let when = self.when(moment, pending.start);
+                let when = self.when(moment, pending.start());
                 let call = translate::read(&ids, when, |id| (1..=self.funded).contains(&id.0));
                 gateways.send(call, move |reply| {
                     pending.read(reply.and_then(|reply| translate::balances(&ids, when, reply)));
                 });
             }
             Action::Statement(id, limit, Moment::Ago(age)) => {
-                let through = self.origin.timestamp + pending.start - age;
+                let through = self.origin.timestamp + pending.start() - age;
                 gateways.send(translate::list_entries(id, limit, through), move |reply| {
                     pending.read(reply.and_then(|reply| translate::statement(id, through, reply)));
                 });
@@ -276,7 +289,7 @@ impl Worker {
     }
 
     fn send_routed(&self, client: &Client, action: Action, pending: PendingRequest) {
-        let now = pending.start;
+        let now = pending.start();
         let when = |moment| self.when(moment, now);
         match action {
             Action::Transfer(transfer) => {
@@ -311,7 +324,7 @@ impl Worker {
                 tokio::spawn(async move {
                     let result = run_account_op(&pending.log, &client, &account_op).await;
                     let mut log = pending.log.lock();
-                    log.in_flight -= 1;
+                    log.ended += 1;
                     log.account_ops
                         .extend((result == Err(Error::OutcomeUnknown)).then_some(*account_op));
                 });
@@ -377,10 +390,14 @@ impl Worker {
 }
 
 fn read(client: &Client, ids: &[AccountId], when: When, pending: PendingRequest) {
+    if let ([id], When::Now) = (ids, when) {
+        let id = *id;
+        // The usual read's callback is kept small.
+        return client
+            .submit_balance(id, when, move |answer| pending.balance(id, When::Now, answer));
+    }
     if let [id] = *ids {
-        return client.submit_balance(id, when, move |answer| {
-            pending.read(answer.map(|it| record::read(when, it.timestamp, [(id, it.value)])));
-        });
+        return client.submit_balance(id, when, move |answer| pending.balance(id, when, answer));
     }
     let (client, ids) = (client.clone(), ids.to_vec());
     tokio::spawn(async move {

@@ -35,7 +35,7 @@ impl Expectation {
 
 impl Session {
     pub(super) fn must_check_history(&self, request: &Request) -> bool {
-        let Some(expected) = &self.expected else { return false };
+        let Some(expected) = &self.0.expected else { return false };
         let is_known =
             || self.final_history().and_then(|it| it.get()).is_some_and(|it| expected.admits(it));
         matches!(request, Request::Data(_)) && !expected.is_met.load(Relaxed) && !is_known()
@@ -43,9 +43,9 @@ impl Session {
 
     #[cold]
     pub(super) fn submit_in_history(&self, request: Request, via: Via, completion: Completion) {
-        let mut session = Self { deadline: Some(self.deadline_by(via)), ..self.clone() };
-        let expected = session.expected.take().expect("there is a history to check");
-        self.lane.runtime().spawn(async move {
+        let session = self.until(self.deadline_by(via)).changed(|it| it.expected = None);
+        let expected = self.0.expected.clone().expect("there is a history to check");
+        self.0.lane.runtime().spawn(async move {
             completion.complete(session.call_in_history(&expected, request, via).await, None);
         });
     }
@@ -60,7 +60,7 @@ impl Session {
     ) -> Result<Response, Failure> {
         let ((key, at), deadline) = (request.target(), self.deadline_by(via));
         let position = Position { key: Key::concat(&[key]), at };
-        let unconfined = Self { tenant: None, ..self.clone() };
+        let unconfined = self.clone().changed(|it| it.tenant = None);
         let mut is_in_doubt = false;
         loop {
             let blank_until = Instant::now() + BLANK_FOR;
@@ -71,8 +71,7 @@ impl Session {
                 Ok(present) if !expected.admits(&present) => (Err(Failure::OtherCluster), true),
                 Ok(present) => {
                     let end = if present.is_blank { deadline.min(blank_until) } else { deadline };
-                    let session = Self { deadline: Some(end), ..self.clone() };
-                    (session.call(request.clone(), via).await, end == deadline)
+                    (self.until(end).call(request.clone(), via).await, end == deadline)
                 }
             };
             match result {

@@ -39,12 +39,16 @@ impl Session {
 
     #[inline]
     fn awaited_backfill(&self, request: &Request) -> Option<&Backfill> {
-        self.lane.backfill().get().filter(|it| it.holds_back(request) && self.pass != Pass::All)
+        self.0.lane.backfill().get().filter(|it| it.holds_back(request) && self.0.pass != Pass::All)
     }
 
     #[inline]
     fn awaited_import(&self, request: &Request) -> Option<&ImportGate> {
-        self.lane.import_gate().get().filter(|it| it.holds_back(request) && self.pass == Pass::None)
+        self.0
+            .lane
+            .import_gate()
+            .get()
+            .filter(|it| it.holds_back(request) && self.0.pass == Pass::None)
     }
 }
 
@@ -55,12 +59,12 @@ impl Client {
     ///
     /// If the pool has a backfill already.
     pub fn wait_for(&self, backfill: Backfill) {
-        assert!(self.cluster.lane.backfill().set(backfill).is_ok());
+        assert!(self.cluster.0.lane.backfill().set(backfill).is_ok());
     }
 
     /// The backfill that its requests [wait for](Self::wait_for).
     pub fn backfill(&self) -> Option<&Backfill> {
-        self.cluster.lane.backfill().get()
+        self.cluster.0.lane.backfill().get()
     }
 
     /// Has the whole pool's requests pass this `gate`.
@@ -69,18 +73,16 @@ impl Client {
     ///
     /// If the pool has such a gate already.
     pub fn guard_imports_by(&self, gate: ImportGate) {
-        assert!(self.cluster.lane.import_gate().set(gate).is_ok());
+        assert!(self.cluster.0.lane.import_gate().set(gate).is_ok());
     }
 
     /// The same gateway, for the calls of a client that [imports an export](Self::connect_to_import).
-    pub fn for_import(mut self) -> Self {
-        self.cluster.pass = Pass::Import;
-        self
+    pub fn for_import(self) -> Self {
+        Self::over(self.cluster.changed(|it| it.pass = Pass::Import))
     }
 
     /// The same client, whose requests wait at no gate.
-    pub(crate) fn ahead_of_gates(mut self) -> Self {
-        self.cluster.pass = Pass::All;
-        self
+    pub(crate) fn ahead_of_gates(self) -> Self {
+        Self::over(self.cluster.changed(|it| it.pass = Pass::All))
     }
 }

@@ -35,11 +35,18 @@ impl Zipf {
             let x = (area_to_the_left * (1.0 - SKEW) + SKEW).powi(INVERSE_POWER);
             let rank = ranks.min(x as u64 + 1);
             let ratio = x / rank as f64;
-            if height < ratio || height < ratio.powf(SKEW) {
+            if height < ratio || is_under_step(height, ratio) {
                 return rank;
             }
         }
     }
+}
+
+/// Inlined, its power would be computed for every point, ahead of the squeeze.
+#[cold]
+#[inline(never)]
+fn is_under_step(height: f64, ratio: f64) -> bool {
+    height < ratio.powf(SKEW)
 }
 
 #[cfg(test)]
