@@ -218,6 +218,14 @@ mod tests {
         assert_eq!(sent.unpack().unwrap(), replies);
     }
 
+    /// To the specimens of frames, a list is only bytes.
+    #[test]
+    fn a_list_keeps_its_layout() {
+        let (mut list, head) = (PackedReplies::default(), Head::default());
+        list.pack(CallId(0x0102), &Response::Row { at: Timestamp(9), head });
+        assert_eq!(list.0, [2, 1, 0, 0, 0, 0, 0, 0, 5, 0, 0, 0, 0, 2, 9, 0, 0]);
+    }
+
     #[test]
     fn a_batch_is_cut_to_size_and_loses_nothing() {
         let (replies, batch) = mixed();
