@@ -48,7 +48,7 @@ impl Quota {
 
 #[test]
 fn a_value_is_charged_for_though_other_operations_follow_it() {
-    use tally_types::{COLLECTED_PREFIX, Expect, Key, Value};
+    use tally_types::{Action, COLLECTED_PREFIX, Expect, Key, Value};
     let op = |key: &[u8], action| Op { key: Key::new(key), expect: Expect::Anything, action };
     let put = Action::Put { value: Value::new(&[0; 1000]), minimum: 0 };
     let ops = [op(&[COLLECTED_PREFIX, 1], put), op(&[1], Action::ClaimId(Value::default()))];
