@@ -300,7 +300,7 @@ impl Node {
             self.router.resend(now.uptime, peer);
             self.interrupt_relayed_calls(peer);
         }
-        self.take_relayed_reads();
+        self.relay.take_reads().into_iter().for_each(|list| self.take_reads(list));
         self.admit_queued_calls();
         self.release_calls();
         for range in self.host.checks.take_answered() {
@@ -330,7 +330,7 @@ impl Node {
             self.outbox.to(peer).checks.push(ask);
         }
         self.review_load();
-        self.send_parcels();
+        self.relay.send_parcels(now.uptime, &mut self.outbox);
         let Outgoing { mut frames, replies, bytes_read } =
             self.outbox.take(now.uptime, self.cadence.horizon());
         let mut log = self.log.cut(&mut self.host.out.log, is_tick, &mut self.cadence, now.uptime);
@@ -349,7 +349,7 @@ impl Node {
             placement: self.directory_leader.as_mut().and_then(|(_, leader)| leader.take_round()),
             members: self.reporter.members.take(),
             denylist: self.reporter.denylist.take(),
-            plan: self.revise_plan(),
+            plan: self.relay.revise_plan(&mut self.replicas, self.router.relays(), &self.host),
             overloads: mem::take(&mut self.outbox.overloads),
             wake_at: self.wake_at(),
             gather_until: if self.has_work() { now.uptime } else { self.cadence.next_turn() },
@@ -485,7 +485,7 @@ impl Node {
             frame.snapshots.into_iter().for_each(|(id, step)| self.snapshot_step(from, id, step));
         }
         self.take_in_groups(&mut frame.calls, Self::prefetch_calls, |node, call| {
-            node.take_call(Origin::Node(from), call);
+            node.take_call(Caller::of(Origin::Node(from), &call), call);
         });
         frame
             .parcels

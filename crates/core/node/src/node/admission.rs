@@ -85,7 +85,7 @@ impl Node {
         let Some(admitted) = self.admission.queue.offer(self.host.uptime, applicant) else {
             return false;
         };
-        self.take_call_of(admitted.caller(), admitted.call);
+        self.take_call(admitted.caller(), admitted.call);
         true
     }
 
@@ -124,7 +124,7 @@ impl Node {
         };
         self.take_in_groups(&mut admitted, prefetch, |node, admitted| {
             node.stopwatch.stage(Stage::Queue).add(now - admitted.arrived, 1);
-            node.take_call_of(admitted.caller(), admitted.call);
+            node.take_call(admitted.caller(), admitted.call);
         });
         lists.into_iter().for_each(|list| self.serve_reads(list));
     }

@@ -117,12 +117,8 @@ fn sheddable_bytes(reply: &Reply) -> usize {
 
 impl Node {
     /// Takes a call from a client or another node, to serve it or to relay it.
-    pub(super) fn take_call(&mut self, origin: Origin, call: Call) {
-        self.take_call_of(Caller::of(origin, &call), call);
-    }
-
     #[inline]
-    pub(super) fn take_call_of(&mut self, caller: Caller, Call { request, forward, .. }: Call) {
+    pub(super) fn take_call(&mut self, caller: Caller, Call { request, forward, .. }: Call) {
         match forward {
             Forward::No => self.serve(caller, request),
             Forward::Try(guess) => self.pass_on(caller, request, Some(guess)),
@@ -508,7 +504,7 @@ impl Node {
         let (origin, mut own) = (Origin::Node(self.host.id), mem::take(&mut self.calls.own));
         let had_calls = !own.is_empty();
         self.take_in_groups(&mut own, Self::prefetch_calls, |node, call| {
-            node.take_call(origin, call);
+            node.take_call(Caller::of(origin, &call), call);
         });
         // Keep the list's memory, and the calls that were made meanwhile.
         own.append(&mut self.calls.own);

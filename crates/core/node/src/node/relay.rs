@@ -19,6 +19,8 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
+use tally_range::{Host, Replica};
+use tally_routing::Relays;
 use tally_txn::{Caller, Origin};
 use tally_types::{
     Call, Forward, Map, NodeId, PackedReplies, RangeId, Rejection, Reply, Request, Suitability,
@@ -27,13 +29,15 @@ use tally_types::{
 
 use super::Node;
 use crate::{
-    CallSorter, OpenParcel, SortingPlan,
+    CallSorter, OpenParcel, ReadList, SortingPlan,
     admission::queue::Applicant,
     net::{
+        outbox::Outbox,
         parcel::{Packer, Parcel, Sender},
         passed::PassedCalls,
         replay_window::ReplayWindow,
     },
+    replicas::table::ReplicaTable,
     sorting::Way,
 };
 
@@ -74,6 +78,8 @@ pub(super) struct Relay {
     /// Calls that wait for their range's next leader, and how many there are.
     kept: BTreeMap<RangeId, Vec<(Caller, Request)>>,
     kept_count: usize,
+    /// How many calls it has passed on.
+    pub relayed: u64,
 }
 
 impl Relay {
@@ -81,7 +87,17 @@ impl Relay {
     pub fn new(seed: u64) -> Self {
         let (packer, neighbours, taken, sorter, is_plan_due, kept, kept_count) = Default::default();
         let passed = PassedCalls::new(seed);
-        Self { packer, passed, neighbours, taken, sorter, is_plan_due, kept, kept_count }
+        Self {
+            packer,
+            passed,
+            neighbours,
+            taken,
+            sorter,
+            is_plan_due,
+            kept,
+            kept_count,
+            relayed: 0,
+        }
     }
 
     pub fn heard(&mut self, now: Uptime, peer: NodeId) {
@@ -94,6 +110,83 @@ impl Relay {
         self.neighbours.get(&peer).is_some_and(|it| it.heard >= Some(since))
             && self.passed.owed_by(peer) < MAX_OWED
     }
+
+    /// Whether most of `voters` answer this node. If not, it may never hear how their election ended.
+    fn reaches_majority(&self, voters: &[NodeId], host: &Host) -> bool {
+        let answers = |it: &&NodeId| **it == host.id || self.reaches(**it, Uptime::ZERO);
+        voters.iter().filter(answers).count() * 2 > voters.len()
+    }
+
+    /// Where a call for the range of `replica` goes.
+    fn way(&self, replica: Option<&Replica>, guess: Option<NodeId>, host: &Host) -> Way {
+        let Some(replica) = replica else { return Way::Nowhere };
+        let mut leaders = replica.leader().into_iter().chain(guess);
+        match leaders.find(|it| *it == host.id || self.reaches(*it, Uptime::ZERO)) {
+            Some(leader) if leader == host.id => Way::Here,
+            _ if !is_fit_to_relay(host) => Way::Nowhere,
+            Some(leader) => Way::To(leader),
+            // A caller with a guess should try that, in case it is this node that is cut off.
+            None if guess.is_none()
+                && replica.leaderless_for(host) < ELECTION_WAIT_TIMEOUT
+                && self.reaches_majority(&replica.descriptor().voters, host) =>
+            {
+                Way::Soon
+            }
+            None => Way::Nowhere,
+        }
+    }
+
+    /// The plan that calls are to be sorted by, if that has changed.
+    pub fn revise_plan(
+        &mut self,
+        replicas: &mut ReplicaTable,
+        relays: &Relays,
+        host: &Host,
+    ) -> Option<Arc<SortingPlan>> {
+        let new_layout = replicas.take_new_layout();
+        if !mem::take(&mut self.is_plan_due) && new_layout.is_none() {
+            return None;
+        }
+        let mut ways = Vec::new();
+        if relays.are_used() {
+            let ranges = replicas.layout().ranges();
+            ways.extend(ranges.map(|range| self.way(replicas.replica(range), None, host)));
+        }
+        let last = self.sorter.plan();
+        let layout = new_layout.or_else(|| (ways != last.ways).then(|| last.layout.clone()))?;
+        let plan = Arc::new(SortingPlan { layout, ways });
+        self.sorter.set_plan(plan.clone());
+        Some(plan)
+    }
+
+    /// Takes the strong reads in this turn's parcels, as one list for each range.
+    pub fn take_reads(&mut self) -> Vec<ReadList> {
+        self.sorter.take_lists()
+    }
+
+    fn forward(&mut self, caller: Caller, request: Request, to: NodeId, forward: Forward) {
+        let Caller { origin, id, waited_millis, .. } = caller;
+        let sender = Sender { origin, id, guess: None };
+        self.packer.add(to, sender, &Call { id, request, forward, waited_millis });
+    }
+
+    /// Sends the parcels that the node has filled itself.
+    pub fn send_parcels(&mut self, now: Uptime, outbox: &mut Outbox) {
+        let mut packer = mem::take(&mut self.packer);
+        packer.take().for_each(|open| self.send_parcel(open, now, outbox));
+        self.packer = packer;
+    }
+
+    fn send_parcel(&mut self, open: OpenParcel, now: Uptime, outbox: &mut Outbox) {
+        reached("call relayed");
+        self.relayed += open.senders.len() as u64;
+        outbox.to(open.to).parcels.push(self.passed.add(now, open));
+    }
+}
+
+/// A node that is only far is still the nearest for the callers in its zone.
+fn is_fit_to_relay(host: &Host) -> bool {
+    host.wants_leases() && !matches!(host.suitability, Suitability::Slow | Suitability::Probation)
 }
 
 impl Node {
@@ -115,18 +208,13 @@ impl Node {
                 reached("relayed call may be a duplicate");
                 self.reject(Caller::of(origin, &call), Rejection::Interrupted(Vec::new()));
             } else if call.forward != Forward::No || !matches!(call.request, Request::Data(_)) {
-                self.take_call(origin, call);
+                self.take_call(Caller::of(origin, &call), call);
             } else if self.relay.sorter.try_list(origin, &mut call, now) {
                 reached("relayed read listed");
             } else {
                 self.serve_or_queue(Applicant::new(origin, call, now));
             }
         }
-    }
-
-    /// Takes the strong reads in this turn's parcels, as one list for each range.
-    pub(super) fn take_relayed_reads(&mut self) {
-        self.relay.sorter.take_lists().into_iter().for_each(|list| self.take_reads(list));
     }
 
     /// Takes a reply in a frame. A relayed one has already been through commit wait, at the leaseholder.
@@ -161,9 +249,9 @@ impl Node {
     /// Sends a parcel that the driver has filled. If its peer will no longer do, each call goes its own way.
     pub(super) fn take_sorted_parcel(&mut self, open: OpenParcel) {
         self.timers.note_activity(self.host.uptime);
-        if self.relay.reaches(open.to, Uptime::ZERO) && self.is_fit_to_relay() {
+        if self.relay.reaches(open.to, Uptime::ZERO) && is_fit_to_relay(&self.host) {
             reached("sorted parcel relayed");
-            return self.send_parcel(open);
+            return self.relay.send_parcel(open, self.host.uptime, &mut self.outbox);
         }
         reached("sorted parcel taken apart");
         self.relay.is_plan_due = true;
@@ -174,48 +262,17 @@ impl Node {
         }
     }
 
-    /// Sends the parcels that the node has filled itself.
-    pub(super) fn send_parcels(&mut self) {
-        let mut packer = mem::take(&mut self.relay.packer);
-        packer.take().for_each(|open| self.send_parcel(open));
-        self.relay.packer = packer;
-    }
-
-    fn send_parcel(&mut self, open: OpenParcel) {
-        reached("call relayed");
-        self.counters.relayed += open.senders.len() as u64;
-        let to = open.to;
-        let parcel = self.relay.passed.add(self.host.uptime, open);
-        self.outbox.to(to).parcels.push(parcel);
-    }
-
-    /// The plan that calls are to be sorted by, if that has changed.
-    pub(super) fn revise_plan(&mut self) -> Option<Arc<SortingPlan>> {
-        let new_layout = self.replicas.take_new_layout();
-        if !mem::take(&mut self.relay.is_plan_due) && new_layout.is_none() {
-            return None;
-        }
-        let mut ways = Vec::new();
-        if self.router.relays().are_used() {
-            ways.extend(self.replicas.layout().ranges().map(|range| self.way(range, None)));
-        }
-        let last = self.relay.sorter.plan();
-        let layout = new_layout.or_else(|| (ways != last.ways).then(|| last.layout.clone()))?;
-        let plan = Arc::new(SortingPlan { layout, ways });
-        self.relay.sorter.set_plan(plan.clone());
-        Some(plan)
-    }
-
     /// Finds the next hop for a call. `guess` is where to try, if this node knows no better.
     pub(super) fn pass_on(&mut self, caller: Caller, request: Request, guess: Option<NodeId>) {
         let (key, at) = request.target();
         // A decision has no answer, so there is no telling its sender to take it elsewhere.
         let last_resort = guess.filter(|_| request.is_decision());
         let range = self.replicas.layout().find(key, at);
-        match (range, range.map_or(Way::Nowhere, |range| self.way(range, guess)), last_resort) {
+        let way = self.relay.way(range.and_then(|range| self.replica(range)), guess, &self.host);
+        match (range, way, last_resort) {
             (_, Way::Here, _) => self.serve_relayed(caller, request),
             (_, Way::To(to), _) | (_, _, Some(to)) => {
-                self.forward(caller, request, to, Forward::No)
+                self.relay.forward(caller, request, to, Forward::No)
             }
             (Some(range), Way::Soon, _) if self.relay.kept_count < MAX_KEPT => {
                 reached("relayed call kept");
@@ -229,41 +286,11 @@ impl Node {
             (None, ..) => match self.relay_for(caller, &request).filter(|_| guess.is_none()) {
                 Some(relay) => {
                     reached("call guided");
-                    self.forward(caller, request, relay, Forward::Anywhere);
+                    self.relay.forward(caller, request, relay, Forward::Anywhere);
                 }
                 None => self.answer_without_replica(caller, request),
             },
         }
-    }
-
-    fn way(&self, range: RangeId, guess: Option<NodeId>) -> Way {
-        let Some(replica) = self.replica(range) else { return Way::Nowhere };
-        let mut leaders = replica.leader().into_iter().chain(guess);
-        match leaders.find(|it| *it == self.host.id || self.relay.reaches(*it, Uptime::ZERO)) {
-            Some(leader) if leader == self.host.id => Way::Here,
-            _ if !self.is_fit_to_relay() => Way::Nowhere,
-            Some(leader) => Way::To(leader),
-            // A caller with a guess should try that, in case it is this node that is cut off.
-            None if guess.is_none()
-                && replica.leaderless_for(&self.host) < ELECTION_WAIT_TIMEOUT
-                && self.reaches_majority(&replica.descriptor().voters) =>
-            {
-                Way::Soon
-            }
-            None => Way::Nowhere,
-        }
-    }
-
-    /// A node that is only far is still the nearest for the callers in its zone.
-    fn is_fit_to_relay(&self) -> bool {
-        let is_slow = matches!(self.host.suitability, Suitability::Slow | Suitability::Probation);
-        self.host.wants_leases() && !is_slow
-    }
-
-    /// Whether most of `voters` answer this node. If not, it may never hear how their election ended.
-    fn reaches_majority(&self, voters: &[NodeId]) -> bool {
-        let answers = |it: &&NodeId| **it == self.host.id || self.relay.reaches(**it, Uptime::ZERO);
-        voters.iter().filter(answers).count() * 2 > voters.len()
     }
 
     /// The relay for a client's request that the node has no replica for. Only nodes that are in
@@ -275,19 +302,15 @@ impl Node {
             .router
             .relays()
             .nearest(&route.descriptor.voters, |voter| self.relay.reaches(voter, lately));
-        relay.filter(|_| matches!(caller.origin, Origin::Client(_)) && self.is_fit_to_relay())
-    }
-
-    fn forward(&mut self, caller: Caller, request: Request, to: NodeId, forward: Forward) {
-        let Caller { origin, id, waited_millis, .. } = caller;
-        let sender = Sender { origin, id, guess: None };
-        self.relay.packer.add(to, sender, &Call { id, request, forward, waited_millis });
+        relay.filter(|_| matches!(caller.origin, Origin::Client(_)) && is_fit_to_relay(&self.host))
     }
 
     /// Lets go of the calls whose range has a leader again, or is not going to have one soon.
     fn release_kept(&mut self) {
         let ranges = self.relay.kept.keys().copied();
-        let due: Vec<_> = ranges.filter(|it| !matches!(self.way(*it, None), Way::Soon)).collect();
+        let due: Vec<_> = ranges
+            .filter(|it| self.relay.way(self.replica(*it), None, &self.host) != Way::Soon)
+            .collect();
         for range in due {
             for (caller, request) in self.relay.kept.remove(&range).unwrap_or_default() {
                 self.relay.kept_count -= 1;
@@ -302,7 +325,7 @@ impl Node {
             self.serve_relayed(caller, request);
         } else if self.relay.reaches(to, Uptime::ZERO) {
             reached("call took a detour");
-            self.forward(caller, request, to, Forward::No);
+            self.relay.forward(caller, request, to, Forward::No);
         } else {
             self.reject(caller, Rejection::Unavailable);
         }
@@ -318,7 +341,7 @@ impl Node {
 
     /// Tells the callers whose calls a peer may never answer.
     pub(super) fn interrupt_relayed_calls(&mut self, peer: NodeId) {
-        self.send_parcels();
+        self.relay.send_parcels(self.host.uptime, &mut self.outbox);
         for Sender { origin, id, .. } in self.relay.passed.settle_all(peer) {
             reached("relayed call interrupted");
             self.reject(Caller::new(origin, id), Rejection::Interrupted(Vec::new()));

@@ -82,6 +82,7 @@ impl Node {
             archive_lag: self.archiver.archive_lag(&self.replicas, now.interval),
             unnamed_files: self.archiver.unnamed_files(&self.replicas),
             counters: Counters {
+                relayed: self.relay.relayed,
                 snapshot_bytes: self.snapshots.sender.sent_bytes,
                 ..self.counters
             },
