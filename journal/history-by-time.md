@@ -41,7 +41,7 @@ keys that were written, and with them `Change::Older`, `Query::RowAt`, and the d
 I weighed keeping a sum of changes for each page, which would make an audit nearly free. But an audit is meant to add up the stored balances, as a check on
 everything that wrote them, and a stored sum would only repeat what it was told. So an audit reads one checkpoint and at most one epoch, now or at any moment.
 
-The length of an epoch is the one real trade-off. These are single runs of `crates/io/storage-disk/examples/transfers.rs`: one replica, 5 million accounts, 60 million
+The length of an epoch is the one real trade-off. These are single runs of `crates/io/storage-disk/examples/transfers`: one replica, 5 million accounts, 60 million
 transfers, each on a 4-core machine of its own. Such machines differed by up to 1.6 times on one binary, so trust the bytes more than the times.
 
 | Epoch, as a multiple of the checkpoint | Bytes kept | Bytes written | Audits of six past moments, CPU | The filter of ids |
