@@ -48,7 +48,7 @@
 //! A [`sorter`] makes a run of each batch.
 //! [`buffer`] and [`layout`] say which runs there are. [`view`] and [`scan`] answer queries through
 //! [`cursor`]s, while [`compaction`] and a [`snapshot`]'s [`area`] write new runs. [`damage`] lists the
-//! places that cannot be read. Filters and page indexes stay [`resident`] until a [`sweep`] evicts them.
+//! places that cannot be read. Filters, page indexes and rows' [`heads`] stay [`resident`] until a [`sweep`] evicts them.
 //!
 //! # Left out
 //!
@@ -68,6 +68,7 @@ mod damage;
 mod eviction;
 mod extent;
 mod filter;
+mod heads;
 mod id_index;
 mod key_codec;
 mod layout;

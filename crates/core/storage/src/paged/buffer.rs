@@ -10,12 +10,10 @@ use parking_lot::RwLock;
 use tally_types::{Timestamp, prefetch};
 
 use super::{Options, run::Run};
+use crate::Result;
 
 /// The index has a bucket for so many bytes of [`Options::buffer_bytes`].
 const BYTES_PER_BUCKET: usize = 48;
-/// A row's version at some moment is nearly always in one of this many batches, the last that began
-/// before that moment.
-const LAST_BATCHES: usize = 3;
 
 /// A bucket is fetched this many keys before it is needed.
 const PREFETCH_DISTANCE: usize = 16;
@@ -117,27 +115,27 @@ impl Buffer {
         }
     }
 
-    /// The newest timestamp in any batch.
-    pub fn newest(&self) -> Timestamp {
-        self.contents.read().newest_so_far.last().copied().unwrap_or_default()
-    }
-
-    /// As [`Self::batches`], but only the last few that have anything at or below `at`. Also returns
-    /// a timestamp above which the earlier batches have nothing of the key.
-    pub fn last_batches(
+    /// Looks for a key's newest version at or below `at`, in the batches with these numbers. `look_in` is given
+    /// batches, newest first, and says when the newest version so far was written. A busy row is in every
+    /// batch, and listing them all would cost more than the read, so this stops once no earlier one can do better.
+    pub fn search(
         &self,
         numbers: &Range<u64>,
         hash: u64,
         at: Timestamp,
-    ) -> (Vec<Arc<Run>>, Timestamp) {
-        let contents = self.contents.read();
-        let mut batches = contents.batches_with(hash).filter(|batch| {
-            numbers.contains(&(self.first + *batch as u64))
-                && contents.batches[*batch].summary.oldest <= at
-        });
-        let last = batches.by_ref().take(LAST_BATCHES).map(|it| Arc::clone(&contents.batches[it]));
-        let last = last.collect();
-        (last, batches.next().map_or(Timestamp::ZERO, |earlier| contents.newest_so_far[earlier]))
+        mut look_in: impl FnMut(&Run) -> Result<Option<Timestamp>>,
+    ) -> Result<()> {
+        let (contents, mut found) = (self.contents.read(), None);
+        for number in contents.batches_with(hash) {
+            if found >= Some(contents.newest_so_far[number]) {
+                break;
+            }
+            let batch = &contents.batches[number];
+            if numbers.contains(&(self.first + number as u64)) && batch.summary.oldest <= at {
+                found = look_in(batch)?;
+            }
+        }
+        Ok(())
     }
 
     /// Clears the place in `lacks` of each key that a batch may have, given the keys' hashes. It does

@@ -9,7 +9,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tally_types::{COLLECTED_PREFIX, Position, RangeId, Span, Timestamp, is_collected, wire};
+use tally_types::{
+    COLLECTED_PREFIX, Position, RangeId, Span, Timestamp, is_collected, testhooks::reached, wire,
+};
 
 use super::{
     catalog::{Catalog, Progress},
@@ -53,6 +55,18 @@ impl Partition {
     /// The runs of its open epoch, which are those since its last checkpoint.
     pub fn open_epoch(&self) -> &[Arc<Run>] {
         self.runs.rsplit(|run| run.is_checkpoint()).next().unwrap_or_default()
+    }
+
+    /// The stored runs that say how its rows stood at `at`, newest first. They end with the last
+    /// checkpoint that has nothing newer than `at`, which stands in for all runs before it.
+    #[inline]
+    pub fn runs_as_of(&self, at: Timestamp) -> impl Iterator<Item = &Arc<Run>> {
+        let is_enough = |run: &Arc<Run>| run.is_checkpoint() && run.summary.newest <= at;
+        let checkpoint = self.runs.iter().rposition(is_enough);
+        let later = self.runs[checkpoint.map_or(0, |place| place + 1)..].iter().rev();
+        let checkpoint = checkpoint.inspect(|_| reached("read from a checkpoint"));
+        let later = later.filter(move |run| !run.is_checkpoint() && run.summary.oldest <= at);
+        later.chain(checkpoint.map(|place| &self.runs[place]))
     }
 
     pub fn uses(&self, run: &Run) -> bool {

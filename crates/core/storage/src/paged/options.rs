@@ -13,8 +13,10 @@ pub struct Options {
     pub buffer_bytes: usize,
     /// It is also full with this many batches, since a scan has to seek in each.
     pub buffer_batches: usize,
-    /// Memory for filters and page indexes.
+    /// Memory for filters, page indexes and rows' heads.
     pub resident_bytes: usize,
+    /// A section's heads are brought into memory after this many loads of rows have read its pages.
+    pub loads_before_heads: u32,
     /// The most filters that the [`RecordFilter`](crate::RecordFilter) probes for one id. Each is a
     /// cache miss that commits wait for.
     pub quick_filters: usize,
@@ -62,6 +64,7 @@ impl Options {
         buffer_bytes: 4 << 10,
         buffer_batches: 16,
         resident_bytes: 8 << 10,
+        loads_before_heads: 4,
         quick_filters: 4,
         filter_piece_bytes: 32,
         loose_epochs: 2,
@@ -91,6 +94,7 @@ impl Options {
             buffer_bytes: memory_bytes / 8,
             buffer_batches: 2048,
             resident_bytes: memory_bytes / 8 * 3,
+            loads_before_heads: 16,
             quick_filters: 64,
             filter_piece_bytes: 4 << 10,
             loose_epochs: 16,

@@ -1,4 +1,4 @@
-//! The cache of filters and page indexes.
+//! The cache of filters, page indexes and rows' heads.
 //!
 //! Commits probe filters all the time, so a reader takes no lock: each filter sits in a [`Slot`] of its run, and
 //! stays there for the run's life. To evict it, a [`sweep`](super::sweep) publishes a copy of the run without it,
@@ -8,6 +8,9 @@
 //! *elastic*: with more ids in use, each id gets fewer bits. So a look-up grows dearer by degrees. A false
 //! positive costs one read in any index, so the small indexes get more bits, as in Dayan, Athanassoulis and
 //! Idreos, *Monkey* (2017).
+//!
+//! [Heads](super::heads) come last. They are made only while a quarter of the rest is free, and are evicted before a
+//! filter that was used as lately. So when they do not fit, they are not made again and again.
 
 use std::sync::{
     Arc, OnceLock,
@@ -53,7 +56,7 @@ impl Drop for Charge {
     }
 }
 
-/// A place for a filter or a page index.
+/// A place for a filter, a page index or a section's heads.
 #[derive(Debug)]
 pub struct Slot<T> {
     kept: OnceLock<(T, Option<Arc<Charge>>)>,
@@ -78,6 +81,11 @@ pub struct Usage {
 impl Usage {
     pub fn is_in_use(self) -> bool {
         self.age < IN_USE_FOR
+    }
+
+    /// The usage of something that is to be evicted before other things of its age.
+    pub fn lesser(self) -> Self {
+        Self { age: self.age.saturating_add(IN_USE_FOR / 2), ..self }
     }
 }
 
@@ -131,12 +139,12 @@ impl Sizing {
     }
 }
 
-/// One engine's memory for filters and page indexes.
+/// One engine's memory for filters, page indexes and heads.
 pub struct Memory {
     max_bytes: usize,
     /// The filters of indexes of ids.
     pub id_filters: Account,
-    /// Runs' filters, and all page indexes.
+    /// Runs' filters and heads, and all page indexes.
     pub others: Account,
     /// Held while a filter of ids is made, which takes milliseconds.
     pub making_filter: Mutex<()>,
@@ -190,5 +198,9 @@ impl Memory {
 
     pub fn has_room_for_other(&self) -> bool {
         self.others.bytes() < self.max_other_bytes()
+    }
+
+    pub fn has_room_for_heads(&self) -> bool {
+        self.others.bytes() < self.max_other_bytes() / 4 * 3
     }
 }

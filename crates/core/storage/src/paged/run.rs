@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! summary    in memory      the run's span of time, and where each section starts
-//! section    about 1 MiB    a page index and a Bloom filter of keys, read when first needed
+//! section    about 1 MiB    a page index, a Bloom filter of keys and its rows' heads, each read when needed
 //! page       about 4 KiB    entries
 //! ```
 
@@ -18,8 +18,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Key, Position, Span, Timestamp, count_through, rank,
-    testhooks::{Bug, planted},
+    Head, Key, Position, Span, Timestamp, count_through, rank,
+    testhooks::{Bug, planted, reached},
     wire,
 };
 
@@ -28,9 +28,10 @@ use super::{
     archived::ArchivedBlocks,
     extent::Extent,
     filter::Filter,
+    heads::Heads,
     key_codec::name,
     page::{Body, Entry, Packed, Packer, PageWriter},
-    resident::{Slot, Usage},
+    resident::{Memory, Slot, Usage},
     table::{Access, Table, TableWriter},
 };
 use crate::Result;
@@ -116,9 +117,20 @@ pub struct Section {
     index: Slot<Arc<Index<Page>>>,
     #[serde(skip)]
     filter: Slot<Filter>,
+    #[serde(skip)]
+    heads: Slot<Arc<Heads>>,
+    /// How many loads of rows have read its pages.
+    #[serde(skip)]
+    loads: AtomicU32,
 }
 
 impl Section {
+    fn new(first: Position, bytes: u64, highest_id: u128, blocks: (u32, Option<u32>)) -> Self {
+        let ((index_block, filter_block), (index, filter, heads, loads)) =
+            (blocks, Default::default());
+        Self { first, bytes, highest_id, index_block, filter_block, index, filter, heads, loads }
+    }
+
     /// Its filter, if that is in memory.
     #[inline]
     pub fn resident_filter(&self) -> Option<&Filter> {
@@ -221,10 +233,7 @@ impl Run {
     ) -> Self {
         let ((oldest, newest), highest_id) = (times.into_inner(), u128::MAX);
         let summary = Summary { kind, oldest, newest, highest_id, forgotten_bytes: 0 };
-        let (index, filter) = Default::default();
-        let section =
-            Section { first, bytes: 0, highest_id, index_block, filter_block: None, index, filter };
-        Self::new(summary, vec![section], table, 0)
+        Self::new(summary, vec![Section::new(first, 0, highest_id, (index_block, None))], table, 0)
     }
 
     pub fn is_checkpoint(&self) -> bool {
@@ -259,12 +268,52 @@ impl Run {
 
     /// Whether the run may have a version of the row at or after `from`. `hash` is of its key.
     pub fn may_have_row(&self, from: &Position, hash: u64) -> Result<bool> {
-        let (before, after) =
-            self.sections.items.split_at(self.sections.count_through(&from.key, from.at));
-        if after.first().is_some_and(|next| next.first.key == from.key) {
-            return Ok(true);
+        Ok(!self.sections_for_row(from, hash)?.is_empty())
+    }
+
+    /// The sections in which the first such version may be. There are at most two.
+    #[inline]
+    pub fn sections_for_row(&self, from: &Position, hash: u64) -> Result<Range<usize>> {
+        let (sections, next) = (&self.sections, self.sections.count_through(&from.key, from.at));
+        let is_in_next = sections.ranks.get(next) == Some(&from.key.rank())
+            && sections.items[next].first.key == from.key;
+        let is_in_last = next > 0 && self.may_have(&sections.items[next - 1], hash)?;
+        Ok(next - usize::from(is_in_last)..next + usize::from(is_in_next))
+    }
+
+    /// A row's newest version in a section. The outer `None` says that the section's pages must be read.
+    #[inline]
+    pub fn resident_head(&self, section: usize, key: &[u8]) -> Result<Option<Option<Head>>> {
+        self.sections.items[section].heads.get().map(|heads| heads.get(key)).transpose()
+    }
+
+    /// Counts a load of a row from a section. One such load makes the section's heads, while
+    /// those of other threads go on without them.
+    pub fn count_load(&self, number: usize, options: &Options) -> Result<()> {
+        let section = &self.sections.items[number];
+        if section.heads.get().is_some()
+            || section.loads.fetch_add(1, Relaxed) != options.loads_before_heads
+        {
+            return Ok(());
         }
-        before.last().map_or(Ok(false), |section| self.may_have(section, hash))
+        if !self.table.memory().is_some_and(Memory::has_room_for_heads) {
+            section.loads.store(0, Relaxed);
+            return Ok(());
+        }
+        let heads = self.pages(number, Access::Point).and_then(|pages| {
+            Heads::of(pages.items.iter().map(|page| self.table.read(page.block, Access::Scan)))
+        });
+        match heads {
+            Ok(heads) => {
+                reached("heads of a section made");
+                let bytes = heads.bytes();
+                self.table.keep(&section.heads, Arc::new(heads), bytes);
+                Ok(())
+            }
+            // The bad page may be of another row, or of a span that has been cleared.
+            Err(error) if error.is_damage() => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Whether a section may have the key with this hash.
@@ -317,24 +366,30 @@ impl Run {
         in_use.map(|(section, end)| Span { start: section.first.clone(), end })
     }
 
-    /// All its filters and page indexes.
+    /// All its filters, page indexes and heads.
     pub fn slots(&self) -> impl Iterator<Item = Usage> {
-        self.sections.items.iter().flat_map(|it| [it.index.usage(), it.filter.usage()])
+        self.sections
+            .items
+            .iter()
+            .flat_map(|it| [it.index.usage(), it.filter.usage(), it.heads.usage().lesser()])
     }
 
     pub fn grow_older(&self) {
         for section in &self.sections.items {
             section.index.grow_older();
             section.filter.grow_older();
+            section.heads.grow_older();
         }
     }
 
-    /// The same run, without the filters and page indexes that `evicts` picks.
+    /// The same run, without the [slots](Self::slots) that `evicts` picks.
     pub fn copy_without(&self, mut evicts: impl FnMut(Usage) -> bool) -> Self {
         let copy = |section: &Section| Section {
             first: section.first.clone(),
             index: section.index.copy_unless(&mut evicts),
             filter: section.filter.copy_unless(&mut evicts),
+            heads: section.heads.copy_unless(|it| evicts(it.lesser())),
+            loads: AtomicU32::new(0),
             ..*section
         };
         let sections = self.sections.items.iter().map(copy).collect();
@@ -437,15 +492,10 @@ impl RunWriter {
             }
         }
         self.summary.highest_id = self.summary.highest_id.max(self.highest_id);
-        self.sections.push(Section {
-            first: self.pages[0].first.clone(),
-            bytes: self.pages.iter().map(|page| u64::from(page.bytes)).sum(),
-            highest_id: mem::take(&mut self.highest_id),
-            index_block: table.add(wire::encode(&self.pages).into())?,
-            filter_block,
-            index: Slot::default(),
-            filter: Slot::default(),
-        });
+        let bytes = self.pages.iter().map(|page| u64::from(page.bytes)).sum();
+        let blocks = (table.add(wire::encode(&self.pages).into())?, filter_block);
+        let (first, highest_id) = (self.pages[0].first.clone(), mem::take(&mut self.highest_id));
+        self.sections.push(Section::new(first, bytes, highest_id, blocks));
         self.pages.clear();
         self.hashes.clear();
         Ok(())

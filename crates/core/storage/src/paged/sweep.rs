@@ -1,4 +1,4 @@
-//! Chooses what to evict from the [cache](super::resident) of filters and page indexes.
+//! Chooses what to evict from the [cache](super::resident) of filters, page indexes and heads.
 //!
 //! What was used longest ago goes first, and among equals what belongs to the oldest run. Every commit
 //! needs the newest runs' filters, and only a statement needs an old one's.
@@ -107,7 +107,12 @@ fn sweep_indexes(
 }
 
 fn sweep_runs(mut runs: Vec<&Arc<Run>>, memory: &Memory) -> BTreeMap<(u64, u32), Arc<Run>> {
-    let mut excess = memory.others.bytes().saturating_sub(low_water(memory.max_other_bytes()));
+    let (bytes, max_bytes) = (memory.others.bytes(), memory.max_other_bytes());
+    // What is not in use may fill only half, or it would leave no room for heads.
+    let slots = runs.iter().flat_map(|run| run.slots());
+    let idle: usize = slots.filter(|slot| !slot.is_in_use()).map(|slot| slot.bytes).sum();
+    let idle_excess = bytes.saturating_sub(max_bytes / 2).min(idle);
+    let mut excess = bytes.saturating_sub(low_water(max_bytes)).max(idle_excess);
     if excess == 0 {
         return BTreeMap::new();
     }

@@ -15,7 +15,7 @@ use super::{
     table::Access,
 };
 use crate::{
-    Archive, Change, Result,
+    Archive, Change, Error, Result,
     summary::{PAGE_BYTES, first_page},
 };
 
@@ -48,19 +48,10 @@ impl View {
         runs
     }
 
-    /// The runs that say how a partition's rows stood at `at`, newest first. They end with the last
-    /// checkpoint that has nothing newer than `at`, which stands in for all runs before it.
+    /// The runs that say how a partition's rows stood at `at`, newest first.
     pub fn runs_as_of(&self, part: &Partition, hash: Option<u64>, at: Timestamp) -> Vec<Arc<Run>> {
         let mut runs = self.batches(part, hash);
-        for run in part.runs.iter().rev() {
-            if !run.is_checkpoint() && run.summary.oldest <= at {
-                runs.push(Arc::clone(run));
-            } else if run.is_checkpoint() && run.summary.newest <= at {
-                reached("read from a checkpoint");
-                runs.push(Arc::clone(run));
-                break;
-            }
-        }
+        runs.extend(part.runs_as_of(at).cloned());
         runs
     }
 
@@ -147,50 +138,104 @@ impl View {
 
     /// A row as of `at`.
     pub fn head_at(&self, key: &Key, at: Timestamp) -> Result<Head> {
-        let (hash, mut found) = (self.options.hash(key), Vec::new());
+        let hash = self.options.hash(key);
         for (partition, part) in self.layout.within(&row_from(key, at)) {
-            if let Some(version) = self.buffered_version(partition, &part, hash)? {
-                return Ok(version.head);
-            }
-            // A checkpoint has only the newest version of a row. If the partition starts within
-            // the row's history, that version may lie outside it.
-            let Position { key: first, at: cut } = &partition.span.start;
-            let runs = match first == key && *cut != Timestamp::MAX {
-                true => self.history_runs(partition, Some(hash)),
-                false => self.runs_as_of(partition, Some(hash), at),
-            };
-            versions_in(&runs, &part, hash, Timestamp::ZERO, 1, &mut found)?;
-            if at < partition.catalog.progress.evicted_through {
-                self.add_archived_versions((partition, &part), (0, 1), &mut found)?;
-            }
-            if !found.is_empty() {
-                break;
+            let head =
+                if partition.is_collected() || at < partition.catalog.progress.evicted_through {
+                    self.merged_head(partition, &part, hash, at)?
+                } else {
+                    self.newest_head(partition, &part, hash, at)?
+                };
+            if let Some(head) = head {
+                return Ok(head);
             }
         }
-        Ok(found.pop().map(|version| version.head).unwrap_or_default())
+        Ok(Head::default())
     }
 
-    /// The newest version in `part`, which lies within one row, if a few batches can show that it is
-    /// the newest. A busy row is in every batch, and listing them all would cost more than the read.
-    fn buffered_version(
+    /// The stored runs in which to look for the row of `part` as of `at`, newest first.
+    ///
+    /// A checkpoint has only the newest version of a row. If the partition starts within the row's
+    /// history, that version may lie outside it.
+    fn runs_for_row<'a>(
+        partition: &'a Partition,
+        part: &Span,
+        at: Timestamp,
+    ) -> SmallVec<[&'a Arc<Run>; 16]> {
+        let Position { key: first, at: cut } = &partition.span.start;
+        match *first == part.start.key && *cut != Timestamp::MAX {
+            true => partition.runs.iter().rev().filter(|run| !run.is_checkpoint()).collect(),
+            false => partition.runs_as_of(at).collect(),
+        }
+    }
+
+    /// The first version in `part`, which lies within one row, where tombstones or the archive have a say.
+    fn merged_head(
         &self,
         partition: &Partition,
         part: &Span,
         hash: u64,
-    ) -> Result<Option<Version>> {
-        let (filling, flushing) = self.buffers.split_last().expect("there always is one");
-        let numbers = partition.first_batch..self.next_batch;
-        let (batches, in_earlier_batches) = filling.last_batches(&numbers, hash, part.start.at);
-        if batches.is_empty() {
-            return Ok(None);
+        at: Timestamp,
+    ) -> Result<Option<Head>> {
+        let (mut runs, mut found) = (self.batches(partition, Some(hash)), Vec::new());
+        runs.extend(Self::runs_for_row(partition, part, at).into_iter().cloned());
+        versions_in(&runs, part, hash, Timestamp::ZERO, 1, &mut found)?;
+        if at < partition.catalog.progress.evicted_through {
+            self.add_archived_versions((partition, part), (0, 1), &mut found)?;
         }
-        let elsewhere = (flushing.iter().map(|buffer| buffer.newest()))
-            .chain(partition.runs.iter().map(|run| run.summary.newest))
-            .chain([partition.catalog.progress.evicted_through])
-            .fold(in_earlier_batches, Timestamp::max);
-        let mut found = Vec::new();
-        versions_in(&batches, part, hash, elsewhere, 1, &mut found)?;
-        Ok(found.pop().filter(|version| version.head.written > elsewhere))
+        Ok(found.pop().map(|version| version.head))
+    }
+
+    /// The same, where the newest of what each run has is the answer. A run is read only if it may
+    /// have a newer version than those found so far.
+    fn newest_head(
+        &self,
+        partition: &Partition,
+        part: &Span,
+        hash: u64,
+        at: Timestamp,
+    ) -> Result<Option<Head>> {
+        let mut newest = None::<Head>;
+        let mut look_in = |run: &Run| {
+            if newest.as_ref().is_none_or(|it| it.written < run.summary.newest)
+                && let Some(head) = self.head_in(run, part, hash)?
+                && newest.as_ref().is_none_or(|it| it.written < head.written)
+            {
+                newest = Some(head);
+            }
+            Ok::<_, Error>(newest.as_ref().map(|it| it.written))
+        };
+        let numbers = partition.first_batch..self.next_batch;
+        for buffer in self.buffers.iter().rev() {
+            buffer.search(&numbers, hash, part.start.at, &mut look_in)?;
+        }
+        for run in Self::runs_for_row(partition, part, at) {
+            look_in(run)?;
+        }
+        Ok(newest)
+    }
+
+    /// The first version that a run with no tombstones has in `part`.
+    #[inline]
+    fn head_in(&self, run: &Run, part: &Span, hash: u64) -> Result<Option<Head>> {
+        let Position { key, at } = &part.start;
+        for section in run.sections_for_row(&part.start, hash)? {
+            if *at == Timestamp::MAX {
+                run.count_load(section, &self.options)?;
+            }
+            match run.resident_head(section, key)? {
+                Some(None) => {}
+                Some(Some(head)) if head.written <= *at => {
+                    reached("head found in memory");
+                    return Ok(Some(head).filter(|it| part.end.cmp_to(key, it.written).is_gt()));
+                }
+                _ => {
+                    let wanted = Wanted { access: Access::Point, ..Wanted::versions_through(*at) };
+                    return Ok(Cursor::open(run, part, wanted)?.map(|it| it.entry().head()));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Up to `limit` of a row's versions, newest first, from `at` down to but not including

@@ -48,6 +48,15 @@ impl Packed<'_> {
     pub fn at(&self) -> Timestamp {
         if matches!(self.body, Body::Record { .. }) { Timestamp::MAX } else { self.time }
     }
+
+    /// As [`Entry::head`], of a version.
+    #[inline]
+    pub fn head(mut self) -> Self {
+        if let Body::Version { delta, cause, tied, .. } = &mut self.body {
+            (*delta, *cause, *tied) = (0, None, &[]);
+        }
+        self
+    }
 }
 
 /// Packs entries, one at a time.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tally_types::{Attempt, Key, Outcome, Row, Timestamp, prefetch, wire};
+use tally_types::{Attempt, Head, Key, Outcome, Row, Timestamp, prefetch, wire};
 
 use super::{
     BEGAN_EARLIER, Body, Context, DELETED, Entry, FOREIGN_CAUSE, FORGOTTEN, ID_FLAGS,
@@ -120,6 +120,11 @@ impl PageReader {
     #[inline]
     pub fn row(&self) -> Option<&Row> {
         (!self.current.has(DELETED)).then_some(&self.current.context.row)
+    }
+
+    /// That row, with its timestamp.
+    pub fn head(&self) -> Head {
+        Head { written: self.time(), row: self.row().cloned() }
     }
 
     /// The entry, for another page to take.
