@@ -2,16 +2,16 @@
 //! Log-Structured Merge-Tree][lsm], 1996) that is partitioned by time.
 //!
 //! A ledger's history never changes, and arrives in order of time. So, unlike the usual tree, this
-//! one stops merging: history is cut into *epochs*, and a sealed epoch is one sorted run for good.
+//! one stops merging: history is cut into *epochs*, and a sealed epoch's few runs stay for good.
 //! Each epoch ends with a *checkpoint*, a run with every row as it then stood, much as a time split
 //! does in Lomet and Salzberg's [time-split B-tree][tsb] (1989).
 //!
 //! ```text
 //!  oldest                                                                          newest
-//!  ┌─────────────┐┌──┐┌─────────────┐┌──┐┌──────┐┌───┐┌───┐   ┌┐┌┐┌┐┌┐┌┐┌┐┌┐
-//!  │ sealed epoch││cp││ sealed epoch││cp││ run  ││run││run│   ││││││││││││││  ◀── write
-//!  └─────────────┘└──┘└─────────────┘└──┘└──────┘└───┘└───┘   └┘└┘└┘└┘└┘└┘└┘
-//!                                        └─ the open epoch ┘   the write buffer
+//!  ┌─────────────┐┌──┐┌───┐┌───┐┌───┐┌──┐┌──────┐┌───┐┌───┐   ┌┐┌┐┌┐┌┐┌┐┌┐┌┐
+//!  │     run     ││cp││run││run││run││cp││ run  ││run││run│   ││││││││││││││  ◀── write
+//!  └─────────────┘└──┘└───┘└───┘└───┘└──┘└──────┘└───┘└───┘   └┘└┘└┘└┘└┘└┘└┘
+//!  └─ a sealed epoch ┘└──── another ────┘└ the open epoch ┘   the write buffer
 //!  └─────────────────── in a BlockStore ───────────────────┘   └─ in memory ─┘
 //! ```
 //!

@@ -11,7 +11,9 @@
 //! | Reclaim | A third of a table has been cleared or rewritten | The space of ranges that left |
 //! | [Level](super::levels) ids | Look-ups of new ids probe many sealed epochs | The time and memory for those |
 //!
-//! A sealed epoch is never merged again, so the work for each byte does not grow with the history.
+//! A busy node flushes runs that are large enough as they are, so it seals an epoch by writing only the checkpoint, and
+//! its history is written once. Small runs are merged, in tiers and again at the seal. A sealed epoch is never merged,
+//! so the work for each byte does not grow with the history.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -23,12 +25,14 @@ use super::{
     eviction::Eviction,
     layout::{Layout, Partition},
     levels::{self, Level},
-    page::Entry,
     run::{Kind, Run, RunWriter},
     scrub::Verified,
     table::{TableWriter, Tables},
 };
 use crate::Result;
+
+/// A tier of large runs is this many times as long as others. Only an epoch of very many rows has so many.
+const LARGE_TIER_FACTOR: usize = 3;
 
 /// Consecutive runs of one partition, oldest first, which are to be merged.
 pub struct Input {
@@ -51,11 +55,19 @@ impl Input {
     }
 }
 
-/// The inputs of one new run, in order of their spans.
+/// Inputs that are worked on together, in order of their spans.
 struct Task {
     inputs: Vec<Input>,
-    /// Whether a checkpoint follows the new run.
+    /// Whether one run takes the place of their runs. If not, those stay.
+    merges: bool,
+    /// Whether a checkpoint follows.
     seals: bool,
+}
+
+impl Task {
+    fn merge(inputs: impl IntoIterator<Item = Input>) -> Self {
+        Self { inputs: inputs.into_iter().collect(), merges: true, seals: false }
+    }
 }
 
 /// Work that has been done in the store, and is still to take effect.
@@ -94,8 +106,10 @@ impl Compaction {
         let (mut table, mut written) = (tables.create(), Vec::new());
         for task in tasks {
             let kind = task.inputs[0].runs[0].summary.kind;
-            let (merged, _) = merge(&task.inputs, kind, tables.options, &mut table)?;
-            let mut roots = vec![merged];
+            let mut roots = Vec::new();
+            if task.merges {
+                roots.push(merge(&task.inputs, kind, tables.options, &mut table)?.0);
+            }
             if task.seals {
                 roots.push(checkpoint(&task.inputs, tables.options, &mut table)?);
             }
@@ -105,7 +119,11 @@ impl Compaction {
         for (task, roots) in written {
             let runs = roots.into_iter().map(|root| Run::open(Arc::clone(&table), root));
             let runs = runs.collect::<Result<Vec<_>>>()?;
-            replacements.extend(task.inputs.into_iter().map(|input| (input, runs.clone())));
+            for input in task.inputs {
+                let kept = if task.merges { &[][..] } else { &input.runs };
+                let runs = [kept, &runs].concat();
+                replacements.push((input, runs));
+            }
         }
         Ok(Some(Self { replacements, ..Self::default() }))
     }
@@ -153,7 +171,7 @@ fn checkpoint(inputs: &[Input], options: Options, table: &mut TableWriter) -> Re
         runs.extend(input.checkpoint.clone());
         let mut merge = Merge::open(&runs, &input.span, Wanted::versions_through(Timestamp::MAX))?;
         while let Some(newest) = merge.peek() {
-            run.add(newest.key(), Entry::head(newest.time(), newest.row()), table)?;
+            run.add_packed(newest.key(), &newest.packed().head(), table)?;
             merge.skip_row()?;
         }
     }
@@ -209,7 +227,12 @@ fn seal(partitions: &[&Partition], options: &Options) -> Option<Task> {
         checkpoint: partition.checkpoint().cloned(),
         ..Input::new(partition, partition.open_epoch())
     };
-    Some(Task { inputs: partitions.iter().map(input).collect(), seals: true })
+    let runs = partitions.iter().map(|it| it.open_epoch().len()).max().unwrap_or_default();
+    let merges = open.bytes() < runs as u64 * options.large_run_bytes;
+    if !merges {
+        reached("epoch sealed as it stands");
+    }
+    Some(Task { inputs: partitions.iter().map(input).collect(), merges, seals: true })
 }
 
 fn purge(partitions: &[&Partition], options: &Options) -> Option<Task> {
@@ -220,7 +243,7 @@ fn purge(partitions: &[&Partition], options: &Options) -> Option<Task> {
     }
     reached("tombstones purged");
     let inputs = partitions.iter().map(|partition| Input::new(partition, &partition.runs));
-    Some(Task { inputs: inputs.collect(), seals: false })
+    Some(Task::merge(inputs))
 }
 
 /// Size-tiered compaction. A tier is a partition's newest runs, as far back as each is at most
@@ -235,8 +258,11 @@ fn merge_tier(partitions: &[&Partition], options: &Options) -> Option<Task> {
             newer = Some(newer.unwrap_or(0) + bytes);
             fits
         };
-        let length = runs.iter().rev().take_while(fits).count();
-        (length >= options.tier_runs).then(|| &runs[runs.len() - length..])
+        let tier = &runs[runs.len() - runs.iter().rev().take_while(fits).count()..];
+        let bytes: u64 = tier.iter().map(|run| usage.0[&run.id()].1).sum();
+        let is_large = bytes >= tier.len() as u64 * options.large_run_bytes;
+        let factor = if is_large && !partition.is_collected() { LARGE_TIER_FACTOR } else { 1 };
+        (tier.len() >= factor * options.tier_runs).then_some(tier)
     })?;
     reached("tier merged");
     // The other partitions go along, or they would keep the old tables alive.
@@ -245,7 +271,7 @@ fn merge_tier(partitions: &[&Partition], options: &Options) -> Option<Task> {
         let first = runs.iter().position(|run| tier.iter().any(|it| Arc::ptr_eq(it, run)))?;
         Some(Input::new(partition, &runs[first..]))
     });
-    Some(Task { inputs: inputs.collect(), seals: false })
+    Some(Task::merge(inputs))
 }
 
 /// Copies what is still used of one table, run by run.
@@ -261,7 +287,7 @@ fn reclaim(layout: &Layout, options: &Options) -> Option<Vec<Task>> {
         let users = layout.partitions().iter();
         let users = users.filter(|partition| partition.runs.iter().any(|it| Arc::ptr_eq(it, run)));
         let inputs = users.map(|partition| Input::new(partition, std::slice::from_ref(run)));
-        Task { inputs: inputs.collect(), seals: false }
+        Task::merge(inputs)
     };
     Some(wasteful.iter().map(task).collect())
 }

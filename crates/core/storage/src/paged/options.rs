@@ -34,6 +34,8 @@ pub struct Options {
     pub append_bytes: usize,
     /// This many runs of like size are merged.
     pub tier_runs: usize,
+    /// Runs of this size on average are seldom worth merging.
+    pub large_run_bytes: u64,
     /// An epoch is sealed once it is this many times as large as its checkpoint. A higher ratio
     /// saves space and filters, and a lower one makes audits quicker.
     pub epoch_ratio: u64,
@@ -73,6 +75,7 @@ impl Options {
         section_pages: 3,
         append_bytes: 1 << 10,
         tier_runs: 3,
+        large_run_bytes: 768,
         epoch_ratio: 2,
         min_epoch_bytes: 2 << 10,
         slack_bytes: 256,
@@ -103,6 +106,7 @@ impl Options {
             section_pages: 256,
             append_bytes: memory_bytes / 48,
             tier_runs: 12,
+            large_run_bytes: 48 << 20,
             epoch_ratio: 8,
             min_epoch_bytes: 512 << 20,
             slack_bytes: 2 << 20,
