@@ -45,7 +45,7 @@
 //! # The modules
 //!
 //! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
-//! A [`sorter`] makes a run of each batch.
+//! A [`sorter`] makes a [`batch`] of each write, and a [`batch_merge`] reads many at once.
 //! [`buffer`] and [`layout`] say which runs there are. [`view`] and [`scan`] answer queries through
 //! [`cursor`]s, while [`compaction`] and a [`snapshot`]'s [`area`] write new runs. [`damage`] lists the
 //! places that cannot be read. Filters, page indexes and rows' [`heads`] stay [`resident`] until a [`sweep`] evicts them.
@@ -60,6 +60,8 @@
 
 mod archived;
 mod area;
+mod batch;
+mod batch_merge;
 mod buffer;
 mod catalog;
 mod compaction;
@@ -104,11 +106,10 @@ use self::{
     area::{Area, Written},
     buffer::Buffer,
     catalog::CatalogWriter,
-    compaction::Input,
     layout::{Layout, Manifest},
     page::PageReader,
     retained::Cleared,
-    run::{Kind, Run},
+    run::Run,
     scrub::Verified,
     snapshot::Chunk,
     sorter::Sorter,
@@ -310,13 +311,9 @@ impl PagedEngine {
         if view.next_batch == view.buffers[0].first {
             return Ok(None);
         }
-        let inputs = view.layout.partitions().iter().map(|partition| {
-            let runs = view.batches(partition, None).into_iter().rev().collect();
-            Input { span: partition.span.clone(), runs, is_oldest: false, checkpoint: None }
-        });
-        let (inputs, mut table) = (inputs.collect::<Vec<_>>(), self.tables.create());
-        let (root, spans) = compaction::merge(&inputs, Kind::History, view.options, &mut table)?;
-        Ok(Some((Run::open(table.finish()?, root)?, spans)))
+        let partitions = view.layout.partitions().iter();
+        let inputs = partitions.map(|partition| (&partition.span, view.batches(partition, None)));
+        compaction::pack(inputs, &self.tables).map(Some)
     }
 
     fn apply(&self, write: &Write, writer: &mut Writer) -> Result<()> {
@@ -325,7 +322,7 @@ impl PagedEngine {
             Write::Implied(implied) => writer.add_implied(implied)?,
             Write::State(range, Some(state)) => drop(writer.states.insert(*range, state.clone())),
             Write::State(range, None) => drop(writer.states.remove(range)),
-            Write::Clear(span) => writer.clear(span, |_| Vec::new())?,
+            Write::Clear(span) => writer.clear(span, |_| Vec::new()),
             Write::Import(chunk) => {
                 let damaged = || Error::Corrupt("a chunk's checksum is wrong".into());
                 writer.import(&Chunk::open(chunk)?.ok_or_else(damaged)?, &self.tables)?;
@@ -340,7 +337,7 @@ impl PagedEngine {
                 Arc::make_mut(&mut writer.view.layout).note_archived(slice, file.as_ref());
             }
             Write::Retain { id, span } => {
-                writer.end_batch()?;
+                writer.end_batch();
                 for cleared in Cleared::all_in(&writer.view, span) {
                     let retained = cleared.retain_for_inquiry(*id, &self.tables)?;
                     Arc::make_mut(&mut writer.view.layout).retained.extend(retained.map(Arc::new));
@@ -430,51 +427,47 @@ fn as_answer(error: Error) -> Result<Answer> {
     }
 }
 
-/// Nothing is archived above `archived_through`.
-#[inline]
-fn assert_unarchived(view: &View, archived_through: Timestamp, key: &[u8], entry: &Packed) {
-    if entry.time <= archived_through {
-        let archived = &view.layout.find(key, entry.at()).catalog.progress.archived;
-        let is_new = entry.time > archived.at(key, entry.at());
-        assert!(is_new || entry.time == Timestamp::ZERO, "archived history is final");
-    }
-}
-
 impl Writer {
     fn add_changes(&mut self, encoded: &Bytes) -> Result<()> {
-        self.reader.open(encoded.clone());
-        while self.reader.advance()? {
-            self.reader.unpack_key();
-            let (key, entry) = (self.reader.key(), self.reader.packed());
-            assert_unarchived(&self.view, self.archived_through, key, &entry);
-            self.changes.add(key, &entry);
+        let mut reader = mem::take(&mut self.reader);
+        reader.open(encoded.clone());
+        while reader.advance()? {
+            reader.unpack_key();
+            self.add(reader.key(), &reader.packed(), reader.bytes());
         }
+        self.reader = reader;
         Ok(())
     }
 
     fn add_implied(&mut self, implied: &crate::Implied) -> Result<()> {
-        Ok(implied.0.for_each(&mut |key, entry| {
-            assert_unarchived(&self.view, self.archived_through, key, entry);
-            self.changes.add(key, entry);
-        })?)
+        Ok(implied.0.for_each(&mut |key, entry| self.add(key, entry, entry.estimated_bytes()))?)
+    }
+
+    /// Adds one change, which takes about `encoded_bytes` on a page.
+    #[inline(always)]
+    fn add(&mut self, key: &[u8], entry: &Packed, encoded_bytes: u64) {
+        if entry.time <= self.archived_through {
+            let archived = &self.view.layout.find(key, entry.at()).catalog.progress.archived;
+            let is_new = entry.time > archived.at(key, entry.at());
+            assert!(is_new || entry.time == Timestamp::ZERO, "archived history is final");
+        }
+        self.changes.add(key, entry, encoded_bytes, &self.view.options);
     }
 
     /// Moves the changes so far into the write buffer, as one batch.
-    fn end_batch(&mut self) -> Result<()> {
+    fn end_batch(&mut self) {
         if !self.changes.is_empty() {
             let buffer = self.view.buffers.last().expect("there always is one");
-            let (batch, hashes) = self.changes.finish(self.view.options)?;
-            buffer.add(batch, &hashes);
+            let (batch, keys) = self.changes.finish(&self.view.options);
+            buffer.add(batch, &keys);
             self.view.next_batch += 1;
         }
-        Ok(())
     }
 
-    fn clear(&mut self, span: &Span, runs: impl Fn(bool) -> Vec<Arc<Run>>) -> Result<()> {
-        self.end_batch()?;
+    fn clear(&mut self, span: &Span, runs: impl Fn(bool) -> Vec<Arc<Run>>) {
+        self.end_batch();
         self.cleared.extend(Cleared::all_in(&self.view, span));
         Arc::make_mut(&mut self.view.layout).clear(span, self.view.next_batch, runs);
-        Ok(())
     }
 
     /// Retains what the archive may need of all that has been cleared, from the `first` on.
@@ -494,7 +487,7 @@ impl Writer {
             catalog.apply_to(Arc::make_mut(&mut self.view.layout));
         }
         chunk.for_each(|entry| {
-            self.changes.add(entry.key(), &entry.packed());
+            self.changes.add(entry.key(), &entry.packed(), entry.bytes(), &self.view.options);
             Ok(())
         })
     }
@@ -502,14 +495,14 @@ impl Writer {
     fn install(&mut self, span: &Span, area: Area, tables: &Arc<Tables>) -> Result<()> {
         match area.finish()? {
             Area::Small(chunks) => {
-                self.clear(span, |_| Vec::new())?;
+                self.clear(span, |_| Vec::new());
                 chunks.iter().try_for_each(|chunk| self.import(chunk, tables))
             }
             Area::Written(written) => {
                 let Written { lasting, collected, catalog } = *written;
                 self.clear(span, |is_collected| {
                     if is_collected { &collected } else { &lasting }.clone()
-                })?;
+                });
                 catalog.inspect(|it| it.apply_to(Arc::make_mut(&mut self.view.layout)));
                 Ok(())
             }
@@ -540,7 +533,7 @@ impl Engine for PagedEngine {
         let mut writer = self.writer.lock();
         let (installs, earlier) = (matches!(batch, [Write::Install { .. }]), writer.cleared.len());
         batch.iter().try_for_each(|write| self.apply(write, &mut writer))?;
-        writer.end_batch()?;
+        writer.end_batch();
         writer.retain_cleared(if installs { 0 } else { earlier }, &self.tables)?;
         let view = self.publish(&writer);
         for write in batch {

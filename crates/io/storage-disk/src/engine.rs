@@ -40,7 +40,7 @@ impl EngineOptions {
     /// Settings that take about `memory_bytes`, whatever the size of the data.
     pub fn with_memory(memory_bytes: usize) -> Self {
         let paged = Options::with_memory(memory_bytes, rand::random());
-        Self { paged, cache_bytes: memory_bytes / 4 }
+        Self { paged, cache_bytes: memory_bytes / 8 }
     }
 }
 

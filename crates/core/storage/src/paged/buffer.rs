@@ -1,19 +1,20 @@
 //! The write buffer: the batches since the last flush, each a small run in memory.
 //!
-//! A batch is sorted and packed once, while it is still in the processor's cache, and never changes
+//! A [batch](super::batch) is sorted while it is still in the processor's cache, and never changes
 //! again. So a reader needs no more than a count of the batches that it may see. A hash index tells
 //! which batches have a key.
 
 use std::{iter::successors, ops::Range, sync::Arc};
 
 use parking_lot::RwLock;
-use tally_types::{Timestamp, prefetch};
+use tally_types::{Head, Span, Timestamp, prefetch};
 
 use super::{Options, run::Run};
-use crate::Result;
 
 /// The index has a bucket for so many bytes of [`Options::buffer_bytes`].
-const BYTES_PER_BUCKET: usize = 48;
+const BYTES_PER_BUCKET: usize = 72;
+/// It has room for a link for so many. Making more room copies all the links, while readers wait.
+const BYTES_PER_LINK: usize = 32;
 
 /// A bucket is fetched this many keys before it is needed.
 const PREFETCH_DISTANCE: usize = 16;
@@ -29,6 +30,8 @@ struct Contents {
     batches: Vec<Arc<Run>>,
     /// For each batch, the newest timestamp in it or in any batch before it.
     newest_so_far: Vec<Timestamp>,
+    /// For each batch, how many links there are up to its last.
+    links_so_far: Vec<u32>,
     bytes: u64,
     /// A hash table with chaining. Each bucket has its newest link's place in `links`, plus one.
     buckets: Vec<u32>,
@@ -39,7 +42,8 @@ struct Contents {
 struct Link {
     /// The half of the key's hash that did not choose the bucket.
     tag: u32,
-    batch: u32,
+    /// The batch's first entry with that key.
+    entry: u32,
     /// What the bucket held before.
     older: u32,
 }
@@ -58,20 +62,29 @@ impl Contents {
         self.link(self.buckets[self.bucket(hash)])
     }
 
-    /// The batches that have the key with this hash, newest first.
+    /// The links of the key with this hash, newest first, each with its place plus one.
     #[inline]
-    fn batches_with(&self, hash: u64) -> impl Iterator<Item = usize> {
-        let chain = successors(self.first_link(hash), |link| self.link(link.older));
-        chain.filter(move |link| link.tag == hash as u32).map(|link| link.batch as usize)
+    fn links_with(&self, hash: u64) -> impl Iterator<Item = (u32, &Link)> {
+        let link = |place: u32| Some((place, self.link(place)?));
+        let chain = successors(link(self.buckets[self.bucket(hash)]), move |it| link(it.1.older));
+        chain.filter(move |(_, link)| link.tag == hash as u32)
+    }
+
+    /// The batches that have that key, newest first, each with its first entry there.
+    fn batches_with(&self, hash: u64) -> impl Iterator<Item = (usize, usize)> {
+        self.links_with(hash).map(|(place, link)| {
+            (self.links_so_far.partition_point(|links| *links < place), link.entry as usize)
+        })
     }
 }
 
 impl Buffer {
     pub fn new(options: &Options) -> Self {
         let buckets = options.buffer_bytes.div_ceil(BYTES_PER_BUCKET);
-        let (buckets, links) = (vec![0; buckets], Vec::with_capacity(buckets));
-        let (batches, newest_so_far) = Default::default();
-        let contents = Contents { batches, newest_so_far, bytes: 0, buckets, links };
+        let links = Vec::with_capacity(options.buffer_bytes / BYTES_PER_LINK);
+        let buckets = vec![0; buckets];
+        let (batches, newest_so_far, links_so_far) = Default::default();
+        let contents = Contents { batches, newest_so_far, links_so_far, bytes: 0, buckets, links };
         Self { first: 0, contents: RwLock::new(contents) }
     }
 
@@ -81,19 +94,19 @@ impl Buffer {
         (contents.batches.len(), contents.bytes)
     }
 
-    /// Adds a batch, given the hashes of its keys.
-    pub fn add(&self, batch: Arc<Run>, hashes: &[u64]) {
+    /// Adds a batch, given the hash of each of its keys, with the first entry that has it.
+    pub fn add(&self, batch: Arc<Run>, keys: &[(u64, u32)]) {
         let contents = &mut *self.contents.write();
-        let number = contents.batches.len() as u32;
-        for (index, &hash) in hashes.iter().enumerate() {
-            if let Some(coming) = hashes.get(index + PREFETCH_DISTANCE) {
+        for (index, &(hash, entry)) in keys.iter().enumerate() {
+            if let Some((coming, _)) = keys.get(index + PREFETCH_DISTANCE) {
                 prefetch(&contents.buckets[contents.bucket(*coming)]);
             }
             let bucket = contents.bucket(hash);
             let older = contents.buckets[bucket];
-            contents.links.push(Link { tag: hash as u32, batch: number, older });
+            contents.links.push(Link { tag: hash as u32, entry, older });
             contents.buckets[bucket] = contents.links.len() as u32;
         }
+        contents.links_so_far.push(contents.links.len() as u32);
         contents.bytes += batch.table.bytes;
         let before = contents.newest_so_far.last().copied().unwrap_or_default();
         contents.newest_so_far.push(before.max(batch.summary.newest));
@@ -110,32 +123,33 @@ impl Buffer {
             }
         };
         match hash {
-            Some(hash) => contents.batches_with(hash).for_each(offer),
+            Some(hash) => contents.batches_with(hash).map(|it| it.0).for_each(offer),
             None => (0..contents.batches.len()).rev().for_each(offer),
         }
     }
 
-    /// Looks for a key's newest version at or below `at`, in the batches with these numbers. `look_in` is given
-    /// batches, newest first, and says when the newest version so far was written. A busy row is in every
-    /// batch, and listing them all would cost more than the read, so this stops once no earlier one can do better.
-    pub fn search(
+    /// Raises `newest` to the first version in `part` that the batches with these numbers have. `part` lies within
+    /// one row, which has no tombstones. A busy row is in every batch, so this stops once no earlier one can do better.
+    pub fn find_head(
         &self,
         numbers: &Range<u64>,
         hash: u64,
-        at: Timestamp,
-        mut look_in: impl FnMut(&Run) -> Result<Option<Timestamp>>,
-    ) -> Result<()> {
-        let (contents, mut found) = (self.contents.read(), None);
-        for number in contents.batches_with(hash) {
-            if found >= Some(contents.newest_so_far[number]) {
+        part: &Span,
+        newest: &mut Option<Head>,
+    ) {
+        let contents = self.contents.read();
+        for (number, entry) in contents.batches_with(hash) {
+            let (run, written) = (&contents.batches[number], newest.as_ref().map(|it| it.written));
+            if written >= Some(contents.newest_so_far[number]) {
                 break;
             }
-            let batch = &contents.batches[number];
-            if numbers.contains(&(self.first + number as u64)) && batch.summary.oldest <= at {
-                found = look_in(batch)?;
+            if numbers.contains(&(self.first + number as u64))
+                && run.summary.oldest <= part.start.at
+            {
+                let head = run.table.batch().and_then(|batch| batch.head_in(part, entry));
+                *newest = head.filter(|it| written < Some(it.written)).or(newest.take());
             }
         }
-        Ok(())
     }
 
     /// Clears the place in `lacks` of each key that a batch may have, given the keys' hashes. It does
@@ -147,7 +161,7 @@ impl Buffer {
         first_links().for_each(prefetch);
         first_links().filter_map(|link| contents.link(link.older)).for_each(prefetch);
         for (hash, lacks) in hashes.iter().zip(lacks) {
-            *lacks &= contents.batches_with(*hash).next().is_none();
+            *lacks &= contents.links_with(*hash).next().is_none();
         }
     }
 }

@@ -21,6 +21,7 @@ use tally_types::{Span, Timestamp, testhooks::reached};
 
 use super::{
     Options,
+    batch_merge::BatchMerge,
     cursor::{Merge, Wanted},
     eviction::Eviction,
     layout::{Layout, Partition},
@@ -35,13 +36,13 @@ use crate::Result;
 const LARGE_TIER_FACTOR: usize = 3;
 
 /// Consecutive runs of one partition, oldest first, which are to be merged.
-pub struct Input {
-    pub span: Span,
-    pub runs: Vec<Arc<Run>>,
+struct Input {
+    span: Span,
+    runs: Vec<Arc<Run>>,
     /// Whether the partition has no older run, in which a tombstone could hide something.
-    pub is_oldest: bool,
+    is_oldest: bool,
     /// The checkpoint just before the runs, if they are to be sealed and there is one.
-    pub checkpoint: Option<Arc<Run>>,
+    checkpoint: Option<Arc<Run>>,
 }
 
 impl Input {
@@ -108,7 +109,7 @@ impl Compaction {
             let kind = task.inputs[0].runs[0].summary.kind;
             let mut roots = Vec::new();
             if task.merges {
-                roots.push(merge(&task.inputs, kind, tables.options, &mut table)?.0);
+                roots.push(merge(&task.inputs, kind, tables.options, &mut table)?);
             }
             if task.seals {
                 roots.push(checkpoint(&task.inputs, tables.options, &mut table)?);
@@ -140,19 +141,34 @@ impl Compaction {
     }
 }
 
-/// Writes one run with all the inputs' entries. Returns its root block, and the spans of the inputs
-/// that had any.
-pub fn merge(
-    inputs: &[Input],
-    kind: Kind,
-    options: Options,
-    table: &mut TableWriter,
-) -> Result<(u32, Vec<Span>)> {
-    let (mut run, mut used) = (RunWriter::new(kind, options), Vec::new());
+/// Stores one run with what some batches, newest first, have of each span. Also returns the spans of which
+/// they had anything.
+pub fn pack<'a>(
+    inputs: impl IntoIterator<Item = (&'a Span, Vec<Arc<Run>>)>,
+    tables: &Arc<Tables>,
+) -> Result<(Arc<Run>, Vec<Span>)> {
+    let (mut table, mut run) = (tables.create(), RunWriter::new(Kind::History, tables.options));
+    let (mut used, mut key) = (Vec::new(), Vec::new());
+    for (span, batches) in inputs {
+        let mut merge = BatchMerge::open(batches.iter().map(|it| &**it), span, Wanted::ALL);
+        used.extend(merge.fill().then(|| span.clone()));
+        while merge.fill() {
+            merge.read_slice(|entry| {
+                entry.key.unpack(&mut key);
+                run.add_packed(&key, entry, &mut table).map(|()| true)
+            })?;
+        }
+    }
+    let root = run.finish(&mut table)?;
+    Ok((Run::open(table.finish()?, root)?, used))
+}
+
+/// Writes one run with all the inputs' entries, and returns its root block.
+fn merge(inputs: &[Input], kind: Kind, options: Options, table: &mut TableWriter) -> Result<u32> {
+    let mut run = RunWriter::new(kind, options);
     for input in inputs {
         let runs = input.newest_first();
         let mut merge = Merge::open(&runs, &input.span, Wanted::ALL)?;
-        used.extend(merge.peek().map(|_| input.span.clone()));
         while let Some(entry) = merge.peek() {
             if !(input.is_oldest && entry.is_forgotten()) {
                 run.add_packed(entry.key(), &entry.packed(), table)?;
@@ -160,7 +176,7 @@ pub fn merge(
             merge.advance()?;
         }
     }
-    Ok((run.finish(table)?, used))
+    run.finish(table)
 }
 
 /// Writes each row's newest version, and returns the run's root block.
@@ -169,7 +185,7 @@ fn checkpoint(inputs: &[Input], options: Options, table: &mut TableWriter) -> Re
     for input in inputs {
         let mut runs = input.newest_first();
         runs.extend(input.checkpoint.clone());
-        let mut merge = Merge::open(&runs, &input.span, Wanted::versions_through(Timestamp::MAX))?;
+        let mut merge = Merge::open(&runs, &input.span, Wanted::heads_at(Timestamp::MAX))?;
         while let Some(newest) = merge.peek() {
             run.add_packed(newest.key(), &newest.packed().head(), table)?;
             merge.skip_row()?;

@@ -4,14 +4,17 @@ use std::{
     borrow::Cow,
     cmp::Ordering,
     collections::{BinaryHeap, binary_heap::PeekMut},
+    convert::Infallible,
     sync::Arc,
 };
 
+use bytes::Bytes;
 use tally_types::{Key, Position, Span, Timestamp};
 
 use super::{
+    batch_merge::BatchMerge,
     key_codec::STEM_RANK,
-    page::{Entry, PageReader},
+    page::{Entry, PageReader, PageWriter},
     run::{Index, Page, Run},
     table::Access,
     varint,
@@ -20,6 +23,9 @@ use crate::{Error, Result};
 
 /// How much of a key its rank holds.
 pub const RANK_BYTES: usize = size_of::<u128>();
+
+/// A page that is made of batches ends once it is this large.
+const BUFFERED_PAGE_BYTES: usize = 16 << 10;
 
 /// Which entries a cursor stops at.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +36,8 @@ pub struct Wanted {
     pub from: Timestamp,
     pub through: Timestamp,
     pub access: Access,
+    /// Whether a row's versions may be left out after the first that is wanted.
+    pub heads_only: bool,
 }
 
 impl Wanted {
@@ -39,11 +47,17 @@ impl Wanted {
         from: Timestamp::ZERO,
         through: Timestamp::MAX,
         access: Access::Scan,
+        heads_only: false,
     };
 
     /// The versions that a read at `at` could see.
     pub fn versions_through(at: Timestamp) -> Self {
         Self { records: false, through: at, ..Self::ALL }
+    }
+
+    /// The same, for a reader that [skips](Merge::skip_row) the rest of each row.
+    pub fn heads_at(at: Timestamp) -> Self {
+        Self { heads_only: true, ..Self::versions_through(at) }
     }
 
     /// Whether the run's span of time has any of them.
@@ -57,39 +71,55 @@ impl Wanted {
     }
 
     #[inline]
-    fn has(&self, entry: &PageReader) -> bool {
-        let kind = if entry.is_record() { self.records } else { self.versions };
-        kind && self.from <= entry.time() && entry.time() <= self.through
+    pub fn has(&self, is_record: bool, time: Timestamp) -> bool {
+        let kind = if is_record { self.records } else { self.versions };
+        kind && self.from <= time && time <= self.through
     }
 }
 
-/// Stands at an entry of one run.
+/// Stands at an entry of one stored run, or of some batches.
 pub struct Cursor<'a> {
     entry: PageReader,
-    run: &'a Run,
-    section: usize,
-    pages: Cow<'a, Arc<Index<Page>>>,
-    /// The page of that section to read once `entry`'s is used up.
-    next_page: usize,
-    start: &'a Position,
+    pages: Pages<'a>,
     end: &'a Position,
     end_rank: u128,
     wanted: Wanted,
 }
 
+/// Where a cursor gets its pages.
+enum Pages<'a> {
+    Stored(StoredPages<'a>),
+    /// They are made as they are read.
+    Buffered(Box<(BatchMerge<'a>, PageWriter)>),
+}
+
 impl<'a> Cursor<'a> {
     /// Goes to the first wanted entry in `span`, if there is one.
     pub fn open(run: &'a Run, span: &'a Span, wanted: Wanted) -> Result<Option<Box<Self>>> {
-        if run.sections.items.is_empty() || !wanted.may_be_in(run) {
+        if run.is_batch() {
+            return Self::over_batches([run], span, wanted);
+        } else if run.sections.items.is_empty() || !wanted.may_be_in(run) {
             return Ok(None);
         }
-        let section = run.sections.find(&span.start);
-        let pages = run.pages(section, wanted.access);
-        let pages = pages.inspect_err(|error| run.table.note_damage(error, &span.start))?;
-        let (entry, next_page) = (PageReader::default(), pages.find(&span.start));
-        let (start, end, end_rank) = (&span.start, &span.end, span.end.key.rank());
-        let mut cursor =
-            Box::new(Self { entry, run, section, pages, next_page, start, end, end_rank, wanted });
+        Self::over(Pages::Stored(StoredPages::open(run, span, wanted)?), span, wanted)
+    }
+
+    /// The same, for batches that are listed newest first.
+    fn over_batches(
+        batches: impl IntoIterator<Item = &'a Run>,
+        span: &'a Span,
+        wanted: Wanted,
+    ) -> Result<Option<Box<Self>>> {
+        let mut merge = BatchMerge::open(batches, span, wanted);
+        if !merge.fill() {
+            return Ok(None);
+        }
+        Self::over(Pages::Buffered((merge, PageWriter::default()).into()), span, wanted)
+    }
+
+    fn over(pages: Pages<'a>, span: &'a Span, wanted: Wanted) -> Result<Option<Box<Self>>> {
+        let (entry, end, end_rank) = (PageReader::default(), &span.end, span.end.key.rank());
+        let mut cursor = Box::new(Self { entry, pages, end, end_rank, wanted });
         Ok(cursor.advance_to(&span.start)?.then_some(cursor))
     }
 
@@ -112,7 +142,9 @@ impl<'a> Cursor<'a> {
                     return Ok(false);
                 }
             }
-            if self.entry.stem_rank() >= stem && self.wanted.has(&self.entry) {
+            if self.entry.stem_rank() >= stem
+                && self.wanted.has(self.entry.is_record(), self.entry.time())
+            {
                 self.entry.unpack_key();
                 let (entry, end) = (&self.entry, self.end);
                 return Ok(
@@ -143,42 +175,88 @@ impl<'a> Cursor<'a> {
             return Ok(true);
         }
         let target = Position::of(Key::concat(&[key, &[0]]));
-        if self.pages.items.get(self.next_page).is_none_or(|next| next.first <= target) {
-            let section = self.run.sections.find(&target);
-            if section > self.section {
-                self.enter(section)?;
-            }
-            let page = self.pages.find(&target);
-            if page >= self.next_page {
-                self.next_page = page;
-                self.entry.open(Default::default());
-            }
+        if let Pages::Stored(pages) = &mut self.pages
+            && pages.skip_to(&target)?
+        {
+            self.entry.open(Bytes::new());
         }
         self.advance_to(&target)
     }
 
     /// Opens the next page that may have a wanted entry, if the span has one.
     fn turn_page(&mut self) -> Result<bool> {
+        let page = match &mut self.pages {
+            Pages::Stored(pages) => pages.next()?,
+            Pages::Buffered(buffered) => {
+                let (merge, page) = &mut **buffered;
+                if !merge.fill() {
+                    return Ok(false);
+                }
+                let Ok(()) = merge.read_slice(|entry| {
+                    page.add_packed(entry);
+                    Ok::<_, Infallible>(page.bytes() < BUFFERED_PAGE_BYTES)
+                });
+                Some(page.finish())
+            }
+        };
+        Ok(page.map(|page| self.entry.open(page)).is_some())
+    }
+}
+
+/// The pages of a stored run that may have wanted entries in a span.
+struct StoredPages<'a> {
+    run: &'a Run,
+    span: &'a Span,
+    wanted: Wanted,
+    section: usize,
+    pages: Cow<'a, Arc<Index<Page>>>,
+    /// The page of that section to read next.
+    next_page: usize,
+}
+
+impl<'a> StoredPages<'a> {
+    fn open(run: &'a Run, span: &'a Span, wanted: Wanted) -> Result<Self> {
+        let section = run.sections.find(&span.start);
+        let pages = run.pages(section, wanted.access);
+        let pages = pages.inspect_err(|error| run.table.note_damage(error, &span.start))?;
+        Ok(Self { run, span, wanted, section, next_page: pages.find(&span.start), pages })
+    }
+
+    fn next(&mut self) -> Result<Option<Bytes>> {
         loop {
             let Some(page) = self.pages.items.get(self.next_page) else {
                 let next = self.run.sections.items.get(self.section + 1);
-                if next.is_none_or(|next| next.first >= *self.end) {
-                    return Ok(false);
+                if next.is_none_or(|next| next.first >= self.span.end) {
+                    return Ok(None);
                 }
                 self.enter(self.section + 1)?;
                 continue;
             };
-            if page.first >= *self.end {
-                return Ok(false);
+            if page.first >= self.span.end {
+                return Ok(None);
             }
             self.next_page += 1;
             if self.wanted.may_be_on(page) {
                 let block = self.run.table.read(page.block, self.wanted.access);
-                let block = block.inspect_err(|error| self.note_damage(error, &page.first))?;
-                self.entry.open(block);
-                return Ok(true);
+                return block.inspect_err(|error| self.note_damage(error, &page.first)).map(Some);
             }
         }
+    }
+
+    /// Makes the page with `target` the next, unless that is the last one read. Returns whether it did.
+    #[inline]
+    fn skip_to(&mut self, target: &Position) -> Result<bool> {
+        if self.pages.items.get(self.next_page).is_some_and(|next| next.first > *target) {
+            return Ok(false);
+        }
+        let section = self.run.sections.find(target);
+        if section > self.section {
+            self.enter(section)?;
+        }
+        let page = self.pages.find(target);
+        let is_ahead = page >= self.next_page;
+        self.next_page = self.next_page.max(page);
+        Ok(is_ahead)
     }
 
     fn enter(&mut self, section: usize) -> Result<()> {
@@ -191,8 +269,8 @@ impl<'a> Cursor<'a> {
 
     /// Takes the error of a block that begins at `first`, and notes a position within the span.
     fn note_damage(&self, error: &Error, first: &Position) {
-        let is_inside = self.start <= first && first < self.end;
-        self.run.table.note_damage(error, if is_inside { first } else { self.start });
+        let noted = if self.span.contains(first) { first } else { &self.span.start };
+        self.run.table.note_damage(error, noted);
     }
 }
 
@@ -261,8 +339,12 @@ impl<'a> Merge<'a> {
     /// Merges `runs`, which are listed newest first.
     pub fn open(runs: &'a [Arc<Run>], span: &'a Span, wanted: Wanted) -> Result<Self> {
         let mut merge = Self::default();
-        for (age, run) in runs.iter().enumerate() {
-            merge.add(age, Cursor::open(run, span, wanted)?);
+        for (age, alike) in runs.chunk_by(|a, b| a.is_batch() && b.is_batch()).enumerate() {
+            let cursor = match alike {
+                [run] => Cursor::open(run, span, wanted)?,
+                batches => Cursor::over_batches(batches.iter().map(|it| &**it), span, wanted)?,
+            };
+            merge.add(age, cursor);
         }
         Ok(merge)
     }

@@ -13,6 +13,8 @@
 //! or other hexadecimal text takes four bits a digit, and leaves out the start that it shares with
 //! the previous name (front coding).
 
+use std::{cmp::Ordering, mem};
+
 use tally_types::{Key, rank};
 
 use super::varint;
@@ -52,33 +54,65 @@ fn stem(key: &[u8]) -> [u8; STEM] {
     })
 }
 
-/// All of a key but its owner and its packed name.
+/// All of a key but its owner and its packed name. It is one word, so that it moves in a register: the form,
+/// and below that the *frame*, which is the stem's first byte, its last, and its length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Shape {
-    /// The stem's first byte, its last, and its length.
-    frame: [u8; 3],
-    form: u64,
-}
+pub struct Shape(u64);
 
 impl Shape {
+    const FRAME_BITS: u32 = 24;
+
+    #[inline]
+    fn new([first, last, length]: [u8; 3], form: u64) -> Self {
+        Self(form << Self::FRAME_BITS | u64::from(u32::from_le_bytes([first, last, length, 0])))
+    }
+
+    #[inline]
+    fn frame(self) -> [u8; 3] {
+        [self.0 as u8, (self.0 >> 8) as u8, (self.0 >> 16) as u8]
+    }
+
+    #[inline]
+    fn form(self) -> u64 {
+        self.0 >> Self::FRAME_BITS
+    }
+
+    /// The length of a key with this shape.
+    #[inline]
+    pub fn key_bytes(self) -> usize {
+        usize::from(self.frame()[2]) + (self.form() / 4) as usize
+    }
+
+    /// The length of its packed name.
+    #[inline]
+    pub fn name_bytes(self) -> usize {
+        let length = (self.form() / 4) as usize;
+        match self.form() % 4 {
+            RAW => length,
+            HEX => length.div_ceil(2),
+            _ => 16,
+        }
+    }
+
     /// The rank of the stem of the key with this shape and owner.
     #[inline]
     pub fn stem_rank(self, owner: u64) -> u128 {
-        u128::from(self.frame[0]) << 120 | u128::from(owner) << 56 | u128::from(self.frame[1]) << 48
+        let [first, last, _] = self.frame().map(u128::from);
+        first << 120 | u128::from(owner) << 56 | last << 48
     }
 
     /// Puts the key with this shape, owner and packed name in `key`, and returns its rank.
     #[inline]
     fn unpack(self, owner: u64, packed: &[u8], key: &mut Vec<u8>) -> u128 {
-        let (stem, length) = (self.stem_rank(owner), self.frame[2]);
+        let (stem, length) = (self.stem_rank(owner), self.frame()[2]);
         key.clear();
         key.extend_from_slice(&stem.to_be_bytes());
         key.truncate(length.into());
-        if self.form == RAW && usize::from(length) == STEM {
+        if self.form() == RAW && usize::from(length) == STEM {
             return stem;
         }
-        let end = key.len() + (self.form / 4) as usize;
-        match self.form % 4 {
+        let end = key.len() + (self.form() / 4) as usize;
+        match self.form() % 4 {
             RAW => key.extend_from_slice(packed),
             HEX => unpack_digits(packed, key),
             _ => {
@@ -125,13 +159,49 @@ impl<'a> PackedKey<&'a [u8]> {
         let stem = stem(key);
         let frame = [stem[0], stem[STEM - 1], key.len().min(STEM) as u8];
         let form = pack(name(key), buffer);
-        Self { owner: owner(key), shape: Shape { frame, form }, name: buffer }
+        Self { owner: owner(key), shape: Shape::new(frame, form), name: buffer }
     }
 
     /// Spells the key out in `key`, and returns its rank.
     #[inline]
     pub fn unpack(self, key: &mut Vec<u8>) -> u128 {
         self.shape.unpack(self.owner, self.name, key)
+    }
+
+    /// The key's rank, without spelling it out.
+    #[inline(always)]
+    pub fn rank(self) -> u128 {
+        /// How much of the name a rank has.
+        const RANKED: usize = size_of::<u128>() - STEM;
+        let (stem, form) = (self.shape.stem_rank(self.owner), self.shape.form());
+        if form == RAW {
+            return stem;
+        } else if form % 4 == RAW {
+            return stem | rank(self.name) >> (8 * STEM);
+        }
+        let first = self.name.first_chunk().copied();
+        let first = first.unwrap_or_else(|| ((rank(self.name) >> 96) as u32).to_be_bytes());
+        let lacking = 8 * RANKED.saturating_sub((form / 4) as usize);
+        stem | u128::from(
+            u64::from_be_bytes(digits(first)) >> (8 * (8 - RANKED)) >> lacking << lacking,
+        )
+    }
+
+    /// Compares keys that have the same rank.
+    #[inline]
+    pub fn cmp_same_rank(self, other: Self) -> Ordering {
+        let lengths = [self, other].map(|key| key.shape.key_bytes());
+        if lengths[0].min(lengths[1]) <= size_of::<u128>() {
+            return lengths[0].cmp(&lengths[1]);
+        }
+        // Packing keeps the order of digits, and pads an odd number of them with the lowest.
+        if self.shape.form() % 4 == other.shape.form() % 4 {
+            return self.name.cmp(other.name).then(lengths[0].cmp(&lengths[1]));
+        }
+        let [mut own, mut others] = [Vec::new(), Vec::new()];
+        self.unpack(&mut own);
+        other.unpack(&mut others);
+        own.cmp(&others)
     }
 }
 
@@ -161,17 +231,20 @@ impl KeyCodec {
     /// Appends `key`, but for its owner. Returns the flags that [`Self::read`] needs.
     #[inline]
     pub fn write(&mut self, key: PackedKey<&[u8]>, out: &mut Vec<u8>) -> u64 {
-        let (mut flags, Shape { frame, form }) = (0, key.shape);
-        if frame != self.shape.frame {
-            (self.shape.frame, flags) = (frame, FRAME);
-            out.extend_from_slice(&frame);
+        let (before, mut flags) = (mem::replace(&mut self.shape, key.shape), 0);
+        if key.shape != before {
+            if key.shape.frame() != before.frame() {
+                flags = FRAME;
+                out.extend_from_slice(&key.shape.frame());
+            }
+            if key.shape.form() != before.form() {
+                flags |= FORM;
+                varint::put(out, key.shape.form());
+            }
         }
-        if form == RAW && self.shape.form == RAW {
+        if key.shape.form() == RAW {
+            self.packed.clear();
             return flags;
-        }
-        if form != self.shape.form {
-            (self.shape.form, flags) = (form, flags | FORM);
-            varint::put(out, form);
         }
         let mut shared = key.name.iter().zip(&self.packed).take_while(|(a, b)| a == b).count();
         if shared > 1 {
@@ -190,7 +263,7 @@ impl KeyCodec {
     #[inline(always)]
     pub fn read(&mut self, flags: u64, bytes: &mut &[u8]) -> Option<()> {
         // A row's key is nearly always a stem alone.
-        if flags & (FRAME | FORM) == 0 && self.shape.form == RAW {
+        if flags & (FRAME | FORM) == 0 && self.shape.form() == RAW {
             return Some(());
         }
         self.read_name(flags, bytes)
@@ -198,25 +271,30 @@ impl KeyCodec {
 
     #[inline]
     fn read_name(&mut self, flags: u64, bytes: &mut &[u8]) -> Option<()> {
-        if flags & FRAME != 0 {
-            self.shape.frame = bytes.split_off(..3)?.try_into().ok()?;
-        }
-        if flags & FORM != 0 {
-            self.shape.form = varint::take(bytes)?;
+        if flags & (FRAME | FORM) != 0 {
+            self.read_shape(flags, bytes)?;
         }
         let shared = if flags & SHARED != 0 { varint::take(bytes)? as usize } else { 0 };
-        let length = match (self.shape.form / 4, self.shape.form % 4) {
-            (length, RAW) => length as usize,
-            (length, HEX) => length.div_ceil(2) as usize,
-            (36, UUID) => 16,
-            _ => return None,
-        };
-        if shared > self.packed.len() || usize::from(self.shape.frame[2]) > STEM {
+        if shared > self.packed.len() {
             return None;
         }
+        let length = self.shape.name_bytes();
         self.packed.truncate(shared);
         varint::put_bytes(&mut self.packed, bytes.split_off(..length.checked_sub(shared)?)?);
         Some(())
+    }
+
+    fn read_shape(&mut self, flags: u64, bytes: &mut &[u8]) -> Option<()> {
+        let (mut frame, mut form) = (self.shape.frame(), self.shape.form());
+        if flags & FRAME != 0 {
+            frame = bytes.split_off(..3)?.try_into().ok()?;
+        }
+        if flags & FORM != 0 {
+            form = varint::take(bytes)?;
+        }
+        self.shape = Shape::new(frame, form);
+        let is_packing = form % 4 <= HEX || form == 36 * 4 + UUID;
+        (self.shape.form() == form && is_packing && usize::from(frame[2]) <= STEM).then_some(())
     }
 }
 

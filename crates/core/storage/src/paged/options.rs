@@ -9,7 +9,7 @@ pub struct Options {
     /// Seeds the hash of keys in a new store. Clients must not know it, or they could choose ids
     /// that collide, and so slow look-ups down.
     pub hash_seed: u64,
-    /// The write buffer is full once its pages take this much.
+    /// The write buffer is full once its batches take this much.
     pub buffer_bytes: usize,
     /// It is also full with this many batches, since a scan has to seek in each.
     pub buffer_batches: usize,
@@ -88,13 +88,13 @@ impl Options {
         sorted_ids: 16,
     };
 
-    /// The settings for a server, which take about three quarters of `memory_bytes`. The rest is
+    /// The settings for a server, which take about seven eighths of `memory_bytes`. The rest is
     /// for the store's cache.
     pub const fn with_memory(memory_bytes: usize, hash_seed: u64) -> Self {
         Self {
             hash_seed,
             // One buffer fills while another is flushed, and each has an index.
-            buffer_bytes: memory_bytes / 8,
+            buffer_bytes: memory_bytes / 16 * 3,
             buffer_batches: 2048,
             resident_bytes: memory_bytes / 8 * 3,
             loads_before_heads: 16,

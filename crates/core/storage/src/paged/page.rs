@@ -146,6 +146,12 @@ impl<'a> Entry<'a> {
     }
 }
 
+/// Whether two rows differ in nothing but their totals.
+#[inline(always)]
+pub fn is_alike(a: &Row, Row { value, total: _, minimum, reserved }: &Row) -> bool {
+    a.minimum == *minimum && a.value == *value && a.reserved == *reserved
+}
+
 /// What the entries so far have said. The writer and the reader keep it alike.
 #[derive(Debug)]
 struct Context {
@@ -345,8 +351,7 @@ impl Encoder {
             flags |= NEW_TOTAL;
             varint::put_signed(out, total);
         }
-        context.row.total = row.total;
-        if row.bytes() > MAX_SHARED_ROW_BYTES || *row != context.row {
+        if row.bytes() > MAX_SHARED_ROW_BYTES || !is_alike(row, &context.row) {
             (context.row, flags) = (Row { total: 0, ..row.clone() }, flags | NEW_ROW);
             wire::append(&context.row, out);
         }

@@ -18,10 +18,10 @@ use tally_types::{Span, Timestamp, testhooks::reached};
 
 use super::{
     catalog::Catalog,
-    compaction::{self, Input},
+    compaction,
     cursor::{Merge, Wanted},
     layout::{Layout, Partition},
-    run::{Kind, Run},
+    run::Run,
     table::Tables,
     view::View,
 };
@@ -89,13 +89,10 @@ impl Cleared {
         tables: &Arc<Tables>,
     ) -> Result<Retained> {
         let old_enough = self.runs.iter().filter(|run| run.summary.oldest <= through).cloned();
-        let (batches, mut runs): (Vec<_>, Vec<_>) = old_enough.partition(|it| it.table.id() == 0);
+        let (mut batches, mut runs): (Vec<_>, Vec<_>) = old_enough.partition(|it| it.is_batch());
         if !batches.is_empty() {
-            let span = self.span.clone();
-            let input = Input { span, runs: batches, is_oldest: false, checkpoint: None };
-            let mut table = tables.create();
-            let (root, _) = compaction::merge(&[input], Kind::History, tables.options, &mut table)?;
-            runs.push(Run::open(table.finish()?, root)?);
+            batches.reverse();
+            runs.push(compaction::pack([(&self.span, batches)], tables)?.0);
         }
         reached("cleared history retained");
         Ok(Retained::new(self.span.clone(), runs, awaited, tables))

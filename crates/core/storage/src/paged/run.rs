@@ -26,6 +26,7 @@ use tally_types::{
 use super::{
     Options,
     archived::ArchivedBlocks,
+    batch::Batch,
     extent::Extent,
     filter::Filter,
     heads::Heads,
@@ -42,7 +43,8 @@ pub const MISSING_BLOCK: u32 = u32::MAX;
 /// What a run is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
-    /// One batch of writes, in memory. The write buffer's index stands in for its filters.
+    /// One [batch](super::batch) of writes, in memory. It has no sections, and the write buffer's index
+    /// stands in for its filters.
     Batch,
     /// Versions and records, in the store.
     History,
@@ -159,6 +161,21 @@ pub struct Summary {
     pub forgotten_bytes: u64,
 }
 
+/// That of an empty batch.
+impl Default for Summary {
+    fn default() -> Self {
+        let (oldest, newest) = (Timestamp::MAX, Timestamp::ZERO);
+        Self { kind: Kind::Batch, oldest, newest, highest_id: 0, forgotten_bytes: 0 }
+    }
+}
+
+impl Summary {
+    #[inline]
+    pub fn note_time(&mut self, time: Timestamp) {
+        (self.oldest, self.newest) = (self.oldest.min(time), self.newest.max(time));
+    }
+}
+
 /// A sorted run.
 pub struct Run {
     pub summary: Summary,
@@ -177,6 +194,11 @@ impl Run {
     fn new(summary: Summary, sections: Vec<Section>, table: Arc<Table>, root_block: u32) -> Self {
         let (level, probes, extent) = Default::default();
         Self { summary, sections: Index::new(sections), table, root_block, level, probes, extent }
+    }
+
+    /// Only the span of time in its summary counts.
+    pub fn of_batch(batch: Batch, summary: Summary) -> Arc<Self> {
+        Arc::new(Self::new(summary, Vec::new(), Table::of_batch(batch), 0))
     }
 
     pub fn open(table: Arc<Table>, root_block: u32) -> Result<Arc<Self>> {
@@ -240,6 +262,10 @@ impl Run {
         self.summary.kind == Kind::Checkpoint
     }
 
+    pub fn is_batch(&self) -> bool {
+        self.summary.kind == Kind::Batch
+    }
+
     /// What tells this stored run from all others.
     pub fn id(&self) -> (u64, u32) {
         (self.table.id(), self.root_block)
@@ -268,7 +294,7 @@ impl Run {
 
     /// Whether the run may have a version of the row at or after `from`. `hash` is of its key.
     pub fn may_have_row(&self, from: &Position, hash: u64) -> Result<bool> {
-        Ok(!self.sections_for_row(from, hash)?.is_empty())
+        Ok(self.is_batch() || !self.sections_for_row(from, hash)?.is_empty())
     }
 
     /// The sections in which the first such version may be. There are at most two.
@@ -418,13 +444,11 @@ pub struct RunWriter {
 
 impl RunWriter {
     pub fn new(kind: Kind, mut options: Options) -> Self {
-        // A scan seeks in every batch, and most loads of a row end in a checkpoint, whose entries
-        // are small. Each decodes half a page.
-        if kind != Kind::History {
+        // A load of a row that ends in a checkpoint decodes half a page, and its entries are small.
+        if kind == Kind::Checkpoint {
             options.page_bytes /= 4;
         }
-        let (oldest, newest) = (Timestamp::MAX, Timestamp::ZERO);
-        let summary = Summary { kind, oldest, newest, highest_id: 0, forgotten_bytes: 0 };
+        let summary = Summary { kind, ..Summary::default() };
         let (sections, pages, page, packer, hashes) = Default::default();
         Self { options, summary, sections, pages, page, packer, hashes, highest_id: 0 }
     }
@@ -452,8 +476,7 @@ impl RunWriter {
         }
         let (page, summary) = (self.pages.last_mut().expect("one is open"), &mut self.summary);
         page.oldest_version = page.oldest_version.min(entry.at());
-        summary.oldest = summary.oldest.min(entry.time);
-        summary.newest = summary.newest.max(entry.time);
+        summary.note_time(entry.time);
         match entry.body {
             Body::Record { .. } => self.highest_id = self.highest_id.max(rank(name(key))),
             Body::Forgotten { bytes } => summary.forgotten_bytes += bytes,

@@ -143,7 +143,7 @@ impl View {
             let end =
                 self.add_archived_as_of((partition, &part), at, &mut archived_pages, &mut runs)?;
             let whole_rows = Span { end: Position::of(end.key.clone()), ..part };
-            let mut merge = Merge::open(&runs, &whole_rows, Wanted::versions_through(at))?;
+            let mut merge = Merge::open(&runs, &whole_rows, Wanted::heads_at(at))?;
             while let Some(newest) = merge.skip_forgotten()?.peek() {
                 if is_done(rows) {
                     return Ok(Some(Position::of(Key::new(newest.key()))));
@@ -343,6 +343,7 @@ pub fn walk_runs(
 /// Adds the positions at which the run's pages begin within `span`, each with the page's size. If
 /// there are many, most stand for whole sections.
 fn weigh(run: &Run, span: &Span, weights: &mut Vec<(Position, u64)>) -> Result<()> {
+    run.table.batch().inspect(|batch| batch.weigh(span, weights));
     let sections = run.sections.overlapping(span);
     for index in sections.clone() {
         let is_inner = index > sections.start && index + 1 < sections.end;

@@ -1,4 +1,4 @@
-//! Tables: immutable lists of blocks, in a [`BlockStore`], in memory or in the archive.
+//! Tables: immutable lists of blocks, in a [`BlockStore`] or in the archive. A batch in memory has one too.
 
 use std::{
     borrow::Cow,
@@ -16,6 +16,7 @@ use tally_types::Position;
 use super::{
     Options,
     archived::ArchivedBlocks,
+    batch::Batch,
     damage::Damage,
     resident::{Memory, Slot},
 };
@@ -84,11 +85,13 @@ impl Tables {
     pub fn create_shared(self: &Arc<Self>, count: u8) -> impl Iterator<Item = TableWriter> {
         let stored = Arc::new(self.stored(self.next_id.fetch_add(1, Relaxed)));
         (0..count).map(move |number| TableWriter {
-            stored: Some(Arc::clone(&stored)),
+            stored: Arc::clone(&stored),
             first_pending: u32::MAX / u32::from(count) * u32::from(number),
             // Each is half full on average.
             append_bytes: self.options.append_bytes / usize::from(count.div_ceil(2)),
-            ..TableWriter::default()
+            pending: Vec::new(),
+            pending_bytes: 0,
+            page_bytes: 0,
         })
     }
 
@@ -121,7 +124,8 @@ impl Drop for Stored {
 }
 
 enum Blocks {
-    Memory(Vec<Bytes>),
+    /// It has no blocks.
+    Batch(Box<Batch>),
     Stored(Stored),
     Archived(ArchivedBlocks),
 }
@@ -138,17 +142,26 @@ impl Table {
         Arc::new(Self { blocks: Blocks::Archived(blocks), bytes: 0 })
     }
 
+    pub fn of_batch(batch: Batch) -> Arc<Self> {
+        Arc::new(Self { bytes: batch.bytes() as u64, blocks: Blocks::Batch(batch.into()) })
+    }
+
+    #[inline]
+    pub fn batch(&self) -> Option<&Batch> {
+        if let Blocks::Batch(batch) = &self.blocks { Some(batch) } else { None }
+    }
+
     /// Its id in the store; zero if it is elsewhere.
     pub fn id(&self) -> u64 {
         match &self.blocks {
-            Blocks::Memory(_) | Blocks::Archived(_) => 0,
+            Blocks::Batch(_) | Blocks::Archived(_) => 0,
             Blocks::Stored(stored) => stored.id,
         }
     }
 
     pub fn read(&self, block: u32, access: Access) -> Result<Bytes> {
         match &self.blocks {
-            Blocks::Memory(blocks) => Ok(blocks[block as usize].clone()),
+            Blocks::Batch(_) => unreachable!("a batch has no sections"),
             Blocks::Stored(stored) => stored.tables.store.read(stored.id, block, access),
             Blocks::Archived(blocks) => blocks.read(block),
         }
@@ -199,10 +212,9 @@ impl Table {
     }
 }
 
-/// A table in the making. The default stays in memory.
-#[derive(Default)]
+/// A table in the making.
 pub struct TableWriter {
-    stored: Option<Arc<Stored>>,
+    stored: Arc<Stored>,
     /// The store is given blocks once this many bytes are pending.
     append_bytes: usize,
     /// The number of the first block that the store has yet to be given.
@@ -233,21 +245,16 @@ impl TableWriter {
 
     pub fn finish(mut self) -> Result<Arc<Table>> {
         self.append_pending()?;
-        let blocks = match self.stored {
-            None => Blocks::Memory(self.pending),
-            Some(stored) => {
-                Blocks::Stored(Arc::into_inner(stored).expect("its writers were joined"))
-            }
-        };
-        Ok(Arc::new(Table { blocks, bytes: self.page_bytes }))
+        let stored = Arc::into_inner(self.stored).expect("its writers were joined");
+        Ok(Arc::new(Table { blocks: Blocks::Stored(stored), bytes: self.page_bytes }))
     }
 
     fn append_pending(&mut self) -> Result<()> {
-        let Some(stored) = self.stored.as_ref().filter(|_| !self.pending.is_empty()) else {
+        if self.pending.is_empty() {
             return Ok(());
-        };
+        }
         let (first, blocks) = (self.first_pending, mem::take(&mut self.pending));
         (self.first_pending, self.pending_bytes) = (first + blocks.len() as u32, 0);
-        stored.tables.store.append(stored.id, first, blocks)
+        self.stored.tables.store.append(self.stored.id, first, blocks)
     }
 }

@@ -226,7 +226,7 @@ impl View {
         let mut last_row = None::<Vec<u8>>;
         for (partition, part) in self.layout.within(&rows).filter(|it| !it.0.is_collected()) {
             let runs = self.runs_as_of(partition, None, slice.through);
-            let mut merge = Merge::open(&runs, &part, Wanted::versions_through(slice.through))?;
+            let mut merge = Merge::open(&runs, &part, Wanted::heads_at(slice.through))?;
             while let Some(newest) = merge.peek() {
                 // A row that lies in several partitions has its newest version in the first.
                 if last_row.as_deref() != Some(newest.key()) {

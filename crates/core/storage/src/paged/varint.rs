@@ -10,10 +10,22 @@ pub fn put(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
-/// Appends `value` in zigzag encoding, which keeps small negative numbers short too.
+/// Zigzag encoding, which keeps small negative numbers short too.
+#[inline]
+pub fn zigzag(value: i64) -> u64 {
+    (value << 1 ^ value >> 63) as u64
+}
+
+/// The inverse of [`zigzag`].
+#[inline]
+pub fn signed(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
+/// Appends `value` in zigzag encoding.
 #[inline]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
-    put(out, (value << 1 ^ value >> 63) as u64);
+    put(out, zigzag(value));
 }
 
 /// Appends `bytes`. A short string takes two copies of fixed size, which overlap, and no call.
@@ -67,5 +79,5 @@ fn take_bytewise(bytes: &mut &[u8]) -> Option<u64> {
 /// Reads what [`put_signed`] wrote, and moves past it.
 #[inline]
 pub fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
-    take(bytes).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+    take(bytes).map(signed)
 }

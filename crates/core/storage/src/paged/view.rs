@@ -15,7 +15,7 @@ use super::{
     table::Access,
 };
 use crate::{
-    Archive, Change, Error, Result,
+    Archive, Change, Result,
     summary::{PAGE_BYTES, first_page},
 };
 
@@ -195,27 +195,19 @@ impl View {
         hash: u64,
         at: Timestamp,
     ) -> Result<Option<Head>> {
-        let mut newest = None::<Head>;
-        let mut look_in = |run: &Run| {
-            if newest.as_ref().is_none_or(|it| it.written < run.summary.newest)
-                && let Some(head) = self.head_in(run, part, hash)?
-                && newest.as_ref().is_none_or(|it| it.written < head.written)
-            {
-                newest = Some(head);
-            }
-            Ok::<_, Error>(newest.as_ref().map(|it| it.written))
-        };
-        let numbers = partition.first_batch..self.next_batch;
-        for buffer in self.buffers.iter().rev() {
-            buffer.search(&numbers, hash, part.start.at, &mut look_in)?;
-        }
+        let (numbers, mut newest) = (partition.first_batch..self.next_batch, None);
+        self.buffers.iter().rev().for_each(|it| it.find_head(&numbers, hash, part, &mut newest));
         for run in Self::runs_for_row(partition, part, at) {
-            look_in(run)?;
+            let written = newest.as_ref().map(|it| it.written);
+            if written < Some(run.summary.newest) {
+                let head = self.head_in(run, part, hash)?;
+                newest = head.filter(|it| written < Some(it.written)).or(newest);
+            }
         }
         Ok(newest)
     }
 
-    /// The first version that a run with no tombstones has in `part`.
+    /// The first version that a stored run with no tombstones has in `part`.
     #[inline]
     fn head_in(&self, run: &Run, part: &Span, hash: u64) -> Result<Option<Head>> {
         let Position { key, at } = &part.start;

@@ -1,0 +1,139 @@
+//! Reading many batches of the write buffer at once, in order of position.
+//!
+//! A heap would cost several mispredicted branches for each entry, and go from one batch's memory to another's all the
+//! time. So this takes a *slice* of the key space at a time: a few entries from each batch, which it sorts in the
+//! processor's cache. The first slices are short, for reads that need only a few entries.
+
+use std::ops::Range;
+
+use tally_types::{Span, is_collected, prefetch};
+
+use super::{
+    batch::Batch,
+    cursor::Wanted,
+    page::Packed,
+    run::Run,
+    sorter::{Order, Spot},
+};
+
+/// The first slice takes up to so many entries of each batch, and no slice more than so many.
+const MIN_QUOTA: usize = 4;
+const MAX_QUOTA: usize = 1024;
+/// The quota grows until a slice has about this many entries.
+const SLICE_ENTRIES: usize = 1024;
+/// A batch is fetched this far ahead, since the processor cannot follow hundreds at once.
+const PREFETCH_BYTES: usize = 512;
+
+/// What is left to read of one batch.
+struct Source<'a> {
+    batch: &'a Batch,
+    next: usize,
+    end: usize,
+    /// The rank of the next entry.
+    rank: u128,
+}
+
+/// Where several batches have an entry at one position, only the newest batch's is seen.
+pub struct BatchMerge<'a> {
+    /// Newest first.
+    sources: Vec<Source<'a>>,
+    wanted: Wanted,
+    quota: usize,
+    /// The entries of the present slice, each as its batch and its place there.
+    entries: Vec<(&'a Batch, usize)>,
+    order: Order,
+    /// How many of them have been read.
+    read: usize,
+}
+
+impl<'a> BatchMerge<'a> {
+    /// Merges `runs`, which are all batches, and are listed newest first.
+    pub fn open(runs: impl IntoIterator<Item = &'a Run>, span: &Span, wanted: Wanted) -> Self {
+        let names = &mut Default::default();
+        let bounds = Spot::bounds(span, names);
+        let source = |run: &'a Run| {
+            let batch = run.table.batch().expect("only batches are merged so");
+            let Range { start: next, end } = batch.between(&bounds);
+            (next < end).then(|| Source { batch, next, end, rank: batch.spot(next).rank })
+        };
+        let sources =
+            runs.into_iter().filter(|run| wanted.may_be_in(run)).filter_map(source).collect();
+        let (entries, order) = Default::default();
+        Self { sources, wanted, quota: MIN_QUOTA, entries, order, read: 0 }
+    }
+
+    /// Gives `take` what is left of the present slice, for as long as it wants more.
+    #[inline(always)]
+    pub fn read_slice<E>(
+        &mut self,
+        mut take: impl FnMut(&Packed) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        while let Some(number) = self.order.get(self.read) {
+            let (batch, index) = self.entries[number];
+            self.read += 1;
+            if !take(&batch.entry(index))? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes sure that the present slice has an entry left, unless there are no more.
+    pub fn fill(&mut self) -> bool {
+        while self.order.get(self.read).is_none() && !self.sources.is_empty() {
+            self.take_slice();
+        }
+        self.order.get(self.read).is_some()
+    }
+
+    /// The lowest position that lies a quota ahead in some batch.
+    fn end_of_slice(&self) -> Option<Spot<'a>> {
+        let mut end = None::<Spot>;
+        for source in self.sources.iter().filter(|it| it.next + self.quota < it.end) {
+            if end.is_none_or(|end| source.rank <= end.rank) {
+                let ahead = source.batch.spot(source.next + self.quota);
+                end = Some(end.map_or(ahead, |end| end.min(ahead)));
+            }
+        }
+        end
+    }
+
+    fn take_slice(&mut self) {
+        let (end, mut passed) = (self.end_of_slice(), 0);
+        let Self { sources, wanted, entries, order, .. } = self;
+        entries.clear();
+        order.clear();
+        for source in sources.iter_mut().filter(|it| end.is_none_or(|end| it.rank <= end.rank)) {
+            let (batch, first, mut head) = (source.batch, source.next, None::<Spot>);
+            while source.next < source.end {
+                let bytes = batch.bytes_from(source.next);
+                bytes.get(PREFETCH_BYTES).into_iter().for_each(prefetch);
+                let (spot, time) = batch.shared.read_spot(bytes);
+                if end.as_ref().is_some_and(|end| end.rank <= spot.rank && *end <= spot) {
+                    source.rank = spot.rank;
+                    break;
+                }
+                if wanted.has(spot.is_record(), time)
+                    && !head.is_some_and(|it| it.has_key_of(&spot))
+                {
+                    order.add(&spot);
+                    entries.push((batch, source.next));
+                    // A tombstone may hide the newest version of a collected row.
+                    if wanted.heads_only && !is_collected(&spot.rank.to_be_bytes()) {
+                        head = Some(spot);
+                    }
+                }
+                source.next += 1;
+            }
+            passed += source.next - first;
+        }
+        sources.retain(|source| source.next < source.end);
+        order.sort(0..entries.len(), |number| entries[number].0.spot(entries[number].1));
+        self.read = 0;
+        if passed < SLICE_ENTRIES {
+            self.quota = MAX_QUOTA.min(self.quota * 2);
+        } else if passed > 4 * SLICE_ENTRIES {
+            self.quota = MIN_QUOTA.max(self.quota / 2);
+        }
+    }
+}
