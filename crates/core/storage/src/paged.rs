@@ -46,7 +46,7 @@
 //!
 //! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
 //! A [`sorter`] makes a [`batch`] of each write, and a [`batch_merge`] reads many at once.
-//! [`buffer`] and [`layout`] say which runs there are. [`view`] and [`scan`] answer queries through
+//! [`buffer`] and [`layout`] say which runs there are. [`view`], [`scan`] and [`measure`] answer queries through
 //! [`cursor`]s, while [`compaction`] and a [`snapshot`]'s [`area`] write new runs. [`damage`] lists the
 //! places that cannot be read. Filters, page indexes and rows' [`heads`] stay [`resident`] until a [`sweep`] evicts them.
 //!
@@ -75,6 +75,7 @@ mod id_index;
 mod key_codec;
 mod layout;
 mod levels;
+mod measure;
 mod options;
 mod overlap;
 pub(crate) mod page;
@@ -175,8 +176,9 @@ impl PagedEngine {
 
         let layout = Arc::new(layout);
         let buffers = vec![Arc::new(Buffer::new(&options))];
+        let (next_batch, weighed, archive) = Default::default();
         let view =
-            View { options, layout: Arc::clone(&layout), buffers, next_batch: 0, archive: None };
+            View { options, layout: Arc::clone(&layout), buffers, next_batch, weighed, archive };
         Ok(Self {
             durable: Mutex::new((Arc::clone(&layout), states.clone())),
             view: Arc::new(RwLock::new(Arc::new(view.clone()))),

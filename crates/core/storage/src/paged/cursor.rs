@@ -364,6 +364,12 @@ impl<'a> Merge<'a> {
         self.slots.peek().map(|slot| &slot.cursor.entry)
     }
 
+    /// The place of that entry's run among those that are merged, if none of them is a batch.
+    #[inline]
+    pub fn age(&self) -> Option<usize> {
+        self.slots.peek().map(|slot| slot.age)
+    }
+
     /// As [`Self::peek`], but with the entry decoded.
     #[inline]
     pub fn decode(&mut self) -> Option<(&[u8], Entry<'_>)> {

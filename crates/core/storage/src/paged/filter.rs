@@ -11,8 +11,8 @@ use tally_types::prefetch;
 pub use self::ribbon::Ribbon;
 use crate::{Error, Result};
 
-/// About one absent key in 800 then seems to be there.
-const BITS_PER_KEY: usize = 16;
+/// About one absent key in 2,300 then seems to be there.
+const BITS_PER_KEY: usize = 20;
 /// Odd numbers, each of which picks one bit in one word of a block.
 const SALTS: [u32; 8] = [
     0x47b6_137b,
@@ -125,6 +125,6 @@ mod tests {
         let in_piece = |hash| Filter::probe_stored(hash, pieces.len(), |it| Ok(pieces[it].clone()));
         assert!(hashes.iter().all(|hash| in_piece(*hash).unwrap() == filter.may_contain(*hash)));
         assert!(given.iter().all(|hash| filter.may_contain(*hash)));
-        assert!(others.iter().filter(|hash| filter.may_contain(**hash)).count() < 200);
+        assert!(others.iter().filter(|hash| filter.may_contain(**hash)).count() < 70);
     }
 }

@@ -1,7 +1,7 @@
 //! Levels of ids, which keep the look-up of a random id from growing with the history.
 //!
-//! A new id must be in no epoch, and each epoch has a filter of its own. So once look-ups go through many
-//! sealed epochs, their ids are merged into an [`IdIndex`], called a *level*. Levels merge with each other, as in
+//! A new id must be in no run, and each run has a filter of its own. So once look-ups go through many
+//! sealed runs, their ids are merged into an [`IdIndex`], called a *level*. Levels merge with each other, as in
 //! a leveled LSM tree, so there are few. Each id has its run's newest timestamp, which tells where its record is.
 //!
 //! ```text
@@ -33,12 +33,12 @@ use super::{
 };
 use crate::Result;
 
-/// A new level takes in each older one that is at most this many times its size.
-const LEVEL_RATIO: u64 = 3;
+/// A new level takes in each older one that is at most this many hundredths of its size.
+const MERGED_PERCENT: u64 = 150;
 /// A level stops growing at this many of the smallest epochs. No other compaction runs during its merge.
 const MAX_LEVEL_EPOCHS: u64 = 128;
 /// The filters of sealed runs that are in no level may take one part in this many of the memory for filters.
-const LOOSE_FILTER_SHARE: usize = 16;
+const LOOSE_FILTER_SHARE: usize = 12;
 
 type Runs<'a> = BTreeMap<(u64, u32), &'a Arc<Run>>;
 
@@ -145,19 +145,19 @@ pub fn next_levels(
     runs.retain(|run| is_durable_throughout(run, durable, current));
     let filter_bytes: usize = runs.iter().map(|run| run.resident_filter_bytes()).sum();
     let options = &tables.options;
-    if runs.len() < options.loose_epochs
+    if runs.len() < options.loose_runs
         && filter_bytes <= options.resident_bytes / LOOSE_FILTER_SHARE
     {
         return Ok(None);
     }
     let in_use = Vec::from_iter(runs.iter().flat_map(|run| run.spans_in_use()));
-    runs.truncate(options.loose_epochs);
-    let mut inputs =
-        runs.iter().map(|run| index_of(run, durable, tables)).collect::<Result<Vec<_>>>()?;
+    runs.truncate(options.loose_runs);
+    let mut inputs = vec![index_of(&runs, durable, tables)?];
 
     let bytes = |runs: &[&Arc<Run>]| runs.iter().map(|run| run.bytes()).sum::<u64>();
     let is_due = |older: u64, newer: u64| {
-        older <= LEVEL_RATIO * newer && older + newer <= MAX_LEVEL_EPOCHS * options.min_epoch_bytes
+        older * 100 <= MERGED_PERCENT * newer
+            && older + newer <= MAX_LEVEL_EPOCHS * options.min_epoch_bytes
     };
     while let Some(level) =
         levels.pop_if(|it| is_due(bytes(&Vec::from_iter(it.runs_among(&all))), bytes(&runs)))
@@ -198,17 +198,21 @@ fn is_durable_throughout(run: &Run, durable: &Layout, current: &Layout) -> bool 
     users.all(|user| durable.within(&user.span).all(|(partition, _)| partition.uses(run)))
 }
 
-fn index_of(run: &Arc<Run>, layout: &Layout, tables: &Arc<Tables>) -> Result<Arc<IdIndex>> {
+/// Of a record that several of the runs have, it has only the id in the newest. That run is evicted last.
+fn index_of(runs: &[&Arc<Run>], layout: &Layout, tables: &Arc<Tables>) -> Result<Arc<IdIndex>> {
     let (mut ids, wanted) = (IdSorter::new(tables), Wanted { versions: false, ..Wanted::ALL });
-    for partition in layout.partitions().iter().filter(|it| it.uses(run)) {
-        let mut records = Merge::open(std::slice::from_ref(run), &partition.span, wanted)?;
-        while let Some(record) = records.peek() {
-            ids.add((fingerprint(record.key()), run.summary.newest))?;
+    let chosen = BTreeSet::from_iter(runs.iter().map(|run| run.id()));
+    for partition in layout.partitions() {
+        let own = partition.runs.iter().rev().filter(|run| chosen.contains(&run.id()));
+        let own = Vec::from_iter(own.cloned());
+        let mut records = Merge::open(&own, &partition.span, wanted)?;
+        while let Some((record, age)) = records.peek().zip(records.age()) {
+            ids.add((fingerprint(record.key()), own[age].summary.newest))?;
             records.advance()?;
         }
     }
     let mut index = ids.finish()?;
-    index.cover([], run.summary.highest_id);
+    runs.iter().for_each(|run| index.cover([], run.summary.highest_id));
     index.finish()
 }
 

@@ -22,10 +22,10 @@ pub struct Options {
     pub quick_filters: usize,
     /// A stored filter is cut into pieces of this size, so that a probe need read only one.
     pub filter_piece_bytes: usize,
-    /// The ids of sealed epochs are merged into a level once look-ups probe this many, at the latest.
-    pub loose_epochs: usize,
-    /// An epoch counts among those after this many look-ups.
-    pub loose_epoch_probes: u32,
+    /// The ids of sealed runs are merged into a level once look-ups probe this many, at the latest.
+    pub loose_runs: usize,
+    /// A run counts among those after this many look-ups.
+    pub loose_run_probes: u32,
     /// A page ends once it is this large. A point read decodes half a page on average.
     pub page_bytes: usize,
     /// How many pages share a filter and a page index.
@@ -39,7 +39,7 @@ pub struct Options {
     /// An epoch is sealed once it is this many times as large as its checkpoint. A higher ratio
     /// saves space and filters, and a lower one makes audits quicker.
     pub epoch_ratio: u64,
-    /// No smaller epoch is sealed, since each adds a filter to every look-up of a random id.
+    /// No smaller epoch is sealed, since each adds a run, whose filter every random id must pass.
     pub min_epoch_bytes: u64,
     /// Less garbage than this is never worth a rewrite, and smaller runs all count as one size.
     pub slack_bytes: u64,
@@ -69,8 +69,8 @@ impl Options {
         loads_before_heads: 4,
         quick_filters: 4,
         filter_piece_bytes: 32,
-        loose_epochs: 2,
-        loose_epoch_probes: 2,
+        loose_runs: 2,
+        loose_run_probes: 2,
         page_bytes: 128,
         section_pages: 3,
         append_bytes: 1 << 10,
@@ -100,8 +100,8 @@ impl Options {
             loads_before_heads: 16,
             quick_filters: 64,
             filter_piece_bytes: 4 << 10,
-            loose_epochs: 16,
-            loose_epoch_probes: 100_000,
+            loose_runs: 24,
+            loose_run_probes: 100_000,
             page_bytes: 4 << 10,
             section_pages: 256,
             append_bytes: memory_bytes / 48,

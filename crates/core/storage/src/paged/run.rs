@@ -372,7 +372,7 @@ impl Run {
 
     #[inline]
     pub fn is_probed_often(&self, options: &Options) -> bool {
-        self.probes.load(Relaxed) >= options.loose_epoch_probes
+        self.probes.load(Relaxed) >= options.loose_run_probes
     }
 
     /// The size of its pages.

@@ -1,19 +1,18 @@
-//! Reads of spans: audits, listings, checksums, garbage and sizes.
+//! Reads of spans: audits, listings, checksums and garbage.
 
 use std::{collections::BTreeMap, mem, ops::ControlFlow, sync::Arc};
 
-use tally_types::{Committed, Key, Position, ScanKind, Scanned, Size, Span, Timestamp, Value};
+use tally_types::{Committed, Key, Position, ScanKind, Scanned, Span, Timestamp, Value};
 
 use super::{
     cursor::{Merge, Wanted},
     page::{Entry, PageWriter, VersionRef},
     run::Run,
-    table::Access,
     view::{View, after},
 };
 use crate::{
     Answer, ArchiveFile, Change, Result, Sieve,
-    summary::{self, Checksum, Gathered},
+    summary::{Checksum, Gathered},
 };
 
 /// A list of versions or records is full once they take about this much.
@@ -22,10 +21,6 @@ const MAX_LIST_BYTES: usize = 256 << 10;
 const ENTRIES_PER_SECTION: usize = 4096;
 /// What a listed version or record takes besides its keys and values.
 const ITEM_BYTES: usize = 24;
-/// A span that is smaller than this is measured entry by entry.
-const EXACT_BELOW: u64 = 256 << 10;
-/// A run that has more sections than this in a span is measured by sections, not by pages.
-const MAX_OPENED_SECTIONS: usize = 8;
 
 /// Whether a walk goes on. If it stops, the entry that was just offered has not been used.
 pub type Flow = ControlFlow<()>;
@@ -279,47 +274,6 @@ impl View {
         })?;
         Ok(sieve.finish(next))
     }
-
-    /// Measures a span's history from the runs' indexes, which no client can deceive. Checkpoints
-    /// do not count, since they do not move with a range.
-    pub fn measure(&self, span: &Span) -> Result<Size> {
-        let mut weights = Vec::new();
-        for (partition, part) in self.layout.within(span) {
-            for run in self.history_runs(partition, None) {
-                weigh(&run, &part, &mut weights)?;
-            }
-        }
-        if weights.iter().map(|(_, bytes)| bytes).sum::<u64>() < EXACT_BELOW {
-            weights.clear();
-            self.walk(span, Wanted::ALL, |key, entry, bytes| {
-                weights.push((Position { key: Key::new(key), at: entry.at() }, bytes));
-                Flow::Continue(())
-            })?;
-        }
-        let mut ids = BTreeMap::new();
-        for (partition, part) in self.layout.within(span) {
-            partition.catalog.indexes.iter().try_for_each(|index| index.weigh(&part, &mut ids))?;
-        }
-        weights.extend(ids);
-        weights.sort_by(|a, b| a.0.cmp(&b.0));
-        weights.dedup_by(|a, b| a.0 == b.0);
-        let mut size = summary::size(&weights);
-        size.middle = size.middle.map(|cut| self.spare_reservations(span, cut)).transpose()?;
-        Ok(size)
-    }
-
-    /// Moves a cut out of the log of a row's reservations. An engine can read that log without the archive
-    /// only if it has the row's head too.
-    fn spare_reservations(&self, span: &Span, cut: Position) -> Result<Position> {
-        if cut.at == Timestamp::MAX || !span.contains_key(&cut.key) {
-            return Ok(cut);
-        }
-        let row = self.head_at(&cut.key, Timestamp::MAX)?.row;
-        let logged_from = row.and_then(|row| row.reserved.logged_from());
-        let Some(oldest) = logged_from.filter(|oldest| *oldest <= cut.at) else { return Ok(cut) };
-        let below = Position { at: oldest.previous(), ..cut };
-        Ok(if below < span.end { below } else { Position::of(below.key) })
-    }
 }
 
 pub fn walk_runs(
@@ -338,24 +292,4 @@ pub fn walk_runs(
         merge.advance()?;
     }
     Ok(None)
-}
-
-/// Adds the positions at which the run's pages begin within `span`, each with the page's size. If
-/// there are many, most stand for whole sections.
-fn weigh(run: &Run, span: &Span, weights: &mut Vec<(Position, u64)>) -> Result<()> {
-    run.table.batch().inspect(|batch| batch.weigh(span, weights));
-    let sections = run.sections.overlapping(span);
-    for index in sections.clone() {
-        let is_inner = index > sections.start && index + 1 < sections.end;
-        if is_inner && sections.len() > MAX_OPENED_SECTIONS {
-            let section = &run.sections.items[index];
-            weights.push((section.first.clone(), section.bytes));
-            continue;
-        }
-        let pages = run.pages(index, Access::Scan)?;
-        let inside =
-            pages.items[pages.overlapping(span)].iter().filter(|it| it.first >= span.start);
-        weights.extend(inside.map(|page| (page.first.clone(), page.bytes.into())));
-    }
-    Ok(())
 }

@@ -333,7 +333,7 @@ mod tests {
     fn far_apart() -> impl Strategy<Value = Position> {
         (0..3u128, 0..3u128, 0..126, 0..40u128, 0..5u64).prop_map(
             |(high, middle, shift, low, at)| {
-                let rank = high << 126 | middle << shift | low;
+                let rank: u128 = high << 126 | middle << shift | low;
                 Position { key: Key::new(&rank.to_be_bytes()), at: Timestamp(at) }
             },
         )

@@ -11,6 +11,7 @@ use super::{
     cursor::{Cursor, Merge, Wanted},
     filter::Filter,
     layout::{Layout, Partition},
+    measure::Weighed,
     run::{Run, Section},
     table::Access,
 };
@@ -28,6 +29,7 @@ pub struct View {
     pub buffers: Vec<Arc<Buffer>>,
     /// The number of the first batch that it cannot see.
     pub next_batch: u64,
+    pub weighed: Arc<Weighed>,
     /// Set only for a query that may wait for it.
     pub archive: Option<Arc<dyn Archive>>,
 }
