@@ -6,6 +6,7 @@
 //! after a restart to read the log entries that the node has yet to apply.
 
 pub mod archive;
+mod audit_pace;
 mod copy_guard;
 mod tenure_threads;
 mod work_queue;

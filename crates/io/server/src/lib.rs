@@ -73,6 +73,7 @@ mod grpc;
 mod health;
 mod history;
 mod http;
+mod idle_times;
 mod inbox;
 mod lab;
 mod logging;

@@ -23,7 +23,7 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
-use crate::process;
+use crate::{idle_times::{IdleTimes, Niced}, process};
 
 const PACKED_THREADS: [&str; 6] =
     ["tally-node", "tally-frames", "tally-sessions", "tally-calls", "tally-log", "tally-sync"];
@@ -76,7 +76,7 @@ pub fn unpacked<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// The main thread is never packed, so it has the cores that the operator has chosen.
-fn allowed_cores() -> rustix::io::Result<CpuSet> {
+pub fn allowed_cores() -> rustix::io::Result<CpuSet> {
     sched_getaffinity(Some(getpid()))
 }
 
@@ -88,7 +88,7 @@ fn pack_when_light(pause: Duration) -> Result<Option<Duration>> {
     while !LIGHT_LOAD.contains(&threads.take_load()?) {
         thread::sleep(pause);
     }
-    let (mut threads, mut idle) = (Threads::find()?, IdleTimes::read()?);
+    let (mut threads, mut idle) = (Threads::find()?, IdleTimes::read(Niced::Busy)?);
     thread::sleep(LOOK_INTERVAL * LOOKS_PER_IDLE_SHARE);
     let core = choose_core(threads.take_load()?, &allowed_cores()?, &idle.take_shares()?);
     let Some(core) = core else { return Ok(None) };
@@ -164,35 +164,6 @@ fn thread_ids() -> Result<impl Iterator<Item = Pid>> {
     Ok(names.filter_map(|name| Pid::from_raw(name.to_str()?.parse().ok()?)))
 }
 
-/// Each core's number and idle time, in hundredths of a second, at some moment.
-struct IdleTimes(Instant, Vec<(usize, u64)>);
-
-impl IdleTimes {
-    fn read() -> Result<Self> {
-        let parse = |line: &str| {
-            let mut fields = line.strip_prefix("cpu")?.split(' ');
-            Some((
-                fields.next()?.parse().ok()?,
-                fields.skip(3).take(2).flat_map(str::parse::<u64>).sum(),
-            ))
-        };
-        Ok(Self(
-            Instant::now(),
-            fs::read_to_string("/proc/stat")?.lines().filter_map(parse).collect(),
-        ))
-    }
-
-    /// Each core's idle share since the last reading. Waiting for the disk counts as idle.
-    fn take_shares(&mut self) -> Result<Vec<(usize, f64)>> {
-        let Self(then, before) = mem::replace(self, Self::read()?);
-        let passed = (self.0 - then).as_secs_f64() * 100.0;
-        let both = self.1.iter().zip(before).filter(|(now, before)| now.0 == before.0);
-        Ok(both
-            .map(|(now, before)| (now.0, now.1.saturating_sub(before.1) as f64 / passed))
-            .collect())
-    }
-}
-
 /// Keeps threads on one core until it is dropped.
 struct Packed {
     core: CpuSet,
@@ -248,7 +219,11 @@ mod tests {
         let (own_cores, all) = (|| sched_getaffinity(None).unwrap(), allowed_cores().unwrap());
         let core = rustix::thread::sched_getcpu();
         assert!(
-            IdleTimes::read().unwrap().1.iter().any(|(number, idle)| *number == core && *idle > 0)
+            IdleTimes::read(Niced::Busy)
+                .unwrap()
+                .cores
+                .iter()
+                .any(|(number, idle)| *number == core && *idle > 0)
         );
         let work = move || {
             let packed = Packed::on(core, vec![rustix::thread::gettid()]).unwrap();

@@ -7,7 +7,7 @@
 //! | `engine`, `flush` | Write applied changes to the engine, and make them durable |
 //! | `query` | Look-ups that commits wait for |
 //! | `past` | Historical reads |
-//! | `bulk`, `scan`, `audit` | Large queries, at a low priority: the cluster's own, clients' scans, and sums |
+//! | `bulk`, `scan`, `audit` | Large queries, at a low priority: the cluster's own, clients' scans, and sums, which are also [paced](super::audit_pace) |
 //! | `archive`, `upload` | Whichever queries turn out to need the [archive](super::archive) |
 //! | `placement` | Rounds of placement, while the node leads the directory |
 //!
@@ -20,7 +20,7 @@ use std::{iter, mem, sync::Arc};
 use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch, PlacementRound};
 use tally_storage::{Answer, Engine, Error, Log, Query, Urgency};
 
-use super::{archive::ArchiveQueues, timed, work_queue::WorkQueue};
+use super::{archive::ArchiveQueues, audit_pace::AuditPace, timed, work_queue::WorkQueue};
 use crate::{
     Config, boot_token::TokenFile, inbox::Inbox, process::spawn, store::Store, transit::Transit,
 };
@@ -99,11 +99,13 @@ impl Workers {
             let (look_ups, background) = (look_ups.clone(), background.clone());
             worker.spawn("query", move |worker| worker.answer_look_ups(&look_ups, &background));
         }
-        // An audit gives every node all its pieces at once. Even at a low priority, these threads
-        // take cache and memory bandwidth from the node's thread.
-        for _ in 0..(cores / 2).clamp(1, 8) {
-            let audits = audits.clone();
-            worker.spawn("audit", move |worker| worker.answer_bulk(&audits));
+        let pace = Arc::new(AuditPace::new(cores));
+        for thread in 0..(cores / 2).clamp(1, 8) {
+            let (audits, pace) = (audits.clone(), Arc::clone(&pace));
+            worker.spawn("audit", move |worker| {
+                lower_priority();
+                audits.batches().for_each(|queries| pace.run(thread, || worker.answer(queries)));
+            });
         }
         for _ in 0..(cores / 2).clamp(2, 8) {
             let (historical, bulk, scans) = (historical.clone(), bulk.clone(), scans.clone());
