@@ -87,6 +87,7 @@ mod scan;
 mod scrub;
 mod snapshot;
 mod sorter;
+mod stored_pages;
 mod sweep;
 mod table;
 mod upload;
@@ -244,10 +245,10 @@ impl PagedEngine {
         }
     }
 
-    /// Evicts filters and page indexes if their memory is short, and makes the levels' missing filters.
+    /// Evicts what is not needed in memory or does not fit there, and makes the levels' missing filters.
     fn tend_filters(&self) -> Result<()> {
         for _ in 0..=RESIZE_STEPS {
-            let may_have_more = self.sweep();
+            let may_have_more = self.sweep(|layout| Sweep::of(layout, &self.tables.memory));
             let levels = self.view().layout.levels.clone();
             levels.into_iter().try_for_each(|level| level.make_missing_filters())?;
             if !may_have_more {
@@ -257,10 +258,15 @@ impl PagedEngine {
         Ok(())
     }
 
+    /// Evicts all rows' heads from memory, so that tests can have reads go to the store.
+    pub fn evict_heads(&self) {
+        self.sweep(Sweep::of_heads);
+    }
+
     /// Returns whether it evicted any filter of ids.
-    fn sweep(&self) -> bool {
+    fn sweep(&self, choose: impl FnOnce(&Layout) -> Option<Sweep>) -> bool {
         let mut durable = self.durable.lock();
-        let Some(sweep) = Sweep::of(&self.view().layout, &self.tables.memory) else { return false };
+        let Some(sweep) = choose(&self.view().layout) else { return false };
         self.change_view(|view| sweep.apply_to(Arc::make_mut(&mut view.layout)));
         sweep.apply_to(Arc::make_mut(&mut durable.0));
         sweep.evicts_id_filters()

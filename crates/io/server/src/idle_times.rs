@@ -25,7 +25,8 @@ pub struct IdleTimes {
 
 impl IdleTimes {
     pub fn read(niced: Niced) -> Result<Self> {
-        let is_idle = |it| it == IDLE || it == WAITING_FOR_DISK || it == NICE && niced == Niced::Idle;
+        let is_idle =
+            |it| it == IDLE || it == WAITING_FOR_DISK || it == NICE && niced == Niced::Idle;
         let parse = |line: &str| {
             let mut fields = line.strip_prefix("cpu")?.split(' ');
             let core = fields.next()?.parse().ok()?;

@@ -23,7 +23,10 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
-use crate::{idle_times::{IdleTimes, Niced}, process};
+use crate::{
+    idle_times::{IdleTimes, Niced},
+    process,
+};
 
 const PACKED_THREADS: [&str; 6] =
     ["tally-node", "tally-frames", "tally-sessions", "tally-calls", "tally-log", "tally-sync"];

@@ -76,6 +76,7 @@ impl MemoryEngine {
     /// `choose` is told how many there are, and says which. The engine has yet to notice.
     pub fn damage_block(&self, query: &Query, choose: impl FnOnce(usize) -> usize) -> bool {
         let mut state = self.0.lock();
+        state.engine.evict_heads();
         // The first time, it also reads blocks that it then keeps in memory.
         drop(state.engine.query(query));
         *state.store.1.lock() = Some(Vec::new());

@@ -149,6 +149,9 @@ pub fn pack<'a>(
 ) -> Result<(Arc<Run>, Vec<Span>)> {
     let (mut table, mut run) = (tables.create(), RunWriter::new(Kind::History, tables.options));
     let (mut used, mut key) = (Vec::new(), Vec::new());
+    if tables.memory.has_room_for_heads() {
+        run.make_heads();
+    }
     for (span, batches) in inputs {
         let mut merge = BatchMerge::open(batches.iter().map(|it| &**it), span, Wanted::ALL);
         used.extend(merge.fill().then(|| span.clone()));
@@ -159,8 +162,10 @@ pub fn pack<'a>(
             })?;
         }
     }
-    let root = run.finish(&mut table)?;
-    Ok((Run::open(table.finish()?, root)?, used))
+    let (root, heads) = run.finish_with_heads(&mut table)?;
+    let run = Run::open(table.finish()?, root)?;
+    run.keep_heads(heads);
+    Ok((run, used))
 }
 
 /// Writes one run with all the inputs' entries, and returns its root block.

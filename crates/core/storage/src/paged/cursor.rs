@@ -1,7 +1,6 @@
 //! Reading runs in order of position: one with a [`Cursor`], and many at once with a [`Merge`].
 
 use std::{
-    borrow::Cow,
     cmp::Ordering,
     collections::{BinaryHeap, binary_heap::PeekMut},
     convert::Infallible,
@@ -15,11 +14,12 @@ use super::{
     batch_merge::BatchMerge,
     key_codec::STEM_RANK,
     page::{Entry, PageReader, PageWriter},
-    run::{Index, Page, Run},
+    run::{Page, Run},
+    stored_pages::StoredPages,
     table::Access,
     varint,
 };
-use crate::{Error, Result};
+use crate::Result;
 
 /// How much of a key its rank holds.
 pub const RANK_BYTES: usize = size_of::<u128>();
@@ -65,7 +65,7 @@ impl Wanted {
         run.summary.oldest <= self.through && self.from <= run.summary.newest
     }
 
-    fn may_be_on(&self, page: &Page) -> bool {
+    pub fn may_be_on(&self, page: &Page) -> bool {
         let oldest = page.oldest_version;
         self.records || (oldest <= self.through && oldest < Timestamp::MAX)
     }
@@ -200,77 +200,6 @@ impl<'a> Cursor<'a> {
             }
         };
         Ok(page.map(|page| self.entry.open(page)).is_some())
-    }
-}
-
-/// The pages of a stored run that may have wanted entries in a span.
-struct StoredPages<'a> {
-    run: &'a Run,
-    span: &'a Span,
-    wanted: Wanted,
-    section: usize,
-    pages: Cow<'a, Arc<Index<Page>>>,
-    /// The page of that section to read next.
-    next_page: usize,
-}
-
-impl<'a> StoredPages<'a> {
-    fn open(run: &'a Run, span: &'a Span, wanted: Wanted) -> Result<Self> {
-        let section = run.sections.find(&span.start);
-        let pages = run.pages(section, wanted.access);
-        let pages = pages.inspect_err(|error| run.table.note_damage(error, &span.start))?;
-        Ok(Self { run, span, wanted, section, next_page: pages.find(&span.start), pages })
-    }
-
-    fn next(&mut self) -> Result<Option<Bytes>> {
-        loop {
-            let Some(page) = self.pages.items.get(self.next_page) else {
-                let next = self.run.sections.items.get(self.section + 1);
-                if next.is_none_or(|next| next.first >= self.span.end) {
-                    return Ok(None);
-                }
-                self.enter(self.section + 1)?;
-                continue;
-            };
-            if page.first >= self.span.end {
-                return Ok(None);
-            }
-            self.next_page += 1;
-            if self.wanted.may_be_on(page) {
-                let block = self.run.table.read(page.block, self.wanted.access);
-                return block.inspect_err(|error| self.note_damage(error, &page.first)).map(Some);
-            }
-        }
-    }
-
-    /// Makes the page with `target` the next, unless that is the last one read. Returns whether it did.
-    #[inline]
-    fn skip_to(&mut self, target: &Position) -> Result<bool> {
-        if self.pages.items.get(self.next_page).is_some_and(|next| next.first > *target) {
-            return Ok(false);
-        }
-        let section = self.run.sections.find(target);
-        if section > self.section {
-            self.enter(section)?;
-        }
-        let page = self.pages.find(target);
-        let is_ahead = page >= self.next_page;
-        self.next_page = self.next_page.max(page);
-        Ok(is_ahead)
-    }
-
-    fn enter(&mut self, section: usize) -> Result<()> {
-        let (run, first) = (self.run, &self.run.sections.items[section].first);
-        let pages = run.pages(section, self.wanted.access);
-        self.pages = pages.inspect_err(|error| self.note_damage(error, first))?;
-        (self.section, self.next_page) = (section, 0);
-        Ok(())
-    }
-
-    /// Takes the error of a block that begins at `first`, and notes a position within the span.
-    fn note_damage(&self, error: &Error, first: &Position) {
-        let noted = if self.span.contains(first) { first } else { &self.span.start };
-        self.run.table.note_damage(error, noted);
     }
 }
 

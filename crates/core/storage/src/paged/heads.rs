@@ -1,72 +1,113 @@
-//! The heads of a section's rows, in memory, so that loading a row reads no block.
+//! The heads of a section's rows, in memory, so that a load of a row, an audit and a checkpoint read no history.
 //!
-//! A row's *head* in a section is its newest version there. Heads are made from the section's pages once it has had a
-//! few loads, and [stay](super::resident) while they are used. They are never stored, and a run never changes, so they
-//! cannot be stale. A head takes about 15 bytes, in pages so short that a search decodes only a few.
+//! A row's *head* in a section is its newest version there. A flush keeps the heads of what it writes. Those of other
+//! sections are made from their pages, once rows have been loaded from them a few times. They [stay](super::resident)
+//! while there is memory, until a checkpoint stands in for their run. They are never stored, and a run never changes, so
+//! they cannot be stale. A head takes about 15 bytes, in pages so short that a search decodes only a few.
 
 use std::cmp::Ordering;
 
 use bytes::Bytes;
-use tally_types::{Head, rank};
+use tally_types::{Head, is_collected, prefetch, rank};
 
 use super::{
     key_codec::STEM_RANK,
-    page::{PageReader, PageWriter},
+    page::{Body, Packed, PageReader, PageWriter},
+    varint,
 };
 use crate::Result;
 
 const HEADS_PER_PAGE: usize = 16;
+/// About a page of accounts.
+const PREFETCH_BYTES: usize = 256;
 
 /// The newest version of each row, without its delta and cause.
 #[derive(Debug)]
 pub struct Heads {
     pages: Bytes,
-    /// Where each page begins, and then where the last ends.
-    starts: Vec<usize>,
-    /// The rank of each page's first key.
-    ranks: Vec<u128>,
+    starts: Vec<Start>,
+}
+
+/// Where a page begins.
+#[derive(Clone, Copy, Debug)]
+struct Start {
+    /// The rank of its first key, in halves, which need less alignment than the whole.
+    rank: [u64; 2],
+    offset: usize,
+}
+
+impl Start {
+    #[inline]
+    fn rank(&self) -> u128 {
+        u128::from(self.rank[0]) << 64 | u128::from(self.rank[1])
+    }
+}
+
+/// Heads in the making.
+#[derive(Default)]
+pub struct HeadsWriter {
+    pages: Vec<u8>,
+    starts: Vec<Start>,
+    page: PageWriter,
+    count: usize,
+    last_row: Vec<u8>,
+}
+
+impl HeadsWriter {
+    /// Takes the section's next entry. A collected row has no head, since a tombstone elsewhere may hide it.
+    #[inline]
+    pub fn add(&mut self, key: &[u8], entry: &Packed) {
+        let is_version = matches!(entry.body, Body::Version { .. });
+        if !is_version || self.count > 0 && key == self.last_row || is_collected(key) {
+            return;
+        }
+        self.last_row.clear();
+        varint::put_bytes(&mut self.last_row, key);
+        if self.count.is_multiple_of(HEADS_PER_PAGE) {
+            self.end_page();
+            let rank = [(rank(key) >> 64) as u64, rank(key) as u64];
+            self.starts.push(Start { rank, offset: self.pages.len() });
+        }
+        self.page.add_packed(&entry.head());
+        self.count += 1;
+    }
+
+    fn end_page(&mut self) {
+        self.pages.extend_from_slice(self.page.encoded());
+        self.page.clear();
+    }
+
+    /// Takes the section's heads, and begins those of another.
+    pub fn finish(&mut self) -> Heads {
+        self.end_page();
+        let pages = Bytes::copy_from_slice(&self.pages);
+        let heads = Heads { pages, starts: self.starts.clone() };
+        self.pages.clear();
+        self.starts.clear();
+        self.count = 0;
+        heads
+    }
 }
 
 impl Heads {
-    /// Takes them from consecutive pages that have no tombstones.
+    /// Takes them from consecutive pages.
     pub fn of(pages: impl Iterator<Item = Result<Bytes>>) -> Result<Self> {
-        let (mut entry, mut page) = <(PageReader, PageWriter)>::default();
-        let (mut all, mut starts, mut ranks) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut count, mut last_row) = (0, Vec::new());
-        for block in pages {
-            entry.open(block?);
+        let (mut entry, mut heads) = <(PageReader, HeadsWriter)>::default();
+        for page in pages {
+            entry.open(page?);
             while entry.advance()? {
-                if entry.is_record() || entry.is_forgotten() {
-                    continue;
+                if !entry.is_record() {
+                    entry.unpack_key();
+                    heads.add(entry.key(), &entry.packed());
                 }
-                entry.unpack_key();
-                if count > 0 && entry.key() == last_row {
-                    continue;
-                }
-                entry.key().clone_into(&mut last_row);
-                if count % HEADS_PER_PAGE == 0 {
-                    all.extend_from_slice(page.encoded());
-                    page.clear();
-                    starts.push(all.len());
-                    ranks.push(entry.rank());
-                }
-                page.add_packed(&entry.packed().head());
-                count += 1;
             }
         }
-        all.extend_from_slice(page.encoded());
-        starts.push(all.len());
-        starts.shrink_to_fit();
-        ranks.shrink_to_fit();
-        Ok(Self { pages: all.into_boxed_slice().into(), starts, ranks })
+        Ok(heads.finish())
     }
 
     /// The memory that they take.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>()
-            + self.pages.len()
-            + size_of_val(&self.starts[..])
-            + size_of_val(&self.ranks[..])
+        size_of::<Self>() + self.pages.len() + size_of_val(&self.starts[..])
     }
 
     /// The head of the row at `key`, if the section has a version of it.
@@ -75,7 +116,9 @@ impl Heads {
         let Some(page) = self.pages_through(key, &mut entry)?.checked_sub(1) else {
             return Ok(None);
         };
-        self.open(page, &mut entry);
+        let page = self.page(page);
+        prefetch(&page[..page.len().min(PREFETCH_BYTES)]);
+        entry.open(page);
         while entry.advance()? {
             if entry.stem_rank() < rank & STEM_RANK {
                 continue;
@@ -93,14 +136,14 @@ impl Heads {
     /// How many pages begin at or before `key`.
     fn pages_through(&self, key: &[u8], entry: &mut PageReader) -> Result<usize> {
         let rank = rank(key);
-        let mut low = self.ranks.partition_point(|it| *it < rank);
-        if self.ranks.get(low) != Some(&rank) {
+        let mut low = self.count_below(rank);
+        if self.starts.get(low).is_none_or(|it| it.rank() != rank) {
             return Ok(low);
         }
-        let mut high = self.ranks.partition_point(|it| *it <= rank);
+        let mut high = self.starts.partition_point(|it| it.rank() <= rank);
         while low < high {
             let middle = low.midpoint(high);
-            self.open(middle, entry);
+            entry.open(self.page(middle));
             entry.advance()?;
             entry.unpack_key();
             (low, high) = if entry.key() <= key { (middle + 1, high) } else { (low, middle) };
@@ -108,8 +151,40 @@ impl Heads {
         Ok(low)
     }
 
-    fn open(&self, page: usize, entry: &mut PageReader) {
-        entry.open(self.pages.slice(self.starts[page]..self.starts[page + 1]));
+    /// How many pages begin with a lower rank. Each step of a binary search would miss the cache, so this first
+    /// looks where that page would be if the rows were evenly spread.
+    fn count_below(&self, rank: u128) -> usize {
+        let (starts, is_below) = (&self.starts, |it: &Start| it.rank() < rank);
+        let [Some(first), Some(last)] =
+            [starts.first(), starts.last()].map(|it| it.map(Start::rank))
+        else {
+            return 0;
+        };
+        let guess = (rank.clamp(first, last) - first) as f64 / (last - first).max(1) as f64;
+        let (guess, mut reach) = ((guess * (starts.len() - 1) as f64) as usize, 2);
+        loop {
+            let (low, high) = (guess.saturating_sub(reach), starts.len().min(guess + reach));
+            let count = low + starts[low..high].partition_point(is_below);
+            if (low == 0 || low < count) && (count < high || high == starts.len()) {
+                return count;
+            }
+            reach *= 8;
+        }
+    }
+
+    /// The first page that may have a row at or after `key`.
+    pub fn first_page_for(&self, key: &[u8]) -> Result<usize> {
+        Ok(self.pages_through(key, &mut PageReader::default())?.saturating_sub(1))
+    }
+
+    pub fn page_count(&self) -> usize {
+        self.starts.len()
+    }
+
+    #[inline]
+    pub fn page(&self, page: usize) -> Bytes {
+        let end = self.starts.get(page + 1).map_or(self.pages.len(), |next| next.offset);
+        self.pages.slice(self.starts[page].offset..end)
     }
 }
 

@@ -97,6 +97,12 @@ impl<T: Clone> Slot<T> {
         if self.age.load(Relaxed) != 0 {
             self.age.store(0, Relaxed);
         }
+        self.peek()
+    }
+
+    /// The same, but it does not count as wanted.
+    #[inline]
+    pub fn peek(&self) -> Option<&T> {
         self.kept.get().map(|(value, _)| value)
     }
 

@@ -29,10 +29,10 @@ use super::{
     batch::Batch,
     extent::Extent,
     filter::Filter,
-    heads::Heads,
+    heads::{Heads, HeadsWriter},
     key_codec::name,
     page::{Body, Entry, Packed, Packer, PageWriter},
-    resident::{Memory, Slot, Usage},
+    resident::{Slot, Usage},
     table::{Access, Table, TableWriter},
 };
 use crate::Result;
@@ -294,23 +294,59 @@ impl Run {
 
     /// Whether the run may have a version of the row at or after `from`. `hash` is of its key.
     pub fn may_have_row(&self, from: &Position, hash: u64) -> Result<bool> {
-        Ok(self.is_batch() || !self.sections_for_row(from, hash)?.is_empty())
+        let next = self.sections.count_through(&from.key, from.at);
+        Ok(self.is_batch() || !self.sections_for_row(next, from, hash)?.is_empty())
     }
 
-    /// The sections in which the first such version may be. There are at most two.
+    /// Prefetches what [`Self::sections_for_row`] will read, and returns its first argument.
     #[inline]
-    pub fn sections_for_row(&self, from: &Position, hash: u64) -> Result<Range<usize>> {
-        let (sections, next) = (&self.sections, self.sections.count_through(&from.key, from.at));
+    pub fn prefetch_row(&self, from: &Position, hash: u64) -> usize {
+        let next = self.sections.count_through(&from.key, from.at);
+        let last = self.sections.items[..next].last();
+        last.and_then(|it| it.filter.peek()).inspect(|filter| filter.prefetch(hash));
+        next
+    }
+
+    /// The sections in which the first version of a row at or after `from` may be. There are at most two.
+    /// `next` is the first that begins after `from`.
+    #[inline]
+    pub fn sections_for_row(
+        &self,
+        next: usize,
+        from: &Position,
+        hash: u64,
+    ) -> Result<Range<usize>> {
+        let sections = &self.sections;
         let is_in_next = sections.ranks.get(next) == Some(&from.key.rank())
             && sections.items[next].first.key == from.key;
         let is_in_last = next > 0 && self.may_have(&sections.items[next - 1], hash)?;
         Ok(next - usize::from(is_in_last)..next + usize::from(is_in_next))
     }
 
-    /// A row's newest version in a section. The outer `None` says that the section's pages must be read.
+    /// A section's heads, if they are in memory.
     #[inline]
-    pub fn resident_head(&self, section: usize, key: &[u8]) -> Result<Option<Option<Head>>> {
-        self.sections.items[section].heads.get().map(|heads| heads.get(key)).transpose()
+    pub fn heads(&self, section: usize) -> Option<&Heads> {
+        self.sections.items[section].heads.get().map(|heads| &**heads)
+    }
+
+    /// Takes the heads that its writer [made](RunWriter::finish_with_heads), as far as there is memory.
+    pub fn keep_heads(&self, heads: Vec<Heads>) {
+        for (section, heads) in self.sections.items.iter().zip(heads) {
+            if self.table.has_room_for_heads() {
+                self.keep_heads_of(section, heads);
+            }
+        }
+    }
+
+    fn keep_heads_of(&self, section: &Section, heads: Heads) {
+        let bytes = heads.bytes();
+        self.table.keep(&section.heads, Arc::new(heads), bytes);
+        // That counts as a use.
+        section.heads.get();
+    }
+
+    pub fn has_heads(&self) -> bool {
+        self.sections.items.iter().any(|section| section.heads.usage().bytes > 0)
     }
 
     /// Counts a load of a row from a section. One such load makes the section's heads, while
@@ -322,7 +358,7 @@ impl Run {
         {
             return Ok(());
         }
-        if !self.table.memory().is_some_and(Memory::has_room_for_heads) {
+        if !self.table.has_room_for_heads() {
             section.loads.store(0, Relaxed);
             return Ok(());
         }
@@ -332,8 +368,7 @@ impl Run {
         match heads {
             Ok(heads) => {
                 reached("heads of a section made");
-                let bytes = heads.bytes();
-                self.table.keep(&section.heads, Arc::new(heads), bytes);
+                self.keep_heads_of(section, heads);
                 Ok(())
             }
             // The bad page may be of another row, or of a span that has been cleared.
@@ -408,13 +443,13 @@ impl Run {
         }
     }
 
-    /// The same run, without the [slots](Self::slots) that `evicts` picks.
-    pub fn copy_without(&self, mut evicts: impl FnMut(Usage) -> bool) -> Self {
+    /// The same run, without the [slots](Self::slots) that `evicts` picks, and with no heads unless it `keeps_heads`.
+    pub fn copy_without(&self, keeps_heads: bool, mut evicts: impl FnMut(Usage) -> bool) -> Self {
         let copy = |section: &Section| Section {
             first: section.first.clone(),
             index: section.index.copy_unless(&mut evicts),
             filter: section.filter.copy_unless(&mut evicts),
-            heads: section.heads.copy_unless(|it| evicts(it.lesser())),
+            heads: section.heads.copy_unless(|it| evicts(it.lesser()) || !keeps_heads),
             loads: AtomicU32::new(0),
             ..*section
         };
@@ -440,17 +475,24 @@ pub struct RunWriter {
     /// The hashes of that section's keys, and its highest id.
     hashes: Vec<u64>,
     highest_id: u128,
+    /// If it makes heads: those of the section in the making, and of the sections before.
+    heads: Option<(Box<HeadsWriter>, Vec<Heads>)>,
 }
 
 impl RunWriter {
     pub fn new(kind: Kind, mut options: Options) -> Self {
-        // A load of a row that ends in a checkpoint decodes half a page, and its entries are small.
+        // A checkpoint's entries are small, and a load of a row may wait while a section's heads are made.
         if kind == Kind::Checkpoint {
-            options.page_bytes /= 4;
+            options.section_pages = options.section_pages.div_ceil(4);
         }
         let summary = Summary { kind, ..Summary::default() };
         let (sections, pages, page, packer, hashes) = Default::default();
-        Self { options, summary, sections, pages, page, packer, hashes, highest_id: 0 }
+        Self { options, summary, sections, pages, page, packer, hashes, highest_id: 0, heads: None }
+    }
+
+    /// Has it make the sections' heads too.
+    pub fn make_heads(&mut self) {
+        self.heads = Some(Default::default());
     }
 
     /// Adds an entry, which must lie after all those before.
@@ -490,6 +532,9 @@ impl RunWriter {
             }
         }
         self.page.add_packed(entry);
+        if let Some((heads, _)) = &mut self.heads {
+            heads.add(key, entry);
+        }
         if self.page.bytes() >= self.options.page_bytes {
             self.end_page(table)?;
             if self.pages.len() >= self.options.section_pages {
@@ -519,6 +564,9 @@ impl RunWriter {
         let blocks = (table.add(wire::encode(&self.pages).into())?, filter_block);
         let (first, highest_id) = (self.pages[0].first.clone(), mem::take(&mut self.highest_id));
         self.sections.push(Section::new(first, bytes, highest_id, blocks));
+        if let Some((writer, made)) = &mut self.heads {
+            made.push(writer.finish());
+        }
         self.pages.clear();
         self.hashes.clear();
         Ok(())
@@ -543,9 +591,15 @@ impl RunWriter {
     }
 
     /// Writes the rest, and returns the block for [`Run::open`].
-    pub fn finish(mut self, table: &mut TableWriter) -> Result<u32> {
+    pub fn finish(self, table: &mut TableWriter) -> Result<u32> {
+        self.finish_with_heads(table).map(|(root, _)| root)
+    }
+
+    /// The same, with any heads that it has [made](Self::make_heads).
+    pub fn finish_with_heads(mut self, table: &mut TableWriter) -> Result<(u32, Vec<Heads>)> {
         self.end_open_section(table)?;
-        table.add(wire::encode(&(self.summary, self.sections)).into())
+        let root = table.add(wire::encode(&(self.summary, self.sections)).into())?;
+        Ok((root, self.heads.map(|(_, made)| made).unwrap_or_default()))
     }
 
     fn end_open_section(&mut self, table: &mut TableWriter) -> Result<()> {

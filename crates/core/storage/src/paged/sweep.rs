@@ -5,7 +5,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -21,9 +21,11 @@ use super::{
 /// Filters of ids are resized in this many steps, so that few look-ups lack one meanwhile.
 pub const RESIZE_STEPS: usize = 16;
 
+type RunCopies = BTreeMap<(u64, u32), Arc<Run>>;
+
 /// Copies of runs and indexes that keep less in memory, by the ids of both.
 pub struct Sweep {
-    runs: BTreeMap<(u64, u32), Arc<Run>>,
+    runs: RunCopies,
     indexes: BTreeMap<u64, Arc<IdIndex>>,
 }
 
@@ -39,7 +41,24 @@ impl Sweep {
             indexes.values().for_each(|index| index.grow_older());
         }
         let indexes = sweep_indexes(&indexes, memory);
-        let runs = sweep_runs(runs, memory);
+        let present =
+            layout.partitions().iter().flat_map(|it| it.open_epoch().iter().chain(it.checkpoint()));
+        let present = BTreeSet::from_iter(present.map(|run| run.id()));
+        let mut copies =
+            without_heads(runs.iter().copied().filter(|run| !present.contains(&run.id())));
+        // The memory of those heads is free only once this sweep has taken effect.
+        if copies.is_empty() {
+            copies = sweep_runs(runs, memory);
+        }
+        Self::unless_empty(copies, indexes)
+    }
+
+    /// Evicts all heads.
+    pub fn of_heads(layout: &Layout) -> Option<Self> {
+        Self::unless_empty(without_heads(layout.runs().into_values()), BTreeMap::new())
+    }
+
+    fn unless_empty(runs: RunCopies, indexes: BTreeMap<u64, Arc<IdIndex>>) -> Option<Self> {
         (!runs.is_empty() || !indexes.is_empty()).then_some(Self { runs, indexes })
     }
 
@@ -63,6 +82,11 @@ impl Sweep {
             }
         }
     }
+}
+
+fn without_heads<'a>(runs: impl Iterator<Item = &'a Arc<Run>>) -> RunCopies {
+    let copy = |run: &Arc<Run>| (run.id(), Arc::new(run.copy_without(false, |_| false)));
+    runs.filter(|run| run.has_heads()).map(copy).collect()
 }
 
 /// Leaves some room, for what is wanted before the next sweep.
@@ -106,7 +130,7 @@ fn sweep_indexes(
     copies
 }
 
-fn sweep_runs(mut runs: Vec<&Arc<Run>>, memory: &Memory) -> BTreeMap<(u64, u32), Arc<Run>> {
+fn sweep_runs(mut runs: Vec<&Arc<Run>>, memory: &Memory) -> RunCopies {
     let (bytes, max_bytes) = (memory.others.bytes(), memory.max_other_bytes());
     // What is not in use may fill only half, or it would leave no room for heads.
     let slots = runs.iter().flat_map(|run| run.slots());
@@ -133,7 +157,7 @@ fn sweep_runs(mut runs: Vec<&Arc<Run>>, memory: &Memory) -> BTreeMap<(u64, u32),
     }
     let copy = |(place, (age, mut bytes)): (usize, (u8, usize))| {
         reached("filters of a run evicted");
-        let copy = runs[place].copy_without(|slot| {
+        let copy = runs[place].copy_without(true, |slot| {
             let is_taken = slot.age == age && bytes > 0;
             if is_taken {
                 bytes = bytes.saturating_sub(slot.bytes);

@@ -1,6 +1,6 @@
 //! The engine as of one moment, and the reads of single keys.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, ops::Range, sync::Arc};
 
 use smallvec::SmallVec;
 use tally_types::{Head, Key, Position, Record, Span, Timestamp, Version, testhooks::reached};
@@ -198,26 +198,31 @@ impl View {
         at: Timestamp,
     ) -> Result<Option<Head>> {
         let (numbers, mut newest) = (partition.first_batch..self.next_batch, None);
+        // All the filters are fetched before any is read, so that the cache misses overlap.
+        let runs = Self::runs_for_row(partition, part, at);
+        let places = runs.iter().map(|run| run.prefetch_row(&part.start, hash));
+        let places = SmallVec::<[_; 16]>::from_iter(places);
         self.buffers.iter().rev().for_each(|it| it.find_head(&numbers, hash, part, &mut newest));
-        for run in Self::runs_for_row(partition, part, at) {
+        for (run, place) in runs.into_iter().zip(places) {
             let written = newest.as_ref().map(|it| it.written);
             if written < Some(run.summary.newest) {
-                let head = self.head_in(run, part, hash)?;
+                let head =
+                    self.head_in(run, run.sections_for_row(place, &part.start, hash)?, part)?;
                 newest = head.filter(|it| written < Some(it.written)).or(newest);
             }
         }
         Ok(newest)
     }
 
-    /// The first version that a stored run with no tombstones has in `part`.
+    /// The first version that a stored run with no tombstones has in `part`, given the sections in which that may be.
     #[inline]
-    fn head_in(&self, run: &Run, part: &Span, hash: u64) -> Result<Option<Head>> {
+    fn head_in(&self, run: &Run, sections: Range<usize>, part: &Span) -> Result<Option<Head>> {
         let Position { key, at } = &part.start;
-        for section in run.sections_for_row(&part.start, hash)? {
+        for section in sections {
             if *at == Timestamp::MAX {
                 run.count_load(section, &self.options)?;
             }
-            match run.resident_head(section, key)? {
+            match run.heads(section).map(|heads| heads.get(key)).transpose()? {
                 Some(None) => {}
                 Some(Some(head)) if head.written <= *at => {
                     reached("head found in memory");
