@@ -46,7 +46,7 @@
 //!
 //! From the bottom: [`page`] is the codec, [`run`] indexes pages, and [`table`] stores them.
 //! A [`sorter`] makes a [`batch`] of each write, and a [`batch_merge`] reads many at once.
-//! [`buffer`] and [`layout`] say which runs there are. [`view`], [`scan`] and [`measure`] answer queries through
+//! [`buffer`] and [`layout`] say which runs there are. [`view`], [`records`], [`scan`] and [`measure`] answer queries through
 //! [`cursor`]s, while [`compaction`] and a [`snapshot`]'s [`area`] write new runs. [`damage`] lists the
 //! places that cannot be read. Filters, page indexes and rows' [`heads`] stay [`resident`] until a [`sweep`] evicts them.
 //!
@@ -80,6 +80,7 @@ mod options;
 mod overlap;
 pub(crate) mod page;
 mod rebuild;
+mod records;
 mod resident;
 mod retained;
 mod run;

@@ -145,16 +145,16 @@ fn loads_of_rows_soon_read_no_block_however_long_the_history() {
 
 #[test]
 fn heads_that_do_not_fit_in_memory_are_not_made_again_and_again() {
-    let options = Options { resident_bytes: 8 << 10, ..OPTIONS };
-    let mut books = Books::after(12, options);
-    let mut without_heads = Books::after(12, Options { loads_before_heads: u32::MAX, ..options });
-    for _ in 0..10 {
-        let [with, without] = [&mut books, &mut without_heads].map(|books| {
+    let options = Options { resident_bytes: 32 << 10, ..OPTIONS };
+    let [with, without] = [options.loads_before_heads, u32::MAX].map(|loads_before_heads| {
+        let mut books = Books::after(12, Options { loads_before_heads, ..options });
+        let round = |_| {
             books.go_on();
             books.load_every_row()
-        });
-        assert!(with <= without + without / 10, "{with} blocks against {without}");
-    }
+        };
+        (0..10).map(round).sum::<usize>()
+    });
+    assert!(with <= without + without / 10, "{with} blocks against {without}");
 }
 
 #[test]

@@ -154,6 +154,9 @@ fn filters_that_are_out_of_use_make_room_for_others() {
 fn a_level_that_is_damaged_hides_no_id_and_is_made_again() {
     for is_root_lost in [false, true] {
         let mut ledger = Ledger::new(0);
+        // Its epochs are merged, so that the newest level stands for more than two runs.
+        ledger.options.large_run_bytes = 1 << 20;
+        ledger.restart();
         ledger.write(STORED / 4, false);
         let sound = ledger.settled_blocks_for_a_new_id(0..PAYERS);
         ledger.store.tables.lock().last_entry().unwrap().get_mut().truncate(2);

@@ -79,8 +79,8 @@ fn a_measure_counts_what_is_unflushed_and_not_what_is_cleared() {
     let bytes = measure(&engine, &everything()).bytes;
     assert!((230_000..920_000).contains(&bytes), "{bytes}");
     engine.flush().unwrap();
-    // Stored pages are larger than the write buffer's, and each page starts with a whole key.
-    assert!((bytes - bytes / 50..=bytes).contains(&measure(&engine, &everything()).bytes));
+    // Until then the changes counted as the one page that they came in. Each stored page starts with a whole key.
+    assert!((bytes..=bytes + bytes / 50).contains(&measure(&engine, &everything()).bytes));
     engine.write(&[Write::Clear(rows(10, 10_000))]).unwrap();
     assert_eq!(measure(&engine, &everything()).bytes, 307);
 }

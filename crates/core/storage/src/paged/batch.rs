@@ -147,7 +147,7 @@ impl Shared {
 
     /// The entry that takes the first `length` of `bytes`.
     #[inline(always)]
-    fn read<'a>(&'a self, bytes: &'a [u8], length: usize) -> Packed<'a> {
+    pub fn read<'a>(&'a self, bytes: &'a [u8], length: usize) -> Packed<'a> {
         let (key, time, kind, name_end) = self.read_key(bytes);
         let ([_, _, _, a, b, c, d, e], last) = (take_numbers(bytes), &bytes[name_end..length]);
         let owner = key.owner;
@@ -278,9 +278,13 @@ impl Batch {
     }
 
     #[inline(always)]
-    pub fn entry(&self, index: usize) -> Packed<'_> {
-        let length = self.starts[index + 1].wrapping_sub(self.starts[index]);
-        self.shared.read(self.bytes_from(index), length as usize)
+    pub fn length(&self, index: usize) -> usize {
+        (self.starts[index + 1] - self.starts[index]) as usize
+    }
+
+    #[inline(always)]
+    fn entry(&self, index: usize) -> Packed<'_> {
+        self.shared.read(self.bytes_from(index), self.length(index))
     }
 
     #[inline(always)]

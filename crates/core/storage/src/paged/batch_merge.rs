@@ -9,7 +9,7 @@ use std::ops::Range;
 use tally_types::{Span, is_collected, prefetch};
 
 use super::{
-    batch::Batch,
+    batch::{Batch, Shared},
     cursor::Wanted,
     page::Packed,
     run::Run,
@@ -20,9 +20,11 @@ use super::{
 const MIN_QUOTA: usize = 4;
 const MAX_QUOTA: usize = 1024;
 /// The quota grows until a slice has about this many entries.
-const SLICE_ENTRIES: usize = 1024;
-/// A batch is fetched this far ahead, since the processor cannot follow hundreds at once.
-const PREFETCH_BYTES: usize = 512;
+const SLICE_ENTRIES: usize = 1536;
+/// An entry is fetched this many places before it is read.
+const PREFETCH_DISTANCE: usize = 4;
+/// About what an entry of a transfer takes.
+const ENTRY_BYTES: usize = 32;
 
 /// What is left to read of one batch.
 struct Source<'a> {
@@ -33,14 +35,21 @@ struct Source<'a> {
     rank: u128,
 }
 
+/// An entry, which takes the first `length` of `bytes`.
+struct Found<'a> {
+    shared: &'a Shared,
+    bytes: &'a [u8],
+    length: usize,
+}
+
 /// Where several batches have an entry at one position, only the newest batch's is seen.
 pub struct BatchMerge<'a> {
     /// Newest first.
     sources: Vec<Source<'a>>,
     wanted: Wanted,
     quota: usize,
-    /// The entries of the present slice, each as its batch and its place there.
-    entries: Vec<(&'a Batch, usize)>,
+    /// The entries of the present slice.
+    entries: Vec<Found<'a>>,
     order: Order,
     /// How many of them have been read.
     read: usize,
@@ -69,9 +78,16 @@ impl<'a> BatchMerge<'a> {
         mut take: impl FnMut(&Packed) -> Result<bool, E>,
     ) -> Result<(), E> {
         while let Some(number) = self.order.get(self.read) {
-            let (batch, index) = self.entries[number];
+            // A slice is larger than the nearest cache, and a mispredicted branch exposes every load.
+            let ahead = |distance| self.order.get(self.read + distance).map(|it| &self.entries[it]);
+            ahead(2 * PREFETCH_DISTANCE).into_iter().for_each(prefetch);
+            ahead(PREFETCH_DISTANCE)
+                .and_then(|it| it.bytes.first_chunk::<48>())
+                .into_iter()
+                .for_each(prefetch);
+            let Found { shared, bytes, length } = self.entries[number];
             self.read += 1;
-            if !take(&batch.entry(index))? {
+            if !take(&shared.read(bytes, length))? {
                 break;
             }
         }
@@ -99,7 +115,7 @@ impl<'a> BatchMerge<'a> {
     }
 
     fn take_slice(&mut self) {
-        let (end, mut passed) = (self.end_of_slice(), 0);
+        let (end, mut passed, ahead) = (self.end_of_slice(), 0, self.quota + PREFETCH_DISTANCE);
         let Self { sources, wanted, entries, order, .. } = self;
         entries.clear();
         order.clear();
@@ -107,7 +123,9 @@ impl<'a> BatchMerge<'a> {
             let (batch, first, mut head) = (source.batch, source.next, None::<Spot>);
             while source.next < source.end {
                 let bytes = batch.bytes_from(source.next);
-                bytes.get(PREFETCH_BYTES).into_iter().for_each(prefetch);
+                // This is for the next slice.
+                bytes.get(ahead * ENTRY_BYTES).into_iter().for_each(prefetch);
+                batch.starts.get(source.next + 2 * ahead).into_iter().for_each(prefetch);
                 let (spot, time) = batch.shared.read_spot(bytes);
                 if end.as_ref().is_some_and(|end| end.rank <= spot.rank && *end <= spot) {
                     source.rank = spot.rank;
@@ -117,7 +135,11 @@ impl<'a> BatchMerge<'a> {
                     && !head.is_some_and(|it| it.has_key_of(&spot))
                 {
                     order.add(&spot);
-                    entries.push((batch, source.next));
+                    entries.push(Found {
+                        shared: &batch.shared,
+                        bytes,
+                        length: batch.length(source.next),
+                    });
                     // A tombstone may hide the newest version of a collected row.
                     if wanted.heads_only && !is_collected(&spot.rank.to_be_bytes()) {
                         head = Some(spot);
@@ -128,7 +150,7 @@ impl<'a> BatchMerge<'a> {
             passed += source.next - first;
         }
         sources.retain(|source| source.next < source.end);
-        order.sort(0..entries.len(), |number| entries[number].0.spot(entries[number].1));
+        order.sort(0..entries.len(), |it| entries[it].shared.read_spot(entries[it].bytes).0);
         self.read = 0;
         if passed < SLICE_ENTRIES {
             self.quota = MAX_QUOTA.min(self.quota * 2);

@@ -149,7 +149,7 @@ pub fn pack<'a>(
 ) -> Result<(Arc<Run>, Vec<Span>)> {
     let (mut table, mut run) = (tables.create(), RunWriter::new(Kind::History, tables.options));
     let (mut used, mut key) = (Vec::new(), Vec::new());
-    if tables.memory.has_room_for_heads() {
+    if tables.memory.has_room_for_new_heads(0) {
         run.make_heads();
     }
     for (span, batches) in inputs {

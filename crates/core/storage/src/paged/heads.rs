@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tally_types::{Head, is_collected, prefetch, rank};
 
 use super::{
+    cursor::RANK_BYTES,
     key_codec::STEM_RANK,
     page::{Body, Packed, PageReader, PageWriter},
     varint,
@@ -50,22 +51,28 @@ pub struct HeadsWriter {
     starts: Vec<Start>,
     page: PageWriter,
     count: usize,
-    last_row: Vec<u8>,
+    /// The last row's rank, and its key.
+    last_row: (u128, Vec<u8>),
 }
 
 impl HeadsWriter {
     /// Takes the section's next entry. A collected row has no head, since a tombstone elsewhere may hide it.
     #[inline]
     pub fn add(&mut self, key: &[u8], entry: &Packed) {
-        let is_version = matches!(entry.body, Body::Version { .. });
-        if !is_version || self.count > 0 && key == self.last_row || is_collected(key) {
+        if !matches!(entry.body, Body::Version { .. }) || is_collected(key) {
             return;
         }
-        self.last_row.clear();
-        varint::put_bytes(&mut self.last_row, key);
+        let (rank, (last_rank, last_key)) = (entry.key.rank(), &mut self.last_row);
+        let has_rank = self.count > 0 && rank == *last_rank && key.len() == last_key.len();
+        if has_rank && (key.len() <= RANK_BYTES || key == last_key) {
+            return;
+        }
+        *last_rank = rank;
+        last_key.clear();
+        varint::put_bytes(last_key, key);
         if self.count.is_multiple_of(HEADS_PER_PAGE) {
             self.end_page();
-            let rank = [(rank(key) >> 64) as u64, rank(key) as u64];
+            let rank = [(rank >> 64) as u64, rank as u64];
             self.starts.push(Start { rank, offset: self.pages.len() });
         }
         self.page.add_packed(&entry.head());

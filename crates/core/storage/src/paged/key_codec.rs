@@ -102,18 +102,28 @@ impl Shape {
     }
 
     /// Puts the key with this shape, owner and packed name in `key`, and returns its rank.
-    #[inline]
+    #[inline(always)]
     fn unpack(self, owner: u64, packed: &[u8], key: &mut Vec<u8>) -> u128 {
-        let (stem, length) = (self.stem_rank(owner), self.frame()[2]);
+        let stem = self.stem_rank(owner);
         key.clear();
         key.extend_from_slice(&stem.to_be_bytes());
-        key.truncate(length.into());
-        if self.form() == RAW && usize::from(length) == STEM {
-            return stem;
+        key.truncate(self.frame()[2].into());
+        if !self.is_stem() {
+            self.unpack_name(packed, key);
         }
+        PackedKey { owner, shape: self, name: packed }.rank()
+    }
+
+    /// Whether keys of this shape are whole stems with no name, as rows' keys nearly always are.
+    #[inline(always)]
+    pub fn is_stem(self) -> bool {
+        self.form() == RAW && usize::from(self.frame()[2]) == STEM
+    }
+
+    fn unpack_name(self, packed: &[u8], key: &mut Vec<u8>) {
         let end = key.len() + (self.form() / 4) as usize;
         match self.form() % 4 {
-            RAW => key.extend_from_slice(packed),
+            RAW => varint::put_bytes(key, packed),
             HEX => unpack_digits(packed, key),
             _ => {
                 let (quarters, mut uuid) = (packed.as_chunks().0, [b'-'; 36]);
@@ -126,7 +136,6 @@ impl Shape {
             }
         }
         key.truncate(end);
-        rank(key)
     }
 }
 
@@ -163,7 +172,7 @@ impl<'a> PackedKey<&'a [u8]> {
     }
 
     /// Spells the key out in `key`, and returns its rank.
-    #[inline]
+    #[inline(always)]
     pub fn unpack(self, key: &mut Vec<u8>) -> u128 {
         self.shape.unpack(self.owner, self.name, key)
     }
@@ -185,6 +194,14 @@ impl<'a> PackedKey<&'a [u8]> {
         stem | u128::from(
             u64::from_be_bytes(digits(first)) >> (8 * (8 - RANKED)) >> lacking << lacking,
         )
+    }
+
+    /// As `==`, with no call for names of up to sixteen bytes.
+    #[inline(always)]
+    pub fn is(self, other: Self) -> bool {
+        let is_short = self.name.len() <= size_of::<u128>();
+        (self.owner, self.shape) == (other.owner, other.shape)
+            && if is_short { rank(self.name) == rank(other.name) } else { self.name == other.name }
     }
 
     /// Compares keys that have the same rank.
@@ -229,8 +246,17 @@ impl KeyCodec {
     }
 
     /// Appends `key`, but for its owner. Returns the flags that [`Self::read`] needs.
-    #[inline]
+    #[inline(always)]
     pub fn write(&mut self, key: PackedKey<&[u8]>, out: &mut Vec<u8>) -> u64 {
+        if key.shape == self.shape && key.shape.form() == RAW {
+            0
+        } else {
+            self.write_name(key, out)
+        }
+    }
+
+    #[inline]
+    fn write_name(&mut self, key: PackedKey<&[u8]>, out: &mut Vec<u8>) -> u64 {
         let (before, mut flags) = (mem::replace(&mut self.shape, key.shape), 0);
         if key.shape != before {
             if key.shape.frame() != before.frame() {

@@ -33,12 +33,12 @@ use super::{
 };
 use crate::Result;
 
-/// A new level takes in each older one that is at most this many hundredths of its size.
-const MERGED_PERCENT: u64 = 150;
+/// A new level takes in each older one that is at most this many times its size.
+const LEVEL_RATIO: u64 = 3;
 /// A level stops growing at this many of the smallest epochs. No other compaction runs during its merge.
 const MAX_LEVEL_EPOCHS: u64 = 128;
 /// The filters of sealed runs that are in no level may take one part in this many of the memory for filters.
-const LOOSE_FILTER_SHARE: usize = 12;
+const LOOSE_FILTER_SHARE: usize = 5;
 
 type Runs<'a> = BTreeMap<(u64, u32), &'a Arc<Run>>;
 
@@ -156,8 +156,7 @@ pub fn next_levels(
 
     let bytes = |runs: &[&Arc<Run>]| runs.iter().map(|run| run.bytes()).sum::<u64>();
     let is_due = |older: u64, newer: u64| {
-        older * 100 <= MERGED_PERCENT * newer
-            && older + newer <= MAX_LEVEL_EPOCHS * options.min_epoch_bytes
+        older <= LEVEL_RATIO * newer && older + newer <= MAX_LEVEL_EPOCHS * options.min_epoch_bytes
     };
     while let Some(level) =
         levels.pop_if(|it| is_due(bytes(&Vec::from_iter(it.runs_among(&all))), bytes(&runs)))

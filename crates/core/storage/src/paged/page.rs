@@ -376,7 +376,7 @@ impl Encoder {
         };
         if cause.owner == self.context.owner
             && let Some(index) = self.context.records.iter().position(|it| it.0 == written)
-            && self.context.record_key(index) == cause
+            && self.context.record_key(index).is(cause)
         {
             self.context.time = written;
             varint::put(&mut self.out, index as u64);

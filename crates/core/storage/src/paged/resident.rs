@@ -206,7 +206,13 @@ impl Memory {
         self.others.bytes() < self.max_other_bytes()
     }
 
-    pub fn has_room_for_heads(&self) -> bool {
-        self.others.bytes() < self.max_other_bytes() / 4 * 3
+    /// For heads that loads of rows have asked for.
+    pub fn has_room_for_heads(&self, bytes: usize) -> bool {
+        self.others.bytes() + bytes < self.max_other_bytes() / 4 * 3
+    }
+
+    /// For the heads that a flush makes, most of which no load will need.
+    pub fn has_room_for_new_heads(&self, bytes: usize) -> bool {
+        self.others.bytes() + bytes < self.max_other_bytes() / 2
     }
 }

@@ -18,7 +18,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tally_types::{
-    Head, Key, Position, Span, Timestamp, count_through, rank,
+    Key, Position, Span, Timestamp, count_through, rank,
     testhooks::{Bug, planted, reached},
     wire,
 };
@@ -86,6 +86,23 @@ impl<T: Begins> Index<T> {
         count_through(&self.items, &self.ranks, T::first, key, at)
     }
 
+    /// The items that begin at one of these ranks.
+    #[inline]
+    pub fn near(&self, ranks: &RangeInclusive<u128>) -> Range<usize> {
+        let first = self.ranks.partition_point(|rank| rank < ranks.start());
+        first..first + self.ranks[first..].partition_point(|rank| rank <= ranks.end())
+    }
+
+    /// The last item that begins at or before the start of `key`, given its rank and the items [near](Self::near) that.
+    #[inline(always)]
+    pub fn last_through(&self, near: Range<usize>, key: &[u8], rank: u128) -> Option<&T> {
+        let mut count = near.start + self.ranks[near].partition_point(|it| *it < rank);
+        if self.ranks.get(count) == Some(&rank) {
+            count = self.count_through(key, Timestamp::MAX);
+        }
+        self.items[..count].last()
+    }
+
     /// The last item that begins at or before `position`, or else the first.
     pub fn find(&self, position: &Position) -> usize {
         self.count_through(&position.key, position.at).saturating_sub(1)
@@ -131,6 +148,12 @@ impl Section {
         let ((index_block, filter_block), (index, filter, heads, loads)) =
             (blocks, Default::default());
         Self { first, bytes, highest_id, index_block, filter_block, index, filter, heads, loads }
+    }
+
+    /// Whether its zone map allows for a record whose id has this rank.
+    #[inline]
+    pub fn may_have_id(&self, id: u128) -> bool {
+        id <= self.highest_id
     }
 
     /// Its filter, if that is in memory.
@@ -289,7 +312,7 @@ impl Run {
             return None;
         }
         let index = self.sections.count_through(key, Timestamp::MAX).checked_sub(1)?;
-        Some(&self.sections.items[index]).filter(|section| id <= section.highest_id)
+        Some(&self.sections.items[index]).filter(|section| section.may_have_id(id))
     }
 
     /// Whether the run may have a version of the row at or after `from`. `hash` is of its key.
@@ -332,7 +355,7 @@ impl Run {
     /// Takes the heads that its writer [made](RunWriter::finish_with_heads), as far as there is memory.
     pub fn keep_heads(&self, heads: Vec<Heads>) {
         for (section, heads) in self.sections.items.iter().zip(heads) {
-            if self.table.has_room_for_heads() {
+            if self.table.memory().is_some_and(|it| it.has_room_for_new_heads(heads.bytes())) {
                 self.keep_heads_of(section, heads);
             }
         }
@@ -358,7 +381,8 @@ impl Run {
         {
             return Ok(());
         }
-        if !self.table.has_room_for_heads() {
+        // Heads seldom take more than the pages do.
+        if !self.table.memory().is_some_and(|it| it.has_room_for_heads(section.bytes as usize)) {
             section.loads.store(0, Relaxed);
             return Ok(());
         }
@@ -397,11 +421,11 @@ impl Run {
             .may_contain(hash))
     }
 
-    /// Counts a look-up of a record that needs one of its filters.
+    /// Counts look-ups of records that need one of its filters.
     #[inline]
-    pub fn count_probe(&self, options: &Options) {
-        if !self.is_probed_often(options) {
-            self.probes.fetch_add(1, Relaxed);
+    pub fn count_probes(&self, count: u32, options: &Options) {
+        if count > 0 && !self.is_probed_often(options) {
+            self.probes.fetch_add(count, Relaxed);
         }
     }
 
@@ -504,7 +528,7 @@ impl RunWriter {
     }
 
     /// As [`Self::add`], for an entry from another page.
-    #[inline]
+    #[inline(always)]
     pub fn add_packed(
         &mut self,
         key: &[u8],
@@ -512,9 +536,7 @@ impl RunWriter {
         table: &mut TableWriter,
     ) -> Result<()> {
         if self.page.bytes() == 0 {
-            let first = Position { key: Key::new(key), at: entry.at() };
-            assert!(self.pages.last().is_none_or(|last| last.first < first), "a run is sorted");
-            self.pages.push(Page { first, block: 0, bytes: 0, oldest_version: Timestamp::MAX });
+            self.begin_page(key, entry.at());
         }
         let (page, summary) = (self.pages.last_mut().expect("one is open"), &mut self.summary);
         page.oldest_version = page.oldest_version.min(entry.at());
@@ -542,6 +564,12 @@ impl RunWriter {
             }
         }
         Ok(())
+    }
+
+    fn begin_page(&mut self, key: &[u8], at: Timestamp) {
+        let first = Position { key: Key::new(key), at };
+        assert!(self.pages.last().is_none_or(|last| last.first < first), "a run is sorted");
+        self.pages.push(Page { first, block: 0, bytes: 0, oldest_version: Timestamp::MAX });
     }
 
     fn end_page(&mut self, table: &mut TableWriter) -> Result<()> {

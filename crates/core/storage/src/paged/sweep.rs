@@ -132,10 +132,10 @@ fn sweep_indexes(
 
 fn sweep_runs(mut runs: Vec<&Arc<Run>>, memory: &Memory) -> RunCopies {
     let (bytes, max_bytes) = (memory.others.bytes(), memory.max_other_bytes());
-    // What is not in use may fill only half, or it would leave no room for heads.
+    // What is not in use may fill only a quarter, or it would leave no room for heads.
     let slots = runs.iter().flat_map(|run| run.slots());
     let idle: usize = slots.filter(|slot| !slot.is_in_use()).map(|slot| slot.bytes).sum();
-    let idle_excess = bytes.saturating_sub(max_bytes / 2).min(idle);
+    let idle_excess = bytes.saturating_sub(max_bytes / 4).min(idle);
     let mut excess = bytes.saturating_sub(low_water(max_bytes)).max(idle_excess);
     if excess == 0 {
         return BTreeMap::new();

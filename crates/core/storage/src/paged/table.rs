@@ -186,10 +186,6 @@ impl Table {
         self.memory().is_none_or(Memory::has_room_for_other)
     }
 
-    pub fn has_room_for_heads(&self) -> bool {
-        self.memory().is_some_and(Memory::has_room_for_heads)
-    }
-
     /// Puts something that takes `bytes` of that memory in `slot`, unless another thread has.
     pub fn keep<'a, T: Clone>(&self, slot: &'a Slot<T>, value: T, bytes: usize) -> &'a T {
         slot.keep(value, self.memory().map(|memory| memory.others.charge(bytes)))

@@ -1,8 +1,25 @@
 //! Variable-length integers (LEB128) and short strings, the building blocks of pages.
 
+/// The bit of each byte that says that another follows.
+const MORE: u64 = 0x8080_8080_8080_8080;
+
 /// Appends `value`, seven bits to a byte.
-#[inline]
-pub fn put(out: &mut Vec<u8>, mut value: u64) {
+#[inline(always)]
+pub fn put(out: &mut Vec<u8>, value: u64) {
+    if value >> 56 != 0 {
+        return put_bytewise(out, value);
+    }
+    // As in `take`, there is no branch for each byte.
+    let (start, last) = (out.len(), (value | 1).ilog2() / 7);
+    let halves = value & 0x0fff_ffff | value >> 28 << 32;
+    let fourteens = halves & 0x0000_3fff_0000_3fff | (halves & 0x0fff_c000_0fff_c000) << 2;
+    let sevens = fourteens & 0x007f_007f_007f_007f | (fourteens & 0x3f80_3f80_3f80_3f80) << 1;
+    out.extend_from_slice(&(sevens | MORE & !(u64::MAX << (8 * last))).to_le_bytes());
+    out.truncate(start + last as usize + 1);
+}
+
+#[inline(never)]
+fn put_bytewise(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
         value >>= 7;
@@ -23,7 +40,7 @@ pub fn signed(value: u64) -> i64 {
 }
 
 /// Appends `value` in zigzag encoding.
-#[inline]
+#[inline(always)]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
     put(out, zigzag(value));
 }
@@ -40,6 +57,8 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     }
     match bytes.len() {
         0 => {}
+        1 => out.push(bytes[0]),
+        2..4 => both_ends::<2>(out, bytes),
         4..8 => both_ends::<4>(out, bytes),
         8..=16 => both_ends::<8>(out, bytes),
         17..=32 => both_ends::<16>(out, bytes),
@@ -52,7 +71,7 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 pub fn take(bytes: &mut &[u8]) -> Option<u64> {
     // Lengths vary from one number to the next, so a branch for each byte is often mispredicted.
     if let Some(word) = bytes.first_chunk().copied().map(u64::from_le_bytes)
-        && let ends @ 1.. = !word & 0x8080_8080_8080_8080
+        && let ends @ 1.. = !word & MORE
     {
         *bytes = &bytes[ends.trailing_zeros() as usize / 8 + 1..];
         let sevens = word & (ends ^ (ends - 1)) & 0x7f7f_7f7f_7f7f_7f7f;
@@ -80,4 +99,21 @@ fn take_bytewise(bytes: &mut &[u8]) -> Option<u64> {
 #[inline]
 pub fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
     take(bytes).map(signed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_length_are_written_as_they_are_byte_by_byte() {
+        for value in
+            (0..64).flat_map(|bit| [1 << bit, (1 << bit) - 1, 0xa5c3_96f0_1e2d_4b78 >> bit])
+        {
+            let [mut quick, mut plain] = [vec![7], vec![7]];
+            put(&mut quick, value);
+            put_bytewise(&mut plain, value);
+            assert_eq!((&quick, take(&mut &quick[1..])), (&plain, Some(value)));
+        }
+    }
 }

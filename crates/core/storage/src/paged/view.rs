@@ -9,10 +9,9 @@ use super::{
     Options,
     buffer::Buffer,
     cursor::{Cursor, Merge, Wanted},
-    filter::Filter,
     layout::{Layout, Partition},
     measure::Weighed,
-    run::{Run, Section},
+    run::Run,
     table::Access,
 };
 use crate::{
@@ -55,87 +54,6 @@ impl View {
         let mut runs = self.batches(part, hash);
         runs.extend(part.runs_as_of(at).cloned());
         runs
-    }
-
-    /// For each key, true only if there is no record there, by what is in memory. It gives up rather
-    /// than probe more than a few filters. All the probes are prefetched before any is read.
-    pub fn surely_lacks_records(&self, keys: &[Key]) -> Vec<bool> {
-        let hashes: SmallVec<[_; 32]> = keys.iter().map(|key| self.options.hash(key)).collect();
-        let mut probes = SmallVec::<[_; 256]>::new();
-        let mut lacks = Vec::with_capacity(keys.len());
-        for (index, (key, hash)) in keys.iter().zip(&hashes).enumerate() {
-            lacks.push(self.visit_record_filters(key, |filter| {
-                filter.prefetch(*hash);
-                probes.push((index, filter));
-            }));
-        }
-        self.buffers.iter().for_each(|buffer| buffer.keep_surely_lacked(&hashes, &mut lacks));
-        for (index, filter) in probes {
-            lacks[index] &= !filter.may_contain(hashes[index]);
-        }
-        lacks
-    }
-
-    /// Visits the filters of the runs that could have a record at `key`. Returns false if there may be
-    /// a record that those filters do not cover, in the store or in the archive.
-    #[inline]
-    fn visit_record_filters<'a>(&'a self, key: &Key, mut visit: impl FnMut(&'a Filter)) -> bool {
-        let partition = self.layout.find(key, Timestamp::MAX);
-        for (visited, (_, section)) in self.loose_sections(partition, key).enumerate() {
-            match section.resident_filter() {
-                Some(filter) if visited < self.options.quick_filters => visit(filter),
-                _ => return false,
-            }
-        }
-        let levels = self.layout.levels.iter().map(|level| &level.index);
-        levels.chain(&partition.catalog.indexes).all(|index| index.surely_lacks(key))
-    }
-
-    /// The sections that could have a record at `key`, in the runs that no level stands for. Newest first.
-    #[inline]
-    fn loose_sections<'a>(
-        &self,
-        partition: &'a Partition,
-        key: &Key,
-    ) -> impl Iterator<Item = (&'a Arc<Run>, &'a Section)> {
-        let mut is_sealed = false;
-        partition.runs.iter().rev().filter_map(move |run| {
-            is_sealed |= run.is_checkpoint();
-            if run.is_checkpoint() || (is_sealed && self.layout.has_level_for(run)) {
-                return None;
-            }
-            let section = run.section_for_record(key)?;
-            if is_sealed {
-                run.count_probe(&self.options);
-            }
-            Some((run, section))
-        })
-    }
-
-    /// Looks for a record. Nearly always there is none, and the filters say so.
-    pub fn record(&self, key: &Key) -> Result<Option<Record>> {
-        let (partition, hash) = (self.layout.find(key, Timestamp::MAX), self.options.hash(key));
-        for batch in self.batches(partition, Some(hash)) {
-            if let Some(record) = record_in(&batch, key)? {
-                return Ok(Some(record));
-            }
-        }
-        // All the sections are found before any filter is read, so that the cache misses overlap.
-        for (run, section) in SmallVec::<[_; 32]>::from_iter(self.loose_sections(partition, key)) {
-            if run.may_have(section, hash)?
-                && let Some(record) = record_in(run, key)?
-            {
-                reached("record found in a stored run");
-                return Ok(Some(record));
-            }
-        }
-        for level in &self.layout.levels {
-            if let Some(record) = level.record(partition, key)? {
-                reached("record found through a level");
-                return Ok(Some(record));
-            }
-        }
-        self.archived_record(partition, key)
     }
 
     /// A row as of `at`.

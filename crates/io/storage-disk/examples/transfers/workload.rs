@@ -19,6 +19,8 @@ pub const LED_SHARE: u64 = 5;
 /// Ranges take turns at the engine, so each is in one batch of this many.
 const WRITE_SLOTS: usize = 10;
 const CHANGES_PER_LOG_ENTRY: usize = 48;
+/// About as many as a node is given in 2 ms, at 500,000 transfers a second.
+const IDS_PER_TURN: usize = 200;
 const ACCOUNTS_PER_OPENING: u64 = 1000;
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -112,7 +114,9 @@ impl Workload {
 
     /// Keys of records that do not exist, in the ranges that the node leads.
     pub fn new_ids(&mut self, count: u64) -> Vec<Key> {
-        let payers: Vec<_> = (0..count).map(|_| self.led_account()).collect();
+        let mut payers: Vec<_> = (0..count).map(|_| self.led_account()).collect();
+        // Each tenure asks about its own ids.
+        payers.chunks_mut(IDS_PER_TURN).for_each(|turn| turn.sort_by_key(|it| self.range_of(*it)));
         payers.into_iter().map(|payer| self.id(payer)).collect()
     }
 
