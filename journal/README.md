@@ -75,6 +75,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [hot-payers.md](hot-payers.md): a hot payer stays in one range with its records
 - [stalls.md](stalls.md): what stopped long runs for seconds
 - [one-round-of-syncs.md](one-round-of-syncs.md): telling a torn write from damage, with no second round
+- [own-log.md](own-log.md): a log of our own, with one direct write for each copy
 - [packing-once.md](packing-once.md): moving entries between pages without unpacking them
 - [long-runs.md](long-runs.md): seven minutes at 350,000 transfers a second, which were not steady
 - [one-thread.md](one-thread.md): getting more from the node's thread

@@ -3,7 +3,7 @@
 **Decision.** A write to the log is acknowledged once its file and its mirror are synced, at the same time. The log shows by itself where it ends,
 because each write lands on space that a start can recognise. The sync marker's round is left only for the rare write that has no such space.
 
-**Status.** In use.
+**Status.** Replaced by [a log of our own](own-log.md), which keeps the rule. The files that this entry names are gone.
 
 **Prior art.** etcd's log takes a sector of zeros in a bad record for a torn write. Alagappan et al., "Protocol-Aware Recovery for Consensus-Based Storage" (2018)
 show that a torn last entry cannot be told from a damaged one, if either may leave any bytes.

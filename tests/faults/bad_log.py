@@ -3,8 +3,9 @@
 The bit is in an entry. With `framing`, it is in the header of the newest file's first batch.
 The log's mirror has gone too, unless `mirrored` is given.
 """
-import glob, os, shutil, sys
+import os, shutil, sys
 
+import log_files
 from lab import *
 
 HURT = [1, 2, 3]
@@ -14,10 +15,11 @@ with Lab("--memory-mib", "512") as lab:
     for n in range(20):
         lab.ok("/v1/transfers", transfer(f"t{n:02}", 1, 2, 1, metadata=f"the entry for node {n % 10}."))
 
+    store = lambda node: f"{lab.dir}/data/node{node}/store"
+
     def has_entry(node):
         """The payments needed only three nodes, so a slow one may lag."""
-        with open(max(glob.glob(f"{lab.dir}/data/node{node}/store/log/*.raftlog")), "rb") as file:
-            return f"the entry for node {node}.".encode() in file.read()
+        return log_files.find(store(node), f"the entry for node {node}.")
 
     if not until(lambda: all(map(has_entry, HURT)), 60):
         undecided("the entries are not in the logs")
@@ -26,11 +28,9 @@ with Lab("--memory-mib", "512") as lab:
     for node in HURT:
         if "mirrored" not in sys.argv:
             shutil.rmtree(f"{lab.dir}/data/node{node}/store/log/mirror")
-        with open(max(glob.glob(f"{lab.dir}/data/node{node}/store/log/*.raftlog")), "r+b") as file:
+        path, place = (log_files.newest(store(node)), 0) if "framing" in sys.argv else has_entry(node)
+        with open(path, "r+b") as file:
             contents = file.read()
-            place = 69 if "framing" in sys.argv else contents.find(f"the entry for node {node}.".encode())
-            if place < 0:
-                undecided("the entry is not in the log")
             file.seek(place)
             file.write(bytes([contents[place] ^ 1]))
 

@@ -5,6 +5,7 @@ their stores, which the ranges cannot spare.
 """
 import glob, os, subprocess, sys
 
+import log_files
 from lab import *
 
 BAD_SECTOR = r"""
@@ -33,15 +34,12 @@ ssize_t read(int fd, void *bytes, size_t count) {
 def spoil(node):
     """Stops the node, and returns the environment in which its sector is bad."""
     lab.cli("lab kill", node)
-    path = max(glob.glob(f"{lab.dir}/data/node{node}/{sys.argv[1]}"))
+    is_log = sys.argv[1].endswith(".segment")
+    path = max(glob.glob(f"{lab.dir}/data/node{node}/{sys.argv[1]}"), key=log_files.sequence if is_log else None)
     os.link(path, f"{lab.dir}/inode-{node}")  # So that no other file gets the inode.
     with open(path, "rb") as file:
         contents = file.read()
-    place = len(contents.rstrip(b"\0")) - 1
-    if path.endswith(".raftlog"):  # An end mark and filler follow the last batch.
-        place = 68
-        while contents[place + 1] == 0:
-            place += int.from_bytes(contents[place + 1:place + 8], "big")
+    place = (log_files.end(path) if is_log else len(contents.rstrip(b"\0"))) - 1
     return {**os.environ, "LD_PRELOAD": f"{lab.dir}/bad.so", "BAD_INODE": str(os.stat(path).st_ino), "BAD_PLACE": str(place)}
 
 

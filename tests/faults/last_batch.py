@@ -2,23 +2,21 @@
 
     log       in the log alone                          nothing is lost
     mirror    in its mirror too                         the cluster refuses, and says why
-    marker    in both, and the sync marker has gone     the cluster refuses, and says why
+    marker    in both, and the manifest has gone        the cluster refuses, and says why
 """
 import glob
 
+import log_files
 from rig import *
 
 (PART,) = sys.argv[1:]
 TEXT = "the last payment"
 
 
-def zero_the_end(pattern):
-    for path in glob.glob(pattern):
-        with open(path, "r+b") as file:
-            contents = file.read()
-            if (place := contents.find(TEXT.encode())) >= 0:
-                file.seek(place)
-                return file.write(bytes(len(contents) - place))
+def zero_the_end(path: str, place: int) -> None:
+    with open(path, "r+b") as file:
+        file.seek(place)
+        file.write(bytes(os.path.getsize(path) - place))
 
 
 def balance():
@@ -36,11 +34,11 @@ with Rig() as rig:
     rig.cut(holders)
     for node in holders:
         log = f"{node.data}/store/log"
-        if not zero_the_end(f"{log}/*.raftlog"):
-            undecided(f"the payment is not in the log of node {node.id}")
+        path, place = log_files.find(f"{node.data}/store", TEXT) or undecided(f"the payment is not in the log of node {node.id}")
+        zero_the_end(path, place)
         if PART != "log":
-            zero_the_end(f"{log}/mirror/*")
-        for path in glob.glob(f"{log}/SYNCED*") if PART == "marker" else ():
+            zero_the_end(log_files.mirror_of(path), place)
+        for path in glob.glob(f"{log}/SEGMENTS*") if PART == "marker" else ():
             os.remove(path)
     for node in rig.all:
         node.start()

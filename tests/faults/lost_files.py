@@ -8,6 +8,7 @@
 """
 import glob, os, shutil, subprocess, sys
 
+import log_files
 from lab import *
 
 HURT, LAGGING, (PART,) = [1, 2, 3], [4, 5], sys.argv[1:]
@@ -34,11 +35,11 @@ def spoil(store, node):
     if PART != "log":
         shutil.rmtree(f"{store}/log/mirror")
     if PART in ("batch", "end"):
-        path, place = find(f"{store}/log/*.raftlog", f"late payment {node * 5}.")
+        path, place = log_files.find(store, f"late payment {node * 5}.")
         with open(path, "r+b") as file:
             file.seek(place)
             file.write(bytes(512)) if PART == "batch" else file.truncate()
-    lost = {"log": glob.glob(f"{store}/log/*.raftlog"), "engine": glob.glob(f"{store}/engine/MANIFEST-*"),
+    lost = {"log": log_files.first_copies(store), "engine": glob.glob(f"{store}/engine/MANIFEST-*"),
             "table": [find_pages(store)[0]]}
     for path in lost.get(PART, []):
         os.remove(path)

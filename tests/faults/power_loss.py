@@ -22,18 +22,18 @@ flags.add_argument("--archive", action="store_true", help="with a directory arch
 # Gains cuts while snapshots arrive: 12 lost nothing. Use it after changing snapshots.
 flags.add_argument("--snapshots", action="store_true", help="empty a node before some cuts, so that it is receiving snapshots")
 # Gains cuts while the log rotates, for which no figure is recorded. Use it after changing the log.
-flags.add_argument("--long-log", action="store_true", help="three nodes and large transfers, so that the log rotates and is purged")
+flags.add_argument("--long-log", action="store_true", help="three nodes and large transfers, so that the log makes, frees and reuses files")
 args = flags.parse_args()
 
 # Each moment is a pattern of calls, and how many of them may pass before the cut.
 ANY = "any moment"
-MOMENTS = {ANY: None, "log sync": ("sync *.raftlog", 200), "table file": ("sync *.sst", 6), "manifest": ("sync */MANIFEST*", 8),
+MOMENTS = {ANY: None, "log sync": ("sync *.segment", 200), "table file": ("sync *.sst", 6), "manifest": ("sync */MANIFEST*", 8),
            "compaction's end": ("unlink *.sst", 3), "copy guard": ("@(* */seal*|sync */store)", 6), "recovery": ("* */node*", 30)}
 if args.archive:
     MOMENTS |= {"archive": ("* */archive/*", 30), "archived file": ("* */archive/*.parquet*", 6)}
 if args.long_log:
-    MOMENTS = {"rotation": ("@(truncate *.raftlog|rename *.raftlog|sync */store/log)", 3), "spare": ("* */SPARE", 100),
-               "rewrite": ("@(sync *.rewrite|unlink *.raftlog)", 2), "recovery": MOMENTS["recovery"]}
+    MOMENTS = {"manifest of the log": ("sync */SEGMENTS*", 6), "new file": ("@(sync */store/log*(/mirror)|unlink *.segment*)", 4),
+               "log sync": MOMENTS["log sync"], "recovery": MOMENTS["recovery"]}
 TAKEN_FOR_A_COPY = "; peers will bring"  # As any store says that is known to have forgotten.
 REBOOTED = "there is no boot token"
 

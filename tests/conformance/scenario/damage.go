@@ -18,9 +18,9 @@ type part []string
 
 var (
 	tables      = part{"store/engine/*.sst"}
-	logs        = part{"store/log/*.raftlog"}
+	logs        = part{"store/log/*.segment"}
 	manifest    = part{"store/engine/MANIFEST-*"}
-	bookkeeping = part{"store/engine/CURRENT", "store/*/SYNCED", "store/seal"}
+	bookkeeping = part{"store/engine/CURRENT", "store/engine/SYNCED", "store/log/SEGMENTS", "store/seal"}
 	// A start repairs the other files from these.
 	secondCopies = part{"store/log/mirror/*", "store/engine/spare/*"}
 )
@@ -74,23 +74,21 @@ func (r *run) damageFirstCopies(node int, spoil harm, files part, every bool) {
 	}
 }
 
-// inUse leaves out a file's padding, where damage would test nothing. A log's is random, so this walks its batches,
-// each of which begins with its length in seven bytes.
+// inUse leaves out a file's padding, where damage would test nothing. A log's is not zeros, so this walks its batches.
+// Each begins with its length in sectors, and its first sector has the same tag as the file's.
 func inUse(path string, contents []byte) []byte {
-	if filepath.Ext(path) != ".raftlog" {
+	if filepath.Ext(path) != ".segment" {
 		return bytes.TrimRight(contents, "\x00")
 	}
-	const logHeader = 69
-	end := logHeader
-	for end+8 <= len(contents) && contents[end] == 0 {
-		length := int(binary.BigEndian.Uint64(contents[end:]) >> 8)
-		if length == 0 {
-			break
+	const sector, tagAt = 512, 504
+	tag := func(at int) uint32 { return binary.LittleEndian.Uint32(contents[at+tagAt:]) }
+	end := 0
+	for end+sector <= len(contents) && tag(end) != 0 && tag(end) == tag(0) {
+		length := sector * int(binary.LittleEndian.Uint32(contents[end:]))
+		if length == 0 || end+length > len(contents) {
+			return contents // It is damaged already.
 		}
 		end += length
-	}
-	if end > len(contents) {
-		return contents
 	}
 	return contents[:end]
 }

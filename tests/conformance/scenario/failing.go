@@ -82,7 +82,7 @@ func failedSync(r *run) {
 }
 
 // firstBatch is an offset in the header of a log file's first batch.
-const firstBatch = 69
+const firstBatch = 0
 
 func flipFirstBatch(file *os.File, _ int64, _ byte) error {
 	contents, err := os.ReadFile(file.Name())

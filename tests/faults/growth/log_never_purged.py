@@ -3,7 +3,7 @@
 The node's volume is in memory, and takes up to 11 GiB. Needs root, for the power cuts.
 
 --control  The power fails only three seconds after each merge.
---quick    Stops at 3 GiB, and goes by whether any file has been purged.
+--quick    Stops at 3 GiB, and goes by whether files have been freed.
 """
 
 import glob
@@ -14,6 +14,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import log_files
 from lab import broken, holds, transfer, undecided
 from rig import Books, Rig
 from steps import CONTROL
@@ -47,9 +48,6 @@ with Rig(0, mib=14000) as rig:
                 pass
         return total
 
-    def oldest_file() -> int:
-        return min(int(os.path.basename(path)[:16]) for path in glob.glob(f"{node.data}/store/log/*.raftlog"))
-
     noise = os.urandom(32 << 20).hex()
 
     def padding() -> str:
@@ -61,12 +59,8 @@ with Rig(0, mib=14000) as rig:
         return int(books.send(padded))
 
     def has_entries(range_id: int) -> bool:
-        """Whether the first log file's last outline of this range lists 32 entries. This only saves needless tries."""
-        groups = [range_id >> shift & 127 for shift in range(0, range_id.bit_length(), 7)]
-        key = bytes([it | 128 for it in groups[:-1]] + groups[-1:]) + b"\x03\x01\x01o"
-        with open(f"{node.data}/store/log/{1:016}.raftlog", "rb") as file:
-            _, found, rest = file.read(8 << 20).rpartition(key)
-        return bool(found) and rest[rest[0]] - rest[4] >= 32
+        """Whether the log's last outline of this range lists 32 entries. This only saves needless tries."""
+        return log_files.entry_counts(log_files.newest(f"{node.data}/store")).get(range_id, 0) >= 32
 
     # The range must log 32 entries between the engine's last flush before the merge and its first after it.
     for attempt in range(1, TRIES + 1):
@@ -92,7 +86,12 @@ with Rig(0, mib=14000) as rig:
             print(f"after cut {attempt}, the log keeps the entries of a range that is gone")
             break
 
-    largest = 0
+    def segments_beyond_files() -> int:
+        """It rises only as files are freed."""
+        files = log_files.first_copies(f"{node.data}/store")
+        return max(map(log_files.sequence, files)) - len(files)
+
+    largest, before = 0, segments_beyond_files()
     for run in range(1, RUNS + 1):
         with ThreadPoolExecutor(4) as pool:
             for _ in range(STEPS):
@@ -100,14 +99,14 @@ with Rig(0, mib=14000) as rig:
                 largest = max(largest, size("log"))
                 if largest > ALLOWED:
                     broken(
-                        f"the log and its mirror take {largest / GIB:.2f} GiB, from file {oldest_file()}, "
+                        f"the log and its mirror take {largest / GIB:.2f} GiB, "
                         f"beside {size('engine') / GIB:.1f} GiB of data"
                     )
         node.kill(signal.SIGTERM)
         start()
-        print(f"after run {run} the log and its mirror take {size('log') / GIB:.1f} GiB, from file {oldest_file()}")
+        print(f"after run {run} the log and its mirror take {size('log') / GIB:.1f} GiB")
     if wrong := books.wrong():
         broken(f"{wrong} balances are wrong")
-    if IS_QUICK and oldest_file() == 1:
-        broken(f"no file was purged, and the log and its mirror take {size('log') / GIB:.1f} GiB")
+    if IS_QUICK and segments_beyond_files() < before + 4:
+        broken(f"hardly a file was freed, and the log and its mirror take {size('log') / GIB:.1f} GiB")
     holds(f"the log and its mirror took at most {largest / GIB:.1f} GiB")

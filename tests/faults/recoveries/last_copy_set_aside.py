@@ -7,12 +7,12 @@ Node 1 cannot open its store, which has the only whole log. The operator then fo
 With --control node 3 is started only after the operator has mended node 1.
 """
 
-import glob
 import os
 import shutil
 import time
 from pathlib import Path
 
+import log_files
 import recovery
 from lab import broken, holds, transfer, undecided, until
 from rig import Rig
@@ -30,14 +30,13 @@ with Rig(3, fs=None, memory_mib=512) as rig:
         node.power_off()
 
     shutil.rmtree(f"{rig[2].data}/store/log/mirror")
-    for path in map(Path, glob.glob(f"{rig[2].data}/store/log/*.raftlog")):
-        if (place := path.read_bytes().find(b"late payment 5.")) >= 0:
-            with open(path, "r+b") as file:
-                file.seek(place)
-                file.write(bytes(8))
+    path, place = log_files.find(f"{rig[2].data}/store", "late payment 5.") or undecided("it is not in the log")
+    with open(path, "r+b") as file:
+        file.seek(place)
+        file.write(bytes(8))
     data = Path(rig[1].data)
-    for path in list(data.glob("identity*") if PART == "identity" else data.glob("store/engine/**/MANIFEST*")):
-        path.unlink()
+    for lost in list(data.glob("identity*") if PART == "identity" else data.glob("store/engine/**/MANIFEST*")):
+        lost.unlink()
 
     def balance() -> str | None:
         status, account = rig[2].call("/v1/accounts/2")

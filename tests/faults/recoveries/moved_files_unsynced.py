@@ -47,7 +47,7 @@ with Rig(3, mib=512) as rig:
     move(rig)
     rig.ok("/v1/transfers", transfer("after", 1, 2, 11))
     rig.cut(rig.all)
-    files = [it for node in rig.all for it in Path(node.data).rglob("*") if it.suffix in (".sst", ".raftlog")]
+    files = [it for node in rig.all for it in Path(node.data).rglob("*") if it.suffix in (".sst", ".segment")]
     print(
         "tables and logs that are now empty:",
         [str(it.relative_to(rig.dir)) for it in files if not it.stat().st_size],

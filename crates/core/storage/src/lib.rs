@@ -1,4 +1,4 @@
-//! Storage without I/O: the interface of a Raft log, and an MVCC engine that stores history by time.
+//! Storage without I/O: a Raft log, and an MVCC engine that stores history by time.
 //!
 //! A node has one [`Log`] and one [`Engine`], each shared by all its ranges. The Raft log (Ongaro
 //! and Ousterhout, [In Search of an Understandable Consensus Algorithm][raft], 2014) is also the
@@ -24,12 +24,18 @@
 //!
 //! So the node may truncate a range's log only up to what the engine has flushed.
 //!
+//! # The logs
+//!
+//! [`SegmentedLog`] is the real one, and its module explains the layout. It keeps its files in a
+//! [`Folder`]. The simulator runs it on a [`MemoryFolder`], which tears and damages writes.
+//! [`MemoryLog`] is a list of entries for each range, against which it is tested.
+//!
 //! # The engines
 //!
 //! [`PagedEngine`] is the real one, and its module explains the layout. It keeps its blocks in a
 //! [`BlockStore`]. [`MemoryEngine`] is that same engine on a store in memory, and can be made to
-//! crash. The simulator runs on it and on [`MemoryLog`]. [`ModelEngine`] is one sorted map, against
-//! which the others are tested.
+//! crash. The simulator runs on it. [`ModelEngine`] is one sorted map, against which the others are
+//! tested.
 //!
 //! Old history can move to an [`Archive`]. Queries then have the same answers, but those that need
 //! the archive must be asked again, on a thread that may wait for it.
@@ -51,6 +57,7 @@ mod log;
 mod memory;
 mod model;
 mod paged;
+mod segmented;
 pub mod summary;
 
 pub use archive::*;
@@ -60,11 +67,12 @@ pub use frontier::Frontier;
 pub use garbage::{Garbage, Sieve};
 pub use inheritance::{Ancestor, Inheritance};
 pub use log::*;
-pub use memory::{ArchiveHealth, MemoryArchive, MemoryEngine, MemoryLog};
+pub use memory::*;
 pub use model::{ModelEngine, export_in_parts};
 pub use paged::{
     Access, BlockStore, Body, Compaction, IdCodec, Options, Packed, PackedKey, PagedEngine, varint,
 };
+pub use segmented::*;
 
 /// A fault of the local disk. A node stops at the first one, and its peers carry on, unless it is
 /// [damage](Error::is_damage) that a query met.

@@ -2,8 +2,10 @@
 
 mod archive;
 mod engine;
+mod folder;
 mod log;
 
 pub use archive::{ArchiveHealth, MemoryArchive};
 pub use engine::MemoryEngine;
+pub use folder::{FileCall, Files, MemoryFile, MemoryFolder};
 pub use log::MemoryLog;

@@ -1,4 +1,4 @@
-//! What the in-memory stores lose in a crash. Their answers are tested against the real stores' in
+//! What the engine in memory loses in a crash. Its answers are tested against the real engine's in
 //! `tally-storage-disk`.
 
 use bytes::Bytes;
@@ -6,28 +6,6 @@ use tally_storage::*;
 use tally_types::*;
 
 const RANGE: RangeId = RangeId(2);
-
-fn append(index: u64) -> (RangeId, LogWrite) {
-    (RANGE, LogWrite::Append(vec![Entry { index, term: 1, ..Entry::default() }]))
-}
-
-#[test]
-fn a_log_keeps_what_was_synced_and_any_prefix_of_the_rest() {
-    let log = MemoryLog::default();
-    log.write(&[append(1)], false).unwrap();
-    log.write(&[], true).unwrap();
-    log.write(&[append(2), append(3)], false).unwrap();
-    for kept in 0..=2 {
-        let image = log.clone();
-        image.crash(|unsynced| {
-            assert_eq!(unsynced, 2);
-            kept
-        });
-        // What survived one crash is on the disk, and survives the next.
-        image.crash(|_| 0);
-        assert_eq!(image.recover().unwrap()[0].1.last_index, 1 + kept as u64);
-    }
-}
 
 fn write_row(at: u64) -> Write {
     let head = Head { written: Timestamp(at), row: None };

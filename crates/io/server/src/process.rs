@@ -14,7 +14,6 @@ use std::{
 };
 
 use signal_hook::{consts::SIGHUP, iterator::Signals};
-use tally_storage_disk::DiskLog;
 use tally_system::stderr;
 use tokio::{
     net::TcpStream,
@@ -55,9 +54,7 @@ pub fn end_on_panic() {
             report += &backtrace.to_string();
         }
         stderr::write_last(&report);
-        if !DiskLog::catches(info) {
-            signal_hook::low_level::exit(101)
-        }
+        signal_hook::low_level::exit(101)
     }));
 }
 
@@ -100,43 +97,19 @@ pub fn adopt_socket(socket: &mut TcpStream) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::{env, fs::File, process::Command};
-
-    use tally_storage::{Entry, Error, Log, LogWrite};
-    use tally_storage_disk::LogOptions;
-    use tally_types::RangeId;
-
     use super::*;
 
-    /// The hook is for a whole process, so the test runs itself again with this naming the log.
-    const DAMAGED: &str = "DAMAGED_LOG";
+    /// The hook is for a whole process, so the test runs itself again with this set.
+    const CHILD: &str = "PANICKING_CHILD";
 
     #[test]
-    fn a_log_with_a_gap_is_reported_as_corrupt_and_only_other_panics_end_the_process() {
-        if let Some(dir) = env::var_os(DAMAGED) {
+    fn a_panic_on_any_thread_ends_the_process() {
+        if env::var_os(CHILD).is_some() {
             end_on_panic();
-            let Err(Error::Corrupt(reason)) = DiskLog::open(dir) else { return };
-            println!("{reason}");
-            let _ = thread::spawn(|| panic!("any other")).join();
-            return;
+            return drop(thread::spawn(|| panic!("any")).join());
         }
-        let dir = tempfile::tempdir().unwrap();
-        let log = DiskLog::open_with(&dir, LogOptions { file_bytes: 1 << 10 }).unwrap();
-        for index in 1..=20 {
-            let entry = Entry { index, term: 1, data: vec![7; 200].into(), ..Entry::default() };
-            log.write(&[(RangeId(1), LogWrite::Append(vec![entry]))], true).unwrap();
-        }
-        drop(log);
-        // One of the older files keeps only its header, of 69 bytes.
-        let file = File::options().write(true).open(dir.path().join(format!("{:016}.raftlog", 3)));
-        file.unwrap().set_len(69).unwrap();
-        std::fs::remove_dir_all(dir.path().join("mirror")).unwrap();
-
         let mut again = Command::new(env::current_exe().unwrap());
-        again.args([thread::current().name().unwrap(), "--nocapture"]).env(DAMAGED, dir.path());
-        let output = again.output().unwrap();
-        let printed = String::from_utf8_lossy(&output.stdout);
-        assert!(printed.ends_with("contradict each other\n"), "{output:?}");
-        assert_eq!(output.status.code(), Some(101));
+        again.args([thread::current().name().unwrap(), "--nocapture"]).env(CHILD, "yes");
+        assert_eq!(again.output().unwrap().status.code(), Some(101));
     }
 }

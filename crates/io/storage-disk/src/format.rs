@@ -52,6 +52,11 @@ pub fn refuse_another(dir: &Path, format: &str) -> Result<()> {
     Ok(())
 }
 
+/// Whether the marker or its copy names `format`.
+pub fn is_marked(dir: &Path, format: &str) -> bool {
+    [MARKER, COPY].iter().any(|name| fs::read(dir.join(name)).is_ok_and(|it| names(&it, format)))
+}
+
 fn names(marker: &[u8], format: &str) -> bool {
     marker.trim_ascii_end() == format.as_bytes()
 }
@@ -60,7 +65,7 @@ fn describe(marker: &[u8]) -> String {
     format!("is marked \"{}\"", marker.trim_ascii_end().escape_ascii())
 }
 
-fn mismatch(dir: &Path, found: &str, format: &str) -> Error {
+pub fn mismatch(dir: &Path, found: &str, format: &str) -> Error {
     Error::UnknownFormat(format!("{} {found}; expected \"{format}\"", dir.display()))
 }
 

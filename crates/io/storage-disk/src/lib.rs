@@ -1,7 +1,7 @@
 //! A node's disk: the Raft log of all its ranges, and the multi-version (MVCC) store of their data.
 //!
-//! - [`DiskLog`] is on raft-engine. All ranges share one append-only log, so one write makes a batch
-//!   for many ranges durable (group commit).
+//! - [`DiskLog`] is the [`SegmentedLog`](tally_storage::SegmentedLog), in files that are written with
+//!   direct I/O. All ranges share it, so one write makes a batch for many ranges durable (group commit).
 //! - [`DiskEngine`] is the [`PagedEngine`](tally_storage::PagedEngine), with its blocks in RocksDB.
 //!   It has no write-ahead log, because the Raft log plays that part: after a crash, replicas apply
 //!   again the entries that the engine had not flushed.
@@ -10,13 +10,13 @@
 //! Each needs a folder to itself, and refuses a folder that is marked with another format.
 //!
 //! Everything that is read is checked against a checksum, and damage is reported as
-//! [`Corrupt`](tally_storage::Error::Corrupt). `log/tail.rs` and `sync_marker` tell a torn write,
+//! [`Corrupt`](tally_storage::Error::Corrupt). The log's sectors and the engine's `sync_marker` tell a torn write,
 //! which is harmless, from the loss of synced data. What passes its checksum and does not decode is an
 //! [`UnknownFormat`](tally_storage::Error::UnknownFormat). Opening a folder writes to it, so
 //! [`DiskLog::peek`] and [`DiskEngine::peek`] let its owner find that out first.
 //!
 //! What a start must read is kept twice, and a start repairs it: the whole log, the manifests, and
-//! the end of each table file. Where that is not enough, [`DiskLog::salvage`] copies what is left of a
+//! the end of each table file. Where that is not enough, [`DiskLog::copy`] copies what is left of a
 //! log, and a table file that is lost fails only the reads that need it.
 //!
 //! Left out: the repair of anything else, which the node does with its peers' help, and scrubbing.
@@ -25,13 +25,11 @@
 mod engine;
 mod format;
 mod log;
-#[cfg(test)]
-mod power_cuts;
 mod sync_marker;
 mod syncs;
 
 pub use engine::{DiskEngine, EngineOptions};
-pub use log::{DiskLog, LogOptions};
+pub use log::{Copied, DiskLog};
 
 fn io_error(error: std::io::Error) -> tally_storage::Error {
     tally_storage::Error::Io(error.to_string())

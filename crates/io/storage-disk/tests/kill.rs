@@ -15,7 +15,7 @@ use std::{
 
 use common::*;
 use tally_storage::*;
-use tally_storage_disk::{DiskEngine, DiskLog, LogOptions};
+use tally_storage_disk::{DiskEngine, DiskLog};
 use tally_types::*;
 use tempfile::TempDir;
 
@@ -54,7 +54,7 @@ fn log_batch(number: u64) -> Vec<(RangeId, LogWrite)> {
 
 #[test]
 fn a_killed_log_keeps_what_it_synced_and_stays_small() {
-    let options = LogOptions { file_bytes: 8 << 10 };
+    let options = SMALL_FILES;
     let written =
         |log: &DiskLog| log.recover().unwrap().first().map_or(0, |(_, log)| log.last_index);
     if let Ok(dir) = env::var(CHILD) {

@@ -2,10 +2,12 @@
 
 mod common;
 
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
 use common::*;
 use proptest::{collection::vec, option, prelude::*, sample::select};
 use tally_storage::*;
-use tally_storage_disk::{DiskEngine, DiskLog, EngineOptions, LogOptions};
+use tally_storage_disk::{DiskEngine, DiskLog, EngineOptions};
 use tally_types::*;
 use tempfile::TempDir;
 
@@ -260,7 +262,7 @@ enum LogStep {
 
 fn log_step() -> impl Strategy<Value = (u64, LogStep)> {
     let append = (prop_oneof![4 => Just(0), 1 => 0..6u64], 0..5u64, prop::bool::weighted(0.2));
-    // Range 3 is mostly idle, so that purges have to carry it along.
+    // Range 3 is mostly idle, so that its entries have to be copied forward.
     let range = prop_oneof![30 => 1..3u64, 1 => Just(3)];
     let step = prop_oneof![
         12 => append.prop_map(|(back, count, new_term)| LogStep::Append { back, count, new_term }),
@@ -310,7 +312,7 @@ type LogBatch = (Vec<(u64, LogStep)>, bool, bool);
 
 fn mirror_logs(batches: Vec<LogBatch>) {
     let dir = TempDir::new().unwrap();
-    let open = || DiskLog::open_with(&dir, LogOptions { file_bytes: 2 << 10 }).unwrap();
+    let open = || DiskLog::open_with(&dir, SMALL_FILES).unwrap();
     let (mut disk, memory) = (open(), MemoryLog::default());
     for (steps, sync, reopen) in batches {
         let mut writes = Vec::new();
@@ -330,8 +332,6 @@ fn mirror_logs(batches: Vec<LogBatch>) {
     }
 }
 
-/// raft-engine recovers files in parallel. It applied the reset to the first file's entries without
-/// knowing that they had been overwritten, kept two of them, and then saw a gap before entry 5.
 #[test]
 fn a_log_that_was_shortened_and_then_reset_reopens() {
     let append = |back, count| LogStep::Append { back, count, new_term: false };
@@ -343,11 +343,10 @@ fn a_log_that_was_shortened_and_then_reset_reopens() {
     ]);
 }
 
-/// A purge that was copying a range's entries panicked when it came back to find lower ones.
 #[test]
-fn logs_can_be_reset_backwards_while_they_are_purged() {
+fn logs_can_be_reset_backwards_while_they_are_copied_forward() {
     let dir = TempDir::new().unwrap();
-    let disk = DiskLog::open_with(&dir, LogOptions { file_bytes: 2 << 10 }).unwrap();
+    let disk = DiskLog::open_with(&dir, SMALL_FILES).unwrap();
     let memory = MemoryLog::default();
     for step in 0..1500 {
         let (range, base) = (RangeId(1 + step % 100), LogPoint { index: 20 - step / 100, term: 1 });
@@ -357,6 +356,33 @@ fn logs_can_be_reset_backwards_while_they_are_purged() {
         memory.write(&writes, true).unwrap();
     }
     compare_logs(&disk, &memory);
+}
+
+#[test]
+fn entries_can_be_read_while_they_are_copied_forward_and_their_files_are_reused() {
+    let dir = TempDir::new().unwrap();
+    let log = DiskLog::open_with(&dir, SMALL_FILES).unwrap();
+    let (kept, busy, last) = (RangeId(1), RangeId(2), AtomicU64::new(0));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while let newest @ ..1000 = last.load(SeqCst) {
+                let expected = (newest.saturating_sub(40) + 1..=newest).map(|it| entry(it, 1, 50));
+                for entry in expected {
+                    assert_eq!(log.read(kept, entry.index, entry.index + 1, 0).unwrap(), [entry]);
+                }
+            }
+        });
+        for index in 1..=1000 {
+            let writes = [
+                (kept, LogWrite::Append(vec![entry(index, 1, 50)])),
+                (busy, LogWrite::Append(vec![entry(index, 1, 3000)])),
+                (busy, LogWrite::Truncate(LogPoint { index, term: 1 })),
+            ];
+            log.write(&writes, true).unwrap();
+            last.store(index, SeqCst);
+        }
+    });
+    assert_eq!(log.read(kept, 1, 1001, usize::MAX).unwrap().len(), 1000);
 }
 
 proptest! {
@@ -379,8 +405,7 @@ proptest! {
     fn logs_agree(
         batches in vec((vec(log_step(), 0..5), prop::bool::weighted(0.1), prop::bool::weighted(0.05)), 1..120),
     ) {
-        // See `DiskLog` for why each needs a thread of its own.
-        std::thread::spawn(|| mirror_logs(batches)).join().unwrap();
+        mirror_logs(batches);
     }
 }
 

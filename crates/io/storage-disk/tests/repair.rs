@@ -7,16 +7,13 @@ use std::{
     fs,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    thread,
 };
 
 use common::*;
 use tally_storage::*;
-use tally_storage_disk::{DiskEngine, DiskLog, LogOptions};
+use tally_storage_disk::{DiskEngine, DiskLog};
 use tally_types::*;
 use tempfile::TempDir;
-
-const OPTIONS: LogOptions = LogOptions { file_bytes: 1 << 10 };
 
 /// Every file under `dir`, by its path from there.
 fn files(dir: &Path) -> Vec<PathBuf> {
@@ -33,7 +30,7 @@ fn files(dir: &Path) -> Vec<PathBuf> {
 }
 
 /// What `read` makes of a copy of `dir` in which `file` has been spoiled.
-fn read_spoiled<T: Send>(
+fn read_spoiled<T>(
     dir: &Path,
     file: &Path,
     spoil: impl Fn(&mut Vec<u8>),
@@ -48,12 +45,11 @@ fn read_spoiled<T: Send>(
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, bytes).unwrap();
     }
-    // See `DiskLog` for why each needs a thread of its own.
-    thread::scope(|scope| scope.spawn(|| read(copy.path())).join().unwrap())
+    read(copy.path())
 }
 
 /// Flips a bit, zeroes a stretch, and cuts the file short, at each of the `places` in each file.
-fn assert_repaired<T: PartialEq + Send>(
+fn assert_repaired<T: PartialEq>(
     dir: &Path,
     places: impl Fn(&Path, usize) -> Vec<usize>,
     read: fn(&Path) -> Result<T>,
@@ -79,7 +75,7 @@ fn spread(length: usize, count: usize) -> Vec<usize> {
 }
 
 fn whole_log(dir: &Path) -> Result<Vec<(StoredLog, Vec<Entry>)>> {
-    let log = DiskLog::open_with(dir, OPTIONS)?;
+    let log = DiskLog::open_with(dir, SMALL_FILES)?;
     let read = |(range, stored): (RangeId, StoredLog)| {
         let entries = log.read(range, stored.base.index + 1, stored.last_index + 1, usize::MAX)?;
         Ok((stored, entries))
@@ -94,8 +90,8 @@ fn append(log: &DiskLog, range: u64, entry: Entry) {
 #[test]
 fn damage_to_any_one_file_of_a_log_is_repaired() {
     let dir = TempDir::new().unwrap();
-    let log = DiskLog::open_with(&dir, OPTIONS).unwrap();
-    // An idle range, which purges copy forward, and a busy one.
+    let log = DiskLog::open_with(&dir, SMALL_FILES).unwrap();
+    // An idle range, which upkeep copies forward, and a busy one.
     (1..=3).for_each(|index| append(&log, 1, entry(index, 1, 200)));
     for index in 1..=100u64 {
         append(&log, 2, entry(index, 1, 200));
@@ -104,49 +100,6 @@ fn damage_to_any_one_file_of_a_log_is_repaired() {
     }
     drop(log);
     assert_repaired(dir.path(), |_, length| spread(length, 6), whole_log);
-}
-
-/// No checksum covers these, and one bit says whether the batch is compressed.
-#[test]
-fn damage_to_the_header_of_a_file_or_of_a_batch_is_repaired() {
-    for bytes in [200, 20_000] {
-        let dir = TempDir::new().unwrap();
-        let log = DiskLog::open(&dir).unwrap();
-        let file = dir.path().join(format!("mirror/{:016}.raftlog.copy", 1));
-        let start = end_of_batches(&file);
-        append(&log, 1, Entry { data: vec![7; bytes].into(), ..entry(1, 1, 0) });
-        append(&log, 1, entry(2, 1, 200));
-        drop(log);
-        let places = |file: &Path, _| match file.extension() {
-            Some(kind) if kind == "raftlog" => (52..70).chain(start..start + 16).collect(),
-            _ => Vec::new(),
-        };
-        assert_repaired(dir.path(), places, whole_log);
-    }
-}
-
-#[test]
-fn a_batch_that_a_start_has_dropped_never_comes_back_from_the_mirror() {
-    let dir = TempDir::new().unwrap();
-    let file = dir.path().join(format!("{:016}.raftlog", 1));
-    let mirror = dir.path().join(format!("mirror/{:016}.raftlog.copy", 1));
-    let log = DiskLog::open(&dir).unwrap();
-    append(&log, 1, entry(1, 1, 200));
-    let (kept, end) = (fs::read(&mirror).unwrap(), end_of_batches(&mirror));
-    log.write(&[], false).unwrap();
-    let torn = end..end_of_batches(&mirror);
-    let vote = HardState { term: 9, ..HardState::default() };
-    log.write(&[(RangeId(1), LogWrite::HardState(vote))], false).unwrap();
-    drop(log);
-    // A power cut takes both batches from the file, and only the first from the mirror.
-    let mut bytes = fs::read(&mirror).unwrap();
-    bytes[torn].fill(0);
-    fs::write(&mirror, bytes).unwrap();
-    fs::write(&file, kept).unwrap();
-    // Each start adds a batch, and the first of those just fills the hole.
-    for _ in 0..2 {
-        assert_eq!(DiskLog::open(&dir).unwrap().recover().unwrap()[0].1.hard_state.term, 0);
-    }
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! A machine's disk, and the threads that a server would run between it and the node.
 
+mod log;
+
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use tally_node::{BootToken, EngineBatch, Fetch, Input, LogBatch};
-use tally_storage::{
-    Answer, Archive, Engine, Error, Log, LogPoint, LogWrite, MemoryEngine, MemoryLog, Query,
-};
+use tally_storage::{Answer, Archive, Engine, Error, Log, LogPoint, LogWrite, MemoryEngine, Query};
 use tally_types::{Denylist, NodeId, RangeId};
 
+use self::log::SimLog;
 use crate::Rng;
 
 const INFALLIBLE: &str = "a store in memory fails only if the node misuses it";
@@ -26,7 +27,7 @@ pub struct Disk {
     pub(crate) was_damaged: bool,
     pub(crate) denylist: Denylist,
     pub(crate) zones: Vec<(NodeId, u16)>,
-    pub(crate) log: Arc<MemoryLog>,
+    pub(crate) log: Arc<SimLog>,
     pub(crate) engine: MemoryEngine,
 }
 
@@ -47,25 +48,27 @@ impl Disk {
     }
 
     /// Loses some, all or none of what was not synced, in the log and the engine independently.
-    pub(crate) fn lose_power(&self, rng: &mut Rng) {
-        let mut keep = |pending| {
-            let some = rng.between(0..=pending as u64) as usize;
-            rng.pick(&[0, 0, some, pending])
-        };
-        self.log.crash(&mut keep);
-        self.engine.crash(&mut keep);
+    pub(crate) fn lose_power(&mut self, rng: &mut Rng) {
+        self.log = Arc::new(self.log.after_power_cut(rng));
+        self.engine.crash(|pending| kept_of(pending, rng));
     }
 
     /// An image of the volume, which holds just what a loss of power could leave.
     pub(crate) fn image(&self, rng: &mut Rng) -> Self {
-        let (log, engine) = (Arc::new((*self.log).clone()), self.engine.clone());
+        let (log, engine) = (self.log.clone(), self.engine.clone());
         engine.mend_blocks();
-        log.mend_entries();
         let (denylist, zones) = (self.denylist.clone(), self.zones.clone());
-        let image = Self { was_damaged: false, denylist, zones, log, engine, ..*self };
+        let mut image = Self { was_damaged: false, denylist, zones, log, engine, ..*self };
         image.lose_power(rng);
+        image.log.mend_entries();
         image
     }
+}
+
+/// How many of so many unsynced steps a loss of power keeps.
+fn kept_of(pending: usize, rng: &mut Rng) -> usize {
+    let some = rng.between(0..=pending as u64) as usize;
+    rng.pick(&[0, 0, some, pending])
 }
 
 /// The longest that each kind of work takes.
@@ -167,14 +170,12 @@ impl Backlog {
             let boot_token = self.log.iter().any(|(batch, _)| batch.sync).then_some(*token);
             self.begun.push(DiskJob::Sync { number: last.number, boot_token });
             self.syncing = true;
-            for (batch, _) in self.log.drain(..) {
-                disk.log.write(&batch.writes, false).expect(INFALLIBLE);
-                for (range, write) in &batch.writes {
-                    let LogWrite::Append(entries) = write else { continue };
-                    let points =
-                        entries.iter().map(|it| LogPoint { index: it.index, term: it.term });
-                    self.appended.extend(points.map(|point| (*range, point)));
-                }
+            let writes = Vec::from_iter(self.log.drain(..).flat_map(|(batch, _)| batch.writes));
+            disk.log.begin_write(&writes, boot_token.is_some()).expect(INFALLIBLE);
+            for (range, write) in &writes {
+                let LogWrite::Append(entries) = write else { continue };
+                let points = entries.iter().map(|it| LogPoint { index: it.index, term: it.term });
+                self.appended.extend(points.map(|point| (*range, point)));
             }
         }
         if !self.engine.is_empty() && !mem::replace(&mut self.writing, true) {
@@ -209,9 +210,9 @@ impl Backlog {
         rng: &mut Rng,
     ) -> Option<Input> {
         match job {
-            DiskJob::Sync { number, boot_token } => {
+            DiskJob::Sync { number, .. } => {
                 self.syncing = false;
-                disk.log.write(&[], boot_token.is_some()).expect(INFALLIBLE);
+                disk.log.end_write();
                 Some(Input::Logged(number))
             }
             DiskJob::Write => {

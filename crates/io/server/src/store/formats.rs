@@ -15,13 +15,15 @@ use tally_storage_disk::{DiskEngine, DiskLog};
 
 use super::{ENGINE, LOG};
 
-/// Checks the ranges' states, the store's records, and the newest of the log's files. An upgrade
+const NEWEST_LOG_BYTES: usize = 32 << 20;
+
+/// Checks the ranges' states, the store's records, and the newest of the log's entries. An upgrade
 /// cannot be undone, so it checks them all.
 pub fn check_formats(store: &Path, is_upgrade: bool) -> Result<()> {
     let in_engine = DiskEngine::peek(&store.join(ENGINE)).and_then(|states| {
         states.iter().try_for_each(|(range, state)| Survey::check_state(*range, state))
     });
-    let newest = if is_upgrade { usize::MAX } else { 1 };
+    let newest = if is_upgrade { usize::MAX } else { NEWEST_LOG_BYTES };
     let in_log = DiskLog::peek(&store.join(LOG), newest, Survey::check_entry);
     // Any other failure is for the opening of the store to repair or report.
     let is_foreign = |result: &Result<()>| matches!(result, Err(Error::UnknownFormat(_)));

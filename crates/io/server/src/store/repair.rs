@@ -1,4 +1,5 @@
-//! Opening a log that its mirror cannot repair. All that can be read of it is kept.
+//! Opening a log that must first be copied to a new one: that of an earlier release, or one that its
+//! mirror cannot repair. All that can be read of it is kept.
 //!
 //! | What is lost | What the store keeps | Its id |
 //! |---|---|---|
@@ -6,64 +7,80 @@
 //! | The end of the log, or a range's last change | The engine, and the rest of the log | Is new |
 //!
 //! The node sees the second for itself, by what the log and the engine know of each other.
+//!
+//! The original is not changed until the copy is durable. It is then renamed, and the copy takes its
+//! name. So a start after a power cut finds the original and begins again, or finds a complete copy.
 
 use std::{
     fs::{self, File},
     io,
     path::Path,
-    thread,
 };
 
 use tally_node::STORE_RECORD;
 use tally_storage::{Error, Log, Result};
-use tally_storage_disk::DiskLog;
+use tally_storage_disk::{Copied, DiskLog};
 
 use super::LOG;
 use crate::data_dir::DataDir;
 
-/// The copy of a damaged log. It is complete if there is no log.
+/// The copy of a log. It is complete if there is no log.
 const NEW_LOG: &str = "log.new";
+/// An earlier release's log, all of which has been copied.
+const CONVERTED_LOG: &str = "log.converted";
 
 pub fn open_log(dir: &DataDir) -> Result<DiskLog> {
     let (log, new) = (dir.store().join(LOG), dir.store().join(NEW_LOG));
     settle_new_log(dir).map_err(io_error)?;
-    let reason = match open_and_check(&log) {
-        Err(Error::Corrupt(reason)) => reason,
-        opened => return opened,
+    let is_old = DiskLog::is_old(&log)?;
+    let reason = match (!is_old).then(|| open_and_check(&log)) {
+        None => "an earlier release's log cannot all be read".into(),
+        Some(Err(Error::Corrupt(reason))) => reason,
+        Some(opened) => return opened,
     };
-    let is_whole = DiskLog::salvage(&log, &new, STORE_RECORD)?;
-    let kind = if is_whole { "salvaged" } else { "damaged" };
-    let old = dir.set_part_aside(LOG, kind).map_err(io_error)?;
-    let votes = if is_whole { "it has every vote" } else { "it may have forgotten something" };
-    tracing::error!(reason, ?old, "salvaged what is left of a damaged log; {votes}");
+    let copied = DiskLog::copy(&log, &new, STORE_RECORD)?;
+    if is_old && copied == Copied::All {
+        let renamed = fs::rename(&log, dir.store().join(CONVERTED_LOG));
+        renamed.and_then(|()| sync_store(dir)).map_err(io_error)?;
+        tracing::info!("converted the log of an earlier release");
+    } else {
+        let (kind, votes) = match copied {
+            Copied::All | Copied::Outlines => ("salvaged", "it has every vote"),
+            Copied::Part => ("damaged", "it may have forgotten something"),
+        };
+        let old = dir.set_part_aside(LOG, kind).map_err(io_error)?;
+        tracing::error!(reason, ?old, "salvaged what is left of a damaged log; {votes}");
+    }
     settle_new_log(dir).map_err(io_error)?;
     open_and_check(&log)
 }
 
 /// Puts a complete copy in the log's place, or deletes one that may not be complete.
 fn settle_new_log(dir: &DataDir) -> io::Result<()> {
-    let (log, new) = (dir.store().join(LOG), dir.store().join(NEW_LOG));
+    let [log, new, converted] = [LOG, NEW_LOG, CONVERTED_LOG].map(|name| dir.store().join(name));
     match (new.try_exists()?, log.try_exists()?) {
-        (false, _) => return Ok(()),
+        (false, _) => {}
         (true, true) => fs::remove_dir_all(new)?,
         (true, false) => fs::rename(new, log)?,
     }
+    // The last process may have ended before it could do this.
+    sync_store(dir)?;
+    if converted.try_exists()? { fs::remove_dir_all(converted) } else { Ok(()) }
+}
+
+fn sync_store(dir: &DataDir) -> io::Result<()> {
     File::open(dir.store())?.sync_all()
 }
 
 /// Opens a log, and reads the one entry that a node cannot start without.
 fn open_and_check(dir: &Path) -> Result<DiskLog> {
-    let open = || {
-        let log = DiskLog::open(dir)?;
-        for (range, stored) in log.recover()? {
-            if range == STORE_RECORD && stored.base.index < stored.last_index {
-                log.read(range, stored.last_index, stored.last_index + 1, usize::MAX)?;
-            }
+    let log = DiskLog::open(dir)?;
+    for (range, stored) in log.recover()? {
+        if range == STORE_RECORD && stored.base.index < stored.last_index {
+            log.read(range, stored.last_index, stored.last_index + 1, usize::MAX)?;
         }
-        Ok(log)
-    };
-    // A thread must not read from two logs.
-    thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process"))
+    }
+    Ok(log)
 }
 
 fn io_error(error: io::Error) -> Error {
@@ -72,7 +89,7 @@ fn io_error(error: io::Error) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use tally_storage::{Engine, Entry, HardState, LogWrite, Write};
+    use tally_storage::{Engine, Entry, HardState, LogWrite, PAGE, Write};
     use tally_storage_disk::{DiskEngine, EngineOptions};
     use tally_types::RangeId;
 
@@ -115,7 +132,7 @@ mod tests {
     }
 
     fn spoil_log(dir: &DataDir, spoil: impl FnOnce(&mut Vec<u8>)) {
-        let path = dir.store().join(format!("log/{:016}.raftlog", 1));
+        let path = dir.store().join("log/00000001.segment");
         let mut bytes = fs::read(&path).unwrap();
         spoil(&mut bytes);
         fs::write(path, bytes).unwrap();
@@ -130,15 +147,24 @@ mod tests {
     }
 
     #[test]
-    fn a_bad_batch_costs_no_vote_even_if_its_salvage_is_interrupted() {
+    fn a_bad_batch_costs_no_vote() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = used(home.path());
+        // The start of the voter's entry.
+        spoil_log(&dir, |bytes| bytes[2 * PAGE] ^= 1);
+        assert_eq!(contents(&dir), (vec![(STORE_RECORD, 0), (VOTER, 3)], 1));
+    }
+
+    #[test]
+    fn a_salvage_that_is_interrupted_costs_no_vote() {
         for steps in 0..3 {
             let home = tempfile::tempdir().unwrap();
-            let dir = used(home.path());
-            // The header of the first batch.
-            spoil_log(&dir, |bytes| bytes[69] ^= 1);
+            let (dir, store) = (used(home.path()), home.path().join("store"));
+            for name in ["FORMAT", "FORMAT.copy"] {
+                fs::write(store.join(LOG).join(name), "damaged").unwrap();
+            }
             if steps > 0 {
-                let store = dir.store();
-                DiskLog::salvage(&store.join(LOG), &store.join(NEW_LOG), STORE_RECORD).unwrap();
+                DiskLog::copy(&store.join(LOG), &store.join(NEW_LOG), STORE_RECORD).unwrap();
             }
             if steps > 1 {
                 dir.set_part_aside(LOG, "salvaged").unwrap();
@@ -152,7 +178,7 @@ mod tests {
     fn a_log_that_has_lost_a_vote_loses_its_record_and_nothing_else() {
         let home = tempfile::tempdir().unwrap();
         let dir = used(home.path());
-        spoil_log(&dir, |bytes| bytes.truncate(bytes.len() - 1));
+        spoil_log(&dir, |bytes| bytes.truncate(3 * PAGE));
         assert_eq!(contents(&dir), (vec![(VOTER, 0)], 1));
     }
 }

@@ -8,8 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use tally_storage::{
-    Answer, Change, Changes, Engine, Entry, Handle, Options, Query, SnapshotPart, Write,
-    summary::Gathered,
+    Answer, Change, Changes, Engine, Entry, Handle, LogOptions, Options, Query, SnapshotPart,
+    Write, summary::Gathered,
 };
 use tally_storage_disk::EngineOptions;
 use tally_types::{
@@ -22,6 +22,10 @@ pub const SMALL: EngineOptions = EngineOptions {
     paged: Options { min_epoch_bytes: 1 << 20, epoch_ratio: 2, ..Options::with_memory(8 << 20, 1) },
     cache_bytes: 2 << 20,
 };
+
+/// The real size of block, in files that a few writes fill.
+pub const SMALL_FILES: LogOptions =
+    LogOptions { block_bytes: 4 << 10, min_file_bytes: 8 << 10, max_file_bytes: 16 << 10 };
 
 pub fn everything() -> Span {
     Span { start: Position::first(), end: Position::last() }
@@ -167,14 +171,6 @@ pub fn measure(engine: &dyn Engine, span: &Span) -> Size {
     size
 }
 
-/// Sets both files of a log's sync marker.
-pub fn set_marker(dir: &Path, count: u64) {
-    let bytes = tally_storage::chunk::with_checksum(count.to_le_bytes().into()).repeat(2);
-    for name in ["SYNCED", "SYNCED.copy"] {
-        std::fs::write(dir.join(name), &bytes).unwrap();
-    }
-}
-
 pub fn bytes_in(dir: &Path) -> u64 {
     let files = dir.read_dir().unwrap().flatten();
     files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
@@ -187,13 +183,4 @@ pub fn eventually(mut done: impl FnMut() -> bool) {
         assert!(start.elapsed() < Duration::from_secs(120), "it never happened");
         std::thread::sleep(Duration::from_millis(10));
     }
-}
-
-/// Where the batches of a log file end. An end mark and filler may follow them.
-pub fn end_of_batches(file: &Path) -> usize {
-    let (bytes, mut end) = (std::fs::read(file).unwrap(), 69);
-    while let Some(header @ [0, ..]) = bytes[end..].first_chunk::<8>() {
-        end += (u64::from_be_bytes(*header) >> 8) as usize;
-    }
-    end
 }

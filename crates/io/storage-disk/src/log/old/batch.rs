@@ -1,5 +1,4 @@
-//! The format of raft-engine's files, which a repair must read for itself: raft-engine stops at the
-//! first batch that is bad.
+//! The format of raft-engine's files.
 //!
 //! ```text
 //! file     header  batch  batch  ...

@@ -2,23 +2,24 @@
 //! terms.
 
 use serde::{Deserialize, Serialize};
-use tally_storage::{HardState, LogPoint, LogWrite, StoredLog};
-use tally_types::wire;
+use tally_types::{RangeId, wire};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Saved whole with every change to a range's log, so that a restart reads no entries.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LogMetadata {
+use crate::{HardState, LogPoint, LogWrite, StoredLog};
+
+/// Saved whole with every change to a range's log, so that no batch depends on an earlier one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
     term: u64,
     vote: u64,
     commit: u64,
-    pub base: LogPoint,
+    pub(super) base: LogPoint,
     terms: Vec<LogPoint>,
-    pub last_index: u64,
+    pub(super) last_index: u64,
 }
 
-impl LogMetadata {
-    pub fn apply(&mut self, write: &LogWrite) {
+impl Outline {
+    pub(super) fn apply(&mut self, write: &LogWrite) {
         match write {
             LogWrite::Append(entries) => {
                 for entry in entries {
@@ -52,19 +53,25 @@ impl LogMetadata {
         self.last_index = entry.index;
     }
 
-    /// The bytes to save, and their hash for the [`BatchTrailer`](super::BatchTrailer).
-    pub fn encode(&self, group: u64) -> (Vec<u8>, u64) {
-        let bytes = wire::encode(self);
-        let hash = xxh3_64_with_seed(&bytes, group);
-        (bytes, hash)
+    /// Whether the log has an entry with this index.
+    pub fn has(&self, index: u64) -> bool {
+        self.base.index < index && index <= self.last_index
     }
 
-    /// Of two copies of one range's metadata, the later nearly always has the higher rank.
-    pub fn rank(&self) -> impl Ord + use<> {
-        let last_term = self.terms.last().unwrap_or(&self.base).term;
-        (self.term, self.base.index, self.commit, last_term, self.last_index, self.vote)
+    /// The term of the entry with this index, if the log has one.
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        let start = self.terms.iter().rfind(|start| start.index <= index);
+        start.filter(|_| self.has(index)).map(|start| start.term)
     }
 
+    /// Appends its encoding to `out`, and returns its share of a log's digest.
+    pub fn encode(&self, range: RangeId, out: &mut Vec<u8>) -> u64 {
+        let start = out.len();
+        wire::append(self, out);
+        xxh3_64_with_seed(&out[start..], range.0)
+    }
+
+    /// The same, in the form that Raft takes.
     pub fn describe(self) -> StoredLog {
         let Self { term, vote, commit, base, terms, last_index } = self;
         let hard_state = HardState { term, vote, commit, ..HardState::default() };
@@ -78,7 +85,6 @@ mod tests {
 
     #[test]
     fn specimens() {
-        tally_specimens::stored::<LogMetadata>("log-metadata");
-        tally_specimens::stored::<super::super::BatchTrailer>("log-batch-trailer");
+        tally_specimens::stored::<Outline>("log-metadata");
     }
 }

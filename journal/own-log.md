@@ -1,0 +1,91 @@
+# A log of our own
+
+**Decision.** The Raft log is a segmented write-ahead log of our own, in two copies. A file is filled once and then reused. Each batch is one direct, durable write to each copy, and one
+thread has both under way at once. Each sector has a stamp and a checksum. raft-engine is gone, and its logs are converted at the first start.
+
+**Status.** In use. `crates/core/storage/src/segmented.rs` draws the layout.
+
+**Prior art.** Alagappan et al., "Protocol-Aware Recovery for Consensus-Based Storage" (2018), for keeping entries' identifiers apart from their contents. Log-structured file systems, for
+freeing segments by what is live in them.
+
+## The problem
+
+A replica wrote 587 bytes for a transfer whose entries took 115. The mirror took 120, part-filled pages that were written again 22, the marker 5, and the filling of 1.6 GB of files 256.
+At 200,000 transfers a second the commit p99 was 76 ms on a disk and 24 ms on tmpfs: the log's syncs queued behind those fills and the engine's flushes.
+
+Most of the 2,300 lines around raft-engine made up for it. It cannot read past a bad batch, so we parsed its private format. It takes any error in its newest file for a torn write, and meets some
+damage with a panic. And it does its own I/O, so the simulator could not run it.
+
+## The design
+
+- **Sectors.** Each 512 bytes end with the segment's stamp and a checksum, which cost 1.6%. A torn write leaves sectors that are sound and old, and damage leaves sectors that are not sound. That is
+  [the rule of the last log](one-round-of-syncs.md), without its table of hashes, its end marks or its marker. Users' data cannot reach those eight bytes, so no secret is needed either.
+- **Whole outlines.** A batch has the whole outline of each range that it changes, as before, and a segment's first batch has all of them. So any segment can be freed, in any order, and copying an entry forward is just writing it again.
+- **Repair is copying forward.** Reads take each sector from whichever copy has it. A file with a bad sector is emptied like a sparse one, and removed. There is no other code for repair.
+- **A manifest** lists the files, so that one which has gone shows. It is written when a segment begins or is freed, one copy after the other.
+- **Each start begins a segment,** since the sectors of a torn batch have the last one's stamp.
+- **Files grow with the log,** from 1 MiB to 16 MiB. Another thread makes them, in writes of 256 KiB.
+
+## Options
+
+### How to have two writes under way
+
+A C program wrote two files that had been filled, with `O_DIRECT`, 400 times at 1 ms apart. The machine was busy, so only the counts mean much. For a batch of 64 KiB:
+
+| | CPU, µs | Sleeps | |
+|---|---|---|---|
+| One copy, with `O_DSYNC` | 186 | 2.5 | The floor, for a call that blocks |
+| A second thread for the second copy | 232 | 6.3 | As the mirror was |
+| Both in turn, and one `fdatasync` | 219 | 3.4 | It assumes that one flush serves two files |
+| `io_submit`, and then two `fdatasync` | 311 | 4.0 | |
+| **Chosen:** `io_submit` with `O_DSYNC` | 157 | 1.0 | The kernel's workers do the flushes, and their time is not in this figure |
+
+io_uring would do the same, but container runtimes forbid it by default. `io_submit` costs three `unsafe` calls. Where it is refused, or the file system has no direct I/O, the copies are written in turn.
+
+### The size of a block
+
+The disk here takes direct writes of 512 bytes, and its physical sector has 4,096. With ten writers, a write of 512 bytes took 0.49 ms and one of 4,096 took 0.43.
+
+| | Padding in a batch of 15 KB; of 60 KB | |
+|---|---|---|
+| 512 bytes | 1.7%; 0.4% | The disk reads and rewrites a physical sector that holds an acknowledged batch, in both copies at once. It needs a second path for disks of 4,096 |
+| **Chosen:** 4,096 | 13%; 3.4% | A quiet node's batches are mostly padding, so its segments are sparse and get copied forward |
+
+The size is only a setting of the writer, and the simulator uses 512.
+
+### Others, rejected on paper
+
+- **No fill.** A new file reads as zeros, and so does one that damage has zeroed, so the end of the log could be lost unnoticed. A write to a file that grows also took twice as long.
+- **Changes in place of whole outlines.** About 17 bytes for a range in a batch, against 25. But a lost batch would then cost the vote of every range in it.
+- **One ring.** It cannot grow while a replica lags, nor shrink afterwards, and an idle range's entries would have to be copied at every turn.
+- **Direct reads.** A range's entries lie one to a batch, so a start or a follower that catches up would wait for the disk once for each. Reads go through the page cache, which is asked for 128 KiB at a time.
+  A page there can be out of date, but then it has the wrong stamp, and the disk itself is asked.
+- **Parity in place of the mirror,** as the prototype had. Two bad pages in a batch would lose it.
+
+## What it gains
+
+It has yet to be timed on a quiet machine.
+
+## What it costs
+
+- Entries are no longer compressed. LZ4 saved a tenth of transfers at best, but much of a large value that repeats itself.
+- A failed write of the second copy stops the node, as one of the first does. The last log went on without its mirror.
+- Entries that have just been written are not in the page cache, so a follower that catches up makes its leader read the disk.
+- A commit index that needs no sync waits in memory for the next batch, so a killed process loses it. The store's mark is written twice a second.
+- The last log's marker had a count, never synced, which showed a file and its mirror that were both put back. Within one segment this log does not see that. The boot token, the copy guard's mark and the peers' marks do.
+- A free file is not checked before it is reused. If one copy of it has rotted, and the other is then lost too, a start cannot see where the log ends, and the store takes a new id.
+
+## Tests
+
+`crates/core/storage/tests/log` runs the log on a folder in memory, against a model. It cuts the power amid every step of 800 writes and of starts, repairs and salvages. It damages each file in six ways, fails each call of a start
+in turn, and bounds the room and the bytes written. The simulator tears the write that is under way at each crash, and damages a first copy at one in five.
+
+A write is now its own sync, so the libraries that `tests/faults` and the black-box suite preload watch `io_submit`. At a chosen cut they turn it into a write to the page cache, of which the cut keeps any part.
+
+**The conversion** was checked once against raft-engine itself, before that was removed. 6,519 images came from the last log's tests of torn and damaged sectors, and from 60 random histories with purges. Each was opened by the old code, or salvaged
+by it, and converted by the new. All gave the same outlines, the same entries and the same verdict. `tests/faults/upgrades/conversion_power_cut.py` cuts the power at each call of a conversion on real nodes.
+
+## Wrong guesses
+
+- That the salvage could convert a log as it was. It kept a last batch whose footer was whole and whose entries were torn, so a power cut before an upgrade would have left entries that pass for damaged. It also chose between two outlines of a range by a rank that is only
+  nearly always right. The conversion now cuts where raft-engine did, and takes the rank only if raft-engine's own order does not give the digest.
