@@ -96,6 +96,7 @@ that some entries mention was a sketch from before the code, and is not in the r
 - [five-prototypes.md](five-prototypes.md): hashed keys, lists between ranges, commits in lists, one queue and a bare generator, measured and left out
 - [compact-locks.md](compact-locks.md): logging locks in a third of the bytes
 - [implied-changes.md](implied-changes.md): versions and records that are worked out from their locks
+- [preloading.md](preloading.md): a new leaseholder loads its rows in pages, paid for by its misses
 
 **Many nodes**
 

@@ -47,4 +47,4 @@ It then waited for each range's safe time in turn, and read all that had come me
 One later lab of two still refused 18,000 transfers, when it was offered 350,000 a second straight after its accounts were opened. A cluster that knew it had never held format 9 would need no scan.
 
 **A split emptied the cache of rows.** The tenure that ends now passes on up to 16,384 rows that were used in the last 2 s. The left half takes them if the same leader opens its next tenure, and the right half if its log is still empty
-when that node is elected. So no other node can have written them. In the simulator neither half then reads those rows from the engine (`neither_half_loads_its_rows_again`). **The gain on real nodes was not measured.** A lease transfer still starts cold.
+when that node is elected. So no other node can have written them. In the simulator neither half then reads those rows from the engine (`neither_half_loads_its_rows_again`). **The gain on real nodes was not measured.** A lease transfer still starts cold, but [soon warms itself](preloading.md).

@@ -34,6 +34,7 @@ use self::{
     room::Room,
     stragglers::{Firmness, Stragglers},
     wait_queue::WaitQueues,
+    warm::Preload,
     work::{Waiter, Work},
 };
 pub(crate) use self::{
@@ -58,6 +59,7 @@ const MAX_WAITERS_ON_ONE_ROW: usize = 180_000;
 #[derive(Debug, Default)]
 pub(crate) struct Rows {
     cache: Cache,
+    preload: Preload,
     recent: Recent,
     indexes: Indexes,
     /// Empty timelines, for reuse. Most rows need a timeline for a single intent, and allocating
@@ -253,7 +255,9 @@ impl Rows {
     }
 
     pub fn evict(&mut self, count: usize, written: u64) {
-        self.cache.evict(count, self.floor, written);
+        if self.cache.evict(count, self.floor, written) {
+            self.preload.note_eviction();
+        }
     }
 
     /// Redirects every waiter, and returns the highest floor that is not in the log.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tally_storage::{Answer, Change};
 use tally_types::{
-    DataRequest, Failure, Interval, Item, Key, ProtocolRequest, Rejection, Response, Span,
+    DataRequest, Failure, Interval, Item, Key, ProtocolRequest, Rejection, Response, Scanned, Span,
     Timestamp, Uptime, When,
 };
 
@@ -254,6 +254,9 @@ impl Tenure {
             Answer::Record(record) => {
                 coordinator.loaded(key, record, &mut CoordinatorContext { span, rows, guard, out });
             }
+            Answer::Scanned { result: Scanned::Rows(page), next } => {
+                rows.preloaded(span, page, next)
+            }
             Answer::ArchiveFailed(fault) => coordinator.load_failed(key, fault, out),
             Answer::Garbage { found, next } => {
                 collector.as_mut().expect("it asked").found(found, next, rows, out);
@@ -319,6 +322,12 @@ impl Tenure {
         if !self.collector.as_ref().is_some_and(Collector::is_searching) {
             self.rows.evict(rows, written);
         }
+    }
+
+    /// Call after [`Self::shrink`]. Goes on loading the range's rows before they are needed, if it is busy enough, and
+    /// the node has `room` for so many. Returns how many are on their way.
+    pub fn preload(&mut self, room: usize) -> usize {
+        self.rows.preload(&self.span, room, &mut self.out)
     }
 
     /// The range's floor, and the highest timestamp that the tenure has served without logging it.

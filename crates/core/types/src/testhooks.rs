@@ -116,6 +116,8 @@ pub enum Limit {
     RevocationMillis,
     /// How many intents can pile up in a range, however little memory its node has.
     PiledUpIntents,
+    /// The fewest rows that a tenure preloads at once.
+    PreloadedRows,
 }
 
 #[cfg(feature = "testhooks")]

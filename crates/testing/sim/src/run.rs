@@ -14,13 +14,14 @@ use crate::{
     nemesis::Nemesis, scans,
 };
 
-/// Half of all runs have these limits, so that a few holds on an account need an index, and reads revoke votes.
+/// Half of all runs have these limits, so that a few holds on an account need an index, reads revoke votes, and rows are preloaded.
 const SMALL_LIMITS: &[(Limit, usize)] = &[
     (Limit::ListedReservations, 1),
     (Limit::RepeatedReservations, 2),
     (Limit::CellVoters, 0),
     (Limit::WatchedIntents, 1),
     (Limit::RevocationMillis, 8),
+    (Limit::PreloadedRows, 1),
 ];
 
 /// All that a seed decides before its run begins.

@@ -1,10 +1,13 @@
-//! A split keeps the rows that were in use in memory, and never ones that another node has since written.
+//! A split keeps the rows that were in use in memory, and a busy tenure preloads others. Neither keeps one that another node has since written.
 
 use std::time::Duration;
 
 use tally_client::{AccountId, NewAccount};
 use tally_sim::{BANK, Layout, Scene, ms};
-use tally_types::NodeId;
+use tally_types::{
+    NodeId,
+    testhooks::{self, Limit},
+};
 
 const ALICE: u64 = 10;
 const BOB: u64 = 15;
@@ -52,5 +55,22 @@ fn a_node_that_loses_both_halves_at_the_split_and_gets_them_back_has_no_stale_ro
         scene.hand_lease(account, LEADER);
     }
     assert_eq!([scene.balance(ALICE), scene.balance(BOB)], [Scene::FUNDS + 2, 12]);
+    scene.verify();
+}
+
+#[test]
+fn a_new_leaseholder_preloads_rows_as_its_predecessor_left_them() {
+    let mut scene = Scene::new(&Layout::plain(5), &[(ALICE, LEADER.0)]);
+    testhooks::set_limits(&[(Limit::PreloadedRows, 1)]);
+    scene.ask(async move |client| client.open(NewAccount::new(AccountId(BOB))).await);
+    for (paid, next) in [(5, NodeId(3)), (10, LEADER)] {
+        scene.pay(ALICE, BOB, 5).result.unwrap();
+        scene.hand_lease(ALICE, next);
+        assert_eq!(scene.balance(ALICE), Scene::FUNDS - paid);
+        scene.run_for(ms(500));
+        let (_, tenure) = scene.serving(BOB).unwrap().1.tenure().unwrap();
+        assert_eq!(tenure.cached_rows(), 2, "Bob's row came with no look-up");
+        assert_eq!(scene.balance(BOB), paid);
+    }
     scene.verify();
 }

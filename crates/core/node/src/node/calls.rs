@@ -13,7 +13,7 @@ use tally_storage::Query;
 use tally_txn::{Caller, Effect, Origin, Referral, RequestTag, Reveals};
 use tally_types::{
     Call, DataRequest, Failure, Forward, History, Interval, NodeId, Outcome, Overload, Position,
-    RangeId, RangeRequest, Rejection, Reply, Request, Response, Timestamp, Uptime, When,
+    RangeId, RangeRequest, Rejection, Reply, Request, Response, ScanKind, Timestamp, Uptime, When,
     limits::MAX_READ_AHEAD,
     testhooks::{Bug, planted},
 };
@@ -449,6 +449,10 @@ impl Node {
             }
             Effect::LoadRow(key) => {
                 self.queries.ask(Query::Head(key.clone()), Job::Load(tenure, key))
+            }
+            Effect::LoadRows(span, rows) => {
+                let (at, kind) = (Timestamp::MAX, ScanKind::Rows(rows));
+                self.queries.ask(Query::Scan { span: *span, at, kind }, Job::Preload(tenure))
             }
             Effect::LoadRecord(id) => {
                 self.queries.ask(Query::Record(id.clone()), Job::Load(tenure, id))

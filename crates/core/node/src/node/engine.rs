@@ -3,7 +3,7 @@
 use tally_storage::{Answer, Query, Urgency};
 use tally_txn::{Caller, HistoricalRead, Referral, Reveals};
 use tally_types::{
-    Overload, RangeId, Rejection,
+    Key, Overload, RangeId, Rejection,
     testhooks::{Bug, planted, reached},
 };
 
@@ -174,6 +174,10 @@ impl Node {
             (Job::Load(id, key), answer) => {
                 self.with(id.range, |replica, host| replica.loaded(id, key, answer, host));
             }
+            (Job::Preload(id), page @ Answer::Scanned { .. }) => {
+                self.with(id.range, |replica, host| replica.loaded(id, Key::default(), page, host));
+            }
+            (Job::Preload(_), _) => {}
             (Job::Read(read), answer) => self.finish_read(*read, answer),
             (Job::Measure(shape), Answer::Size(size))
                 if self.replicas.unchanged(shape).is_some() =>

@@ -33,6 +33,8 @@ const MEASURE_EVERY: Duration = Duration::from_secs(3);
 /// Rows evicted from memory at one heartbeat, which keeps the pause short. More are evicted if that
 /// does not keep up.
 const EVICTIONS_PER_HEARTBEAT: usize = 20_000;
+/// Rows that the node's tenures may be preloading at once.
+const MAX_PRELOADING_ROWS: usize = 1 << 16;
 
 /// Compresses the lists that the node trades with each peer: as a leader, and as a follower.
 #[derive(Debug)]
@@ -126,8 +128,12 @@ impl Node {
         for (range, member, index) in self.snapshots.sender.under_way() {
             self.with(range, |replica, host| replica.keep_log_for(member, index, host));
         }
+        // The last quarter of the room is left for the rows that are really used.
+        let room = (self.config.limits.cached_rows / 4 * 3).saturating_sub(cached);
+        let mut room = room.min(MAX_PRELOADING_ROWS);
         self.with_each(|replica, host| {
             replica.sweep((excess * cached_in(replica)).div_ceil(cached.max(1)), host);
+            room = room.saturating_sub(replica.preload_rows(room, host));
         });
 
         self.replicas.iter().for_each(|replica| self.router.learn(replica.route()));

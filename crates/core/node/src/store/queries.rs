@@ -19,6 +19,8 @@ use crate::{
 pub(crate) enum Job {
     /// A tenure needs a row, a record or a list of garbage.
     Load(TenureId, Key),
+    /// A tenure wants a page of rows, and can do without.
+    Preload(TenureId),
     /// A caller's historical read.
     Read(Box<PlannedRead>),
     /// An estimate of a range's size.

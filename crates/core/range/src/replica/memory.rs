@@ -28,6 +28,11 @@ impl Replica {
         }
     }
 
+    /// See [`Tenure::preload`](tally_txn::Tenure::preload).
+    pub fn preload_rows(&mut self, room: usize, host: &mut Host) -> usize {
+        self.act(host).map_or(0, |(tenure, _)| tenure.preload(room))
+    }
+
     /// Its tenure's indexes of reservations, if it is serving.
     pub fn indexes<'a>(&'a mut self, host: &'a mut Host) -> Option<&'a mut Indexes> {
         Some(self.act(host)?.0.indexes())

@@ -103,6 +103,10 @@ impl<'a> RowLookup<'a> {
 /// A row with more than this is bulky.
 const MAX_SMALL_ROW_BYTES: usize = 128;
 
+pub(super) fn is_small(head: &Head) -> bool {
+    head.row.as_ref().is_none_or(|row| row.bytes() <= MAX_SMALL_ROW_BYTES)
+}
+
 /// A map that doubles in one go would stall the node, and fresh memory is slow to touch.
 const SHARDS: usize = 64;
 
@@ -188,8 +192,9 @@ impl Cache {
 
     /// Evicts the idle bulky rows, and up to `count` other idle rows. A row is idle if the engine
     /// has its head, and the range's `floor` covers its own. The range's floor trails the clock, so
-    /// rows in use stay.
-    pub fn evict(&mut self, mut count: usize, floor: Timestamp, written: u64) {
+    /// rows in use stay. Returns whether it evicted any but users' keys.
+    pub fn evict(&mut self, mut count: usize, floor: Timestamp, written: u64) -> bool {
+        let mut has_evicted = false;
         let is_idle = |Entry { row, .. }: &mut Entry| {
             row.head.is_some()
                 && row.timeline.is_none()
@@ -203,6 +208,7 @@ impl Cache {
             let stays = !is_idle(entry.get_mut());
             if !stays {
                 entry.remove();
+                has_evicted |= !is_collected(key);
             }
             stays
         });
@@ -213,9 +219,10 @@ impl Cache {
             self.hand = (self.hand + 1) % SHARDS;
             for _ in self.shards[self.hand].extract_if(is_idle).take(count) {
                 reached("row evicted");
-                count -= 1;
+                (count, has_evicted) = (count - 1, true);
             }
         }
+        has_evicted
     }
 
     pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {

@@ -274,6 +274,9 @@ impl Rows {
     pub fn loaded(&mut self, guard: &mut LeaseGuard, key: &Key, head: Head, out: &mut Outbox) {
         let row = self.cache.get(key).expect("a loading row stays cached");
         let written = head.written;
+        if head.row.is_some() && !is_collected(key) {
+            self.preload.note_miss();
+        }
         assert!(row.head.replace(head).is_none(), "a row was loaded twice");
         let bytes = row.bytes();
         let inherited = Vec::from_iter(row.timeline.iter().flat_map(|it| it.intents()));
