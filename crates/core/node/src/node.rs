@@ -648,7 +648,7 @@ impl Node {
             }) else {
                 continue;
             };
-            if replica.tenure().is_some_and(|(_, tenure)| tenure.has_redo()) {
+            if replica.has_redo_due(self.cadence.is_in_step(), host) {
                 self.proposals.add(range);
             }
             if replica.trust() != ReplicaTrust::Doubted {

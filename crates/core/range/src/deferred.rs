@@ -21,6 +21,11 @@ pub(crate) struct Deferred {
 }
 
 impl Deferred {
+    /// Whether any effect waits for a later entry than `last`.
+    pub fn awaits_more_than(&self, last: LogPoint) -> bool {
+        self.waiting.last_key_value().is_some_and(|(awaited, _)| *awaited > (last.term, last.index))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }

@@ -42,7 +42,7 @@ use crate::{
     quorum::Electorate,
     replica::Comparison,
     safe_time::SafePoint,
-    timing::{CLOSED_TIMESTAMP_INTERVAL, LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION},
+    timing::{CLOSED_TIMESTAMP_INTERVAL, LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION, MAX_REDO_DELAY},
 };
 
 /// Backpressure: the range takes no new work while more entries than this are unapplied. Followers
@@ -129,6 +129,8 @@ pub(crate) struct Leader {
     last_commit_rule: u64,
     /// When this leader last logged a closed timestamp, or else was elected.
     closed_at: Uptime,
+    /// Since when the tenure has had redo that nothing waits for.
+    redo_since: Option<Uptime>,
 }
 
 impl Leader {
@@ -158,6 +160,7 @@ impl Leader {
             last_admission: 0,
             last_commit_rule: 0,
             closed_at: now,
+            redo_since: None,
         }
     }
 
@@ -356,6 +359,21 @@ impl Leader {
         }
         ctx.group.transfer_lease(successor);
         self.phase = Phase::TransferringLease(ctx.host.uptime);
+    }
+
+    /// Whether the tenure has redo that should be proposed. If it `may_wait`, redo that nothing waits for is left to
+    /// go with the next that something does wait for. Such redo mostly settles intents.
+    pub fn has_redo_due(&mut self, may_wait: bool, ctx: &mut LeaderContext) -> bool {
+        let Some((_, tenure)) = self.tenure().filter(|(_, tenure)| tenure.has_redo()) else {
+            self.redo_since = None;
+            return false;
+        };
+        let (last, now) = (LogPoint { index: ctx.group.last_index(), term: self.term }, ctx.host.uptime);
+        !may_wait
+            || tenure.is_lent()
+            || ctx.deferred.awaits_more_than(last)
+            || self.proposed_safe.is_some_and(|safe| safe.index > last.index)
+            || now - *self.redo_since.get_or_insert(now) >= MAX_REDO_DELAY
     }
 
     /// Proposes the tenure's redo, which is what it has done since the last proposal. A tenure that

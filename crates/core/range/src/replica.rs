@@ -392,6 +392,14 @@ impl Replica {
         }
     }
 
+    /// Whether the replica should [propose](Self::propose) at its node's next moment for that. It must just have been
+    /// advanced. `may_wait` says that the node would rather save an entry.
+    pub fn has_redo_due(&mut self, may_wait: bool, host: &mut Host) -> bool {
+        let mut is_due = false;
+        self.lead(host, |leader, ctx| is_due = leader.has_redo_due(may_wait, ctx));
+        is_due
+    }
+
     /// Proposes the tenure's redo: what the tenure has done since the last proposal.
     ///
     /// The redo waits while the leader expects an election. If the leader can send but not receive,

@@ -8,6 +8,8 @@ const fn ms(milliseconds: u64) -> Duration {
 
 /// How often timers are looked at.
 pub const TICK: Duration = ms(10);
+/// On a busy node, work that nothing waits for is logged after about this long, unless other work comes first.
+pub const MAX_REDO_DELAY: Duration = ms(20);
 /// How often leases are renewed and safe times published.
 pub const HEARTBEAT_INTERVAL: Duration = ms(100);
 /// How far beyond its clock's `latest` a leader asks for its lease to reach, while its heartbeats
