@@ -42,7 +42,9 @@ use crate::{
     quorum::Electorate,
     replica::Comparison,
     safe_time::SafePoint,
-    timing::{CLOSED_TIMESTAMP_INTERVAL, LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION, MAX_REDO_DELAY},
+    timing::{
+        CLOSED_TIMESTAMP_INTERVAL, LEASE_TRANSFER_TIMEOUT, MAX_LEASE_DURATION, MAX_REDO_DELAY,
+    },
 };
 
 /// Backpressure: the range takes no new work while more entries than this are unapplied. Followers
@@ -368,7 +370,8 @@ impl Leader {
             self.redo_since = None;
             return false;
         };
-        let (last, now) = (LogPoint { index: ctx.group.last_index(), term: self.term }, ctx.host.uptime);
+        let (last, now) =
+            (LogPoint { index: ctx.group.last_index(), term: self.term }, ctx.host.uptime);
         !may_wait
             || tenure.is_lent()
             || ctx.deferred.awaits_more_than(last)

@@ -29,7 +29,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tally_types::{Descriptor, Interval, NodeId, RangeId, Timestamp, Uptime, testhooks::reached};
+use tally_types::{
+    Descriptor, Interval, Map, NodeId, RangeId, Timestamp, Uptime, testhooks::reached,
+};
 
 use crate::Sender;
 
@@ -63,6 +65,25 @@ pub(crate) struct Answer {
     pub defections: u64,
 }
 
+/// So many peers must have answered this round before a read can be confirmed. That is necessary, and not enough.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Need {
+    round: u64,
+    peers: usize,
+}
+
+impl Need {
+    /// Every quorum has a majority of the voters, and the leader may be one of them.
+    pub fn new(range: &Descriptor, round: u64) -> Self {
+        Self { round, peers: range.voters.len() / 2 }
+    }
+
+    fn is_met(self, answers: &BTreeMap<NodeId, Answer>) -> bool {
+        let answered = answers.values().filter(|answer| answer.round >= self.round);
+        answered.take(self.peers).count() == self.peers
+    }
+}
+
 /// One node's leader checks: those that it makes, and those that it answers.
 #[derive(Debug, Default)]
 pub struct LeaderChecks {
@@ -71,8 +92,8 @@ pub struct LeaderChecks {
     began: Uptime,
     /// The voters that the next round must ask.
     wanted: BTreeSet<NodeId>,
-    /// The ranges whose reads wait for answers.
-    waiting: BTreeSet<RangeId>,
+    /// The ranges whose reads wait for answers, each with the least that would let any go on.
+    waiting: Map<RangeId, Need>,
     answers: BTreeMap<NodeId, Answer>,
     has_news: bool,
     has_stale_promises: bool,
@@ -86,9 +107,13 @@ impl LeaderChecks {
         self.round + 1
     }
 
-    /// Notes that a range's newest read waits for `round`.
-    pub(crate) fn wait(&mut self, range: &Descriptor, round: u64, now: Uptime) {
-        self.waiting.insert(range.id);
+    pub(crate) fn has_met(&self, need: Need) -> bool {
+        need.is_met(&self.answers)
+    }
+
+    /// Notes that a range's oldest unconfirmed read waits for the round `first`, and its newest for `round`.
+    pub(crate) fn wait(&mut self, range: &Descriptor, [first, round]: [u64; 2], now: Uptime) {
+        self.waiting.insert(range.id, Need::new(range, first));
         if round > self.round || now - self.began >= REPEAT_INTERVAL {
             self.wanted.extend(range.voters.iter().chain(&range.outgoing));
         }
@@ -147,8 +172,12 @@ impl LeaderChecks {
     }
 
     /// Takes the ranges whose reads may have been confirmed. The node must advance their replicas.
-    pub fn take_answered(&mut self) -> BTreeSet<RangeId> {
-        if mem::take(&mut self.has_news) { mem::take(&mut self.waiting) } else { BTreeSet::new() }
+    pub fn take_answered(&mut self) -> Vec<RangeId> {
+        if !mem::take(&mut self.has_news) {
+            return Vec::new();
+        }
+        let answered = self.waiting.extract_if(|_, need| need.is_met(&self.answers));
+        answered.map(|(range, _)| range).collect()
     }
 
     /// Whether a peer has defected since this was last asked. Its answers then count for no range

@@ -5,6 +5,7 @@
 //! vote and each promise of a lease says how far its sender can be trusted.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::cmp::Reverse;
 
 use tally_types::{AdoptionStage, Descriptor, NodeId};
@@ -124,7 +125,7 @@ pub(crate) fn quorum_reached<T: Ord + Copy>(
     electorate: Electorate,
     reached: impl Fn(NodeId) -> Option<(T, VoteTrust)>,
 ) -> Option<T> {
-    let mut members: Vec<_> =
+    let mut members: SmallVec<[_; 8]> =
         electorate.descriptor.members().filter_map(|node| Some((node, reached(node)?))).collect();
     members.sort_unstable_by_key(|(_, (value, _))| Reverse(*value));
     let at_least = |node, bar| {

@@ -122,7 +122,7 @@ impl Node {
         let cached_in = |replica: &tally_range::Replica| {
             replica.tenure().map_or(0, |(_, tenure)| tenure.cached_rows())
         };
-        let cached: usize = self.replicas.iter().map(cached_in).sum();
+        let cached: usize = self.replicas.leaders().map(cached_in).sum();
         let excess = cached.saturating_sub(self.config.limits.cached_rows);
         let excess = excess.min(EVICTIONS_PER_HEARTBEAT.max(excess / 8));
         for (range, member, index) in self.snapshots.sender.under_way() {
@@ -297,7 +297,7 @@ impl Node {
 
     fn measure(&mut self) {
         let now = self.host.uptime;
-        for hosted in self.replicas.iter_mut() {
+        for hosted in self.replicas.leaders_mut() {
             let Some(status) = hosted.replica.status() else { continue };
             let (written, (at, then)) = (hosted.replica.written(&self.host), hosted.measured);
             let every = if status.size.is_none() { MEASURE_EVERY / 6 } else { MEASURE_EVERY };

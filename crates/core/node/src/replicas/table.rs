@@ -144,6 +144,12 @@ impl ReplicaTable {
         awake.map(|slot| &slot.hosted.replica).filter(|replica| replica.leads())
     }
 
+    /// The same, for calls that give a replica nothing further to do.
+    pub fn leaders_mut(&mut self) -> impl Iterator<Item = &mut Hosted> {
+        let awake = self.hosted.values_mut().filter(|slot| slot.rests_until == Uptime::ZERO);
+        awake.map(|slot| &mut *slot.hosted).filter(|hosted| hosted.replica.leads())
+    }
+
     /// The replicas that need a tick at this time.
     pub fn awake(&self, now: Uptime) -> Vec<RangeId> {
         self.hosted.iter().filter(|(_, it)| it.rests_until <= now).map(|(id, _)| *id).collect()

@@ -58,9 +58,9 @@ impl ReadIndex {
         self.lists.back_mut().expect("there is one by now").single.push((caller, request));
     }
 
-    /// The round that would release every read.
-    pub fn last_awaited(&self) -> Option<u64> {
-        self.lists.back().map(|list| list.round)
+    /// The rounds that the oldest read and the newest wait for.
+    pub fn awaited(&self) -> Option<[u64; 2]> {
+        Some([self.lists.front()?.round, self.lists.back()?.round])
     }
 
     /// Takes the oldest list, if its round is no later than the `confirmed` one.

@@ -10,6 +10,7 @@ use super::{Replica, serve::MAX_QUEUED};
 use crate::{
     Host, StrongRead,
     leader::HeldReads,
+    leader_checks::Need,
     quorum::{self, Electorate, VoteTrust},
     timing::MAX_LEASE_DURATION,
 };
@@ -49,10 +50,11 @@ impl Replica {
 
     /// Serves the reads that may now go on, and asks for the leader checks that the others need.
     pub(super) fn advance_strong_reads(&mut self, host: &mut Host) {
-        if self.leader.as_ref().is_none_or(|leader| leader.read_index.held() == 0) {
+        let Some([first, _]) = self.leader.as_ref().and_then(|it| it.read_index.awaited()) else {
             return;
-        }
-        let confirmed = self.confirmed_round(host);
+        };
+        let may_be_confirmed = host.checks.has_met(Need::new(&self.state.descriptor, first));
+        let confirmed = if may_be_confirmed { self.confirmed_round(host) } else { 0 };
         let Some(clock) = self.leased_clock(host) else {
             // They wait at the replica, like any other calls that find no leaseholder.
             let leader = self.leader.as_mut().expect("it has reads");
@@ -88,8 +90,8 @@ impl Replica {
                 host.out.reply(range, caller, Err(Rejection::Unavailable));
             }
         }
-        if let Some(round) = leader.read_index.last_awaited().filter(|round| *round > confirmed) {
-            host.checks.wait(&self.state.descriptor, round, host.uptime);
+        if let Some(rounds) = leader.read_index.awaited().filter(|[_, last]| *last > confirmed) {
+            host.checks.wait(&self.state.descriptor, rounds, host.uptime);
         }
     }
 

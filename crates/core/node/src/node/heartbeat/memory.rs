@@ -23,10 +23,10 @@ impl Node {
     pub(super) fn limit_piled_up_locks(&mut self) {
         let bytes: usize = self.replicas.iter().map(|replica| replica.state().locks.bytes()).sum();
         let intents: usize =
-            self.replicas.iter_mut().map(|it| it.replica.intents(&mut self.host)).sum();
+            self.replicas.leaders_mut().map(|it| it.replica.intents(&mut self.host)).sum();
         let used = bytes.max(intents * MIN_INTENT_BYTES);
         let spare = self.config.limits.piled_up_bytes.saturating_sub(used) / MIN_INTENT_BYTES;
-        for hosted in self.replicas.iter_mut() {
+        for hosted in self.replicas.leaders_mut() {
             hosted.replica.set_spare_intents(spare, &mut self.host);
         }
     }
@@ -34,16 +34,16 @@ impl Node {
     pub(super) fn share_room_for_indexes(&mut self) {
         let (Self { replicas, host, config, .. }, mut claims) = (self, Vec::new());
         let room = config.limits.indexed_reservations;
-        let sizes = replicas.iter_mut().filter_map(|it| Some(it.replica.indexes(host)?.size()));
+        let sizes = replicas.leaders_mut().filter_map(|it| Some(it.replica.indexes(host)?.size()));
         if sizes.sum::<usize>() > room {
-            for hosted in replicas.iter_mut() {
+            for hosted in replicas.leaders_mut() {
                 if let Some(indexes) = hosted.replica.indexes(host) {
                     claims.extend(indexes.claims());
                 }
             }
         }
         let denied = IndexClaim::deny(claims, room);
-        for hosted in replicas.iter_mut() {
+        for hosted in replicas.leaders_mut() {
             if let Some(indexes) = hosted.replica.indexes(host) {
                 indexes.share_room(|key| denied.contains(key));
             }
