@@ -28,7 +28,7 @@ whose lock was inherited or is more than 64 segments old. That last rule bounds 
 
 ## Measured
 
-`crates/core/txn/examples/transfers.rs` runs the standard mix through real tenures: 500,000 transfers a second on 5 million accounts in 64 ranges, for 2 s of virtual time. Bytes include each command's header.
+`crates/core/txn/examples/tenures.rs` runs the standard mix through real tenures: 500,000 transfers a second on 5 million accounts in 64 ranges, for 2 s of virtual time. Bytes include each command's header.
 
 | | Bytes for a transfer |
 |---|---|

@@ -1,7 +1,7 @@
 //! Runs transfers and reads through real tenures, with no network, log or engine, and reports what the
 //! transaction code costs: its time, and the bytes that it logs.
 //!
-//!     scripts/cargo run --release -p tally-txn --example transfers -- --rate 500000
+//!     scripts/cargo run --release -p tally-txn --example tenures -- --rate 500000
 //!
 //! The ranges take turns on one thread, in virtual time. A message arrives in the next turn, and an entry
 //! commits one proposal later. Every row is in memory by the end of the warm-up, or else is loaded at once.
