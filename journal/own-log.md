@@ -64,7 +64,20 @@ The size is only a setting of the writer, and the simulator uses 512.
 
 ## What it gains
 
-It has yet to be timed on a quiet machine.
+This change alone, against its parent e2c73d36. Five nodes and the generator had 32 quiet cores and one disk, with the standard mix at 200,000 transfers a second. The two took turns, three times each, for 18 s
+after 5 s of warming up. Both were built without LTO, the host stole under 0.6 cores, and every answer was verified.
+
+| | Before | After |
+|---|---|---|
+| Commit p50, ms | 19.7, 18.0, 17.9 | 16.0, 16.0, 16.5 |
+| Commit p99, ms | 909, 517, 210 | 32, 33, 35 |
+| Servers' CPU for a transfer, µs | 76.5, 74.7, 75.1 | 64.5, 63.7, 67.6 |
+| Of that, the log's threads | 8.1 | 2.7 |
+| Bytes that a replica writes for a transfer | 669, 667, 688 | 342, 333, 346 |
+
+Entries still took 115 bytes then. The runs were short, so both sides were still making files. Each p99 on the left is one stall.
+
+One run at 400,000 a second refused 8%, with a p99 of 1.2 s. The disk took 777 MB/s, and a write of the log waited 796 ms beside a compaction. So the log alone does not reach that rate.
 
 ## What it costs
 

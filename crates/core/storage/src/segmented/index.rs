@@ -129,6 +129,10 @@ impl Index {
         let mut forget = |place| self.may_reclaim |= forget(&mut self.segments, place);
         if base > old_base {
             places.drain(..places.len().min((base - old_base) as usize)).for_each(&mut forget);
+            // The log may have been far longer, for a replica that lagged.
+            if places.capacity() > 8 * count.max(1024) {
+                places.shrink_to(2 * count);
+            }
         }
         // A reset can lower the base.
         (base..old_base).take(count).for_each(|_| places.push_front(Place::default()));
